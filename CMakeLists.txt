@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+if(NOT DEFINED CMAKE_CXX_COMPILER)
+  set(CMAKE_CXX_COMPILER clang++-19)
+endif()
+project(hivegraph VERSION 0.1.0 LANGUAGES CXX)
+
+include(cmake/compiler.cmake)
+include(cmake/dependencies.cmake)
+include(cmake/layers.cmake)
+enable_testing()
+
+file(GLOB layer_files CONFIGURE_DEPENDS src/*/CMakeLists.txt tests/*/CMakeLists.txt)
+foreach(layer_file IN LISTS layer_files)
+  cmake_path(GET layer_file PARENT_PATH layer_directory)
+  add_subdirectory(${layer_directory})
+endforeach()

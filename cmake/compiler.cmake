@@ -1,0 +1,22 @@
+# Language level, warnings, sanitizers and linker.
+set(HIVEGRAPH_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
+
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -DNDEBUG -gline-tables-only")
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
+add_link_options(-fuse-ld=lld)
+if(HIVEGRAPH_SANITIZERS)
+  add_compile_options(-O1 -fsanitize=${HIVEGRAPH_SANITIZERS} -fno-sanitize-recover=all)
+  add_link_options(-fsanitize=${HIVEGRAPH_SANITIZERS})
+endif()

@@ -1,0 +1,1 @@
+add_layer(kv DEPENDS hivegraph_raft hivegraph_rpc hivegraph_storage)

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "kv/router.h"
+#include "kv/shard_admin.h"
+#include "kv/store_options.h"
+#include "runtime/runtime.h"
+#include "storage/engine.h"
+#include "storage/log.h"
+
+namespace hivegraph::kv {
+
+struct StoreStatistics {
+  size_t replica_count = 0;
+  size_t leader_count = 0;
+  size_t raft_log_size_bytes = 0;
+  uint64_t election_count = 0;  // Elections won.
+  uint64_t split_count = 0;
+  uint64_t merge_count = 0;
+  uint64_t installed_snapshot_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t refused_request_count = 0;
+  storage::CacheStatistics cache;
+};
+
+// The replicas of one reactor. Use it on that reactor only.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual Router& get_router() = 0;
+
+  // Lets the replicas exchange messages, as soon as they have replayed their logs. Until then they
+  // neither vote nor answer.
+  virtual void start() = 0;
+
+  // Creates the local replicas of a new cluster's empty shards, of which the first member becomes
+  // the leader. Skips shards of other nodes and reactors, and those that exist or once existed.
+  // Every member must be given the same descriptor.
+  virtual void create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
+                                       Callback<> on_durable) = 0;
+
+  // Lists the replicas that hold data.
+  virtual std::vector<ShardStatus> list_replicas() = 0;
+
+  // `listener` runs when a local replica starts to serve, and when its descriptor changes while it
+  // leads. It must not call this store; it may call the router.
+  virtual void set_route_listener(Callback<const Route&> listener) = 0;
+
+  // Hands over every leadership, now and from now on. Completes when none is left or none can be
+  // handed over, within 2 s.
+  virtual void drain_leaders(Callback<> on_drained) = 0;
+
+  // Makes the local replica the only voter of a shard whose majority is gone for good. Writes that
+  // it has not received are lost.
+  virtual void force_single_voter(ShardId shard, Callback<absl::Status> on_done) = 0;
+
+  virtual StoreStatistics get_statistics() const = 0;
+};
+
+// The key-value layer of one node: the shared log and a store for each reactor.
+class NodeStore {
+ public:
+  virtual ~NodeStore() = default;
+
+  virtual storage::Log& get_log() = 0;
+  // The greatest stamp among the recovered entries and checkpoints.
+  virtual ClusterTime get_recovered_time() const = 0;
+  // The other nodes that hold replicas of the recovered shards.
+  virtual std::vector<NodeId> get_recovered_peers() const = 0;
+
+  // Creates the stores, before the runtime runs. `endpoints` has one element for each reactor.
+  // If `is_copy`, the files may be older than what this node once acknowledged, and every replica
+  // is quarantined (see raft::HardState), as are those that are created while the process runs. The
+  // quarantine of the recovered replicas is durable on return.
+  virtual absl::Status create_stores(const std::vector<rpc::Endpoint*>& endpoints,
+                                     bool is_copy) = 0;
+  virtual Store& get_store(size_t reactor_index) = 0;
+};
+
+// Reads the checkpoints and the log. Blocks. Returns DataLoss if either is damaged. A store that
+// later finds its data damaged or incomplete stops the runtime with DataLoss. Destroy the result
+// before the engine and the endpoints.
+absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
+                                                           storage::Engine& engine,
+                                                           const storage::LogOptions& log_options,
+                                                           StoreOptions options);
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/descriptor.h"
+
+namespace hivegraph::kv {
+
+// The newest known route of each key. Updates commute, so they may arrive in any order. A route
+// that is superseded for part of its range stays the hint for the rest. Not thread-safe.
+class RouteTable {
+ public:
+  // Returns whether `route` is newer than the known route of any of its keys.
+  bool update_route(const Route& route);
+
+  // Returns null if no route covers `key`. The result is valid until the next update.
+  const Route* find_route(std::string_view key) const;
+
+  // Returns each route that is the newest for some key, in key order.
+  std::vector<Route> list_routes() const;
+
+ private:
+  // A key with its first eight bytes as a number, which decides nearly every comparison.
+  template <typename String>
+  struct Bound {
+    uint64_t prefix;
+    String key;
+  };
+  struct BoundOrder {
+    using is_transparent = void;
+    bool operator()(const auto& left, const auto& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix : left.key < right.key;
+    }
+  };
+
+  template <typename String>
+  static Bound<String> make_bound(std::string_view key);
+  void insert_boundary(std::string_view key);
+
+  // Maps the end of each interval, which starts at the previous end, to its route or null.
+  absl::btree_map<Bound<std::string>, std::shared_ptr<const Route>, BoundOrder> intervals_;
+};
+
+}  // namespace hivegraph::kv

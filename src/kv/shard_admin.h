@@ -1,0 +1,56 @@
+// Inspects and changes a shard from any node. The shard's leader carries out each operation.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/descriptor.h"
+#include "kv/router.h"
+
+namespace hivegraph::kv {
+
+// A replica's view of its shard. The fields after `route` are meaningful on the leader only.
+struct ShardStatus {
+  Route route;
+  uint64_t size_bytes = 0;
+  // Zero while the shard must not merge: it is busy, or its size has not been measured.
+  uint64_t merge_limit_bytes = 0;
+  double requests_per_second = 0;
+  bool is_changing = false;           // A split, merge, move or leader transfer is in progress.
+  std::vector<NodeId> lagging_nodes;  // Members that are down or far behind.
+};
+
+enum class AdminOperation : uint8_t {
+  // Returns the status after confirming leadership.
+  Describe,
+  // Splits at the permitted key nearest to `split_key`, or to the median if that is empty.
+  Split,
+  // Absorbs the following shard, which must have the same lane and nodes, none of them lagging.
+  Merge,
+  // Makes `nodes` the voters: adds learners, waits for them to catch up, then uses joint consensus.
+  // A leader removes learners that no operation in progress needs.
+  ChangeReplicas,
+  // Makes `nodes[0]` the leader.
+  TransferLeader,
+  // Compares checksums of all replicas' keys at one log index. Returns DataLoss if they differ.
+  CompareReplicas,
+};
+
+struct AdminRequest {
+  AdminOperation operation = AdminOperation::Describe;
+  // If nonzero, the operation applies only to this epoch. Split and Merge need it, because a
+  // request can be delivered twice.
+  uint64_t epoch = 0;
+  std::string split_key;
+  std::vector<NodeId> nodes;
+};
+
+// Sends `request` to the shard that owns `key`, and returns its status after the operation. Returns
+// FailedPrecondition if the operation is not possible now, for example during another one. An
+// operation can still complete after its deadline.
+void send_admin_request(Router& router, std::string_view key, const AdminRequest& request,
+                        MonotonicTime deadline, Callback<absl::StatusOr<ShardStatus>> on_done);
+
+}  // namespace hivegraph::kv

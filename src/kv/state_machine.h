@@ -1,0 +1,152 @@
+// The interface between a replica and the upper layer that defines its key space.
+#pragma once
+
+#include <absl/strings/cord.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <utility>
+#include <vector>
+
+#include "kv/descriptor.h"
+#include "kv/request.h"
+#include "storage/cache.h"
+
+namespace hivegraph::kv {
+
+// A replica's keys, through its reactor's cache; storage::Cache documents the calls. An empty value
+// stands for an absent key. Only apply_command, split and merge may write.
+class ShardData {
+ public:
+  explicit ShardData(storage::Cache& cache) : cache_(cache) {}
+
+  // Returns nullopt, and starts a load, if the key is not cached.
+  std::optional<std::string_view> find(std::string_view key) {
+    return cache_.find(key, generation_);
+  }
+  void prefetch(std::span<const std::string_view> keys) { cache_.prefetch(keys); }
+  std::span<char> edit(std::string_view key, size_t size_bytes) {
+    return cache_.edit(key, size_bytes);
+  }
+  void put(std::string_view key, std::string_view value) { cache_.put(key, value); }
+  void put_ordered(std::string_view key, std::string_view value) { cache_.put_ordered(key, value); }
+
+  storage::CacheGeneration get_generation() const { return generation_; }
+  void set_generation(storage::CacheGeneration generation) { generation_ = generation; }
+
+ private:
+  storage::Cache& cache_;
+  storage::CacheGeneration generation_ = 0;
+};
+
+struct ScanOptions {
+  KeyRange range;  // Clipped to the shard.
+  size_t max_row_count = 1000;
+  size_t max_size_bytes = mebibyte;
+  // The scan reflects every put_ordered(), and the other writes of the entries up to this index,
+  // for which it waits for a checkpoint if necessary. Each row may be more recent.
+  raft::Index min_index = 0;
+  // If set, rows have no values and only the accepted keys are returned. Runs on any thread.
+  bool (*key_filter)(std::string_view key) = nullptr;
+};
+
+struct ScanResult {
+  std::vector<std::pair<std::string, std::string>> rows;
+  std::string next_key;  // The scan covered [range.start, next_key).
+};
+
+// What a replica offers to its state machine, which it outlives.
+class Shard {
+ public:
+  virtual ~Shard() = default;
+
+  virtual Reactor& get_reactor() = 0;
+  virtual const ShardDescriptor& get_descriptor() const = 0;
+  virtual ShardData& get_data() = 0;
+  // The greatest stamp of the entries applied, the current one included. Deterministic.
+  virtual ClusterTime get_shard_time() const = 0;
+  // During apply_command, the index of the command's entry.
+  virtual raft::Index get_applying_index() const = 0;
+
+  // The remaining calls are valid between start_serving() and stop_serving().
+
+  // Adds a command to the entry that this reactor iteration logs, stamped with the cluster time.
+  // Commands apply in this order unless serving stops. apply_command receives `responder`.
+  virtual void propose_command(std::string_view command, const Responder* responder) = 0;
+
+  // Queues a reply and returns its payload, which the caller fills before it sends anything else.
+  virtual char* allocate_reply(const Responder& responder, size_t size_bytes) = 0;
+  void send_reply(const Responder& responder, std::string_view payload) {
+    store_bytes(allocate_reply(responder, payload.size()), payload);
+  }
+  virtual void send_error(const Responder& responder, const absl::Status& error) = 0;
+
+  // Executes the blocked reads again soon. Loads and applied entries do so unprompted.
+  virtual void wake_reads() = 0;
+
+  // Scans off the reactor. `on_scanned` is dropped if serving stops first.
+  virtual void scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) = 0;
+
+  // Asks for a split that makes `key` the start of a new shard. Ignored while another change of the
+  // shard is in progress or a follower lags, so repeat it for as long as it is needed.
+  virtual void request_split(std::string_view key) = 0;
+};
+
+// Blocked means that the call changed nothing and must be repeated later. Other than for a read,
+// the only valid reason is that ShardData::find returned nullopt.
+enum class [[nodiscard]] Progress : uint8_t { Done, Blocked };
+
+// The logic of one replica. Its replicated state is the shard's keys plus whatever save_state()
+// returns, and must be a deterministic function of the applied commands. Runs on one reactor.
+class StateMachine {
+ public:
+  virtual ~StateMachine() = default;
+
+  // Starts the loads that `commands` will need. Called when their entry is appended, and again
+  // whenever it is about to be applied or resumed.
+  virtual void prefetch_commands(std::span<const std::string_view> commands) = 0;
+
+  // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
+  virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;
+
+  // The replicated state that is held in memory, for checkpoints and snapshots. save_state() runs
+  // on the reactor, so large states should share immutable chunks with the result.
+  virtual absl::Cord save_state() = 0;
+  // Called at most once, on a new state machine.
+  virtual void load_state(std::string_view state) = 0;
+
+  // Moves the state of the keys from `key` on to `right`, a new state machine of the same type.
+  // Keys of both halves are accessible through this shard, whose range shrinks afterwards.
+  virtual Progress split(std::string_view key, StateMachine& right) = 0;
+  // Absorbs the following shard. Keys of both are accessible through this shard, whose range grows
+  // afterwards.
+  virtual Progress merge(StateMachine& right) = 0;
+
+  // A replica serves while it leads and has applied all entries of earlier leaders. Serving also
+  // stops before a split, a merge or a leader transfer is proposed, so the range is constant while
+  // serving and each command applies to the range that it was proposed for. When serving stops, the
+  // routers resend every unanswered request: drop all responders and other leader-only state.
+  virtual void start_serving() {}
+  virtual void stop_serving() {}
+
+  // Replies now or later. The state includes every write committed before the read was sent.
+  virtual Progress execute_read(const Request& request) = 0;
+  // Replies now or later. Leadership is unconfirmed, so the state may be stale.
+  virtual void receive_write(const Request& request) = 0;
+
+  // Split policy. Returns the permitted split key nearest to `key`, which halves the shard's size
+  // or load. A result that is not strictly inside the range cancels the split. Commands already
+  // proposed apply before the split, so split() must accept the key in any later state.
+  virtual std::string choose_split_key(std::string_view key) { return std::string(key); }
+  // Merge policy. Two adjacent shards merge only if their total size is below the limit of each.
+  virtual size_t get_merge_limit_bytes(size_t default_limit_bytes) { return default_limit_bytes; }
+};
+
+// Called on the shard's reactor. The state machine must not use `shard` in its destructor.
+using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Shard& shard)>;
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+
+#include "kv/state_machine.h"
+
+namespace hivegraph::kv {
+
+// Memory sizes and rates are those of the whole node; its reactors get equal shares.
+struct StoreOptions {
+  std::map<char, StateMachineFactory> key_spaces;  // By the first byte of their keys.
+
+  size_t cache_size_bytes = 512 * mebibyte;
+  // Memory for Raft entries. A follower that needs a discarded entry receives a snapshot.
+  size_t raft_log_size_bytes = 64 * mebibyte;
+
+  // A checkpoint starts after this much log, which bounds the replay at a restart, or this long
+  // after a change.
+  size_t checkpoint_log_size_bytes = 128 * mebibyte;
+  Duration checkpoint_interval = 30s;
+
+  size_t split_size_bytes = 64 * mebibyte;
+  // A shard splits if it exceeds this rate for `split_load_duration` and a key divides the load.
+  double split_requests_per_second = 250'000;
+  Duration split_load_duration = 10s;
+
+  size_t snapshot_bytes_per_second = 96 * mebibyte;
+  size_t snapshot_chunk_size_bytes = 256 * kibibyte;
+};
+
+}  // namespace hivegraph::kv

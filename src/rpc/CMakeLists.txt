@@ -1,0 +1,1 @@
+add_layer(rpc DEPENDS hivegraph_runtime)

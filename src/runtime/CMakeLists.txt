@@ -1,0 +1,1 @@
+add_layer(runtime DEPENDS hivegraph_base external_openssl)

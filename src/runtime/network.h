@@ -1,0 +1,56 @@
+// TCP streams. Each object belongs to one reactor. A completion never runs inside the call that
+// started the operation, nor after its object was destroyed; it may destroy that object.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/types.h"
+
+namespace hivegraph {
+
+class Reactor;
+
+// Permits one read and one write in progress. Their buffers must stay valid until the completion
+// runs or the stream is destroyed, which closes it.
+class Stream {
+ public:
+  virtual ~Stream() = default;
+
+  // Completes with at least one byte, or with OutOfRange at the end of the stream.
+  virtual void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) = 0;
+
+  // Starts sending before it returns.
+  virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;
+
+  virtual std::string get_remote_address() const = 0;
+};
+
+// Destroying a listener closes its socket.
+class Listener {
+ public:
+  virtual ~Listener() = default;
+
+  virtual std::string get_local_address() const = 0;
+};
+
+// Addresses have the form HOST:PORT.
+class Network {
+ public:
+  virtual ~Network() = default;
+
+  virtual absl::StatusOr<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Stream>> on_accepted) = 0;
+
+  virtual void connect(const std::string& address, Duration timeout,
+                       Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected) = 0;
+
+  // Moves a stream with no operation in progress to `target`, where `on_transferred` runs.
+  virtual void transfer_stream(std::unique_ptr<Stream> stream, Reactor& target,
+                               Callback<std::unique_ptr<Stream>> on_transferred) = 0;
+};
+
+}  // namespace hivegraph

@@ -1,0 +1,60 @@
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "runtime/file_system.h"
+#include "runtime/reactor.h"
+
+namespace hivegraph {
+
+// Runs blocking jobs off the reactors. Thread-safe. With one thread, jobs run in submission order.
+// A job must not wait for another job or for a reactor, because the simulator has one thread.
+class Executor {
+ public:
+  virtual ~Executor() = default;
+
+  virtual void submit(Callback<> job) = 0;
+
+  // Runs `job`, then passes its result to `on_done` on `reactor`.
+  template <typename Job, typename Completion>
+  void submit(Job job, Reactor& reactor, Completion on_done) {
+    submit([job = std::move(job), &reactor, on_done = std::move(on_done)]() mutable {
+      reactor.post(
+          [result = job(), on_done = std::move(on_done)]() mutable { on_done(std::move(result)); });
+    });
+  }
+};
+
+// The only source of threads, time, I/O and randomness for one node.
+//
+// A node's objects are constructed before the runtime runs and destroyed after it has stopped; at
+// those times one thread may use every reactor. Stopping joins all threads and destroys the pending
+// callbacks without running them, so an object that lives as long as the node may capture `this`.
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  virtual size_t get_reactor_count() const = 0;
+  virtual Reactor& get_reactor(size_t index) = 0;
+  virtual FileSystem& get_file_system() = 0;
+
+  enum class JobPriority : uint8_t { Foreground, Background };
+
+  // The runtime owns the executor. Background threads yield the processor to the others.
+  virtual Executor& create_executor(const std::string& name, size_t thread_count,
+                                    JobPriority priority) = 0;
+
+  // Thread-safe.
+  virtual void generate_secure_random(std::span<char> output) = 0;
+
+  // Stops the node, which runs no callback after those in progress. Thread-safe. `reason` is OK for
+  // a shutdown, Aborted if the node must be started again at once, or else a fatal error.
+  virtual void request_stop(absl::Status reason) = 0;
+};
+
+}  // namespace hivegraph

@@ -1,0 +1,1 @@
+add_layer(storage DEPENDS hivegraph_runtime external_rocksdb)

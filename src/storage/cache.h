@@ -1,0 +1,84 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "runtime/runtime.h"
+#include "storage/engine.h"
+
+namespace hivegraph::storage {
+
+// Orders cached values relative to changes that bypassed the cache, such as a received snapshot.
+using CacheGeneration = uint32_t;
+
+// The values that were dirty when a checkpoint began. Immutable, and usable on any thread until
+// Cache::finish_checkpoint().
+class DirtySet {
+ public:
+  virtual ~DirtySet() = default;
+
+  // Sorts the values and puts them into `batch`. Blocks.
+  virtual absl::Status write_to(BatchWriter& batch) = 0;
+};
+
+struct CacheStatistics {
+  size_t used_bytes = 0;        // Includes all overhead.
+  size_t dirty_bytes = 0;       // Changed since the last checkpoint began.
+  size_t checkpoint_bytes = 0;  // Held by the checkpoint in progress.
+  size_t pending_load_count = 0;
+  uint64_t hit_count = 0;
+  uint64_t load_count = 0;
+  // Net growth of the stored keys and values. A write of an uncached key counts it as absent.
+  int64_t net_written_bytes = 0;
+};
+
+// One reactor's bounded, scan-resistant write-back cache of an engine. Not thread-safe, and no call
+// blocks. As in the engine, an empty value stands for an absent key.
+//
+// Eviction runs in callbacks of its own and skips dirty values. A returned view is therefore valid
+// until its key is written or the caller returns to the reactor.
+class Cache {
+ public:
+  // Loads run in batches on `load_executor`; `on_loaded` runs after each batch. A failed load stops
+  // the node.
+  Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
+        size_t capacity_bytes, Callback<> on_loaded);
+  ~Cache();
+
+  // Returns the value, or starts a load (one at a time for each key) and returns nullopt. A clean
+  // value whose load or write began before `min_generation` counts as uncached.
+  std::optional<std::string_view> find(std::string_view key, CacheGeneration min_generation);
+
+  // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
+  void prefetch(std::span<const std::string_view> keys);
+
+  // Resizes a value, keeps its leading bytes and returns it for modification. find() must have
+  // returned the value, or put() set it, since the caller last returned to the reactor.
+  std::span<char> edit(std::string_view key, size_t size_bytes);
+
+  // Sets a value whether or not it is cached. Supersedes a load in progress.
+  void put(std::string_view key, std::string_view value);
+
+  // Like put(), and get_ordered_writes() reports the key until the engine holds this write.
+  void put_ordered(std::string_view key, std::string_view value);
+
+  // Returns the current values of the first `limit` such keys in `range`, deletions included.
+  std::map<std::string, std::string> get_ordered_writes(const KeyRange& range, size_t limit) const;
+
+  // Starts and returns a new generation. The first generation is zero.
+  CacheGeneration advance_generation();
+
+  // Freezes the dirty values in constant time; a later write copies its value first. One checkpoint
+  // runs at a time. Call finish_checkpoint() once the engine holds the values.
+  DirtySet& begin_checkpoint();
+  void finish_checkpoint();
+
+  const CacheStatistics& get_statistics() const;
+};
+
+}  // namespace hivegraph::storage

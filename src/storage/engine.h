@@ -1,0 +1,59 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/key_range.h"
+#include "base/status.h"
+
+namespace hivegraph::storage {
+
+// Returns false to end the scan. The views are valid during the call.
+using ScanVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
+
+// An immutable view of an engine. Thread-safe.
+class EngineSnapshot {
+ public:
+  virtual ~EngineSnapshot() = default;
+
+  // Visits the keys of `range` in ascending order.
+  virtual absl::Status scan(const KeyRange& range, ScanVisitor visit) const = 0;
+};
+
+// Stages one atomic batch of any size in bounded memory. Destroying it before commit() discards
+// the batch. One thread at a time may use it.
+class BatchWriter {
+ public:
+  virtual ~BatchWriter() = default;
+
+  // Keys must be strictly ascending. An empty value deletes the key.
+  virtual absl::Status put(std::string_view key, std::string_view value) = 0;
+
+  // Deletes the keys that `range` holds before this batch. Allowed at any time before commit().
+  virtual absl::Status delete_range(const KeyRange& range) = 0;
+
+  // Makes the whole batch visible and durable.
+  virtual absl::Status commit() = 0;
+};
+
+// A node's sorted local store. Values are never empty: an empty value stands for an absent key.
+// Thread-safe. Calls block, so reactors must not make them. Corruption yields DataLoss.
+class Engine {
+ public:
+  virtual ~Engine() = default;
+
+  // Calls `visit` once for each key, in any order.
+  virtual absl::Status get_values(
+      std::span<const std::string_view> keys,
+      absl::FunctionRef<void(size_t key_index, std::string_view value)> visit) = 0;
+
+  // These two calls do not block. Their results must not outlive the engine.
+  virtual std::shared_ptr<const EngineSnapshot> create_snapshot() = 0;
+  virtual std::unique_ptr<BatchWriter> create_batch() = 0;
+};
+
+}  // namespace hivegraph::storage
