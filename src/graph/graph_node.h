@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "graph/graph_options.h"
+#include "graph/graph_service.h"
+#include "kv/router.h"
+#include "kv/state_machine.h"
+
+namespace hivegraph::graph {
+
+// The graph layer of one node. Construct it before the key-value layer, which needs its state
+// machine factory, and destroy it after the runtime has stopped and before the runtime is
+// destroyed. It may be destroyed before or after the key-value layer.
+class GraphNode {
+ public:
+  GraphNode(size_t reactor_count, const GraphOptions& options);
+  ~GraphNode();
+
+  // For the key space `key_space_prefix`.
+  kv::StateMachineFactory get_state_machine_factory();
+
+  // Call it once for each reactor, before a replica of that reactor serves.
+  GraphService& create_service(Reactor& reactor, kv::Router& router, rpc::Endpoint& endpoint);
+  GraphService& get_service(size_t reactor_index);
+
+ private:
+  struct ReactorState;
+  std::vector<std::unique_ptr<ReactorState>> reactors_;
+};
+
+// Returns the `shard_count` - 1 keys that divide the graph key space evenly, in ascending order.
+std::vector<std::string> get_initial_split_keys(size_t shard_count);
+
+}  // namespace hivegraph::graph

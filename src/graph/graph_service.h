@@ -1,0 +1,158 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "base/types.h"
+#include "graph/types.h"
+
+namespace hivegraph::graph {
+
+inline constexpr size_t max_properties_size_bytes = 64 * kibibyte;
+inline constexpr uint32_t max_page_limit = 10'000;
+// A page with properties ends at the link with which they reach this size.
+inline constexpr size_t max_page_properties_size_bytes = 4 * mebibyte;
+inline constexpr size_t max_exists_neighbor_count = 1000;
+inline constexpr uint32_t max_scan_range_count = 1024;
+inline constexpr size_t max_bulk_edge_count = 16'384;
+
+// The result, and any memory that it points to, is valid during the call.
+template <typename T>
+using ResultCallback = Callback<const absl::StatusOr<T>&>;
+
+struct EdgeValue {
+  uint64_t time_ms = 0;
+  std::string_view properties;
+};
+
+struct BulkEdge {
+  VertexId source{};
+  VertexId target{};
+  uint64_t time_ms = 0;
+};
+
+struct PageRequest {
+  ListId list;
+  LinkRange range;  // From LinkRange::from_times() or decode_cursor().
+  uint32_t limit = 100;
+  bool with_properties = false;
+};
+
+struct Page {
+  LinkSpan oldest_first_links;
+  // Newest first, like get_link(). Empty unless properties were requested.
+  std::span<const std::string_view> properties;
+  // The rest of the scan, for encode_cursor(), or nullopt at its end.
+  std::optional<LinkRange> remaining_range;
+
+  size_t size() const { return oldest_first_links.size(); }
+  // Index 0 is the newest link.
+  Link get_link(size_t index) const { return oldest_first_links[size() - 1 - index]; }
+};
+
+struct SubPartition {
+  ShardId shard{};
+  uint64_t link_count = 0;
+  NodeId leader{};
+  std::vector<NodeId> replicas;
+};
+
+struct VertexPageRequest {
+  EdgeType type{};
+  Direction direction{};
+  uint64_t cursor = 0;  // Zero starts an enumeration.
+  uint32_t limit = 1000;
+  // Restricts the enumeration to one of `partition_count` equal intervals of the hash space.
+  uint32_t partition_index = 0;
+  uint32_t partition_count = 1;
+};
+
+struct VertexPage {
+  std::vector<VertexId> vertices;  // Can be short or empty before the end.
+  uint64_t next_cursor = 0;        // Zero at the end.
+};
+
+struct HotList {
+  ListId list;
+  double reads_per_second = 0;
+  uint32_t relay_count = 0;
+};
+
+// Totals of one reactor since the node started.
+struct GraphStatistics {
+  uint64_t coalesced_read_count = 0;  // Reads answered by the fetch of another read.
+  uint64_t relayed_fetch_count = 0;   // Fetches sent through a relay.
+  uint64_t relay_timeout_count = 0;
+  uint64_t intent_wait_count = 0;     // Times that a read waited for the outcome of an intent.
+  uint64_t aborted_intent_count = 0;  // Intents finalized as not committed.
+  uint64_t delayed_write_count = 0;   // Writes queued behind an intent or a stalled shard.
+};
+
+// One reactor's interface to the graph. Not thread-safe.
+//
+// Every operation copies its arguments. Its callback runs exactly once, never inside the call, and
+// at most 20 ms after the deadline. Arguments beyond the limits above give InvalidArgument; see
+// base/status.h for the other errors. Reads are linearizable unless stated otherwise.
+class GraphService {
+ public:
+  virtual ~GraphService() = default;
+
+  // Returns whether the edge was created. If it exists, `properties` (when given) replace its
+  // properties and `time_ms` is ignored. A write never takes effect after its deadline.
+  virtual void add_edge(const EdgeId& edge, uint64_t time_ms,
+                        std::optional<std::string_view> properties, MonotonicTime deadline,
+                        ResultCallback<bool> on_done) = 0;
+
+  // Returns whether the edge existed.
+  virtual void remove_edge(const EdgeId& edge, MonotonicTime deadline,
+                           ResultCallback<bool> on_done) = 0;
+
+  // Adds edges at bulk priority and returns how many were created. Of duplicates the first wins.
+  // After an error any subset may have been added, each edge in both directions or neither.
+  virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
+                         ResultCallback<uint64_t> on_done) = 0;
+
+  virtual void get_edge(const EdgeId& edge, MonotonicTime deadline,
+                        ResultCallback<std::optional<EdgeValue>> on_done) = 0;
+
+  // Returns 0 or 1 for each neighbor. Each element is linearizable by itself.
+  virtual void check_edges(const ListId& list, std::span<const VertexId> neighbors,
+                           MonotonicTime deadline,
+                           ResultCallback<std::span<const uint8_t>> on_done) = 0;
+
+  virtual void read_page(const PageRequest& request, MonotonicTime deadline,
+                         ResultCallback<Page> on_done) = 0;
+
+  // The degree of a split list can be GraphOptions::degree_reuse_duration old.
+  virtual void get_degree(const ListId& list, MonotonicTime deadline,
+                          ResultCallback<uint64_t> on_done) = 0;
+
+  // Returns 1 to `range_count` disjoint ranges of similar size that cover the list, newest first.
+  virtual void get_scan_ranges(const ListId& list, uint32_t range_count, MonotonicTime deadline,
+                               ResultCallback<std::vector<LinkRange>> on_done) = 0;
+
+  // Returns the sub-partitions, newest first.
+  virtual void locate_list(const ListId& list, MonotonicTime deadline,
+                           ResultCallback<std::vector<SubPartition>> on_done) = 0;
+
+  // Returns exactly once each vertex whose list is non-empty throughout the enumeration. It can
+  // also return a vertex whose list is split and empty.
+  virtual void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
+                             ResultCallback<VertexPage> on_done) = 0;
+
+  // Makes the index entry and both links of `edge` agree, given that one of its lists holds it with
+  // `time_ms`. The edge is restored with that time, unless the index has another time, in which
+  // case the links with `time_ms` are removed. For use after a shard has lost data.
+  virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+                           Callback<const absl::Status&> on_done) = 0;
+
+  // Returns the lists that this reactor's callers read most, hottest first.
+  virtual std::vector<HotList> get_hot_lists(size_t max_list_count) = 0;
+  virtual GraphStatistics get_statistics() const = 0;
+};
+
+}  // namespace hivegraph::graph
