@@ -1,0 +1,23 @@
+// Registration of subcommands, and the options that they share.
+#pragma once
+
+#include <absl/status/status.h>
+
+#include <CLI/CLI.hpp>
+#include <functional>
+#include <string>
+
+#include "hivegraph/client.h"
+
+namespace hivegraph::cli {
+
+// Adds a subcommand that calls `run` after parsing, and returns it so that options can be added.
+// `run` should own the variables bound to those options. If it returns an error or throws, the
+// program prints the message and exits with status 1.
+CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
+                      std::function<absl::Status()> run);
+
+// Adds --address, --user, --password-file and the TLS options. Parsing stores them in `options`.
+void add_connection_options(CLI::App& command, client::ClientOptions& options);
+
+}  // namespace hivegraph::cli

@@ -1,0 +1,2 @@
+add_layer(client DEPENDS external_openssl)
+target_include_directories(hivegraph_client PUBLIC include)

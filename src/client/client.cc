@@ -1,0 +1,155 @@
+#include "hivegraph/client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+#include <optional>
+#include <thread>
+
+#include "client/connection.h"
+#include "client/resp.h"
+
+namespace hivegraph::client {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+// Exponential backoff whose timeout counts from the first failure.
+class Backoff {
+ public:
+  // Returns false, without sleeping, once `timeout` has passed.
+  bool wait_before_retry(std::chrono::milliseconds timeout) {
+    if (!deadline_) deadline_ = Clock::now() + timeout;
+    if (Clock::now() >= *deadline_) return false;
+    std::this_thread::sleep_for(delay_);
+    delay_ = std::min(2 * delay_, std::chrono::milliseconds(500));
+    return true;
+  }
+
+ private:
+  std::optional<Clock::time_point> deadline_;
+  std::chrono::milliseconds delay_{5};
+};
+
+bool has_error(const Reply& reply, ErrorCode code) {
+  return reply.type == ReplyType::Error && parse_error_code(reply.text) == code;
+}
+
+bool is_refusal(const Reply& reply) {
+  return has_error(reply, ErrorCode::Unavailable) || has_error(reply, ErrorCode::Overloaded);
+}
+
+bool should_retry(const Reply& reply, Retry retry) {
+  return (retry != Retry::Never && is_refusal(reply)) ||
+         (retry == Retry::Always && has_error(reply, ErrorCode::Indeterminate));
+}
+
+Reply create_error_reply(std::string_view prefix, std::string_view message) {
+  return {.type = ReplyType::Error, .text = fmt::format("{} {}", prefix, message)};
+}
+
+// A refused retry does not prove that an earlier attempt with an unknown outcome was not applied.
+void record_attempt(Reply attempt, Reply& reply) {
+  if (has_error(reply, ErrorCode::Indeterminate) && is_refusal(attempt)) {
+    reply = create_error_reply("INDETERMINATE retry failed:", attempt.text);
+  } else {
+    reply = std::move(attempt);
+  }
+}
+
+// Waits for one reply even without credentials, because a paused process still accepts connections.
+void authenticate(Connection& connection, const ClientOptions& options) {
+  std::string request;
+  append_command(
+      options.user.empty() ? Command{"PING"} : Command{"AUTH", options.user, options.password},
+      request);
+  connection.send_requests(std::move(request));
+  connection.receive_reply(options.connect_timeout).throw_if_error();
+}
+
+}  // namespace
+
+Client::Client(ClientOptions options) : options_(std::move(options)) {
+  if (options_.addresses.empty()) {
+    throw Error(ErrorCode::InvalidRequest, "addresses must not be empty");
+  }
+}
+
+Client::Client(Client&& other) noexcept = default;
+Client& Client::operator=(Client&& other) noexcept = default;
+Client::~Client() = default;
+
+Reply Client::execute(const Command& command, Retry retry) {
+  Reply reply = std::move(execute_pipeline({&command, 1}, retry).front());
+  reply.throw_if_error();
+  return reply;
+}
+
+std::vector<Reply> Client::execute_pipeline(std::span<const Command> commands, Retry retry) {
+  std::vector<Reply> replies(commands.size());
+  std::vector<size_t> pending_indexes(commands.size());
+  std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
+  Backoff backoff;
+  while (!pending_indexes.empty()) {
+    exchange(commands, pending_indexes, replies);
+    const auto is_finished = [&](size_t index) { return !should_retry(replies[index], retry); };
+    if (std::erase_if(pending_indexes, is_finished) > 0) backoff = {};
+    if (pending_indexes.empty() || !backoff.wait_before_retry(options_.retry_timeout)) break;
+    // This node may be the one that is partitioned from the majority.
+    if (connection_ && !has_error(replies[pending_indexes.front()], ErrorCode::Overloaded)) {
+      select_next_address();
+    }
+  }
+  return replies;
+}
+
+void Client::exchange(std::span<const Command> commands, std::span<const size_t> indexes,
+                      std::vector<Reply>& replies) {
+  std::string requests;
+  for (const size_t index : indexes) {
+    if (commands[index].empty()) throw Error(ErrorCode::InvalidRequest, "command is empty");
+    append_command(commands[index], requests);
+  }
+  std::string_view failure_prefix = "UNAVAILABLE";
+  try {
+    if (!connection_ || !connection_->is_open()) connect();
+    failure_prefix = "INDETERMINATE";
+    connection_->send_requests(std::move(requests));
+    for (; !indexes.empty(); indexes = indexes.subspan(1)) {
+      record_attempt(connection_->receive_reply(options_.reply_timeout), replies[indexes.front()]);
+    }
+  } catch (const Error& error) {
+    select_next_address();
+    if (error.get_code() != ErrorCode::Unreachable || !has_connected_) throw;
+    for (const size_t index : indexes) {
+      record_attempt(create_error_reply(failure_prefix, error.what()), replies[index]);
+    }
+  }
+}
+
+void Client::connect() {
+  std::vector<std::string> failures;
+  while (failures.size() < options_.addresses.size()) {
+    try {
+      connection_ = open_connection(options_.addresses[address_index_], options_);
+      authenticate(*connection_, options_);
+      has_connected_ = true;
+      return;
+    } catch (const Error& error) {
+      const ErrorCode code = error.get_code();
+      if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) throw;
+      failures.emplace_back(error.what());
+      select_next_address();
+    }
+  }
+  throw Error(ErrorCode::Unreachable,
+              fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
+}
+
+void Client::select_next_address() {
+  connection_.reset();
+  address_index_ = (address_index_ + 1) % options_.addresses.size();
+}
+
+}  // namespace hivegraph::client

@@ -1,0 +1,86 @@
+// A blocking client that sends raw commands to a Hivegraph cluster. See graph.h for typed calls.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "hivegraph/reply.h"
+
+namespace hivegraph::client {
+
+struct TlsOptions {
+  // Implied by any of the files.
+  bool enabled = false;
+  // PEM file of the authorities that may sign a node's certificate. Empty means the system's.
+  std::string ca_file;
+  // Optional client certificate and its private key, in PEM format.
+  std::string certificate_file;
+  std::string key_file;
+};
+
+struct ClientOptions {
+  // Client ports as HOST:PORT. The first reachable one is used, and the next after a failure.
+  std::vector<std::string> addresses = {"127.0.0.1:7400"};
+  // AUTH is sent if `user` is not empty.
+  std::string user;
+  std::string password;
+  TlsOptions tls;
+  // For each address; covers the TLS handshake and the node's first reply.
+  std::chrono::milliseconds connect_timeout = std::chrono::seconds(3);
+  // For each reply. A live node replies within 5 s.
+  std::chrono::milliseconds reply_timeout = std::chrono::seconds(10);
+  // How long failed commands are retried while none of them succeeds.
+  std::chrono::milliseconds retry_timeout = std::chrono::seconds(15);
+};
+
+// A command's name and arguments.
+using Command = std::vector<std::string>;
+
+enum class Retry : uint8_t {
+  Never,
+  // After errors that guarantee that the command was not applied.
+  IfNotApplied,
+  // After an unknown outcome too. For reads, and for writes that may be applied twice.
+  Always,
+};
+
+class Connection;
+
+// Holds one connection, opened on first use. Not thread-safe: use one Client per thread.
+// Functions throw Error. If no address has ever been reachable, they throw without retrying.
+class Client {
+ public:
+  explicit Client(ClientOptions options = {});
+  Client(Client&& other) noexcept;
+  Client& operator=(Client&& other) noexcept;
+  ~Client();
+
+  const ClientOptions& get_options() const { return options_; }
+
+  // Returns the reply to `command`. An error reply is thrown.
+  Reply execute(const Command& command, Retry retry = Retry::IfNotApplied);
+
+  // Pipelines `commands` and returns their replies in order. Error replies are returned, and a
+  // command that a failed connection left unanswered gets an INDETERMINATE reply. Only failed
+  // commands are retried, so use Retry::Never for writes whose order matters.
+  std::vector<Reply> execute_pipeline(std::span<const Command> commands,
+                                      Retry retry = Retry::Never);
+
+ private:
+  void connect();
+  // Sends the commands at `indexes` once, and stores their replies at the same indexes.
+  void exchange(std::span<const Command> commands, std::span<const size_t> indexes,
+                std::vector<Reply>& replies);
+  void select_next_address();
+
+  ClientOptions options_;
+  size_t address_index_ = 0;
+  bool has_connected_ = false;
+  std::unique_ptr<Connection> connection_;
+};
+
+}  // namespace hivegraph::client
