@@ -1,7 +1,10 @@
 #pragma once
 
+#include <memory>
 #include <string_view>
+#include <vector>
 
+#include "kv/leader_finder.h"
 #include "kv/request.h"
 #include "kv/route_table.h"
 #include "rpc/endpoint.h"
@@ -33,10 +36,46 @@ class Router {
                     ResponseCallback on_response);
 
   // Adds a hint. Redirects and local replicas add theirs unprompted.
-  void update_route(const Route& route);
-  const RouteTable& get_routes() const;
+  void update_route(const Route& route) { routes_.update_route(route); }
+  const RouteTable& get_routes() const { return routes_; }
 
-  size_t get_pending_request_count() const;
+  size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
+
+ private:
+  struct PendingRequest {
+    // The index in `requests_` in the low half; the high half rises with each attempt.
+    uint64_t attempt_id = 0;
+    ResponseCallback on_response;  // Null if the element is free.
+    ByteBuffer key_and_payload;
+    RequestOptions options;
+    MonotonicTime start_time;
+    NodeId node{};  // The receiver of the current attempt, or zero if it has not been sent.
+    ShardId shard{};
+    uint16_t key_size_bytes = 0;
+    bool has_unanswered_attempt = false;
+
+    std::string_view get_key() const { return key_and_payload.view().substr(0, key_size_bytes); }
+  };
+
+  PendingRequest* find_request(uint64_t attempt_id);
+  // `was_redirected` keeps the request from returning to its last receiver without a search.
+  void start_attempt(PendingRequest& request, bool was_redirected = false);
+  void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
+  void fail_request(PendingRequest& request, absl::Status error);
+  void receive_redirect(std::string_view message);
+  // Resends the requests whose current attempt went to `node`, for any shard if `shard` is zero.
+  void resend_requests(NodeId node, ShardId shard);
+  void schedule_expiry(MonotonicTime deadline);
+  void expire_requests();
+
+  Reactor& reactor_;
+  rpc::Endpoint& endpoint_;
+  RouteTable routes_;
+  LeaderFinder leader_finder_;
+  std::vector<PendingRequest> requests_;
+  std::vector<uint32_t> free_indexes_;
+  std::unique_ptr<Timer> expiry_timer_;
+  MonotonicTime next_expiry_time_ = MonotonicTime::max();
 };
 
 }  // namespace hivegraph::kv

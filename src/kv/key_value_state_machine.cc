@@ -1,0 +1,112 @@
+#include "kv/key_value_state_machine.h"
+
+#include <absl/container/btree_map.h>
+
+#include "base/codec.h"
+
+namespace hivegraph::kv {
+namespace {
+
+bool is_condition_met(const KeyValueWrite& write, std::string_view stored_value) {
+  switch (write.operation) {
+    case KeyValueOperation::Put:
+      return true;
+    case KeyValueOperation::PutIfAbsent:
+      return stored_value.empty();
+    case KeyValueOperation::CompareAndSwap:
+      return !stored_value.empty() &&
+             stored_value.substr(value_marker_size_bytes) == write.expected_value;
+    case KeyValueOperation::Delete:
+      return !stored_value.empty();
+  }
+  return false;
+}
+
+class KeyValueStateMachine final : public StateMachine {
+ public:
+  explicit KeyValueStateMachine(Shard& shard) : shard_(shard) {}
+
+  void prefetch_commands(std::span<const std::string_view> commands) override {
+    for (const std::string_view command : commands) {
+      shard_.get_data().find(decode_trusted<KeyValueCommand>(command).write.key);
+    }
+  }
+
+  Progress apply_command(std::string_view bytes, const Responder* responder) override {
+    const auto command = decode_trusted<KeyValueCommand>(bytes);
+    const std::optional<std::string_view> stored_value = shard_.get_data().find(command.write.key);
+    if (!stored_value) return Progress::Blocked;
+
+    const ClusterTime shard_time = shard_.get_shard_time();
+    outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound({shard_time, 0}));
+    if (command.expiry < shard_time) {
+      if (responder) shard_.send_error(*responder, absl::UnavailableError("the deadline passed"));
+      return Progress::Done;
+    }
+    const auto [outcome, is_new] = outcomes_.try_emplace(
+        {command.expiry, command.nonce}, is_condition_met(command.write, *stored_value));
+    if (is_new && outcome->second) store_write(command.write);
+    if (responder) shard_.send_reply(*responder, encode(outcome->second));
+    return Progress::Done;
+  }
+
+  absl::Cord save_state() override { return absl::Cord(encode(outcomes_)); }
+  void load_state(std::string_view state) override { outcomes_ = decode_trusted<Outcomes>(state); }
+
+  // Outcomes do not record their keys, so both halves keep all of them until they expire.
+  Progress split(std::string_view /*key*/, StateMachine& right) override {
+    static_cast<KeyValueStateMachine&>(right).outcomes_ = outcomes_;
+    return Progress::Done;
+  }
+
+  Progress merge(StateMachine& right) override {
+    outcomes_.merge(static_cast<KeyValueStateMachine&>(right).outcomes_);
+    return Progress::Done;
+  }
+
+  Progress execute_read(const Request& request) override {
+    if (!request.payload.empty()) {
+      start_scan(request);
+      return Progress::Done;
+    }
+    const std::optional<std::string_view> value = shard_.get_data().find(request.key);
+    if (!value) return Progress::Blocked;
+    shard_.send_reply(request.responder, *value);
+    return Progress::Done;
+  }
+
+  void receive_write(const Request& request) override {
+    shard_.propose_command(request.payload, &request.responder);
+  }
+
+ private:
+  using Outcomes = absl::btree_map<std::pair<ClusterTime, uint64_t>, bool>;
+
+  void store_write(const KeyValueWrite& write) {
+    std::string value;
+    if (write.operation != KeyValueOperation::Delete) {
+      value.append(value_marker_size_bytes, '\0').append(write.value);
+    }
+    shard_.get_data().put_ordered(write.key, value);
+  }
+
+  void start_scan(const Request& request) {
+    const auto scan = decode_trusted<KeyValueScan>(request.payload);
+    shard_.scan_keys(
+        {.range = {std::string(request.key), std::string(scan.end)}, .max_row_count = scan.limit},
+        [this, responder = request.responder](const ScanResult& result) {
+          shard_.send_reply(responder, encode(result));
+        });
+  }
+
+  Shard& shard_;
+  Outcomes outcomes_;
+};
+
+}  // namespace
+
+std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard) {
+  return std::make_unique<KeyValueStateMachine>(shard);
+}
+
+}  // namespace hivegraph::kv

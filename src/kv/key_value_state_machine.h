@@ -1,0 +1,44 @@
+// The shard side of KeyValueService, and the messages between the two.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string_view>
+
+#include "kv/state_machine.h"
+
+namespace hivegraph::kv {
+
+enum class KeyValueOperation : uint8_t {
+  Put,
+  PutIfAbsent,
+  CompareAndSwap,  // Condition: the key holds `expected_value`.
+  Delete,          // Condition: the key exists.
+};
+
+struct KeyValueWrite {
+  KeyValueOperation operation = KeyValueOperation::Put;
+  std::string_view key;
+  std::string_view value;
+  std::string_view expected_value;
+};
+
+struct KeyValueCommand {
+  // Together these identify the request, whose outcome is kept until its expiry.
+  ClusterTime expiry;
+  uint64_t nonce = 0;
+  KeyValueWrite write;
+};
+
+// The payload of a scan from the request's key. A read without a payload gets that one key.
+struct KeyValueScan {
+  std::string_view end;
+  uint64_t limit = 0;
+};
+
+// Stored values and replies start with this many bytes, because an empty one means an absent key.
+inline constexpr size_t value_marker_size_bytes = 1;
+
+std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard);
+
+}  // namespace hivegraph::kv

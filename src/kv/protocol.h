@@ -1,0 +1,98 @@
+// The messages between routers and stores.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "kv/descriptor.h"
+#include "kv/request.h"
+
+namespace hivegraph::kv {
+
+namespace message_types {
+inline constexpr rpc::MessageType request{16};          // RequestHeader, key, payload
+inline constexpr rpc::MessageType reply{17};            // Attempt ID, payload
+inline constexpr rpc::MessageType error{18};            // ErrorReply
+inline constexpr rpc::MessageType redirect{19};         // Redirect
+inline constexpr rpc::MessageType serving_stopped{20};  // ShardId
+inline constexpr rpc::MessageType leader_query{21};     // LeaderQuery
+inline constexpr rpc::MessageType leader_report{22};    // LeaderReport
+inline constexpr rpc::MessageType raft{23};
+inline constexpr rpc::MessageType replica_removed{24};
+inline constexpr rpc::MessageType snapshot_chunk{25};
+inline constexpr rpc::MessageType checksum_report{26};
+}  // namespace message_types
+
+struct RequestHeader {
+  uint64_t attempt_id;
+  ShardId shard;
+  uint16_t key_size_bytes;
+  uint16_t timeout_ms;
+  RequestKind kind;
+  Priority priority;
+  bool is_retry;
+  uint8_t reserved = 0;
+};
+
+// A request message and its envelope. The views point into the message.
+struct ReceivedRequest {
+  Request request;
+  ShardId shard;
+  RequestKind kind;
+  MonotonicTime arrival_time;
+  MonotonicTime deadline;
+  std::string_view message;
+};
+
+inline ReceivedRequest parse_request(rpc::Address source, std::string_view message,
+                                     MonotonicTime arrival_time) {
+  ByteReader reader(message);
+  const auto header = reader.read_value<RequestHeader>();
+  const std::string_view key = reader.read_bytes(header.key_size_bytes);
+  return {.request = {.key = key,
+                      .payload = reader.get_remaining(),
+                      .responder = {source, header.attempt_id},
+                      .priority = header.priority,
+                      .is_retry = header.is_retry},
+          .shard = header.shard,
+          .kind = header.kind,
+          .arrival_time = arrival_time,
+          .deadline = arrival_time + std::chrono::milliseconds(header.timeout_ms),
+          .message = message};
+}
+
+struct ErrorReply {
+  uint64_t attempt_id = 0;
+  absl::StatusCode code = absl::StatusCode::kInternal;
+  std::string message;
+};
+
+// The attempt had no effect. `route` is the sender's best hint for the request's key.
+struct Redirect {
+  uint64_t attempt_id = 0;
+  std::optional<Route> route;
+};
+
+struct LeaderQuery {
+  ShardId shard{};
+  std::string key;
+};
+
+struct LeaderReport {
+  ShardId shard{};
+  bool is_leader = false;
+  std::optional<Route> route;  // For the query's key.
+};
+
+inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
+                            size_t size_bytes) {
+  return store_value(endpoint.allocate_message(responder.address, message_types::reply,
+                                               sizeof(responder.attempt_id) + size_bytes),
+                     responder.attempt_id);
+}
+
+void send_error(rpc::Endpoint& endpoint, const Responder& responder, const absl::Status& error);
+
+}  // namespace hivegraph::kv

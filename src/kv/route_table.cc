@@ -1,0 +1,61 @@
+#include "kv/route_table.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/bytes.h"
+
+namespace hivegraph::kv {
+
+template <typename String>
+RouteTable::Bound<String> RouteTable::make_bound(std::string_view key) {
+  uint64_t prefix = 0;
+  if (key.size() >= sizeof(prefix)) {
+    prefix = load_value<uint64_t>(key.data());
+  } else {
+    store_bytes(reinterpret_cast<char*>(&prefix), key);
+  }
+  return {__builtin_bswap64(prefix), String(key)};
+}
+
+void RouteTable::insert_boundary(std::string_view key) {
+  const auto covering = intervals_.lower_bound(make_bound<std::string_view>(key));
+  auto route = covering == intervals_.end() ? nullptr : covering->second;
+  intervals_.emplace(make_bound<std::string>(key), std::move(route));
+}
+
+bool RouteTable::update_route(const Route& route) {
+  const KeyRange& range = route.descriptor.range;
+  insert_boundary(range.start);
+  insert_boundary(range.end);
+  const auto shared_route = std::make_shared<const Route>(route);
+  bool is_newer = false;
+  auto previous = intervals_.find(make_bound<std::string_view>(range.start));
+  while (previous->first.key <= range.end) {
+    const auto interval = std::next(previous);
+    if (interval == intervals_.end()) break;
+    if (interval->first.key <= range.end &&
+        (!interval->second || route.is_newer_than(*interval->second))) {
+      interval->second = shared_route;
+      is_newer = true;
+    }
+    // Joins the intervals of one route, so that obsolete boundaries do not accumulate.
+    previous = previous->second == interval->second ? intervals_.erase(previous) : interval;
+  }
+  return is_newer;
+}
+
+const Route* RouteTable::find_route(std::string_view key) const {
+  const auto interval = intervals_.upper_bound(make_bound<std::string_view>(key));
+  return interval == intervals_.end() ? nullptr : interval->second.get();
+}
+
+std::vector<Route> RouteTable::list_routes() const {
+  std::vector<Route> routes;
+  absl::flat_hash_set<const Route*> listed_routes;
+  for (const auto& [end, route] : intervals_) {
+    if (route && listed_routes.insert(route.get()).second) routes.push_back(*route);
+  }
+  return routes;
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,182 @@
+#include "kv/router.h"
+
+#include <limits>
+
+#include "base/codec.h"
+#include "kv/protocol.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr uint64_t attempt_increment = uint64_t{1} << 32;
+constexpr Duration min_expiry_interval = 10ms;
+constexpr size_t max_pooled_buffer_size_bytes = 256;
+
+uint16_t get_timeout_ms(Duration timeout) {
+  return static_cast<uint16_t>(
+      std::clamp<int64_t>(timeout / 1ms + 1, 0, std::numeric_limits<uint16_t>::max()));
+}
+
+}  // namespace
+
+Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
+    : reactor_(reactor),
+      endpoint_(endpoint),
+      leader_finder_(reactor, endpoint, routes_,
+                     [this](uint64_t attempt_id) {
+                       if (PendingRequest* request = find_request(attempt_id)) {
+                         start_attempt(*request);
+                       }
+                     }),
+      expiry_timer_(reactor.create_timer([this] { expire_requests(); })) {
+  endpoint.set_message_handler(message_types::reply, [this](rpc::Address, std::string_view bytes) {
+    ByteReader reader(bytes);
+    if (PendingRequest* request = find_request(reader.read_value<uint64_t>())) {
+      complete_request(*request, reader.get_remaining());
+    }
+  });
+  endpoint.set_message_handler(message_types::error, [this](rpc::Address, std::string_view bytes) {
+    const auto error = decode_trusted<ErrorReply>(bytes);
+    if (PendingRequest* request = find_request(error.attempt_id)) {
+      fail_request(*request, absl::Status(error.code, error.message));
+    }
+  });
+  endpoint.set_message_handler(
+      message_types::redirect,
+      [this](rpc::Address, std::string_view bytes) { receive_redirect(bytes); });
+  endpoint.set_message_handler(message_types::serving_stopped,
+                               [this](rpc::Address source, std::string_view bytes) {
+                                 resend_requests(source.node, decode_trusted<ShardId>(bytes));
+                               });
+  endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
+    if (event == rpc::PeerEvent::Down) resend_requests(node, ShardId{});
+  });
+}
+
+void Router::send_request(std::string_view key, std::string_view payload,
+                          const RequestOptions& options, ResponseCallback on_response) {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(static_cast<uint32_t>(requests_.size()));
+    requests_.push_back({.attempt_id = requests_.size()});
+  }
+  PendingRequest& request = requests_[free_indexes_.back()];
+  free_indexes_.pop_back();
+  request.on_response = std::move(on_response);
+  request.key_and_payload.resize(key.size() + payload.size());
+  store_bytes(store_bytes(request.key_and_payload.data(), key), payload);
+  request.options = options;
+  request.start_time = reactor_.get_time();
+  request.key_size_bytes = static_cast<uint16_t>(key.size());
+  request.has_unanswered_attempt = false;
+  schedule_expiry(options.deadline);
+  start_attempt(request);
+}
+
+Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
+  const auto index = static_cast<uint32_t>(attempt_id);
+  if (index >= requests_.size() || requests_[index].attempt_id != attempt_id) return nullptr;
+  return &requests_[index];
+}
+
+void Router::start_attempt(PendingRequest& request, bool was_redirected) {
+  const Route* route = routes_.find_route(request.get_key());
+  const ShardId shard = route ? route->descriptor.id : ShardId{};
+  const NodeId leader = route ? route->leader : NodeId{};
+  const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
+  request.attempt_id += attempt_increment;
+  request.shard = shard;
+  if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
+      endpoint_.is_peer_down(leader)) [[unlikely]] {
+    request.node = NodeId{};
+    if (!leader_finder_.wait_for_leader(shard, request.get_key(), request.attempt_id,
+                                        request.start_time)) {
+      request.options.deadline = reactor_.get_time();
+      schedule_expiry(request.options.deadline + 1ms);
+    }
+    return;
+  }
+  request.node = leader;
+  const RequestHeader header{
+      .attempt_id = request.attempt_id,
+      .shard = shard,
+      .key_size_bytes = request.key_size_bytes,
+      .timeout_ms = get_timeout_ms(request.options.deadline - reactor_.get_time()),
+      .kind = request.options.kind,
+      .priority = request.options.priority,
+      .is_retry = request.has_unanswered_attempt};
+  char* message =
+      endpoint_.allocate_message({leader, route->descriptor.lane}, message_types::request,
+                                 sizeof(header) + request.key_and_payload.size());
+  store_bytes(store_value(message, header), request.key_and_payload.view());
+}
+
+void Router::complete_request(PendingRequest& request,
+                              const absl::StatusOr<std::string_view>& response) {
+  // The callback can send requests, which reuse this element or reallocate `requests_`.
+  ResponseCallback on_response = std::exchange(request.on_response, nullptr);
+  request.attempt_id += attempt_increment;
+  request.node = NodeId{};
+  if (request.key_and_payload.capacity() > max_pooled_buffer_size_bytes) {
+    request.key_and_payload = {};
+  }
+  free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id));
+  on_response(response);
+}
+
+void Router::fail_request(PendingRequest& request, absl::Status error) {
+  if (request.options.kind == RequestKind::Write && request.has_unanswered_attempt &&
+      (absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
+    error = absl::UnknownError(error.message());
+  }
+  complete_request(request, std::move(error));
+}
+
+void Router::receive_redirect(std::string_view message) {
+  const auto redirect = decode_trusted<Redirect>(message);
+  if (redirect.route) routes_.update_route(*redirect.route);
+  if (PendingRequest* request = find_request(redirect.attempt_id)) {
+    start_attempt(*request, /*was_redirected=*/true);
+  }
+}
+
+void Router::resend_requests(NodeId node, ShardId shard) {
+  for (PendingRequest& request : requests_) {
+    if (request.node != node) continue;
+    // A leader answers its administrative requests even after it has stopped serving.
+    if (shard != ShardId{} &&
+        (request.shard != shard || request.options.kind == RequestKind::Admin)) {
+      continue;
+    }
+    request.has_unanswered_attempt = true;
+    start_attempt(request);
+  }
+}
+
+void Router::schedule_expiry(MonotonicTime deadline) {
+  if (deadline >= next_expiry_time_) [[likely]]
+    return;
+  next_expiry_time_ = deadline;
+  expiry_timer_->schedule_at(deadline);
+}
+
+void Router::expire_requests() {
+  const MonotonicTime now = reactor_.get_time();
+  next_expiry_time_ = MonotonicTime::max();
+  const size_t request_count = requests_.size();
+  for (size_t index = 0; index < request_count; ++index) {
+    PendingRequest& request = requests_[index];
+    if (!request.on_response) continue;
+    if (request.options.deadline > now) {
+      schedule_expiry(std::max(request.options.deadline, now + min_expiry_interval));
+      continue;
+    }
+    const bool is_sent = request.node != NodeId{};
+    request.has_unanswered_attempt |= is_sent;
+    fail_request(request,
+                 absl::UnavailableError(fmt::format(
+                     "shard {} {}", request.shard,
+                     is_sent ? "did not answer before the deadline" : "has no reachable leader")));
+  }
+}
+
+}  // namespace hivegraph::kv
