@@ -1,0 +1,96 @@
+// The operations behind the operator's commands.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/node_record.h"
+#include "kv/shard_admin.h"
+
+namespace hivegraph::cluster {
+
+struct NodeStatus {
+  NodeRecord record;
+  bool is_live = false;  // It answered this request.
+  uint64_t replica_count = 0;
+  uint64_t leader_count = 0;
+  uint64_t size_bytes = 0;         // Of its replicas.
+  double requests_per_second = 0;  // Of the shards that it leads.
+};
+
+struct ShardReport {
+  // The leader's status. For an unavailable shard, only the newest known route, without a leader.
+  kv::ShardStatus status;
+  bool is_available = false;  // It has a leader and a live majority.
+  // Fewer voters than the replication factor are live and up to date.
+  bool is_under_replicated = false;
+};
+
+struct ClusterStatus {
+  uint64_t cluster_id = 0;
+  uint32_t replication_factor = 0;
+  std::vector<NodeStatus> nodes;    // Ordered by client address. Excludes removed nodes.
+  std::vector<ShardReport> shards;  // In key order.
+  uint64_t unavailable_shard_count = 0;
+  uint64_t under_replicated_shard_count = 0;
+};
+
+struct ReplicaComparison {
+  uint64_t shard_count = 0;
+  std::vector<kv::ShardDescriptor> divergent_shards;
+};
+
+template <typename T>
+using ResultCallback = Callback<absl::StatusOr<T>>;
+using StatusCallback = Callback<absl::Status>;
+
+// Belongs to one reactor, on which every completion runs, exactly once and never inside the call.
+// Until the cluster is initialized, every other operation fails with FailedPrecondition. A `node`
+// parameter is a client address, a peer address or a decimal node ID.
+class Administration {
+ public:
+  virtual ~Administration() = default;
+
+  // Creates a cluster of all the nodes that have discovered each other, and completes when it
+  // serves. Returns AlreadyExists if there is one. Returns Unavailable, naming the failure domains
+  // found, while there are too few: the caller prints the message and calls again.
+  virtual void initialize_cluster(uint32_t replication_factor, StatusCallback on_done) = 0;
+
+  // Asks every node, so the result is current and does not depend on the metadata shard. Takes up
+  // to about 1 s if a node is silent.
+  virtual void get_status(ResultCallback<ClusterStatus> on_done) = 0;
+
+  // Marks a node as decommissioning and returns the number of replicas that it still has. Call it
+  // again until the result is zero, at which point the node is removed. Returns FailedPrecondition
+  // if too few failure domains would remain.
+  virtual void decommission_node(std::string node, ResultCallback<uint64_t> on_done) = 0;
+
+  // Returns the shards with a replica on `node` that have no up-to-date majority without it.
+  virtual void list_dependent_shards(std::string node,
+                                     ResultCallback<std::vector<ShardId>> on_done) = 0;
+
+  // An empty `split_key` selects the median.
+  virtual void split_shard(ShardId shard, std::string split_key, StatusCallback on_done) = 0;
+  // Moves the following shard to the nodes of `shard`, which then absorbs it.
+  virtual void merge_shard(ShardId shard, StatusCallback on_done) = 0;
+  virtual void move_replica(ShardId shard, std::string source_node, std::string target_node,
+                            StatusCallback on_done) = 0;
+  virtual void transfer_leader(ShardId shard, std::string target_node, StatusCallback on_done) = 0;
+
+  // Rebuilds each shard without a live majority from a surviving replica, and returns those shards.
+  // Writes that the replica has not received are lost.
+  virtual void recover_shards(ResultCallback<std::vector<kv::ShardDescriptor>> on_done) = 0;
+
+  // Compares the checksums of the replicas of every shard.
+  virtual void compare_replicas(ResultCallback<ReplicaComparison> on_done) = 0;
+
+  // Adds `name` to the registry, unless it is there. On success this reactor's view includes it.
+  virtual void create_name(std::string name, StatusCallback on_done) = 0;
+
+  // On success, this reactor's view includes every name created before the call. Use it after a
+  // failed lookup. Concurrent calls share one read of the metadata shard. Completes within 4 s.
+  virtual void refresh_view(StatusCallback on_done) = 0;
+};
+
+}  // namespace hivegraph::cluster

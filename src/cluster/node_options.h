@@ -1,0 +1,60 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "kv/store_options.h"
+#include "storage/engine.h"
+#include "storage/log.h"
+
+namespace hivegraph::cluster {
+
+// How the shards of one key space are laid out. Both functions are optional and must be pure.
+struct KeySpacePolicy {
+  // Returns the `shard_count` - 1 ascending keys at which `init` divides the key space. Without it
+  // the key space starts as one shard. Shards never merge across these keys.
+  std::function<std::vector<std::string>(size_t shard_count)> get_initial_split_keys;
+  // Shards with the same nonempty result are spread evenly over the nodes, separately from others.
+  std::function<std::string(const KeyRange& range)> get_spread_group;
+};
+
+// Opens or creates the engine in `directory`. Returns DataLoss if its files are damaged.
+using EngineFactory =
+    std::function<absl::StatusOr<std::unique_ptr<storage::Engine>>(const std::string& directory)>;
+
+struct NodeOptions {
+  std::string data_directory;
+
+  // Addresses have the form HOST:PORT.
+  std::string peer_listen_address;
+  std::string peer_address;  // Advertised to the other nodes, as are the next two.
+  std::string client_address;
+  std::string http_address;
+  std::vector<std::string> join_addresses;  // Peer addresses. May include `peer_address`.
+  std::string failure_domain;
+  std::string peer_secret;
+
+  kv::StoreOptions store;   // The node adds the metadata key space.
+  storage::LogOptions log;  // The node sets the directory.
+  EngineFactory open_engine;
+  std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
+  std::vector<std::string> initial_names;             // The name registry of a new cluster.
+
+  // How long a restarted node waits for peers that could prove its store outdated.
+  Duration startup_peer_timeout = 3s;
+  // Replicas on a node that has been unreachable for this long are rebuilt on other nodes.
+  Duration dead_node_timeout = 60s;
+  // The period of metadata exchanges with a random peer.
+  Duration gossip_interval = 500ms;
+  // The period of placement decisions.
+  Duration placement_interval = 500ms;
+  // How long a difference in load must last before leaders move because of it.
+  Duration load_balance_duration = 60s;
+  // If false, replicas move only for repair and on request, and shards merge only on request.
+  bool is_balancing_enabled = true;
+};
+
+}  // namespace hivegraph::cluster
