@@ -13,7 +13,7 @@ function(add_layer name)
   target_include_directories(hivegraph_${name} PUBLIC ${include_directory})
   target_link_libraries(hivegraph_${name} PUBLIC ${LAYER_DEPENDS} external_common)
 
-  if(test_sources)
+  if(test_sources AND BUILD_TESTING)
     add_executable(${name}_test ${test_sources})
     target_link_libraries(${name}_test hivegraph_${name} ${LAYER_TEST_DEPENDS} external_testing)
     add_test(NAME ${name}_test COMMAND ${name}_test)

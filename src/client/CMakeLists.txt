@@ -1,2 +1,3 @@
 add_layer(client DEPENDS external_openssl)
 target_include_directories(hivegraph_client PUBLIC include)
+set_target_properties(hivegraph_client PROPERTIES POSITION_INDEPENDENT_CODE ON)

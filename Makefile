@@ -1,0 +1,91 @@
+# Entry points. Each one installs the Debian packages it lacks. See docs/development.md.
+JOBS ?= $(shell scripts/get_job_count.sh)
+PREFIX ?= /usr/local
+BASE_PORT ?= 7400
+# SEED alone replays that one seed.
+SEED_COUNT ?= $(if $(SEED),1,200)
+
+# Debian's interpreter, which sees the python3-* packages.
+PYTHON := /usr/bin/python3
+# An integration test runs a whole cluster, so each worker gets four cores.
+PYTEST = $(PYTHON) -m pytest --quiet --numprocesses $$(( ($(JOBS) + 3) / 4 )) $(PYTEST_ARGS)
+CTEST = ctest --output-on-failure --parallel $(JOBS) --timeout 1200 --test-dir
+INSTALL_PACKAGES := scripts/install_packages.sh
+CONFIGURE := cmake -G Ninja --log-level=WARNING
+RUFF ?= build/ruff/bin/ruff
+NODE_MODULES := tests/integration/node_clients/node_modules
+list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
+
+.PHONY: build run test test-faults test-sanitizers simulate benchmark lint format install package \
+	clean configure-tests install-test-tools
+.NOTPARALLEL:
+
+build:
+	@$(INSTALL_PACKAGES) build
+	@test -f build/build.ninja || $(CONFIGURE) -B build -DBUILD_TESTING=OFF
+	ninja -C build -j $(JOBS) hivegraph
+
+run: build
+	@$(INSTALL_PACKAGES) demo
+	@scripts/run_demo.sh build/hivegraph build/demo $(BASE_PORT)
+
+test: configure-tests install-test-tools $(NODE_MODULES)
+	ninja -C build -j $(JOBS)
+	$(CTEST) build
+	$(PYTEST) tests/integration
+
+test-faults: build install-test-tools
+	$(PYTEST) tests/faults
+
+test-sanitizers: install-test-tools $(NODE_MODULES)
+	@$(INSTALL_PACKAGES) build unit-test lint
+	$(CONFIGURE) -B build-asan -DHIVEGRAPH_SANITIZERS=address,undefined
+	ninja -C build-asan -j $(JOBS)
+	$(CTEST) build-asan
+	HIVEGRAPH_BINARY=build-asan/hivegraph $(PYTEST) -m "not release_only" tests/integration
+
+simulate: configure-tests
+	ninja -C build -j $(JOBS) hivegraph_simulate
+	build/hivegraph_simulate --seed $(or $(SEED),1) --seed-count $(SEED_COUNT) --jobs $(JOBS)
+
+benchmark: build
+	@$(INSTALL_PACKAGES) benchmark
+	@$(PYTHON) benchmarks/run_benchmark.py $(BENCHMARK_ARGS)
+
+lint: configure-tests $(RUFF)
+	@$(INSTALL_PACKAGES) lint
+	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
+	shellcheck .ci/run $(call list_files,'*.sh')
+	$(RUFF) format --check
+	$(RUFF) check
+	$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+	scripts/run_clang_tidy.sh build $(JOBS)
+
+format: $(RUFF)
+	@$(INSTALL_PACKAGES) lint
+	@clang-format-19 -i $(call list_files,'*.cc' '*.h')
+	$(RUFF) format
+
+install: build
+	cmake --install build --prefix $(PREFIX)
+
+package: build
+	@$(INSTALL_PACKAGES) package
+	cpack --config build/CPackConfig.cmake -B build
+
+clean:
+	rm -rf build build-asan $(NODE_MODULES)
+
+configure-tests:
+	@$(INSTALL_PACKAGES) build unit-test
+	$(CONFIGURE) -B build -DBUILD_TESTING=ON
+
+install-test-tools:
+	@$(INSTALL_PACKAGES) test package
+
+$(NODE_MODULES): tests/integration/node_clients/package-lock.json | install-test-tools
+	npm ci --prefix $(@D) --ignore-scripts --no-audit --no-fund
+
+# Debian 12 has no ruff package. Without micromamba, pass RUFF=/path/to/ruff.
+build/ruff/bin/ruff:
+	micromamba create --yes --quiet --prefix $(CURDIR)/build/ruff --channel conda-forge ruff=0.16

@@ -1,0 +1,45 @@
+#!/usr/bin/env bash
+# Installs the Debian 12 packages of the given groups that are missing.
+# Usage: install_packages.sh {build|demo|benchmark|unit-test|test|lint|package}...
+set -euo pipefail
+
+list_packages() {
+  case "$1" in
+    build)
+      echo clang-19 lld-19 llvm-19 cmake ninja-build libabsl-dev libboost1.81-dev libbz2-dev \
+        libcli11-dev libcsv-dev libfmt-dev libjemalloc-dev liblz4-dev librocksdb-dev \
+        libsnappy-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev \
+        nlohmann-json3-dev zlib1g-dev
+      ;;
+    demo) echo redis-tools ;;
+    benchmark) echo python3 ;;
+    unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
+    test)
+      echo ca-certificates openssl python3 python3-pytest python3-pytest-xdist python3-redis \
+        redis-tools
+      command -v npm >/dev/null || echo nodejs npm
+      ;;
+    lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy shellcheck ;;
+    package) echo dpkg-dev file ;;
+    *)
+      echo "unknown package group '$1'" >&2
+      return 1
+      ;;
+  esac
+}
+
+missing_packages=()
+for group in "$@"; do
+  packages=$(list_packages "$group")
+  for package in $packages; do
+    status=$(dpkg-query --show --showformat='${db:Status-Status}' "$package" 2>/dev/null || true)
+    [[ $status == installed ]] || missing_packages+=("$package")
+  done
+done
+((${#missing_packages[@]} > 0)) || exit 0
+
+echo "Installing Debian packages: ${missing_packages[*]}"
+apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get --quiet --option DPkg::Lock::Timeout=600)
+((EUID == 0)) || apt_get=(sudo "${apt_get[@]}")
+"${apt_get[@]}" update
+"${apt_get[@]}" install --yes --no-install-recommends "${missing_packages[@]}"
