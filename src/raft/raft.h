@@ -1,12 +1,18 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "base/status.h"
+#include "raft/log.h"
 #include "raft/message.h"
+#include "raft/progress.h"
+#include "raft/quarantine.h"
+#include "raft/read_rounds.h"
+#include "raft/timing.h"
 #include "raft/types.h"
 
 namespace hivegraph::raft {
@@ -40,7 +46,10 @@ struct Output {
 // leader campaigns by itself, with pre-vote. Configurations take effect when they are appended.
 class Raft {
  public:
+  // `state` must be durable. The caller calls take_output() afterwards, as for an input.
   Raft(Environment& environment, Peer self, PersistentState state);
+  Raft(const Raft&) = delete;
+  Raft& operator=(const Raft&) = delete;
 
   // Inputs. After any non-const call, the caller eventually calls take_output().
   void receive_message(Message message);
@@ -74,13 +83,14 @@ class Raft {
 
   // For a leader. The attempt ends by itself if the target has not taken over within a timeout.
   absl::Status transfer_leadership(NodeId node);
-  bool is_transferring_leadership() const;
+  bool is_transferring_leadership() const { return leadership_.transfer_target != Peer{}; }
 
   // For a leader: ReadIndex, section 6.4 of the Raft dissertation. Returns a round whose messages
   // leave with the next output. Once get_confirmed_read_round() reaches it, a majority has
-  // confirmed this term since the call. Rounds are pipelined and never wait for a disk.
+  // confirmed this term since the call. Rounds are pipelined and never wait for a disk. The
+  // caller abandons its unconfirmed rounds when the replica stops leading.
   uint64_t start_read_round();
-  uint64_t get_confirmed_read_round() const;
+  uint64_t get_confirmed_read_round() const { return read_rounds_.get_confirmed_round(); }
 
   // For a leader. Sends the commit index now; otherwise it follows with the next entry or shortly.
   void broadcast_commit_index();
@@ -91,7 +101,7 @@ class Raft {
   // or nullopt after a failure, which leads to a new request after a delay.
   void on_snapshot_finished(ReplicaId replica, std::optional<Index> index);
   // Whether the log or the state machine already includes the committed position.
-  bool contains_position(Position position) const;
+  bool contains_position(Position position) const { return log_.contains_position(position); }
   // A follower installs a snapshot by constructing a new Raft from it and from get_hard_state().
 
   // Discards the entries up to `index`, which the caller has applied, from memory.
@@ -100,19 +110,162 @@ class Raft {
   PersistentState export_state(Index applied_index) const;
 
   // `index` must be in (get_base_index(), get_last_index()].
-  const Entry& get_entry(Index index) const;
-  Index get_base_index() const;
-  Index get_last_index() const;
-  Index get_commit_index() const;
-  size_t get_log_size_bytes() const;  // Memory of the retained entries, with overhead.
+  const Entry& get_entry(Index index) const { return log_.get_entry(index); }
+  Index get_base_index() const { return log_.get_base().index; }
+  Index get_last_index() const { return log_.get_last_index(); }
+  Index get_commit_index() const { return commit_index_; }
+  // Memory of the retained entries, with overhead.
+  size_t get_log_size_bytes() const { return log_.get_size_bytes(); }
 
-  const HardState& get_hard_state() const;
-  const Configuration& get_configuration() const;  // The last one appended.
-  bool is_leader() const;
-  NodeId get_leader_node() const;  // Zero if unknown.
+  const HardState& get_hard_state() const { return hard_state_; }
+  // The last one appended.
+  const Configuration& get_configuration() const { return log_.get_configuration(); }
+  bool is_leader() const { return leader_ == self_; }
+  NodeId get_leader_node() const { return leader_.node; }  // Zero if unknown.
   // For a leader: the index of its term's first entry, and the last index durable on a member.
-  Index get_term_start_index() const;
+  Index get_term_start_index() const { return leadership_.term_start_index; }
   Index get_match_index(ReplicaId replica) const;
+
+ private:
+  // The leader's state for one member.
+  struct Follower {
+    Member member;
+    Progress progress;
+    uint64_t confirmed_round = 0;
+    bool is_read_target = true;  // It was among the first to confirm the last confirmed round.
+    bool has_responded = false;  // Since the last successful quorum check.
+  };
+
+  struct Leadership {
+    // In the order of the configuration's members. The leader's own element is never sent to.
+    std::vector<Follower> followers;
+    Index term_start_index = 0;
+    MonotonicTime commit_broadcast_deadline = no_deadline;
+    MonotonicTime quorum_check_deadline = no_deadline;
+    int failed_quorum_check_count = 0;
+    Peer transfer_target;
+    bool is_timeout_now_sent = false;
+    // Ends the transfer or, without a target, the pause after a failed one.
+    MonotonicTime transfer_deadline = no_deadline;
+  };
+
+  // What a follower has received from the leader of the current term.
+  struct AppendState {
+    uint64_t generation = 0;
+    Index accepted_index = 0;
+    Index acknowledged_index = 0;
+    bool is_response_due = false;
+  };
+
+  struct Election {
+    // The next probe if the leader is known, and otherwise the next pre-vote.
+    MonotonicTime deadline = no_deadline;
+    MonotonicTime backoff_start;
+    MonotonicTime leader_contact_time;
+    int probe_count = 0;
+    uint64_t tie_breaker = 0;
+    // Empty unless the replica is asking. A pre-vote for the next term leaves the votes of this
+    // term valid, so an election that is delayed by a slow sync still succeeds.
+    std::vector<Peer> pre_votes;
+    std::vector<Peer> votes;
+  };
+
+  struct DeferredMessage {
+    uint64_t write_sequence = 0;
+    Message message;
+  };
+
+  // raft.cc
+  bool check_term(const Message& message);
+  void dispatch_message(Message& message);
+  void advance_term(Term term);
+  void mark_hard_state_changed() { hard_state_sequence_ = write_sequence_ + 1; }
+  bool is_hard_state_durable() const { return persisted_sequence_ >= hard_state_sequence_; }
+  bool has_unwritten_state() const;
+  void fill_header(Peer destination, Message& message) const;
+  void send_message(Peer destination, Message message);
+  void send_when_durable(Peer destination, Message message);
+
+  // raft_election.cc
+  bool can_campaign() const;
+  bool can_vote_for(Position last_position) const;
+  bool is_quorum(const std::vector<Peer>& peers) const;
+  Duration draw_duration(Duration limit);
+  void schedule_election(Duration min_delay);
+  void forget_leader();
+  void start_failover();
+  void on_election_deadline();
+  void start_pre_vote();
+  void start_election();
+  void request_votes(const Message& request);
+  void handle_pre_vote(const Message& request);
+  void count_pre_vote(Peer voter);
+  void handle_vote(const Message& request);
+  void check_election_result();
+
+  // raft_follower.cc
+  void follow_leader(Peer leader);
+  void record_leader_contact();
+  void probe_leader();
+  void handle_append(Message& request);
+  void reject_append(const Message& request);
+  void handle_timeout_now(const Message& request);
+  void flush_append_response();
+
+  // raft_leader.cc
+  void become_leader();
+  void step_down();
+  Follower* find_follower(Peer peer);
+  bool has_live_quorum() const;
+  void answer_leader_probe(Peer sender);
+  void handle_follower_response(const Message& response);
+  void update_commit_index();
+  void flush_leader_output();
+  void flush_appends(MonotonicTime now);
+  void on_leader_deadline(MonotonicTime now);
+  void check_quorum();
+
+  // raft_reads.cc
+  void send_read_round();
+  void send_read_round_to_all();
+  void update_confirmed_round();
+
+  // raft_membership.cc
+  bool is_configuration_committed() const;
+  absl::Status check_stable_leadership() const;
+  absl::Status check_configuration_changeable() const;
+  void append_configuration(Configuration configuration);
+  void update_followers();
+  void leave_joint_configuration();
+  void start_transfer(Peer target);
+  void continue_transfer();
+
+  // raft_recovery.cc
+  void answer_report_request(const Message& request);
+  void observe_report_token(const Message& message);
+  void continue_quarantine();
+
+  Environment& environment_;
+  Peer self_;
+  Peer leader_;  // Zero if unknown.
+  HardState hard_state_;
+  Log log_;
+  Index commit_index_;
+
+  Output output_;
+  uint64_t write_sequence_ = 0;
+  uint64_t persisted_sequence_ = 0;
+  uint64_t hard_state_sequence_ = 0;  // The write that includes the current hard state.
+  std::vector<DeferredMessage> deferred_messages_;
+
+  Leadership leadership_;
+  ReadRounds read_rounds_;
+  AppendState append_state_;
+  Election election_;
+
+  std::unique_ptr<Quarantine> quarantine_;  // Null unless quarantined and initialized.
+  uint32_t report_token_ = 0;
+  std::map<ReplicaId, uint32_t> observed_report_tokens_;
 };
 
 }  // namespace hivegraph::raft

@@ -21,6 +21,9 @@ struct Position {
   auto operator<=>(const Position&) const = default;
 };
 
+// The base of a group that was just created, by a split or with the cluster.
+inline constexpr Position initial_position{.term = 1, .index = 1};
+
 struct Peer {
   ReplicaId replica{};
   NodeId node{};

@@ -1,0 +1,117 @@
+#include "raft/log.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+
+namespace hivegraph::raft {
+namespace {
+
+// A slot, the shared string and the allocator's rounding.
+constexpr size_t entry_overhead_bytes = 112;
+
+}  // namespace
+
+Entry make_configuration_entry(Position position, const Configuration& configuration) {
+  return {position, EntryKind::Configuration,
+          std::make_shared<const std::string>(encode(configuration))};
+}
+
+Log::Log(Position base, Configuration configuration, std::vector<Entry> entries)
+    : base_(base),
+      last_(base),
+      written_index_(base.index + entries.size()),
+      durable_index_(written_index_) {
+  configurations_.push_back({base.index, std::move(configuration)});
+  for (Entry& entry : entries) append_entry(std::move(entry));
+}
+
+const Log::Slot& Log::get_slot(Index index) const {
+  HIVEGRAPH_CHECK(index > base_.index && index <= last_.index, "index {} is outside ({}, {}]",
+                  index, base_.index, last_.index);
+  return slots_[index - base_.index - 1];
+}
+
+Position Log::get_position(Index index) const {
+  if (index == last_.index) return last_;
+  return index == base_.index ? base_ : get_entry(index).position;
+}
+
+uint64_t Log::get_end_offset(Index index) const {
+  return index <= base_.index ? base_offset_ : get_slot(index).end_offset;
+}
+
+bool Log::contains_position(Position position) const {
+  return position.index <= base_.index ||
+         (position.index <= last_.index && get_position(position.index) == position);
+}
+
+Index Log::find_match_candidate(Position other) const {
+  Index index = std::min(other.index, last_.index);
+  while (index > 0 && index >= base_.index && get_position(index).term > other.term) --index;
+  return index;
+}
+
+std::vector<Entry> Log::copy_entries(Index first, Index last) const {
+  std::vector<Entry> entries;
+  entries.reserve(last + 1 - first);
+  for (Index index = first; index <= last; ++index) entries.push_back(get_entry(index));
+  return entries;
+}
+
+const Configuration& Log::get_configuration_at(Index index) const {
+  HIVEGRAPH_CHECK(index >= base_.index, "index {} precedes the base {}", index, base_.index);
+  const auto next =
+      std::ranges::upper_bound(configurations_, index, {}, &IndexedConfiguration::index);
+  return std::prev(next)->configuration;
+}
+
+void Log::append_entry(Entry entry) {
+  HIVEGRAPH_CHECK(entry.position.index == last_.index + 1 && entry.position.term >= last_.term,
+                  "entry {} of term {} cannot follow entry {} of term {}", entry.position.index,
+                  entry.position.term, last_.index, last_.term);
+  if (entry.kind == EntryKind::Configuration) {
+    configurations_.push_back(
+        {entry.position.index, decode_trusted<Configuration>(*entry.payload)});
+  }
+  const uint64_t end_offset = get_end_offset(last_.index) + entry_overhead_bytes +
+                              (entry.payload ? entry.payload->size() : 0);
+  last_ = entry.position;
+  slots_.push_back({std::move(entry), end_offset});
+}
+
+void Log::truncate_after(Index index) {
+  last_ = get_position(index);
+  slots_.resize(index - base_.index);
+  while (configurations_.back().index > index) configurations_.pop_back();
+  written_index_ = std::min(written_index_, index);
+  durable_index_ = std::min(durable_index_, index);
+  for (PendingWrite& write : pending_writes_) write.last_index = std::min(write.last_index, index);
+}
+
+void Log::compact_through(Index index) {
+  index = std::min(index, written_index_);
+  while (base_.index < index) {
+    base_ = slots_.front().entry.position;
+    base_offset_ = slots_.front().end_offset;
+    slots_.pop_front();
+  }
+  while (configurations_.size() > 1 && configurations_[1].index <= index) {
+    configurations_.erase(configurations_.begin());
+  }
+}
+
+std::vector<Entry> Log::start_write(uint64_t sequence) {
+  pending_writes_.push_back({sequence, last_.index});
+  return copy_entries(std::exchange(written_index_, last_.index) + 1, last_.index);
+}
+
+void Log::finish_writes(uint64_t sequence) {
+  auto write = pending_writes_.begin();
+  for (; write != pending_writes_.end() && write->sequence <= sequence; ++write) {
+    durable_index_ = write->last_index;
+  }
+  pending_writes_.erase(pending_writes_.begin(), write);
+}
+
+}  // namespace hivegraph::raft

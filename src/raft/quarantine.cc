@@ -1,0 +1,64 @@
+#include "raft/quarantine.h"
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "raft/timing.h"
+
+namespace hivegraph::raft {
+
+std::vector<Peer> Quarantine::take_due_requests(MonotonicTime now) {
+  std::vector<Peer> peers;
+  if (now < deadline_) return peers;
+  deadline_ = now + get_backoff(now - start_time_, 5ms);
+  for (const Member& member : get_configuration().members) {
+    if (member.role != MemberRole::Learner && is_report_missing(member)) {
+      peers.push_back(member.peer);
+    }
+  }
+  return peers;
+}
+
+void Quarantine::add_report(const Message& report) {
+  if (report.sequence != nonce_ || find_reporter(report.from) != nullptr) return;
+  reporters_.push_back({report.from, report.is_quarantined});
+  vote_floor_ = std::max(vote_floor_, report.position);
+  if (const Entry& entry = report.entries.at(0); entry.position > reported_last_position_) {
+    reported_last_position_ = entry.position;
+    reported_configuration_ = decode_trusted<Configuration>(*entry.payload);
+  }
+}
+
+std::optional<Position> Quarantine::get_vote_floor() const {
+  if (has_enough_reports(VoterSet::Old) && has_enough_reports(VoterSet::New)) return vote_floor_;
+  return std::nullopt;
+}
+
+const Configuration& Quarantine::get_configuration() const {
+  return reported_last_position_ > log_.get_last_position() ? reported_configuration_
+                                                            : log_.get_configuration();
+}
+
+const Quarantine::Reporter* Quarantine::find_reporter(Peer peer) const {
+  const auto reporter = std::ranges::find(reporters_, peer, &Reporter::peer);
+  return reporter == reporters_.end() ? nullptr : &*reporter;
+}
+
+bool Quarantine::is_report_missing(const Member& member) const {
+  return member.peer != self_ && find_reporter(member.peer) == nullptr;
+}
+
+// A quarantined reporter may have forgotten the same entries, so it does not help to intersect the
+// majorities. Once every voter has reported, though, there is nothing more to learn.
+bool Quarantine::has_enough_reports(VoterSet set) const {
+  const Configuration& configuration = get_configuration();
+  const bool is_complete = std::ranges::none_of(configuration.members, [&](const Member& member) {
+    return is_in_voter_set(member, set) && is_report_missing(member);
+  });
+  return is_complete || !has_majority(configuration, set, [&](size_t index) {
+           const Reporter* reporter = find_reporter(configuration.members[index].peer);
+           return reporter == nullptr || reporter->is_quarantined;
+         });
+}
+
+}  // namespace hivegraph::raft

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/log.h"
+#include "raft/message.h"
+#include "raft/quorum.h"
+
+namespace hivegraph::raft {
+
+// Collects the reports that end a replica's quarantine (see HardState).
+//
+// The replica's own configuration can be as stale as its disk, so the voters that must report are
+// those of the most recent log among its own and the reported ones.
+class Quarantine {
+ public:
+  // `log` must outlive this object. `nonce` distinguishes its reports from earlier ones.
+  Quarantine(const Log& log, Peer self, uint64_t nonce, MonotonicTime now)
+      : log_(log), self_(self), nonce_(nonce), start_time_(now), deadline_(now) {}
+
+  uint64_t get_nonce() const { return nonce_; }
+  MonotonicTime get_deadline() const { return deadline_; }
+  void reset_backoff(MonotonicTime now) { start_time_ = deadline_ = now; }
+
+  // Returns the voters to which a ReportRequest is due.
+  std::vector<Peer> take_due_requests(MonotonicTime now);
+  void add_report(const Message& report);
+  // Returns the most recent reported position once enough voters have reported.
+  std::optional<Position> get_vote_floor() const;
+
+ private:
+  struct Reporter {
+    Peer peer;
+    bool is_quarantined = false;
+  };
+
+  const Configuration& get_configuration() const;
+  const Reporter* find_reporter(Peer peer) const;
+  bool is_report_missing(const Member& member) const;
+  bool has_enough_reports(VoterSet set) const;
+
+  const Log& log_;
+  Peer self_;
+  uint64_t nonce_;
+  MonotonicTime start_time_;
+  MonotonicTime deadline_;
+  std::vector<Reporter> reporters_;
+  Position vote_floor_;
+  Position reported_last_position_;
+  Configuration reported_configuration_;  // As of `reported_last_position_`.
+};
+
+}  // namespace hivegraph::raft

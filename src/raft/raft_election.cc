@@ -1,0 +1,151 @@
+// Pre-votes and elections: sections 3.4 and 9.6 of the Raft dissertation.
+#include <algorithm>
+
+#include "raft/quorum.h"
+#include "raft/raft.h"
+
+namespace hivegraph::raft {
+
+void Raft::campaign() {
+  if (leader_ != Peer{}) return;
+  election_.backoff_start = environment_.get_time();
+  start_pre_vote();
+}
+
+bool Raft::can_campaign() const {
+  const Member* member = get_configuration().find_member(self_.replica);
+  return member != nullptr && member->role != MemberRole::Learner &&
+         can_vote_for(log_.get_last_position());
+}
+
+bool Raft::can_vote_for(Position last_position) const {
+  return !hard_state_.is_quarantined && last_position >= log_.get_last_position() &&
+         last_position >= hard_state_.vote_floor;
+}
+
+bool Raft::is_quorum(const std::vector<Peer>& peers) const {
+  const Configuration& configuration = get_configuration();
+  return has_quorum(configuration, [&](size_t index) {
+    return std::ranges::find(peers, configuration.members[index].peer) != peers.end();
+  });
+}
+
+Duration Raft::draw_duration(Duration limit) {
+  return Duration(environment_.generate_random() % static_cast<uint64_t>(limit.count() + 1));
+}
+
+void Raft::schedule_election(Duration min_delay) {
+  const MonotonicTime now = environment_.get_time();
+  const Duration delay = get_backoff(now - election_.backoff_start, min_delay);
+  election_.deadline = can_campaign() ? now + delay + draw_duration(delay) : no_deadline;
+}
+
+void Raft::forget_leader() {
+  if (leader_ != Peer{}) election_.backoff_start = environment_.get_time();
+  leader_ = {};
+  leadership_ = {};
+  read_rounds_.cancel_rounds();
+  output_.snapshot_requests.clear();
+  election_.probe_count = 0;
+  election_.pre_votes.clear();
+  election_.votes.clear();
+}
+
+void Raft::start_failover() {
+  forget_leader();
+  election_.deadline = environment_.get_time() + draw_duration(failover_window);
+}
+
+void Raft::on_election_deadline() {
+  if (leader_ == Peer{}) {
+    start_pre_vote();
+  } else if (election_.probe_count < max_leader_probe_count) {
+    probe_leader();
+  } else {
+    start_failover();
+  }
+}
+
+void Raft::start_pre_vote() {
+  schedule_election(2ms);
+  if (!can_campaign() || !is_hard_state_durable()) return;
+  election_.pre_votes.clear();
+  election_.tie_breaker = environment_.generate_random();
+  request_votes({.kind = MessageKind::PreVote,
+                 .term = hard_state_.term + 1,
+                 .position = log_.get_last_position(),
+                 .sequence = election_.tie_breaker});
+  count_pre_vote(self_);
+}
+
+// The requests leave in parallel with the local sync, which check_election_result() waits for.
+void Raft::start_election() {
+  advance_term(hard_state_.term + 1);
+  hard_state_.vote = self_.replica;
+  election_.votes = {self_};
+  request_votes({.kind = MessageKind::Vote, .position = log_.get_last_position()});
+}
+
+void Raft::request_votes(const Message& request) {
+  for (const Member& member : get_configuration().members) {
+    if (member.role != MemberRole::Learner && member.peer != self_) {
+      send_message(member.peer, request);
+    }
+  }
+}
+
+void Raft::handle_pre_vote(const Message& request) {
+  if (is_leader()) {
+    if (Follower* follower = find_follower(request.from)) follower->progress.resynchronize();
+    answer_leader_probe(request.from);
+    return;
+  }
+  if (request.term <= hard_state_.term) {
+    send_message(request.from, {.kind = MessageKind::StaleTerm});
+    return;
+  }
+  if (request.from == leader_) start_failover();
+  if (leader_ != Peer{}) {
+    // Without heartbeats, only a probe shows whether this refusal is still justified.
+    if (election_.probe_count == 0) probe_leader();
+    return;
+  }
+  // While a vote is being synced, the current term's election has not failed yet.
+  if (!can_vote_for(request.position) || !is_hard_state_durable()) return;
+  // Simultaneous candidates that granted each other's pre-vote would split the vote.
+  if (!election_.pre_votes.empty() && request.position == log_.get_last_position() &&
+      request.sequence < election_.tie_breaker) {
+    return;
+  }
+  send_message(request.from, {.kind = MessageKind::PreVoteGranted, .term = request.term});
+  election_.pre_votes.clear();
+  // Yielding only early in an election keeps a candidate that cannot win from blocking the others.
+  const MonotonicTime now = environment_.get_time();
+  if (now < election_.backoff_start + 4 * startup_election_delay) {
+    election_.deadline = std::max(election_.deadline, now + vote_timeout);
+  }
+}
+
+void Raft::count_pre_vote(Peer voter) {
+  election_.pre_votes.push_back(voter);
+  if (is_quorum(election_.pre_votes)) start_election();
+}
+
+void Raft::handle_vote(const Message& request) {
+  if (!can_vote_for(request.position)) return;
+  if (hard_state_.vote == ReplicaId{} && leader_ == Peer{}) {
+    hard_state_.vote = request.from.replica;
+    mark_hard_state_changed();
+    election_.pre_votes.clear();
+  }
+  if (hard_state_.vote == request.from.replica) {
+    send_when_durable(request.from, {.kind = MessageKind::VoteGranted});
+  }
+}
+
+// A leader whose term is not durable could crash and win the same term again with another log.
+void Raft::check_election_result() {
+  if (is_hard_state_durable() && is_quorum(election_.votes)) become_leader();
+}
+
+}  // namespace hivegraph::raft

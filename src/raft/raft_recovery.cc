@@ -1,0 +1,52 @@
+// The recovery of a replica whose disk is a copy. See journal/raft-without-heartbeats.md.
+#include <algorithm>
+#include <utility>
+
+#include "raft/raft.h"
+
+namespace hivegraph::raft {
+
+// A reported position that a crash then removed would leave a vote floor that no log reaches.
+void Raft::answer_report_request(const Message& request) {
+  report_token_ = static_cast<uint32_t>(environment_.generate_random()) | 1U;
+  const Position last_position = log_.get_last_position();
+  send_when_durable(request.from,
+                    {.kind = MessageKind::Report,
+                     .position = std::max(last_position, hard_state_.vote_floor),
+                     .sequence = request.sequence,
+                     .entries = {make_configuration_entry(last_position, get_configuration())}});
+}
+
+// With more than three voters a quarantine can end without a report from the leader or candidate.
+// That replica must not combine what the restored one acknowledged before it forgot with what a
+// reporter acknowledges after its report: no report would cover the resulting quorum.
+void Raft::observe_report_token(const Message& message) {
+  uint32_t& observed_token = observed_report_tokens_[message.from.replica];
+  if (std::exchange(observed_token, message.report_token) == message.report_token) return;
+  election_.votes.clear();
+  for (Follower& follower : leadership_.followers) follower.progress.discard_acknowledgments();
+}
+
+void Raft::continue_quarantine() {
+  const std::optional<Position> vote_floor = quarantine_->get_vote_floor();
+  if (!vote_floor) {
+    for (const Peer peer : quarantine_->take_due_requests(environment_.get_time())) {
+      send_message(peer,
+                   {.kind = MessageKind::ReportRequest, .sequence = quarantine_->get_nonce()});
+    }
+    return;
+  }
+  quarantine_.reset();
+  hard_state_.is_quarantined = false;
+  hard_state_.vote_floor = std::max(hard_state_.vote_floor, *vote_floor);
+  // The term is at least that of every report, and the replica may have voted in it.
+  hard_state_.vote = self_.replica;
+  mark_hard_state_changed();
+  if (leader_ == Peer{}) {
+    election_.backoff_start = environment_.get_time();  // on_persisted() schedules the election.
+  } else {
+    append_state_.is_response_due = true;
+  }
+}
+
+}  // namespace hivegraph::raft
