@@ -1,0 +1,108 @@
+// The peer transport of one node.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "rpc/endpoint.h"
+#include "runtime/runtime.h"
+
+namespace hivegraph::rpc {
+
+// Random; zero means that the node is not yet a member of a cluster. Nodes with different nonzero
+// IDs refuse each other. The kv and graph message types need the same nonzero ID on both nodes.
+using ClusterId = uint64_t;
+
+// The latest durable log position that a peer has reported.
+struct PeerRecord {
+  NodeId node{};
+  uint64_t incarnation = 0;  // Random for each start of the peer.
+  uint64_t log_position = 0;
+
+  bool operator==(const PeerRecord&) const = default;
+};
+
+struct PeerIdentity {
+  NodeId node{};
+  ClusterId cluster_id = 0;
+  std::string address;  // The advertised peer address.
+};
+
+struct LogProgress {
+  uint64_t durable_position = 0;
+  uint64_t end_position = 0;  // Exceeds durable_position while a write is pending.
+};
+
+struct TransportOptions {
+  NodeId node{};
+  ClusterId cluster_id = 0;
+  std::string listen_address;
+  std::string advertised_address;  // Empty selects the listener's address.
+  std::string peer_secret;         // Must be equal on both nodes of a connection. May be empty.
+
+  // Thread-safe; null for a node without a log. The durable position during create_transport() is
+  // the start position. A node whose pending write makes no progress for 2 s disconnects from its
+  // peers until it does.
+  std::function<LogProgress()> get_log_progress;
+
+  // The result of get_peer_records() that an earlier run persisted.
+  std::vector<PeerRecord> peer_records;
+
+  // Both run on reactor 0 after a handshake, at most once for each peer, and may be null. Watch a
+  // peer to cause a handshake. The local store is old if the peer remembers a position of an
+  // earlier incarnation beyond the start position; then no message flows between the two.
+  Callback<NodeId /*peer*/> on_store_old;
+  Callback<NodeId /*peer*/> on_store_confirmed;
+
+  // A connection that still has more unsent bytes when a message is added is reset.
+  size_t max_send_queue_size_bytes = 32 * mebibyte;
+};
+
+struct TransportStatistics {
+  uint64_t sent_message_count = 0;  // To other nodes.
+  uint64_t sent_batch_count = 0;
+  uint64_t sent_size_bytes = 0;
+  uint64_t received_size_bytes = 0;
+  uint64_t peer_down_count = 0;
+  size_t connected_peer_count = 0;
+};
+
+// Thread-safe. Create it before the runtime runs and destroy it after the runtime has stopped. It
+// stops the runtime with Internal if the local clock rate stays over 10% from that of most peers.
+class Transport {
+ public:
+  virtual ~Transport() = default;
+
+  virtual Endpoint& get_endpoint(size_t reactor_index) = 0;
+  virtual std::vector<Endpoint*> get_endpoints() = 0;
+  virtual std::string get_advertised_address() const = 0;
+
+  virtual ClusterId get_cluster_id() const = 0;
+  // Changes a zero ID. Connections and calls in progress continue.
+  virtual void set_cluster_id(ClusterId cluster_id) = 0;
+
+  // Addresses are also learned from handshakes. If the two differ, both are tried.
+  virtual void set_peer_address(NodeId node, std::string address) = 0;
+  // Disconnects from a removed node and drops its address and record. It may still connect again.
+  virtual void forget_peer(NodeId node) = 0;
+
+  // Learns which node listens at `address`, possibly the local one, so that it can be called.
+  // Completes on `reactor` within 5 s: with Unavailable if nothing answers, PermissionDenied for
+  // another secret, and FailedPrecondition for another cluster, protocol version or an old store.
+  virtual void identify_peer(std::string address, Reactor& reactor,
+                             Callback<absl::StatusOr<PeerIdentity>> on_identified) = 0;
+
+  // Sorted by node.
+  virtual std::vector<PeerRecord> get_peer_records() const = 0;
+
+  virtual TransportStatistics get_statistics() const = 0;
+};
+
+// Starts to listen; fails if `listen_address` cannot be bound.
+absl::StatusOr<std::unique_ptr<Transport>> create_transport(Runtime& runtime,
+                                                            TransportOptions options);
+
+}  // namespace hivegraph::rpc
