@@ -1,0 +1,40 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+
+#include "base/types.h"
+#include "storage/engine.h"
+
+namespace hivegraph::storage {
+
+struct RocksDbOptions {
+  std::string directory;
+  // Bounds the cached data, index and filter blocks, the open tables and the I/O buffers.
+  size_t memory_bytes = 64 * mebibyte;
+  // Obsolete data is reclaimed once writes have nearly stopped for this long.
+  Duration idle_interval = 15s;
+};
+
+struct EngineStatistics {
+  uint64_t disk_size_bytes = 0;
+  uint64_t file_count = 0;
+  uint64_t sorted_run_count = 0;  // The filters that a read of an absent key consults.
+  uint64_t memory_bytes = 0;
+  uint64_t committed_bytes = 0;  // Since the engine was opened.
+  uint64_t compacted_bytes = 0;  // Written by compactions since the engine was opened.
+};
+
+// Writes each batch as a sorted file and ingests it: there is no memtable and no write-ahead log.
+// It uses the operating system's files and threads directly, so the simulator replaces it.
+class RocksDbEngine : public Engine {
+ public:
+  // Does not block.
+  virtual EngineStatistics get_statistics() const = 0;
+};
+
+// Opens or creates an engine. Blocks. Returns DataLoss if its files are damaged.
+absl::StatusOr<std::unique_ptr<RocksDbEngine>> open_rocksdb_engine(const RocksDbOptions& options);
+
+}  // namespace hivegraph::storage

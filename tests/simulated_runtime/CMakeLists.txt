@@ -1,0 +1,1 @@
+add_layer(simulated_runtime DEPENDS hivegraph_runtime)

@@ -1,0 +1,109 @@
+#include "simulated_runtime/memory_engine.h"
+
+#include <utility>
+#include <vector>
+
+namespace hivegraph::simulation {
+namespace {
+
+absl::Status verify_rows(const Inode& inode) {
+  return inode.has_corrupt_rows ? absl::DataLossError("engine checksum mismatch")
+                                : absl::OkStatus();
+}
+
+class MemorySnapshot final : public storage::EngineSnapshot {
+ public:
+  explicit MemorySnapshot(const Inode& inode) : inode_(inode), rows_(inode.rows) {}
+
+  absl::Status scan(const KeyRange& range, storage::ScanVisitor visit) const override {
+    RETURN_IF_ERROR(verify_rows(inode_));
+    auto row = rows_->lower_bound(range.start);
+    while (row != rows_->end() && row->first < range.end && visit(row->first, row->second)) ++row;
+    return absl::OkStatus();
+  }
+
+ private:
+  const Inode& inode_;
+  std::shared_ptr<const EngineRows> rows_;
+};
+
+class MemoryBatch final : public storage::BatchWriter {
+ public:
+  MemoryBatch(SimulatedDisk& disk, Inode& inode) : disk_(disk), inode_(inode) {}
+
+  absl::Status put(std::string_view key, std::string_view value) override {
+    HIVEGRAPH_CHECK(writes_.empty() || writes_.back().first < key,
+                    "key {} of the batch is not greater than its predecessor", writes_.size());
+    writes_.emplace_back(key, value);
+    return absl::OkStatus();
+  }
+
+  absl::Status delete_range(const KeyRange& range) override {
+    if (range.start < range.end) deleted_ranges_.push_back(range);
+    return absl::OkStatus();
+  }
+
+  absl::Status commit() override {
+    RETURN_IF_ERROR(disk_.admit_mutation(/*needs_space=*/true));
+    if (inode_.rows.use_count() > 1) inode_.rows = std::make_shared<EngineRows>(*inode_.rows);
+    EngineRows& rows = *inode_.rows;
+    for (const KeyRange& range : deleted_ranges_) {
+      rows.erase(rows.lower_bound(range.start), rows.lower_bound(range.end));
+    }
+    for (auto& [key, value] : writes_) {
+      if (value.empty()) {
+        rows.erase(key);
+      } else {
+        rows.insert_or_assign(std::move(key), std::move(value));
+      }
+    }
+    return absl::OkStatus();
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  Inode& inode_;
+  std::vector<std::pair<std::string, std::string>> writes_;
+  std::vector<KeyRange> deleted_ranges_;
+};
+
+class MemoryEngine final : public storage::Engine {
+ public:
+  MemoryEngine(SimulatedDisk& disk, std::shared_ptr<Inode> inode)
+      : disk_(disk), inode_(std::move(inode)) {}
+
+  absl::Status get_values(std::span<const std::string_view> keys,
+                          absl::FunctionRef<void(size_t, std::string_view)> visit) override {
+    RETURN_IF_ERROR(verify_rows(*inode_));
+    // The reverse order exposes callers that depend on the order of `keys`.
+    for (size_t index = keys.size(); index-- > 0;) {
+      const auto row = inode_->rows->find(keys[index]);
+      visit(index, row == inode_->rows->end() ? std::string_view() : row->second);
+    }
+    return absl::OkStatus();
+  }
+
+  std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
+    return std::make_shared<MemorySnapshot>(*inode_);
+  }
+
+  std::unique_ptr<storage::BatchWriter> create_batch() override {
+    return std::make_unique<MemoryBatch>(disk_, *inode_);
+  }
+
+ private:
+  SimulatedDisk& disk_;
+  std::shared_ptr<Inode> inode_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<storage::Engine>> open_memory_engine(SimulatedDisk& disk,
+                                                                    const std::string& directory) {
+  RETURN_IF_ERROR(disk.create_directories(directory));
+  ASSIGN_OR_RETURN(auto inode, disk.open_inode(directory + "/rows"));
+  if (!inode->rows) inode->rows = std::make_shared<EngineRows>();
+  return std::make_unique<MemoryEngine>(disk, std::move(inode));
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,105 @@
+#include "simulated_runtime/simulated_reactor.h"
+
+#include <utility>
+
+#include "simulated_runtime/simulated_network.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+constexpr DelayRange post_delay{1us, 30us};
+// The events of this interval share the deferred phases, as those of a real iteration do.
+constexpr DelayRange iteration_duration{1us, 50us};
+
+class SimulatedTimer final : public Timer {
+ public:
+  SimulatedTimer(Process& process, Callback<> on_expiry)
+      : process_(process),
+        scheduler_(process.machine.scheduler),
+        clock_(process.machine.clock),
+        on_expiry_(std::make_shared<Callback<>>(std::move(on_expiry))) {}
+  ~SimulatedTimer() override { cancel(); }
+
+  void schedule_at(MonotonicTime deadline) override {
+    cancel();
+    event_ = process_.schedule_after(clock_.get_delay_until(deadline), [this, deadline] {
+      if (clock_.get_time() < deadline) {  // The clock's rate has changed.
+        schedule_at(deadline);
+        return;
+      }
+      const auto on_expiry = on_expiry_;  // The callback may destroy this timer.
+      (*on_expiry)();
+    });
+  }
+
+  void schedule_after(Duration delay) override { schedule_at(clock_.get_time() + delay); }
+  void cancel() override { scheduler_.cancel_event(event_); }
+  bool is_scheduled() const override { return scheduler_.is_pending(event_); }
+
+ private:
+  Process& process_;
+  Scheduler& scheduler_;
+  SimulatedClock& clock_;
+  std::shared_ptr<Callback<>> on_expiry_;
+  EventId event_;
+};
+
+}  // namespace
+
+void SimulatedReactor::post(Callback<> task) {
+  if (process_.job_posts != nullptr) {
+    process_.job_posts->push_back({this, std::move(task)});
+    return;
+  }
+  Scheduler& scheduler = process_.machine.scheduler;
+  const Duration now = scheduler.get_elapsed_time();
+  last_post_time_ = std::max(last_post_time_, now + scheduler.draw_delay(post_delay));
+  process_.schedule_after(last_post_time_ - now, std::move(task));
+}
+
+void SimulatedReactor::defer(Phase phase, Callback<> task) {
+  if (process_.events.is_stopped) return;
+  deferred_tasks_[static_cast<size_t>(phase)].push_back(std::move(task));
+  if (std::exchange(is_iteration_open_, true)) return;
+  process_.schedule_after(process_.machine.scheduler.draw_delay(iteration_duration),
+                          [this] { run_deferred_tasks(); });
+}
+
+std::unique_ptr<Timer> SimulatedReactor::create_timer(Callback<> on_expiry) {
+  return std::make_unique<SimulatedTimer>(process_, std::move(on_expiry));
+}
+
+void SimulatedReactor::discard_deferred_tasks() { deferred_tasks_ = {}; }
+
+absl::StatusOr<std::unique_ptr<Listener>> SimulatedReactor::listen(
+    const std::string& address, Callback<std::unique_ptr<Stream>> on_accepted) {
+  return process_.machine.network.listen(process_, address, std::move(on_accepted));
+}
+
+void SimulatedReactor::connect(const std::string& address, Duration timeout,
+                               Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected) {
+  process_.machine.network.connect(process_, address, timeout, std::move(on_connected));
+}
+
+void SimulatedReactor::transfer_stream(std::unique_ptr<Stream> stream, Reactor& target,
+                                       Callback<std::unique_ptr<Stream>> on_transferred) {
+  target.post([stream = std::move(stream), on_transferred = std::move(on_transferred)]() mutable {
+    on_transferred(std::move(stream));
+  });
+}
+
+void SimulatedReactor::run_deferred_tasks() {
+  while (!process_.events.is_paused) {
+    auto& tasks = deferred_tasks_[deferred_tasks_[0].empty() ? 1 : 0];
+    if (tasks.empty()) {
+      is_iteration_open_ = false;
+      return;
+    }
+    Callback<> task = std::move(tasks.front());
+    tasks.pop_front();
+    task();
+  }
+  process_.schedule_after(0ns, [this] { run_deferred_tasks(); });
+}
+
+}  // namespace hivegraph::simulation
