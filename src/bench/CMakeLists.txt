@@ -1,0 +1,1 @@
+add_layer(bench DEPENDS hivegraph_base hivegraph_client)
