@@ -29,8 +29,8 @@ enum class MessageKind : uint8_t {
   LeaderAbsent,   // The sender is not the receiver's leader.
   StaleTerm,      // Answers a message of an earlier term.
   ReportRequest,  // From a quarantined replica. `sequence` is a nonce.
-  // Echoes `sequence`. `position` is the sender's last one or its vote floor, whichever is more
-  // recent. The only entry has the sender's last position and its configuration.
+  // Echoes `sequence`. `position` is the vote floor that the sender's state requires.
+  // The only entry has the sender's last position and its configuration.
   Report,
 };
 

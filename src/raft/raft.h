@@ -187,6 +187,7 @@ class Raft {
   void send_when_durable(Peer destination, Message message);
 
   // raft_election.cc
+  bool is_voter() const;
   bool can_campaign() const;
   bool can_vote_for(Position last_position) const;
   bool is_quorum(const std::vector<Peer>& peers) const;

@@ -12,11 +12,12 @@ void Raft::campaign() {
   start_pre_vote();
 }
 
-bool Raft::can_campaign() const {
+bool Raft::is_voter() const {
   const Member* member = get_configuration().find_member(self_.replica);
-  return member != nullptr && member->role != MemberRole::Learner &&
-         can_vote_for(log_.get_last_position());
+  return member != nullptr && member->role != MemberRole::Learner;
 }
+
+bool Raft::can_campaign() const { return is_voter() && can_vote_for(log_.get_last_position()); }
 
 bool Raft::can_vote_for(Position last_position) const {
   return !hard_state_.is_quarantined && last_position >= log_.get_last_position() &&
@@ -59,7 +60,8 @@ void Raft::start_failover() {
 void Raft::on_election_deadline() {
   if (leader_ == Peer{}) {
     start_pre_vote();
-  } else if (election_.probe_count < max_leader_probe_count) {
+  } else if (election_.probe_count < max_leader_probe_count &&
+             !environment_.is_node_down(leader_.node)) {
     probe_leader();
   } else {
     start_failover();
@@ -104,10 +106,15 @@ void Raft::handle_pre_vote(const Message& request) {
     send_message(request.from, {.kind = MessageKind::StaleTerm});
     return;
   }
-  if (request.from == leader_) start_failover();
+  if (leader_ != Peer{} && (request.from == leader_ || environment_.is_node_down(leader_.node))) {
+    start_failover();
+  }
   if (leader_ != Peer{}) {
-    // Without heartbeats, only a probe shows whether this refusal is still justified.
-    if (election_.probe_count == 0) probe_leader();
+    // Without heartbeats, only a probe shows whether this refusal is still justified. A removed
+    // replica with a stale log must not keep the group from idling, though.
+    const bool is_relevant = can_vote_for(request.position) ||
+                             get_configuration().find_member(request.from.replica) != nullptr;
+    if (is_relevant && election_.probe_count == 0) probe_leader();
     return;
   }
   // While a vote is being synced, the current term's election has not failed yet.

@@ -1,0 +1,114 @@
+#include "raft/test_group.h"
+
+namespace hivegraph::raft {
+namespace {
+
+class LeaderTest : public testing::Test {
+ protected:
+  LeaderTest() { group_.elect_first_node(); }
+
+  bool wait_until_idle(Duration timeout) {
+    return group_.run_until(timeout, [&] { return group_.is_idle(); });
+  }
+
+  TestGroup group_{3, 3};
+};
+
+TEST_F(LeaderTest, CommitTakesOneSyncAndReachesIdleFollowers) {
+  ASSERT_TRUE(group_.commit_entry(0, group_.sync_delay + 3 * group_.network_delay));
+  EXPECT_TRUE(wait_until_idle(4ms));
+  EXPECT_EQ(group_.get_raft(2).get_commit_index(), group_.get_committed_index());
+}
+
+TEST_F(LeaderTest, RetransmitsLostEntries) {
+  group_.isolate_node(0);
+  const Index index = group_.propose_entry(0);
+  group_.heal_links();
+  EXPECT_TRUE(wait_until_idle(70ms));
+  EXPECT_EQ(group_.get_committed_index(), index);
+}
+
+TEST_F(LeaderTest, DownFollowerNeedsNoTimerAndCatchesUpWhenUp) {
+  group_.crash_node(2);
+  group_.broadcast_liveness(2, /*is_down=*/true);
+  const Index index = group_.propose_entry(0);
+  EXPECT_TRUE(wait_until_idle(10ms));
+  group_.restart_node(2);
+  group_.broadcast_liveness(2, /*is_down=*/false);
+  EXPECT_TRUE(wait_until_idle(10ms));
+  EXPECT_EQ(group_.get_raft(2).get_commit_index(), index);
+}
+
+TEST_F(LeaderTest, BoundsMessageSizeAndBytesInFlight) {
+  constexpr size_t entry_size_bytes = 100 * kibibyte;
+  size_t sent_bytes = 0;
+  group_.observe_message = [&](const Message& message) {
+    const size_t size_bytes = message.entries.size() * entry_size_bytes;
+    EXPECT_LE(size_bytes, max_append_size_bytes);
+    if (message.to.node == TestGroup::get_node_id(1)) sent_bytes += size_bytes;
+  };
+  group_.sync_delay = 1s;
+  const auto payload = std::make_shared<const std::string>(entry_size_bytes, 'x');
+  for (int count = 0; count < 200; ++count) group_.get_raft(0).propose(payload);
+  group_.flush_output(0);
+  group_.run_for(900ms);
+  EXPECT_GE(sent_bytes, max_in_flight_bytes);
+  EXPECT_LE(sent_bytes, max_in_flight_bytes + max_append_size_bytes);
+  EXPECT_TRUE(wait_until_idle(10s));
+  EXPECT_EQ(sent_bytes, 200 * entry_size_bytes);
+}
+
+TEST_F(LeaderTest, FollowerBehindCompactedLogReceivesOneSnapshot) {
+  group_.isolate_node(2);
+  ASSERT_TRUE(group_.commit_entry(0));
+  group_.get_raft(0).compact_log(group_.get_committed_index());
+  const Index index = group_.propose_entry(0);
+  group_.run_for(3s);
+  EXPECT_EQ(group_.get_snapshot_request_count(), 0);
+  group_.heal_links();
+  EXPECT_TRUE(wait_until_idle(1s));
+  EXPECT_EQ(group_.get_snapshot_request_count(), 1);
+  EXPECT_EQ(group_.get_raft(2).get_commit_index(), index);
+}
+
+TEST_F(LeaderTest, ReadAsksOneFollowerAndFallsBackToTheOther) {
+  group_.start_read(0);
+  group_.run_for(1ms);
+  std::vector<int> targets;
+  group_.observe_message = [&](const Message& message) {
+    if (message.is_request()) targets.push_back(TestGroup::get_node_index(message.to.node));
+  };
+  group_.isolate_node(1);
+  group_.start_read(0);
+  group_.run_for(read_fallback_delay + 1ms);
+  group_.start_read(0);
+  group_.start_read(0);
+  group_.run_for(3 * group_.network_delay);
+  EXPECT_EQ(group_.get_confirmed_read_count(), 4);
+  EXPECT_EQ(targets, (std::vector{1, 1, 2, 2, 2}));
+}
+
+TEST_F(LeaderTest, TransferIsFastAndFormerLeaderConfirmsNoRead) {
+  ASSERT_TRUE(group_.get_raft(0).transfer_leadership(TestGroup::get_node_id(1)).ok());
+  group_.flush_output(0);
+  group_.isolate_node(0);
+  ASSERT_TRUE(group_.wait_for_new_leader(0, 3ms));
+  ASSERT_TRUE(group_.commit_entry(1));
+  group_.heal_links();
+  group_.start_read(0);
+  group_.run_for(1s);
+  EXPECT_EQ(group_.get_confirmed_read_count(), 0);
+  EXPECT_EQ(group_.find_leader(), 1);
+}
+
+TEST_F(LeaderTest, TransferToUnreachableFollowerTimesOut) {
+  group_.isolate_node(2);
+  ASSERT_TRUE(group_.get_raft(0).transfer_leadership(TestGroup::get_node_id(2)).ok());
+  group_.flush_output(0);
+  group_.run_for(transfer_timeout + 1ms);
+  EXPECT_FALSE(group_.get_raft(0).is_transferring_leadership());
+  EXPECT_TRUE(group_.commit_entry(0));
+}
+
+}  // namespace
+}  // namespace hivegraph::raft

@@ -1,0 +1,86 @@
+#include "raft/test_group.h"
+
+namespace hivegraph::raft {
+namespace {
+
+TEST(RecoveryTest, OldDiskAndLaggingReplicaFormNoMajority) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  group.isolate_node(2);
+  ASSERT_TRUE(group.commit_entry(0));
+  group.crash_node(0);
+  group.restore_disk(1);
+  group.heal_links();
+  group.broadcast_liveness(0, /*is_down=*/true);
+  EXPECT_FALSE(group.wait_for_new_leader(-1, 10s));
+  group.restart_node(0);
+  group.broadcast_liveness(0, /*is_down=*/false);
+  EXPECT_TRUE(group.run_until(1s, [&] { return group.is_idle(); }));
+  EXPECT_EQ(group.find_leader(), 0);
+}
+
+TEST(RecoveryTest, QuarantinedFollowerSupportsNoCommitOrRead) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  group.isolate_node(2);
+  group.restore_disk(1);
+  group.start_read(0);
+  EXPECT_FALSE(group.commit_entry(0, 500ms));
+  EXPECT_EQ(group.get_confirmed_read_count(), 0);
+  EXPECT_EQ(group.get_raft(1).get_last_index(), group.get_raft(0).get_last_index());
+
+  group.set_link_blocked(1, 2, false);
+  group.set_link_blocked(2, 1, false);
+  group.run_for(1s);
+  EXPECT_EQ(group.get_confirmed_read_count(), 1);
+  EXPECT_EQ(group.get_committed_index(), group.get_raft(0).get_last_index());
+}
+
+TEST(RecoveryTest, MostRecentLogWinsWhenAllDisksAreCopies) {
+  for (const int voter_count : {1, 3, 5}) {
+    TestGroup group(voter_count, voter_count);
+    group.elect_first_node();
+    ASSERT_TRUE(group.commit_entry(0));
+    group.copy_disk(0);
+    for (int node = 0; node < voter_count; ++node) group.restore_disk(node);
+    EXPECT_TRUE(group.run_until(1s, [&] { return group.is_idle(); }));
+    EXPECT_EQ(group.find_leader(), 0);
+  }
+}
+
+TEST(RecoveryTest, ForgottenAcknowledgmentDoesNotCompleteLaterQuorum) {
+  TestGroup group(5, 5);
+  group.elect_first_node();
+  for (const int node : {2, 3, 4}) group.set_link_blocked(0, node, true);
+  ASSERT_FALSE(group.commit_entry(0));  // Only nodes 0 and 1 hold the entry.
+  group.isolate_node(0);
+  group.restore_disk(1);
+  ASSERT_TRUE(group.run_until(10ms, [&] { return !group.is_quarantined(1); }));
+
+  group.set_link_blocked(0, 2, false);
+  group.set_link_blocked(2, 0, false);
+  group.run_for(1s);
+  const Index index = group.get_raft(0).get_last_index();
+  EXPECT_EQ(group.get_raft(0).get_match_index(ReplicaId{3}), index);
+  EXPECT_LT(group.get_committed_index(), index);
+}
+
+TEST(RecoveryTest, VotersOfStaleConfigurationCannotEndQuarantine) {
+  TestGroup group(3, 4);
+  group.elect_first_node();
+  ASSERT_TRUE(group.get_raft(0).add_learner(NodeId{4}).ok());
+  ASSERT_TRUE(group.commit_entry(0));
+  ASSERT_TRUE(group.get_raft(0).change_voters({NodeId{1}, NodeId{2}, NodeId{4}}).ok());
+  group.flush_output(0);
+  group.run_for(2s);
+  group.isolate_node(3);
+  group.restore_disk(1);
+  group.run_for(1s);
+  EXPECT_TRUE(group.is_quarantined(1));
+  group.heal_links();
+  group.run_for(1s);
+  EXPECT_FALSE(group.is_quarantined(1));
+}
+
+}  // namespace
+}  // namespace hivegraph::raft
