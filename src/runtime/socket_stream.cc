@@ -1,0 +1,116 @@
+#include "runtime/socket_stream.h"
+
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <system_error>
+
+namespace hivegraph {
+namespace {
+
+IoResult get_socket_result(ssize_t size_bytes, IoResult::Wait wait) {
+  if (size_bytes > 0) return {.size_bytes = static_cast<size_t>(size_bytes)};
+  if (size_bytes == 0) return {.status = absl::OutOfRangeError("the connection was closed")};
+  if (errno == EAGAIN || errno == EINTR) return {.wait = wait};
+  return {.status = absl::UnavailableError(std::generic_category().message(errno))};
+}
+
+}  // namespace
+
+DetachedSocket::~DetachedSocket() {
+  tls.reset();
+  close(descriptor);
+}
+
+SocketStream::SocketStream(SystemReactor& reactor, std::unique_ptr<DetachedSocket> socket)
+    : socket_(std::move(socket)),
+      registration_(reactor.get_io_context(), socket_->descriptor),
+      read_event_(reactor, [this] { continue_read(); }),
+      write_event_(reactor, [this] { handle_write_event(); }) {
+  reactor.add_callback_owner(*this);
+}
+
+SocketStream::~SocketStream() { registration_.release(); }
+
+std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
+  HIVEGRAPH_CHECK(!on_read_ && !on_written_, "a stream with an operation in progress cannot move");
+  registration_.release();
+  return std::move(socket_);
+}
+
+void SocketStream::discard_callbacks() {
+  const auto discarded = std::pair(std::move(on_read_), std::move(on_written_));
+}
+
+bool SocketStream::wait_if_blocked(IoEvent& event, const IoResult& result) {
+  if (result.wait == IoResult::Wait::None) return false;
+  event.wait_for(registration_, result.wait == IoResult::Wait::Readable ? Registration::wait_read
+                                                                        : Registration::wait_write);
+  return true;
+}
+
+void SocketStream::read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) {
+  HIVEGRAPH_CHECK(!on_read_ && !buffer.empty(), "a read is in progress or the buffer is empty");
+  read_buffer_ = buffer;
+  on_read_ = std::move(on_read);
+  if (socket_->tls && socket_->tls->has_buffered_input()) {
+    read_event_.set_ready();
+  } else {
+    read_event_.wait_for(registration_, Registration::wait_read);
+  }
+}
+
+IoResult SocketStream::receive_bytes() {
+  if (socket_->tls) return socket_->tls->read_some(read_buffer_);
+  return get_socket_result(recv(socket_->descriptor, read_buffer_.data(), read_buffer_.size(), 0),
+                           IoResult::Wait::Readable);
+}
+
+void SocketStream::continue_read() {
+  const IoResult result = receive_bytes();
+  if (wait_if_blocked(read_event_, result)) return;
+  auto on_read = std::exchange(on_read_, nullptr);
+  if (result.status.ok()) {
+    on_read(result.size_bytes);
+  } else {
+    on_read(result.status);
+  }
+}
+
+void SocketStream::write_all(std::string_view bytes, Callback<absl::Status> on_written) {
+  HIVEGRAPH_CHECK(!on_written_, "a write is in progress");
+  unwritten_bytes_ = bytes;
+  on_written_ = std::move(on_written);
+  if (continue_write()) write_event_.set_ready();
+}
+
+void SocketStream::perform_handshake(Callback<absl::Status> on_done) {
+  is_handshaking_ = true;
+  write_all({}, std::move(on_done));
+}
+
+IoResult SocketStream::send_bytes() {
+  if (is_handshaking_) return socket_->tls->continue_handshake();
+  if (socket_->tls) return socket_->tls->write_some(unwritten_bytes_);
+  return get_socket_result(
+      send(socket_->descriptor, unwritten_bytes_.data(), unwritten_bytes_.size(), MSG_NOSIGNAL),
+      IoResult::Wait::Writable);
+}
+
+bool SocketStream::continue_write() {
+  while (write_status_.ok() && (is_handshaking_ || !unwritten_bytes_.empty())) {
+    const IoResult result = send_bytes();
+    if (wait_if_blocked(write_event_, result)) return false;
+    is_handshaking_ = false;
+    unwritten_bytes_.remove_prefix(result.size_bytes);
+    write_status_ = result.status;
+  }
+  return true;
+}
+
+void SocketStream::handle_write_event() {
+  if (continue_write()) std::exchange(on_written_, nullptr)(write_status_);
+}
+
+}  // namespace hivegraph

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "runtime/system_reactor.h"
+
+#include <boost/asio/posix/basic_stream_descriptor.hpp>
+
+#include "runtime/tls.h"
+
+namespace hivegraph {
+
+// A connected nonblocking socket that belongs to no reactor.
+struct DetachedSocket {
+  DetachedSocket(int socket_descriptor, std::string address)
+      : descriptor(socket_descriptor), remote_address(std::move(address)) {}
+  DetachedSocket(const DetachedSocket&) = delete;
+  ~DetachedSocket();
+
+  const int descriptor;
+  const std::string remote_address;
+  std::unique_ptr<TlsSession> tls;
+};
+
+// Asio never sees a caller's buffer: bytes move just before the completion runs, so destroying the
+// stream ends every access to it.
+class SocketStream final : public Stream, public CallbackOwner {
+ public:
+  SocketStream(SystemReactor& reactor, std::unique_ptr<DetachedSocket> socket);
+  ~SocketStream() override;
+
+  void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) override;
+  void write_all(std::string_view bytes, Callback<absl::Status> on_written) override;
+  std::string get_remote_address() const override { return socket_->remote_address; }
+  void discard_callbacks() override;
+
+  // Must complete before the first read or write of a TLS socket.
+  void perform_handshake(Callback<absl::Status> on_done);
+
+  // Only destruction may follow.
+  std::unique_ptr<DetachedSocket> detach_socket();
+
+ private:
+  using Registration =
+      boost::asio::posix::basic_stream_descriptor<boost::asio::io_context::executor_type>;
+
+  IoResult receive_bytes();
+  IoResult send_bytes();
+  // Returns false if `result` needs no wait.
+  bool wait_if_blocked(IoEvent& event, const IoResult& result);
+  void continue_read();
+  // Returns whether the write or handshake has finished.
+  bool continue_write();
+  void handle_write_event();
+
+  std::unique_ptr<DetachedSocket> socket_;
+  Registration registration_;
+
+  IoEvent read_event_;
+  std::span<char> read_buffer_;
+  Callback<absl::StatusOr<size_t>> on_read_;
+
+  IoEvent write_event_;
+  std::string_view unwritten_bytes_;
+  absl::Status write_status_;
+  bool is_handshaking_ = false;
+  Callback<absl::Status> on_written_;
+};
+
+}  // namespace hivegraph

@@ -1,0 +1,290 @@
+#include "runtime/system_network.h"
+
+#include <boost/asio/connect.hpp>
+#include <boost/asio/ip/tcp.hpp>
+
+#include <charconv>
+#include <list>
+
+#include "base/logging.h"
+#include "runtime/socket_stream.h"
+
+namespace hivegraph {
+namespace {
+
+using boost::asio::ip::tcp;
+using boost::system::error_code;
+
+constexpr size_t max_accepts_per_iteration = 64;
+constexpr Duration accept_retry_delay = 100ms;
+constexpr size_t max_tls_handshake_count = 1024;
+constexpr Duration tls_handshake_timeout = 10s;
+
+struct HostAndPort {
+  std::string host;
+  uint16_t port = 0;
+};
+
+absl::StatusOr<HostAndPort> parse_address(const std::string& address) {
+  const size_t colon_index = address.rfind(':');
+  if (colon_index != std::string::npos) {
+    HostAndPort result{.host = address.substr(0, colon_index)};
+    if (result.host.starts_with('[') && result.host.ends_with(']')) {
+      result.host = result.host.substr(1, result.host.size() - 2);
+    }
+    const char* end = address.data() + address.size();
+    const auto parsed = std::from_chars(address.data() + colon_index + 1, end, result.port);
+    if (!result.host.empty() && parsed.ec == std::errc() && parsed.ptr == end) return result;
+  }
+  return absl::InvalidArgumentError(
+      fmt::format("address must be HOST:PORT with PORT in [0, 65535], got '{}'", address));
+}
+
+std::string format_endpoint(const tcp::endpoint& endpoint) {
+  const std::string host = endpoint.address().to_string();
+  return endpoint.address().is_v6() ? fmt::format("[{}]:{}", host, endpoint.port())
+                                    : fmt::format("{}:{}", host, endpoint.port());
+}
+
+// A failure here means that the connection was reset, which its first operation reports.
+std::unique_ptr<DetachedSocket> prepare_socket(tcp::socket& socket, const tcp::endpoint& remote) {
+  error_code ignored;
+  socket.set_option(tcp::no_delay(true), ignored);
+  socket.set_option(tcp::socket::keep_alive(true), ignored);
+  socket.non_blocking(true, ignored);
+  return std::make_unique<DetachedSocket>(socket.release(ignored), format_endpoint(remote));
+}
+
+class SocketListener final : public Listener {
+ public:
+  SocketListener(SystemReactor& reactor, const TlsContext* tls, tcp::acceptor acceptor,
+                 Callback<std::unique_ptr<Stream>> on_accepted)
+      : reactor_(reactor),
+        tls_(tls),
+        acceptor_(std::move(acceptor)),
+        local_address_(format_endpoint(acceptor_.local_endpoint())),
+        on_accepted_(std::move(on_accepted)),
+        event_(reactor, [this] { accept_connections(); }),
+        retry_timer_(reactor.create_timer([this] { accept_connections(); })) {
+    event_.set_ready();
+  }
+
+  std::string get_local_address() const override { return local_address_; }
+
+ private:
+  struct TlsHandshake {
+    std::unique_ptr<SocketStream> stream;
+    std::unique_ptr<Timer> timer;
+  };
+
+  void accept_connections() {
+    const std::weak_ptr<bool> lifetime = lifetime_;
+    for (size_t count = 0; count < max_accepts_per_iteration; ++count) {
+      error_code error;
+      tcp::endpoint remote;
+      tcp::socket socket = acceptor_.accept(remote, error);
+      if (error == boost::asio::error::would_block) break;
+      if (error == boost::asio::error::connection_aborted) continue;
+      if (error) return retry_later(error);
+      is_failing_ = false;
+      start_stream(prepare_socket(socket, remote));
+      if (lifetime.expired()) return;
+    }
+    event_.wait_for(acceptor_, tcp::acceptor::wait_read);
+  }
+
+  // The socket stays readable while descriptors or memory are exhausted, so waiting would spin.
+  void retry_later(const error_code& error) {
+    if (!std::exchange(is_failing_, true)) {
+      log_warning("cannot accept a connection on {}: {}", local_address_, error.message());
+    }
+    retry_timer_->schedule_after(accept_retry_delay);
+  }
+
+  void start_stream(std::unique_ptr<DetachedSocket> socket) {
+    if (!tls_) return on_accepted_(std::make_unique<SocketStream>(reactor_, std::move(socket)));
+
+    socket->tls = tls_->create_server_session(socket->descriptor);
+    if (handshakes_.size() == max_tls_handshake_count) handshakes_.pop_front();
+    const auto handshake = handshakes_.emplace(handshakes_.end());
+    handshake->timer = reactor_.create_timer([this, handshake] { handshakes_.erase(handshake); });
+    handshake->timer->schedule_after(tls_handshake_timeout);
+    handshake->stream = std::make_unique<SocketStream>(reactor_, std::move(socket));
+    handshake->stream->perform_handshake([this, handshake](const absl::Status& status) {
+      std::unique_ptr<Stream> stream = std::move(handshake->stream);
+      handshakes_.erase(handshake);
+      if (status.ok()) return on_accepted_(std::move(stream));
+      log_debug("handshake with {} failed: {}", stream->get_remote_address(), status.ToString());
+    });
+  }
+
+  SystemReactor& reactor_;
+  const TlsContext* tls_;
+  tcp::acceptor acceptor_;
+  const std::string local_address_;
+  Callback<std::unique_ptr<Stream>> on_accepted_;
+  IoEvent event_;
+  std::unique_ptr<Timer> retry_timer_;
+  bool is_failing_ = false;
+  std::list<TlsHandshake> handshakes_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+// Owned by its timer's callback until it finishes, and by its pending Asio handlers.
+class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
+                         public CallbackOwner {
+ public:
+  ConnectOperation(SystemReactor& reactor, const TlsContext* tls, std::string address,
+                   Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected)
+      : reactor_(reactor),
+        tls_(tls),
+        address_(std::move(address)),
+        on_connected_(std::move(on_connected)),
+        resolver_(reactor.get_io_context()),
+        socket_(reactor.get_io_context()) {
+    reactor.add_callback_owner(*this);
+  }
+  virtual ~ConnectOperation() = default;
+
+  void discard_callbacks() override { const auto discarded = std::move(on_connected_); }
+
+  void start(const HostAndPort& target, Duration timeout) {
+    host_ = target.host;
+    timer_ = reactor_.create_timer([self = shared_from_this()] { self->fail("timed out"); });
+    timer_->schedule_after(timeout);
+
+    // A numeric host must not queue behind a slow lookup on the resolver's only thread.
+    error_code error;
+    const auto numeric_host = boost::asio::ip::make_address(host_, error);
+    if (!error) return connect_to(std::vector{tcp::endpoint(numeric_host, target.port)});
+    resolver_.async_resolve(host_, std::to_string(target.port), tcp::resolver::numeric_service,
+                            make_handler([this](const auto& endpoints) { connect_to(endpoints); }));
+  }
+
+ private:
+  // An Asio handler that passes its result to `next_step` in a reactor task.
+  template <typename Step>
+  struct Handler {
+    template <typename Result>
+    void operator()(const error_code& error, Result result) const {
+      self->reactor_.post([*this, error, result = std::move(result)] {
+        if (!self->on_connected_) return;
+        if (error) return self->fail(error.message());
+        next_step(result);
+      });
+    }
+
+    std::shared_ptr<ConnectOperation> self;
+    Step next_step;
+  };
+
+  template <typename Step>
+  Handler<Step> make_handler(Step next_step) {
+    return {shared_from_this(), std::move(next_step)};
+  }
+
+  template <typename Endpoints>
+  void connect_to(const Endpoints& endpoints) {
+    boost::asio::async_connect(
+        socket_, endpoints,
+        make_handler([this](const tcp::endpoint& remote) { start_stream(remote); }));
+  }
+
+  void start_stream(const tcp::endpoint& remote) {
+    // A socket whose ephemeral port equals the unused target port connects to itself.
+    error_code ignored;
+    if (socket_.local_endpoint(ignored) == remote) {
+      socket_.set_option(tcp::socket::linger(true, 0), ignored);
+      return fail("Connection refused");
+    }
+    std::unique_ptr<DetachedSocket> socket = prepare_socket(socket_, remote);
+    if (tls_) socket->tls = tls_->create_client_session(socket->descriptor, host_);
+    stream_ = std::make_unique<SocketStream>(reactor_, std::move(socket));
+    if (!tls_) return finish(std::move(stream_));
+    stream_->perform_handshake([this](const absl::Status& status) {
+      if (!status.ok()) return fail(std::string(status.message()));
+      finish(std::move(stream_));
+    });
+  }
+
+  void fail(const std::string& reason) {
+    finish(absl::UnavailableError(fmt::format("cannot connect to {}: {}", address_, reason)));
+  }
+
+  void finish(absl::StatusOr<std::unique_ptr<Stream>> result) {
+    const auto self = shared_from_this();
+    timer_.reset();
+    stream_.reset();
+    resolver_.cancel();
+    error_code ignored;
+    socket_.close(ignored);
+    std::exchange(on_connected_, nullptr)(std::move(result));
+  }
+
+  SystemReactor& reactor_;
+  const TlsContext* tls_;
+  const std::string address_;
+  std::string host_;
+  Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected_;
+  tcp::resolver resolver_;
+  tcp::socket socket_;
+  std::unique_ptr<SocketStream> stream_;
+  std::unique_ptr<Timer> timer_;
+};
+
+class SystemNetwork final : public Network {
+ public:
+  SystemNetwork(SystemReactor& reactor, const TlsContext* tls) : reactor_(reactor), tls_(tls) {}
+
+  absl::StatusOr<std::unique_ptr<Listener>> listen(
+      const std::string& address, Callback<std::unique_ptr<Stream>> on_accepted) override {
+    ASSIGN_OR_RETURN(const HostAndPort local, parse_address(address));
+    try {
+      const auto endpoints =
+          tcp::resolver(reactor_.get_io_context())
+              .resolve(local.host, std::to_string(local.port), tcp::resolver::numeric_service);
+      tcp::acceptor acceptor(reactor_.get_io_context(), endpoints.begin()->endpoint(),
+                             /*reuse_addr=*/true);
+      acceptor.non_blocking(true);
+      return std::make_unique<SocketListener>(reactor_, tls_, std::move(acceptor),
+                                              std::move(on_accepted));
+    } catch (const boost::system::system_error& error) {
+      return absl::UnavailableError(
+          fmt::format("cannot listen on {}: {}", address, error.code().message()));
+    }
+  }
+
+  void connect(const std::string& address, Duration timeout,
+               Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected) override {
+    const absl::StatusOr<HostAndPort> target = parse_address(address);
+    if (!target.ok()) {
+      reactor_.post([status = target.status(), on_connected = std::move(on_connected)]() mutable {
+        on_connected(status);
+      });
+      return;
+    }
+    std::make_shared<ConnectOperation>(reactor_, tls_, address, std::move(on_connected))
+        ->start(*target, timeout);
+  }
+
+  void transfer_stream(std::unique_ptr<Stream> stream, Reactor& target,
+                       Callback<std::unique_ptr<Stream>> on_transferred) override {
+    target.post([socket = static_cast<SocketStream&>(*stream).detach_socket(), &target,
+                 on_transferred = std::move(on_transferred)]() mutable {
+      on_transferred(
+          std::make_unique<SocketStream>(static_cast<SystemReactor&>(target), std::move(socket)));
+    });
+  }
+
+ private:
+  SystemReactor& reactor_;
+  const TlsContext* tls_;
+};
+
+}  // namespace
+
+std::unique_ptr<Network> create_system_network(SystemReactor& reactor, const TlsContext* tls) {
+  return std::make_unique<SystemNetwork>(reactor, tls);
+}
+
+}  // namespace hivegraph

@@ -1,0 +1,172 @@
+#include "runtime/system_reactor.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+
+#include <algorithm>
+#include <ctime>
+
+namespace hivegraph {
+
+SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
+    : index_(index), random_(random_seed) {}
+
+SystemReactor::~SystemReactor() = default;
+
+MonotonicTime SystemReactor::get_time() const {
+  if (!time_ || !is_running_) {
+    timespec time{};
+    clock_gettime(CLOCK_BOOTTIME, &time);
+    time_.emplace(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+  }
+  return *time_;
+}
+
+WallTime SystemReactor::get_wall_time() const {
+  if (!wall_time_ || !is_running_) wall_time_ = std::chrono::system_clock::now();
+  return *wall_time_;
+}
+
+void SystemReactor::post(Callback<> task) {
+  {
+    const std::lock_guard lock(post_mutex_);
+    posted_tasks_.push_back(std::move(task));
+    if (!std::exchange(is_sleeping_, false)) return;
+  }
+  boost::asio::post(io_context_, [] {});
+}
+
+void SystemReactor::defer(Phase phase, Callback<> task) {
+  deferred_tasks_[static_cast<size_t>(phase)].push_back(std::move(task));
+}
+
+std::unique_ptr<Timer> SystemReactor::create_timer(Callback<> on_expiry) {
+  return std::make_unique<SystemTimer>(*this, std::move(on_expiry));
+}
+
+void SystemReactor::SystemTimer::schedule_at(MonotonicTime time) {
+  unlink();
+  // A timer that reschedules itself in the past must wait for the next iteration.
+  deadline = std::max(time, reactor.last_expiry_time_ + 1ns);
+  reactor.timers_.insert(*this);
+}
+
+void SystemReactor::request_stop() {
+  is_stopping_ = true;
+  post([] {});
+}
+
+void SystemReactor::run_loop() {
+  const auto work_guard = boost::asio::make_work_guard(io_context_);
+  is_running_ = true;
+  while (!is_stopping_) {
+    poll_events();
+    run_ready_events();
+    run_posted_tasks();
+    run_timers();
+    run_phase(Phase::Process);
+    run_phase(Phase::Flush);
+    // Completes the writes of the Flush phase, which would otherwise need one more iteration.
+    run_ready_events();
+  }
+}
+
+void SystemReactor::poll_events() {
+  if (prepare_to_sleep()) {
+    io_context_.run_one();
+    const std::lock_guard lock(post_mutex_);
+    is_sleeping_ = false;
+  }
+  io_context_.poll();
+}
+
+bool SystemReactor::prepare_to_sleep() {
+  if (!ready_events_.empty() || !deferred_tasks_[0].empty() || !deferred_tasks_[1].empty()) {
+    return false;
+  }
+  if (!timers_.empty() && timers_.begin()->deadline < wakeup_time_) {
+    time_.reset();
+    const Duration delay = timers_.begin()->deadline - get_time();
+    if (delay <= 0ns) return false;
+    wakeup_time_ = timers_.begin()->deadline;
+    wakeup_timer_.expires_after(delay);
+    wakeup_timer_.async_wait([this](const boost::system::error_code& error) {
+      if (!error) wakeup_time_ = MonotonicTime::max();
+    });
+  }
+  const std::lock_guard lock(post_mutex_);
+  is_sleeping_ = posted_tasks_.empty();
+  return is_sleeping_;
+}
+
+bool SystemReactor::begin_callback() {
+  time_.reset();
+  wall_time_.reset();
+  return !is_stopping_.load(std::memory_order_relaxed);
+}
+
+void SystemReactor::run_ready_events() {
+  IntrusiveList<IoEvent> events;
+  events.swap(ready_events_);
+  while (!events.empty() && begin_callback()) {
+    IoEvent& event = events.front();
+    events.pop_front();
+    event.run_callback();
+  }
+}
+
+void SystemReactor::run_posted_tasks() {
+  {
+    const std::lock_guard lock(post_mutex_);
+    running_tasks_.swap(posted_tasks_);
+  }
+  run_tasks();
+}
+
+void SystemReactor::run_timers() {
+  time_.reset();
+  last_expiry_time_ = get_time();
+  while (!timers_.empty() && timers_.begin()->deadline <= last_expiry_time_ && begin_callback()) {
+    SystemTimer& timer = *timers_.begin();
+    timer.unlink();
+    timer.on_expiry();
+  }
+}
+
+void SystemReactor::run_phase(Phase phase) {
+  std::vector<Callback<>>& tasks = deferred_tasks_[static_cast<size_t>(phase)];
+  while (!tasks.empty() && !is_stopping_) {
+    running_tasks_.swap(tasks);
+    run_tasks();
+  }
+}
+
+void SystemReactor::run_tasks() {
+  for (Callback<>& task : running_tasks_) {
+    // The remaining tasks are destroyed after every thread has been joined.
+    if (!begin_callback()) return;
+    task();
+    task = nullptr;
+  }
+  running_tasks_.clear();
+}
+
+bool SystemReactor::discard_callbacks() {
+  bool has_discarded = !timers_.empty() || !callback_owners_.empty();
+  for (auto* tasks : {&running_tasks_, &posted_tasks_, &deferred_tasks_[0], &deferred_tasks_[1]}) {
+    has_discarded |= !std::exchange(*tasks, {}).empty();
+  }
+  while (!timers_.empty()) {
+    SystemTimer& timer = *timers_.begin();
+    timer.unlink();
+    const Callback<> discarded = std::move(timer.on_expiry);
+  }
+  while (!callback_owners_.empty()) {
+    CallbackOwner& owner = callback_owners_.front();
+    callback_owners_.pop_front();
+    owner.discard_callbacks();
+  }
+  return has_discarded;
+}
+
+}  // namespace hivegraph

@@ -1,0 +1,132 @@
+#include "runtime/system_runtime.h"
+
+#include <openssl/rand.h>
+#include <sys/resource.h>
+#include <boost/asio/signal_set.hpp>
+
+#include <csignal>
+
+#include "runtime/system_network.h"
+#include "runtime/system_reactor.h"
+#include "runtime/thread_pool.h"
+#include "runtime/tls.h"
+
+namespace hivegraph {
+namespace {
+
+class ThreadedRuntime final : public SystemRuntime {
+ public:
+  ThreadedRuntime(size_t reactor_count, std::unique_ptr<TlsContext> tls) : tls_(std::move(tls)) {
+    for (size_t index = 0; index < reactor_count; ++index) {
+      uint64_t seed = 0;
+      generate_secure_random({reinterpret_cast<char*>(&seed), sizeof(seed)});
+      auto& reactor = *reactors_.emplace_back(std::make_unique<SystemReactor>(index, seed));
+      reactor.set_network(create_system_network(reactor, tls_.get()));
+    }
+  }
+
+  ~ThreadedRuntime() override {
+    request_stop(absl::OkStatus());
+    release_pending_work();
+  }
+
+  size_t get_reactor_count() const override { return reactors_.size(); }
+  Reactor& get_reactor(size_t index) override { return *reactors_[index]; }
+  FileSystem& get_file_system() override { return get_system_file_system(); }
+
+  Executor& create_executor(const std::string& name, size_t thread_count,
+                            JobPriority priority) override {
+    const std::lock_guard lock(mutex_);
+    auto& pool = *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count, priority));
+    if (stop_reason_) pool.request_stop();
+    return pool;
+  }
+
+  void generate_secure_random(std::span<char> output) override {
+    const int return_code = RAND_bytes(reinterpret_cast<unsigned char*>(output.data()),
+                                       static_cast<int>(output.size()));
+    HIVEGRAPH_CHECK(return_code == 1, "RAND_bytes failed for {} bytes", output.size());
+  }
+
+  void request_stop(absl::Status reason) override {
+    const std::lock_guard lock(mutex_);
+    if (stop_reason_) return;
+    stop_reason_ = std::move(reason);
+    for (const auto& reactor : reactors_) reactor->request_stop();
+    for (const auto& pool : pools_) pool->request_stop();
+  }
+
+  absl::Status run() override {
+    std::vector<std::jthread> threads;
+    threads.reserve(reactors_.size());
+    for (const auto& reactor : reactors_) {
+      threads.emplace_back([&reactor] {
+        set_thread_name(fmt::format("reactor-{}", reactor->get_index()));
+        reactor->run_loop();
+      });
+    }
+    threads.clear();
+    release_pending_work();
+    return *stop_reason_;
+  }
+
+  void set_termination_handler(Callback<> handler) override {
+    termination_handler_ = std::move(handler);
+    signals_.emplace(reactors_[0]->get_io_context(), SIGTERM, SIGINT);
+    wait_for_signal();
+  }
+
+ private:
+  void wait_for_signal() {
+    signals_->async_wait([this](const boost::system::error_code& error, int) {
+      if (error) return;
+      reactors_[0]->post([this] { termination_handler_(); });
+      wait_for_signal();
+    });
+  }
+
+  void release_pending_work() {
+    for (const auto& pool : pools_) pool->join_threads();
+    // The destructor of a callback can post or submit another one.
+    for (bool has_discarded = true; std::exchange(has_discarded, false);) {
+      for (const auto& pool : pools_) has_discarded |= pool->discard_jobs();
+      for (const auto& reactor : reactors_) has_discarded |= reactor->discard_callbacks();
+    }
+  }
+
+  std::unique_ptr<TlsContext> tls_;
+  std::vector<std::unique_ptr<SystemReactor>> reactors_;
+  std::optional<boost::asio::signal_set> signals_;
+  Callback<> termination_handler_;
+
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<ThreadPool>> pools_;
+  std::optional<absl::Status> stop_reason_;
+};
+
+void configure_process() {
+  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+  std::signal(SIGPIPE, SIG_IGN);
+  rlimit limit{};
+  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    setrlimit(RLIMIT_NOFILE, &limit);
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<SystemRuntime>> create_system_runtime(
+    const SystemRuntimeOptions& options) {
+  if (options.reactor_count == 0) {
+    return absl::InvalidArgumentError("reactor_count must be at least 1, got 0");
+  }
+  std::unique_ptr<TlsContext> tls;
+  if (options.tls) {
+    ASSIGN_OR_RETURN(tls, TlsContext::create(*options.tls));
+  }
+  configure_process();
+  return std::make_unique<ThreadedRuntime>(options.reactor_count, std::move(tls));
+}
+
+}  // namespace hivegraph

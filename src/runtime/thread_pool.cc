@@ -1,0 +1,60 @@
+#include "runtime/thread_pool.h"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <tuple>
+
+namespace hivegraph {
+namespace {
+
+// Gives a background thread a quarter of a core that it shares with a busy reactor.
+constexpr int background_nice_increment = 5;
+constexpr size_t max_thread_name_length = 15;
+
+}  // namespace
+
+void set_thread_name(const std::string& name) {
+  pthread_setname_np(pthread_self(), name.substr(0, max_thread_name_length).c_str());
+}
+
+ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
+                       Runtime::JobPriority priority) {
+  for (size_t index = 0; index < thread_count; ++index) {
+    threads_.emplace_back([this, name, priority] {
+      set_thread_name(name);
+      // On Linux the nice value belongs to the calling thread.
+      if (priority == Runtime::JobPriority::Background) {
+        std::ignore = nice(background_nice_increment);
+      }
+      while (Callback<> job = wait_for_job()) job();
+    });
+  }
+}
+
+void ThreadPool::submit(Callback<> job) {
+  {
+    const std::lock_guard lock(mutex_);
+    jobs_.push_back(std::move(job));
+  }
+  condition_.notify_one();
+}
+
+void ThreadPool::request_stop() {
+  const std::lock_guard lock(mutex_);
+  is_stopping_ = true;
+  condition_.notify_all();
+}
+
+bool ThreadPool::discard_jobs() { return !std::exchange(jobs_, {}).empty(); }
+
+Callback<> ThreadPool::wait_for_job() {
+  std::unique_lock lock(mutex_);
+  condition_.wait(lock, [this] { return is_stopping_ || !jobs_.empty(); });
+  if (is_stopping_) return nullptr;
+  Callback<> job = std::move(jobs_.front());
+  jobs_.pop_front();
+  return job;
+}
+
+}  // namespace hivegraph

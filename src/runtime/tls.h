@@ -1,0 +1,60 @@
+// TLS on nonblocking sockets.
+#pragma once
+
+#include <openssl/ssl.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "runtime/system_runtime.h"
+
+namespace hivegraph {
+
+// The outcome of one nonblocking operation.
+struct IoResult {
+  enum class Wait : uint8_t { None, Readable, Writable };
+
+  size_t size_bytes = 0;
+  Wait wait = Wait::None;  // The readiness that the operation needs before it is repeated.
+  absl::Status status;
+};
+
+class TlsSession {
+ public:
+  explicit TlsSession(SSL* session) : session_(session) {}
+  TlsSession(const TlsSession&) = delete;
+  // Sends the close notification, so the socket must still be open.
+  ~TlsSession();
+
+  IoResult continue_handshake();
+  // Decrypts as many records as are available and fit.
+  IoResult read_some(std::span<char> buffer);
+  IoResult write_some(std::string_view bytes);
+  // Whether a read can complete although the socket is not readable.
+  bool has_buffered_input() const;
+
+ private:
+  IoResult get_failure(int return_code);
+
+  SSL* session_;
+  absl::Status read_status_;
+};
+
+// Thread-safe.
+class TlsContext {
+ public:
+  static absl::StatusOr<std::unique_ptr<TlsContext>> create(const TlsOptions& options);
+
+  std::unique_ptr<TlsSession> create_server_session(int descriptor) const;
+  std::unique_ptr<TlsSession> create_client_session(int descriptor, const std::string& host) const;
+
+ private:
+  SSL* create_session(int descriptor) const;
+
+  std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context_{SSL_CTX_new(TLS_method()),
+                                                             SSL_CTX_free};
+};
+
+}  // namespace hivegraph
