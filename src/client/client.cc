@@ -96,6 +96,7 @@ std::vector<Reply> Client::execute_pipeline(std::span<const Command> commands, R
     const auto is_finished = [&](size_t index) { return !should_retry(replies[index], retry); };
     if (std::erase_if(pending_indexes, is_finished) > 0) backoff = {};
     if (pending_indexes.empty() || !backoff.wait_before_retry(options_.retry_timeout)) break;
+    retry_count_ += pending_indexes.size();
     // This node may be the one that is partitioned from the majority.
     if (connection_ && !has_error(replies[pending_indexes.front()], ErrorCode::Overloaded)) {
       select_next_address();

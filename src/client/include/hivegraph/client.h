@@ -60,6 +60,8 @@ class Client {
   ~Client();
 
   const ClientOptions& get_options() const { return options_; }
+  // Returns how many times a command has been sent again.
+  uint64_t get_retry_count() const { return retry_count_; }
 
   // Returns the reply to `command`. An error reply is thrown.
   Reply execute(const Command& command, Retry retry = Retry::IfNotApplied);
@@ -79,6 +81,7 @@ class Client {
 
   ClientOptions options_;
   size_t address_index_ = 0;
+  uint64_t retry_count_ = 0;
   bool has_connected_ = false;
   std::unique_ptr<Connection> connection_;
 };

@@ -1,0 +1,37 @@
+// Loads many edges through EDGE.ADDMANY.
+#pragma once
+
+#include <cstdint>
+#include <limits>
+#include <string>
+
+#include "hivegraph/client.h"
+
+namespace hivegraph::client {
+
+// Makes the node use the time at which the edge arrives.
+inline constexpr uint64_t unspecified_time = std::numeric_limits<uint64_t>::max();
+
+// Sends one batch at a time, so of repeated edges the first wins. The batch size follows the
+// cluster's latency. A failed batch is retried even if its outcome is unknown, so do not remove
+// the same edges concurrently. `client` must outlive the writer. Functions throw Error.
+class BulkWriter {
+ public:
+  BulkWriter(Client& client, std::string edge_type);
+
+  // Buffers the edge, and sends the batch if it is full.
+  void add_edge(uint64_t source, uint64_t target, uint64_t time_ms = unspecified_time);
+  // Sends the buffered edges. The destructor does not.
+  void flush();
+
+  // Edges that a failed attempt created are not counted.
+  uint64_t get_created_count() const { return created_count_; }
+
+ private:
+  Client* client_;
+  Command command_;
+  size_t batch_edge_count_ = 512;
+  uint64_t created_count_ = 0;
+};
+
+}  // namespace hivegraph::client
