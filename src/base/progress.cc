@@ -8,6 +8,13 @@
 #include <utility>
 
 namespace hivegraph {
+namespace {
+
+constexpr std::string_view erase_line = "\r\x1b[K";
+
+bool is_terminal() { return isatty(STDERR_FILENO) != 0; }
+
+}  // namespace
 
 ProgressReporter::ProgressReporter(std::string label, std::string unit, uint64_t total_count)
     : label_(std::move(label)),
@@ -31,17 +38,22 @@ std::string ProgressReporter::format_line() const {
 }
 
 void ProgressReporter::print_until_stopped(const std::stop_token& stop_token) const {
-  constexpr std::string_view erase_line = "\r\x1b[K";
-  const bool is_terminal = isatty(STDERR_FILENO) != 0;
-  const std::chrono::milliseconds interval(is_terminal ? 250 : 5000);
+  const std::chrono::milliseconds interval(is_terminal() ? 250 : 5000);
   std::mutex mutex;
   std::unique_lock lock(mutex);
   std::condition_variable_any timer;
   while (!timer.wait_for(lock, stop_token, interval, [&] { return stop_token.stop_requested(); })) {
-    fmt::print(stderr, "{}{}{}", is_terminal ? erase_line : "", format_line(),
-               is_terminal ? "" : "\n");
+    if (is_terminal()) {
+      fmt::print(stderr, "{}{}", erase_line, format_line());
+    } else {
+      print_message(format_line());
+    }
   }
-  if (is_terminal) fmt::print(stderr, "{}", erase_line);
+  if (is_terminal()) fmt::print(stderr, "{}", erase_line);
+}
+
+void print_message(std::string_view message) {
+  fmt::print(stderr, "{}{}\n", is_terminal() ? erase_line : "", message);
 }
 
 }  // namespace hivegraph

@@ -6,6 +6,7 @@
 #include <chrono>
 #include <cstdint>
 #include <string>
+#include <string_view>
 #include <thread>
 
 namespace hivegraph {
@@ -32,5 +33,8 @@ class ProgressReporter {
   std::atomic<uint64_t> count_ = 0;
   std::jthread thread_;
 };
+
+// Prints a line to standard error, in place of a progress line that a terminal shows.
+void print_message(std::string_view message);
 
 }  // namespace hivegraph

@@ -5,6 +5,7 @@
 #include <exception>
 
 #include "cli/command.h"
+#include "cli/data_commands.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -17,6 +18,7 @@ int run_command_line(int argument_count, char** arguments) {
   // Operator subcommands.
 
   // Data subcommands.
+  add_data_commands(app);
 
   // Benchmark subcommands.
 

@@ -1,0 +1,97 @@
+#include "bulk/backup/backup.h"
+
+#include <absl/time/clock.h>
+
+#include <optional>
+
+#include "base/progress.h"
+#include "bulk/backup/block_file.h"
+#include "bulk/scanner.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+namespace fs = std::filesystem;
+
+absl::Status create_empty_directory(const fs::path& directory) {
+  std::error_code error;
+  if (fs::create_directories(directory, error)) {
+    fs::permissions(directory, fs::perms::owner_all, error);
+  }
+  if (!error && fs::is_empty(directory, error)) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("cannot write a backup to {}: {}", directory.string(),
+                  error ? error.message() : "the directory is not empty"));
+}
+
+ByteBuffer encode_edges(const ScanBatch& batch) {
+  ByteBuffer records;
+  for (const ScannedPage& page : batch.pages) {
+    for (const client::Link& link : page.links) {
+      append_edge_record({page.get_edge(link), link.properties}, records);
+    }
+  }
+  return records;
+}
+
+// Each worker compresses into a file of its own, whose path starts with `path_prefix`.
+absl::StatusOr<EdgeTypeBackup> back_up_edges(ClientPool& pool, const std::string& edge_type,
+                                             const std::string& path_prefix,
+                                             ProgressReporter& progress) {
+  std::vector<std::optional<BlockFileWriter>> writers(pool.size());
+  const auto write_batch = [&](const ScanBatch& batch) -> absl::Status {
+    std::optional<BlockFileWriter>& writer = writers[batch.worker_index];
+    if (!writer) {
+      ASSIGN_OR_RETURN(writer, BlockFileWriter::create(
+                                   fmt::format("{}-{}.gz", path_prefix, batch.worker_index)));
+    }
+    progress.add_count(batch.link_count);
+    return writer->write_block(encode_edges(batch).view(), batch.link_count);
+  };
+  RETURN_IF_ERROR(
+      scan_all_lists(pool, {.edge_type = edge_type, .with_properties = true}, write_batch));
+  EdgeTypeBackup backup{.name = edge_type};
+  for (std::optional<BlockFileWriter>& writer : writers) {
+    if (!writer) continue;
+    ASSIGN_OR_RETURN(backup.files.emplace_back(), writer->finish());
+  }
+  return backup;
+}
+
+absl::StatusOr<BackupFile> back_up_keys(client::Client& client, const fs::path& path,
+                                        ProgressReporter& progress) {
+  ASSIGN_OR_RETURN(BlockFileWriter writer, BlockFileWriter::create(path));
+  std::string start_key;
+  while (true) {
+    const client::Reply reply =
+        client.execute({"KV.SCAN", start_key, "", "10000"}, client::Retry::Always);
+    const size_t key_count = reply.get_array().size() / 2;
+    if (key_count == 0) return writer.finish();
+    ByteBuffer records;
+    for (const client::Reply& element : reply.elements) records.append_string(element.get_string());
+    RETURN_IF_ERROR(writer.write_block(records.view(), key_count));
+    progress.add_count(key_count);
+    start_key = reply.elements[2 * (key_count - 1)].text + '\0';
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directory) {
+  Manifest manifest{.start_time =
+                        absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::UTCTimeZone())};
+  const std::vector<std::string> edge_types = client::get_edge_types(pool.get_control_client());
+  RETURN_IF_ERROR(create_empty_directory(directory));
+  ProgressReporter progress("backup", "records");
+  for (const std::string& edge_type : edge_types) {
+    const fs::path path_prefix = directory / fmt::format("edges-{}", manifest.edge_types.size());
+    ASSIGN_OR_RETURN(manifest.edge_types.emplace_back(),
+                     back_up_edges(pool, edge_type, path_prefix, progress));
+  }
+  ASSIGN_OR_RETURN(manifest.key_value_file,
+                   back_up_keys(pool.get_control_client(), directory / "keys.gz", progress));
+  RETURN_IF_ERROR(write_manifest(directory, manifest));
+  return manifest;
+}
+
+}  // namespace hivegraph::bulk

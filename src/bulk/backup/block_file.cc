@@ -1,0 +1,55 @@
+#include "bulk/backup/block_file.h"
+
+#include <array>
+
+#include "base/types.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+// A block holds the replies of one round trip, which are far smaller.
+constexpr size_t max_block_size_bytes = 2048 * mebibyte;
+
+}  // namespace
+
+absl::StatusOr<BlockFileWriter> BlockFileWriter::create(const std::filesystem::path& path) {
+  BlockFileWriter writer;
+  writer.path_ = path;
+  ASSIGN_OR_RETURN(writer.file_, OutputFile::create(path));
+  return writer;
+}
+
+absl::Status BlockFileWriter::write_block(std::string_view records, uint64_t record_count) {
+  HIVEGRAPH_CHECK(records.size() <= max_block_size_bytes, "block has {} bytes", records.size());
+  record_count_ += record_count;
+  RETURN_IF_ERROR(file_->write(view_bytes(static_cast<uint32_t>(records.size()))));
+  return file_->write(records);
+}
+
+absl::StatusOr<BackupFile> BlockFileWriter::finish() {
+  RETURN_IF_ERROR(file_->commit());
+  return describe_backup_file(path_, record_count_);
+}
+
+absl::Status read_block_file(const std::filesystem::path& path,
+                             const std::function<absl::Status(ByteReader&)>& visit_block) {
+  ASSIGN_OR_RETURN(InputFile file, InputFile::open(path));
+  const auto malformed_error =
+      absl::DataLossError(fmt::format("{} has a malformed block", path.string()));
+  ByteBuffer block;
+  while (true) {
+    std::array<char, sizeof(uint32_t)> header{};
+    ASSIGN_OR_RETURN(const size_t header_size, file.read(header));
+    if (header_size == 0) return absl::OkStatus();
+    const auto block_size = load_value<uint32_t>(header.data());
+    if (header_size < header.size() || block_size > max_block_size_bytes) return malformed_error;
+    block.resize(block_size);
+    ASSIGN_OR_RETURN(const size_t read_size, file.read({block.data(), block.size()}));
+    if (read_size < block_size) return malformed_error;
+    ByteReader reader(block.view());
+    RETURN_IF_ERROR(visit_block(reader));
+    if (!reader.ok()) return malformed_error;
+  }
+}
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,134 @@
+#include "bulk/client_pool.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "hivegraph/graph.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+constexpr size_t connections_per_reactor = 2;
+constexpr size_t max_default_connection_count = 128;
+// A long job should outlast a restart of the cluster.
+constexpr std::chrono::seconds bulk_retry_timeout{60};
+
+client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
+  options.retry_timeout = bulk_retry_timeout;
+  return options;
+}
+
+std::string get_info_field(client::Client& client, std::string_view name) {
+  const std::string info = client.execute({"INFO"}, client::Retry::Always).get_string();
+  const std::string prefix = fmt::format("\n{}:", name);
+  const size_t prefix_index = info.find(prefix);
+  if (prefix_index == std::string::npos) {
+    throw client::Error(client::ErrorCode::Protocol,
+                        fmt::format("INFO has no field {}; expected a Hivegraph node", name));
+  }
+  const size_t value_index = prefix_index + prefix.size();
+  return info.substr(value_index, info.find_first_of("\r\n", value_index) - value_index);
+}
+
+// Behind a tunnel or NAT, an advertised address can be unreachable or belong to another cluster.
+bool reaches_cluster(client::ClientOptions options, const std::string& address,
+                     const std::string& cluster_id) {
+  options.addresses = {address};
+  options.retry_timeout = {};
+  try {
+    client::Client client(std::move(options));
+    return get_info_field(client, "cluster_id") == cluster_id;
+  } catch (const client::Error&) {
+    return false;
+  }
+}
+
+// Returns the given addresses if the status is unavailable or this user may not read it.
+std::vector<std::string> discover_addresses(client::Client& client) {
+  const client::Command command = {"ADMIN.STATUS"};
+  const client::Reply reply = client.execute_pipeline({&command, 1}).front();
+  if (reply.type == client::ReplyType::Error) return client.get_options().addresses;
+
+  const std::string cluster_id = get_info_field(client, "cluster_id");
+  const auto status = nlohmann::json::parse(reply.get_string());
+  std::vector<std::pair<std::string, std::future<bool>>> probes;
+  for (const auto& node : status.at("nodes")) {
+    if (!node.at("live") || probes.size() == max_default_connection_count) continue;
+    const std::string address = node.at("address");
+    probes.emplace_back(address, std::async(std::launch::async, reaches_cluster,
+                                            client.get_options(), address, cluster_id));
+  }
+  std::vector<std::string> addresses;
+  for (auto& [address, is_reachable] : probes) {
+    if (is_reachable.get()) addresses.push_back(address);
+  }
+  return addresses.empty() ? client.get_options().addresses : addresses;
+}
+
+absl::Status run_worker(const ClientPool::Worker& worker, client::Client& client, size_t index) {
+  try {
+    return worker(client, index);
+  } catch (const std::exception& error) {
+    return absl::AbortedError(error.what());
+  }
+}
+
+}  // namespace
+
+ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
+    : control_client_(extend_retry_timeout(std::move(options))) {
+  client::ClientOptions worker_options = control_client_.get_options();
+  std::vector<std::string>& addresses = worker_options.addresses;
+  addresses = discover_addresses(control_client_);
+  if (connection_count == 0) {
+    const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
+    connection_count = std::min(addresses.size() * reactor_count * connections_per_reactor,
+                                max_default_connection_count);
+  }
+  while (clients_.size() < connection_count) {
+    clients_.emplace_back(worker_options);
+    std::ranges::rotate(addresses, addresses.begin() + 1);
+  }
+}
+
+absl::Status ClientPool::run_workers(const Worker& worker) {
+  absl::Status first_error;
+  is_cancelled_ = false;
+  std::vector<std::jthread> threads;
+  threads.reserve(size());
+  for (size_t index = 0; index < size(); ++index) {
+    threads.emplace_back([&, index] {
+      const absl::Status status = run_worker(worker, clients_[index], index);
+      if (!status.ok() && !is_cancelled_.exchange(true)) first_error = status;
+    });
+  }
+  threads.clear();
+  return first_error;
+}
+
+uint64_t ClientPool::get_retry_count() const {
+  uint64_t retry_count = 0;
+  for (const client::Client& client : clients_) retry_count += client.get_retry_count();
+  return retry_count;
+}
+
+absl::Status check_edge_type_exists(client::Client& client, const std::string& edge_type) {
+  const std::vector<std::string> edge_types = client::get_edge_types(client);
+  if (std::ranges::count(edge_types, edge_type) > 0) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--type must be one of {}, got '{}'; EDGE.CREATETYPE adds a type",
+                  fmt::join(edge_types, ", "), edge_type));
+}
+
+std::vector<client::Reply> execute_all(client::Client& client,
+                                       std::span<const client::Command> commands) {
+  std::vector<client::Reply> replies = client.execute_pipeline(commands, client::Retry::Always);
+  for (const client::Reply& reply : replies) reply.throw_if_error();
+  return replies;
+}
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,47 @@
+// Connections to all nodes of a cluster, for work that runs on many threads.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "hivegraph/client.h"
+
+namespace hivegraph::bulk {
+
+// Like the client that they call, the functions of this layer throw client::Error.
+class ClientPool {
+ public:
+  using Worker = std::function<absl::Status(client::Client& client, size_t worker_index)>;
+
+  // Spreads the connections over the live nodes. A `connection_count` of zero selects one that
+  // suits the number of reactors.
+  ClientPool(client::ClientOptions options, size_t connection_count);
+
+  size_t size() const { return clients_.size(); }
+  // An additional client that no worker uses.
+  client::Client& get_control_client() { return control_client_; }
+
+  // Runs `worker` on one thread per connection, and returns the first error or exception.
+  absl::Status run_workers(const Worker& worker);
+  // Whether a worker has failed, so that the others should return. Thread-safe.
+  bool is_cancelled() const { return is_cancelled_; }
+
+  uint64_t get_retry_count() const;
+
+ private:
+  client::Client control_client_;
+  std::vector<client::Client> clients_;
+  std::atomic<bool> is_cancelled_ = false;
+};
+
+// Returns an error that lists the existing types unless `edge_type` is one of them.
+absl::Status check_edge_type_exists(client::Client& client, const std::string& edge_type);
+
+// Pipelines independent, idempotent commands with retries, and throws the first remaining error.
+std::vector<client::Reply> execute_all(client::Client& client,
+                                       std::span<const client::Command> commands);
+
+}  // namespace hivegraph::bulk

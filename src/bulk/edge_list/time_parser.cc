@@ -1,0 +1,199 @@
+#include "bulk/edge_list/time_parser.h"
+
+#include <absl/time/clock.h>
+#include <absl/time/time.h>
+
+#include <algorithm>
+#include <array>
+#include <initializer_list>
+
+#include "bulk/edge_record.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+constexpr uint64_t min_inferable_number = 100'000'000;  // March 1973, in seconds.
+
+bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
+  return std::ranges::find(candidates, text) != candidates.end();
+}
+
+// Combines each date pattern with every way to write a time of day and a zone.
+std::vector<std::string> build_formats(std::initializer_list<std::string_view> date_patterns) {
+  std::vector<std::string> formats;
+  for (const std::string_view date : date_patterns) {
+    formats.emplace_back(date);
+    for (const char* time :
+         {"%ET%H:%M:%E*S", " %H:%M:%E*S", "%ET%H:%M", " %H:%M", " %I:%M:%E*S %p", " %I:%M %p"}) {
+      for (const char* zone : {"", " %Ez", " UTC", " GMT"}) {
+        formats.push_back(fmt::format("{}{}{}", date, time, zone));
+      }
+    }
+  }
+  return formats;
+}
+
+const std::vector<std::string>& get_unambiguous_formats() {
+  static const std::vector<std::string> formats = [] {
+    auto result =
+        build_formats({"%E4Y-%m-%d", "%E4Y/%m/%d", "%E4Y.%m.%d", "%d.%m.%E4Y", "%d %b %E4Y",
+                       "%d-%b-%E4Y", "%b %d, %E4Y", "%b %d %E4Y", "%a, %d %b %E4Y"});
+    result.insert(result.end(), {"%a %b %d %H:%M:%S %Ez %E4Y", "%a %b %d %H:%M:%S %E4Y"});
+    return result;
+  }();
+  return formats;
+}
+
+// The formats that start with the month, and those that start with the day.
+const std::array<std::vector<std::string>, 2>& get_ambiguous_formats() {
+  static const std::array formats = {build_formats({"%m/%d/%E4Y", "%m-%d-%E4Y"}),
+                                     build_formats({"%d/%m/%E4Y", "%d-%m-%E4Y"})};
+  return formats;
+}
+
+std::optional<int64_t> parse_with_format(const std::string& format, std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(format, {text.data(), text.size()}, &time, nullptr)) return std::nullopt;
+  return absl::ToUnixMillis(time);
+}
+
+bool matches_any_format(const std::vector<std::string>& formats, std::string_view text) {
+  return std::ranges::any_of(formats, [&](const std::string& format) {
+    return parse_with_format(format, text).has_value();
+  });
+}
+
+bool is_ambiguous_date(std::string_view text) {
+  const auto& [month_first, day_first] = get_ambiguous_formats();
+  return matches_any_format(month_first, text) || matches_any_format(day_first, text);
+}
+
+std::vector<std::string> select_formats(std::span<const std::string_view> sample_values) {
+  const auto& [month_first, day_first] = get_ambiguous_formats();
+  bool requires_month_first = false;
+  bool requires_day_first = false;
+  for (const std::string_view value : sample_values) {
+    if (value.find_first_of("/-") > 2) continue;
+    const bool fits_month_first = matches_any_format(month_first, value);
+    const bool fits_day_first = matches_any_format(day_first, value);
+    requires_month_first |= fits_month_first && !fits_day_first;
+    requires_day_first |= fits_day_first && !fits_month_first;
+  }
+  std::vector<std::string> formats = get_unambiguous_formats();
+  if (requires_month_first != requires_day_first) {
+    std::ranges::copy(requires_month_first ? month_first : day_first, std::back_inserter(formats));
+  }
+  return formats;
+}
+
+std::optional<TimeUnit> infer_unit(uint64_t number) {
+  if (number == 0) return TimeUnit::Seconds;
+  if (number < min_inferable_number) return std::nullopt;
+  if (number < min_inferable_number * 1'000) return TimeUnit::Seconds;
+  if (number < min_inferable_number * 1'000'000) return TimeUnit::Milliseconds;
+  if (number < min_inferable_number * 1'000'000'000) return TimeUnit::Microseconds;
+  return TimeUnit::Nanoseconds;
+}
+
+// Parses 20240131 and 20240131235959, neither of which is a plausible Unix time in any unit.
+std::optional<int64_t> parse_compact_date(std::string_view text) {
+  if (!text.starts_with("19") && !text.starts_with("20")) return std::nullopt;
+  if (text.size() == 8) return parse_with_format("%E4Y%m%d", text);
+  if (text.size() == 14) return parse_with_format("%E4Y%m%d%H%M%S", text);
+  return std::nullopt;
+}
+
+// Saturates far beyond the greatest valid time.
+int64_t convert_to_milliseconds(const Decimal& number, TimeUnit unit) {
+  const auto bounded = static_cast<int64_t>(std::min(number.integer_part, uint64_t{1} << 50));
+  switch (unit) {
+    case TimeUnit::Seconds: {
+      int64_t time_ms = bounded;
+      for (size_t index = 0; index < 3; ++index) {
+        const bool has_digit = index < number.fraction_digits.size();
+        time_ms = 10 * time_ms + (has_digit ? number.fraction_digits[index] - '0' : 0);
+      }
+      return time_ms;
+    }
+    case TimeUnit::Milliseconds:
+      return bounded;
+    case TimeUnit::Microseconds:
+      return static_cast<int64_t>(number.integer_part / 1'000);
+    case TimeUnit::Nanoseconds:
+      return static_cast<int64_t>(number.integer_part / 1'000'000);
+  }
+}
+
+absl::Status create_time_error(std::string_view text, std::string_view problem) {
+  return absl::InvalidArgumentError(fmt::format("time {} {}", quote_field(text), problem));
+}
+
+}  // namespace
+
+std::optional<TimeUnit> parse_time_unit(std::string_view name) {
+  using enum TimeUnit;
+  if (is_any_of(name, {"s", "sec", "secs", "seconds"})) return Seconds;
+  if (is_any_of(name, {"ms", "msec", "millis", "milliseconds"})) return Milliseconds;
+  if (is_any_of(name, {"us", "usec", "micros", "microseconds"})) return Microseconds;
+  if (is_any_of(name, {"ns", "nsec", "nanos", "nanoseconds"})) return Nanoseconds;
+  return std::nullopt;
+}
+
+TimeParser::TimeParser(TimeOptions options, std::span<const std::string_view> sample_values)
+    : options_(std::move(options)),
+      formats_(options_.format.empty() ? select_formats(sample_values)
+                                       : std::vector{options_.format}),
+      max_time_ms_(absl::ToUnixMillis(absl::Now() + absl::Hours(24))) {}
+
+absl::StatusOr<uint64_t> TimeParser::parse_time(std::string_view text) {
+  const std::optional<Decimal> number =
+      options_.format.empty() ? parse_decimal(text) : std::nullopt;
+  if (!number && is_any_of(text, {"", "NULL", "null", "\\N", "NA", "N/A", "NaN", "NaT", "None"})) {
+    return unspecified_time;
+  }
+  ASSIGN_OR_RETURN(const int64_t time_ms,
+                   number ? convert_number(*number, text) : convert_date(text));
+  if (time_ms < 0) return create_time_error(text, "is before 1970");
+  if (time_ms > max_time_ms_) {
+    return create_time_error(
+        text, number ? "is more than a day ahead; check --time-unit" : "is more than a day ahead");
+  }
+  return time_ms;
+}
+
+bool TimeParser::resembles_time(std::string_view text) {
+  if (text.find_first_of("123456789") == std::string_view::npos) return false;
+  return parse_time(text).ok() || (!is_numeric(text) && is_ambiguous_date(text));
+}
+
+absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,
+                                                   std::string_view text) const {
+  if (options_.unit) return convert_to_milliseconds(number, *options_.unit);
+  if (const auto time_ms = parse_compact_date(text)) return *time_ms;
+  std::optional<TimeUnit> unit = infer_unit(number.integer_part);
+  if (!unit && number.fraction_digits.empty()) unit = options_.small_number_unit;
+  if (!unit) return create_time_error(text, "is too small to infer its unit; pass --time-unit");
+  return convert_to_milliseconds(number, *unit);
+}
+
+absl::StatusOr<int64_t> TimeParser::convert_date(std::string_view text) {
+  for (auto format = formats_.begin(); format != formats_.end(); ++format) {
+    if (const auto time_ms = parse_with_format(*format, text)) {
+      std::rotate(formats_.begin(), format, format + 1);
+      return *time_ms;
+    }
+  }
+  if (!options_.format.empty()) {
+    return create_time_error(text,
+                             fmt::format("does not match --time-format '{}'", options_.format));
+  }
+  if (is_numeric(text)) return create_time_error(text, "is negative, rounded or has separators");
+  if (is_ambiguous_date(text)) {
+    return create_time_error(text,
+                             "is in a column where either the day or the month could be first; "
+                             "pass --time-format, such as '%d/%m/%Y %H:%M'");
+  }
+  return create_time_error(text, "is not a Unix time or a known date format; pass --time-format");
+}
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,49 @@
+// Writes a stream of edges through all connections of a pool.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <thread>
+#include <vector>
+
+#include "base/progress.h"
+#include "bulk/client_pool.h"
+#include "bulk/edge_record.h"
+
+namespace hivegraph::bulk {
+
+// All records of one edge take the same connection, in order. The result therefore equals that of
+// sequential EDGE.ADD commands: the first time and the last non-empty properties win.
+//
+// Uses the pool's workers until it is finished or destroyed. Not thread-safe.
+class EdgeLoader {
+ public:
+  EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress);
+  ~EdgeLoader();
+
+  // Copies `record`. Blocks while its connection's queue is full. Returns an error if the loader
+  // has failed.
+  absl::Status add_edge(const EdgeRecord& record);
+  // Sends partial batches without waiting for their replies.
+  absl::Status flush();
+  // Waits until every edge is stored, and returns how many are known to have been created.
+  absl::StatusOr<uint64_t> finish();
+
+ private:
+  class BatchQueue;
+
+  absl::Status submit_batch(size_t worker_index);
+  void write_batches(client::Client& client, BatchQueue& queue);
+  void stop_workers();
+
+  ClientPool& pool_;
+  std::string edge_type_;
+  ProgressReporter& progress_;
+  std::vector<ByteBuffer> open_batches_;
+  std::unique_ptr<BatchQueue[]> queues_;
+  std::atomic<uint64_t> created_count_ = 0;
+  absl::Status status_;  // Written by `thread_`.
+  std::jthread thread_;
+};
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,55 @@
+// Sequential files, optionally compressed with gzip. The path "-" is standard input or output.
+#pragma once
+
+#include <memory>
+#include <span>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+struct gzFile_s;  // NOLINT(readability-identifier-naming): declared by zlib.
+
+namespace hivegraph::bulk {
+
+struct GzipCloser {
+  void operator()(gzFile_s* stream) const;
+};
+
+// Decompresses the content if it is in gzip format.
+class InputFile {
+ public:
+  static absl::StatusOr<InputFile> open(const std::string& path);
+
+  // The name to use in messages.
+  const std::string& get_name() const { return name_; }
+
+  // Returns the number of bytes read, which is less than the buffer's size only at the end.
+  absl::StatusOr<size_t> read(std::span<char> buffer);
+
+ private:
+  std::string name_;
+  std::unique_ptr<gzFile_s, GzipCloser> stream_;
+};
+
+// Compresses the content if the path ends with ".gz". A regular file appears under its path only
+// at commit(), so a failure leaves no partial file and keeps an older one. Not thread-safe.
+class OutputFile {
+ public:
+  static absl::StatusOr<std::unique_ptr<OutputFile>> create(const std::string& path);
+  ~OutputFile();
+
+  absl::Status write(std::string_view bytes);
+  // Closes the file and makes it durable.
+  absl::Status commit();
+
+ private:
+  absl::Status check_result(bool succeeded) const;
+
+  std::string path_;
+  std::string temporary_path_;  // Empty for a pipe or a device.
+  int descriptor_ = -1;
+  std::unique_ptr<gzFile_s, GzipCloser> stream_;
+};
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,54 @@
+// Pipelined scans of many lists, in bounded memory. Export, verify and backup share them.
+#pragma once
+
+#include <functional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "bulk/client_pool.h"
+#include "bulk/edge_record.h"
+#include "hivegraph/graph.h"
+
+namespace hivegraph::bulk {
+
+struct ScanRequest {
+  std::string edge_type;
+  client::Direction direction = client::Direction::Out;
+  bool with_properties = false;
+};
+
+struct ScannedPage {
+  uint64_t vertex = 0;
+  client::Direction direction = client::Direction::Out;
+  std::vector<client::Link> links;
+  uint64_t scanned_link_count = 0;  // In this and the list's earlier pages.
+  bool is_last = false;
+
+  TimedEdge get_edge(const client::Link& link) const {
+    if (direction == client::Direction::Out) return {vertex, link.neighbor, link.time_ms};
+    return {link.neighbor, vertex, link.time_ms};
+  }
+};
+
+// The pages of one round trip. A visitor may use `client` during the call.
+struct ScanBatch {
+  client::Client& client;
+  size_t worker_index = 0;
+  std::vector<ScannedPage> pages;
+  uint64_t link_count = 0;
+};
+
+// An error ends the scan.
+using BatchVisitor = std::function<absl::Status(ScanBatch& batch)>;
+
+// Scans the lists of `vertices` on the calling thread.
+absl::Status scan_lists(client::Client& client, const ScanRequest& request,
+                        std::span<const uint64_t> vertices, const BatchVisitor& visit_batch);
+
+// Scans every list, calling `visit_batch` from all workers of `pool` concurrently. Each edge that
+// exists throughout the scan is visited exactly once.
+absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
+                            const BatchVisitor& visit_batch);
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,27 @@
+// Online consistency check. journal/online-verification.md explains the method.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "bulk/client_pool.h"
+
+namespace hivegraph::bulk {
+
+struct VerifySummary {
+  uint64_t forward_link_count = 0;
+  uint64_t reverse_link_count = 0;
+  uint64_t list_count = 0;
+  uint64_t changing_list_count = 0;  // Lists whose degree was not compared because of writes.
+  uint64_t shard_count = 0;
+  uint64_t finding_count = 0;
+  uint64_t repaired_count = 0;        // Findings that were repaired.
+  std::vector<std::string> findings;  // Descriptions of the first findings.
+};
+
+// Compares forward lists, reverse lists, indexes, degrees and replica checksums. With `repair`,
+// restores the missing copies of each inconsistent edge.
+absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair);
+
+}  // namespace hivegraph::bulk

@@ -1,0 +1,238 @@
+#include "cli/data_commands.h"
+
+#include <absl/time/time.h>
+
+#include <chrono>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "bulk/backup/backup.h"
+#include "bulk/backup/restore.h"
+#include "bulk/edge_list/field.h"
+#include "bulk/exporter.h"
+#include "bulk/importer.h"
+#include "bulk/purge.h"
+#include "bulk/verify/verifier.h"
+
+namespace hivegraph::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// The options of all data subcommands. Each one binds those that it takes.
+struct DataOptions {
+  client::ClientOptions connection;
+  size_t connection_count = 0;
+  bool json = false;
+  std::string path;
+  std::string edge_type;
+  std::string vertex;
+  bulk::ImportOptions import;
+  bool dry_run = false;
+  bool repair = false;
+  bool resume = false;
+};
+
+struct Report {
+  std::string text;
+  Json fields;
+  absl::Status status;  // An error that is returned after the report is printed.
+};
+
+using DataFunction = absl::StatusOr<Report> (*)(const DataOptions&);
+
+bulk::ClientPool open_pool(const DataOptions& options) {
+  return {options.connection, options.connection_count};
+}
+
+std::string format_time(uint64_t time_ms) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%SZ", absl::FromUnixMillis(static_cast<int64_t>(time_ms)),
+                          absl::UTCTimeZone());
+}
+
+Report create_import_report(const bulk::ImportSummary& summary, std::string text) {
+  Report report{std::move(text),
+                {{"row_count", summary.row_count},
+                 {"created_count", summary.created_count},
+                 {"invalid_row_count", summary.invalid_row_count}}};
+  if (summary.min_time_ms <= summary.max_time_ms) {
+    report.text += fmt::format(" with times from {} to {}", format_time(summary.min_time_ms),
+                               format_time(summary.max_time_ms));
+    report.fields["min_time_ms"] = summary.min_time_ms;
+    report.fields["max_time_ms"] = summary.max_time_ms;
+  }
+  if (summary.invalid_row_count > 0) {
+    report.status = absl::InvalidArgumentError(
+        fmt::format("{} invalid rows were skipped", summary.invalid_row_count));
+  }
+  return report;
+}
+
+absl::StatusOr<Report> run_import(const DataOptions& options) {
+  if (options.dry_run) {
+    ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(options.import, nullptr));
+    return create_import_report(summary, fmt::format("Parsed {} valid rows", summary.row_count));
+  }
+  bulk::ClientPool pool = open_pool(options);
+  RETURN_IF_ERROR(
+      bulk::check_edge_type_exists(pool.get_control_client(), options.import.format.edge_type));
+  ASSIGN_OR_RETURN(const auto summary, bulk::import_edges(options.import, &pool));
+  Report report = create_import_report(
+      summary, fmt::format("Imported {} rows ({}{} new edges)", summary.row_count,
+                           pool.get_retry_count() > 0 ? "at least " : "", summary.created_count));
+  report.fields["retry_count"] = pool.get_retry_count();
+  return report;
+}
+
+absl::StatusOr<Report> run_export(const DataOptions& options) {
+  bulk::ClientPool pool = open_pool(options);
+  ASSIGN_OR_RETURN(const uint64_t count, bulk::export_edges(pool, options.edge_type, options.path));
+  return Report{fmt::format("Exported {} edges", count), {{"edge_count", count}}};
+}
+
+absl::StatusOr<Report> run_purge(const DataOptions& options) {
+  ASSIGN_OR_RETURN(const uint64_t vertex, bulk::parse_vertex_id("VERTEX", options.vertex));
+  bulk::ClientPool pool = open_pool(options);
+  ASSIGN_OR_RETURN(const uint64_t count, bulk::purge_vertex(pool, vertex));
+  return Report{fmt::format("Removed {} edges of vertex {}", count, vertex),
+                {{"removed_count", count}}};
+}
+
+absl::StatusOr<Report> run_verify(const DataOptions& options) {
+  bulk::ClientPool pool = open_pool(options);
+  ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, options.repair));
+  Report report{.fields = {{"forward_link_count", summary.forward_link_count},
+                           {"reverse_link_count", summary.reverse_link_count},
+                           {"list_count", summary.list_count},
+                           {"changing_list_count", summary.changing_list_count},
+                           {"shard_count", summary.shard_count},
+                           {"finding_count", summary.finding_count},
+                           {"repaired_count", summary.repaired_count},
+                           {"findings", summary.findings}}};
+  for (const std::string& finding : summary.findings) report.text += finding + "\n";
+  if (summary.changing_list_count > 0) {
+    report.text += fmt::format("Skipped the degrees of {} lists that were being written\n",
+                               summary.changing_list_count);
+  }
+  if (options.repair) report.text += fmt::format("Repaired {} edges\n", summary.repaired_count);
+  report.text += fmt::format("Found {} inconsistencies in {} edges, {} lists and {} shards",
+                             summary.finding_count, summary.forward_link_count, summary.list_count,
+                             summary.shard_count);
+  if (const uint64_t count = summary.finding_count - summary.repaired_count; count > 0) {
+    report.status = absl::DataLossError(fmt::format("{} inconsistencies remain", count));
+  }
+  return report;
+}
+
+Report create_backup_report(std::string_view action, const bulk::Manifest& manifest) {
+  const uint64_t key_count = manifest.key_value_file.record_count;
+  return {fmt::format("{} {} edges of {} types and {} keys", action, manifest.count_edges(),
+                      manifest.edge_types.size(), key_count),
+          {{"edge_count", manifest.count_edges()},
+           {"type_count", manifest.edge_types.size()},
+           {"key_count", key_count}}};
+}
+
+absl::StatusOr<Report> run_backup(const DataOptions& options) {
+  bulk::ClientPool pool = open_pool(options);
+  ASSIGN_OR_RETURN(const auto manifest, bulk::create_backup(pool, options.path));
+  return create_backup_report("Backed up", manifest);
+}
+
+absl::StatusOr<Report> run_restore(const DataOptions& options) {
+  ASSIGN_OR_RETURN(const auto manifest, bulk::validate_backup(options.path));
+  if (options.dry_run) return create_backup_report("Validated", manifest);
+  bulk::ClientPool pool = open_pool(options);
+  if (!options.resume) RETURN_IF_ERROR(bulk::check_cluster_is_empty(pool));
+  RETURN_IF_ERROR(bulk::restore_backup(pool, options.path, manifest));
+  return create_backup_report("Restored", manifest);
+}
+
+absl::Status run_and_print_report(DataFunction run, const DataOptions& options) {
+  const auto start_time = std::chrono::steady_clock::now();
+  ASSIGN_OR_RETURN(Report report, run(options));
+  const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start_time;
+  report.fields["elapsed_seconds"] = elapsed.count();
+  report.text += fmt::format(" ({:.1f} s)", elapsed.count());
+  // An export to standard output must hold nothing but its rows.
+  const bool writes_rows = options.path == "-" || options.path == "/dev/stdout";
+  std::FILE* const stream = writes_rows ? stderr : stdout;
+  fmt::print(stream, "{}\n", options.json ? report.fields.dump(2) : report.text);
+  std::fflush(stream);
+  return report.status;
+}
+
+void add_import_options(CLI::App& command, DataOptions& options) {
+  bulk::EdgeListOptions& format = options.import.format;
+  const auto set_time_unit = [&format](const std::string& name) {
+    format.time.unit = bulk::parse_time_unit(name);
+    if (format.time.unit) return;
+    throw CLI::ValidationError("--time-unit",
+                               fmt::format("must be s, ms, us or ns, got '{}'", name));
+  };
+  command.add_option("FILE", options.import.paths, "Text or gzip files; - is standard input")
+      ->required();
+  command.add_option("--type", format.edge_type, "Edge type")->required();
+  command
+      .add_option("--columns", format.columns,
+                  "Roles in file order (skip,target,source,time), or ROLE=COLUMN items with names "
+                  "or numbers (source=fan,target=3). Default: detected")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command.add_option_function<std::string>("--time-unit", set_time_unit,
+                                           "s, ms, us or ns. Default: detected");
+  command.add_option("--time-format", format.time.format, "strptime pattern, such as %d/%m/%Y")
+      ->excludes("--time-unit");
+  command.add_option("--rate", options.import.max_rows_per_second, "Maximum rows per second")
+      ->check(CLI::Range(1, 1'000'000'000));
+  command.add_flag("--allow-rounded-ids", format.allow_rounded_ids,
+                   "Accept a file whose long IDs all look rounded to 15 digits");
+  command.add_flag("--dry-run", options.dry_run, "Check the files without contacting a cluster");
+}
+
+}  // namespace
+
+void add_data_commands(CLI::App& app) {
+  const auto options = std::make_shared<DataOptions>();
+  const auto add_data_command = [&](const char* name, const char* description,
+                                    DataFunction run) -> CLI::App& {
+    CLI::App& command =
+        add_command(app, name, description, [=] { return run_and_print_report(run, *options); });
+    command.add_flag("--json", options->json, "Print the result as JSON");
+    add_connection_options(command, options->connection);
+    command
+        .add_option("--connections", options->connection_count, "Default: two per server thread")
+        ->check(CLI::Range(1, 256))
+        ->group("Connection");
+    return command;
+  };
+
+  add_import_options(add_data_command("import", "Add the edges of edge-list files", run_import),
+                     *options);
+
+  CLI::App& export_command =
+      add_data_command("export", "Write one type's edges as CSV", run_export);
+  export_command.add_option("FILE", options->path, "- is standard output; *.gz is compressed")
+      ->required();
+  export_command.add_option("--type", options->edge_type, "Edge type")->required();
+
+  CLI::App& purge = add_data_command("purge", "Remove every edge from and to a vertex", run_purge);
+  purge.add_option("VERTEX", options->vertex, "Vertex ID")->required();
+
+  CLI::App& verify = add_data_command(
+      "verify", "Compare both directions, indexes, degrees and replicas, online", run_verify);
+  verify.add_flag("--repair", options->repair, "Restore the missing copies of inconsistent edges");
+
+  CLI::App& backup =
+      add_data_command("backup", "Back up edges, types and keys, online", run_backup);
+  backup.add_option("DIR", options->path, "New or empty directory")->required();
+
+  CLI::App& restore =
+      add_data_command("restore", "Load a backup into an empty cluster", run_restore);
+  restore.add_option("DIR", options->path, "Directory that backup wrote")->required();
+  restore.add_flag("--resume", options->resume, "Complete an interrupted restore of this backup");
+  restore.add_flag("--dry-run", options->dry_run, "Check the backup without contacting a cluster");
+}
+
+}  // namespace hivegraph::cli
