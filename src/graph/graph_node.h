@@ -28,7 +28,9 @@ class GraphNode {
 
  private:
   struct ReactorState;
-  std::vector<std::unique_ptr<ReactorState>> reactors_;
+
+  GraphOptions options_;
+  std::vector<ReactorState> reactors_;
 };
 
 // Returns the `shard_count` - 1 keys that divide the graph key space evenly, in ascending order.

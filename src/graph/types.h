@@ -30,6 +30,11 @@ struct ListId {
   VertexId vertex{};
 
   auto operator<=>(const ListId&) const = default;
+
+  template <typename State>
+  friend State AbslHashValue(State state, const ListId& list) {  // NOLINT(*-identifier-naming)
+    return State::combine(std::move(state), list.vertex, list.type, list.direction);
+  }
 };
 
 struct EdgeId {
@@ -52,6 +57,18 @@ struct Link {
 
 inline constexpr Link min_link{};
 inline constexpr Link max_link{max_time_ms, max_vertex_id};
+
+// Returns the greatest link below `link`, which must not be `min_link`.
+inline Link get_predecessor(Link link) {
+  if (link.neighbor == VertexId{}) return {link.time_ms - 1, max_vertex_id};
+  return {link.time_ms, VertexId{static_cast<uint64_t>(link.neighbor) - 1}};
+}
+
+// Returns the least link above `link`, which must not be `max_link`.
+inline Link get_successor(Link link) {
+  if (link.neighbor == max_vertex_id) return {link.time_ms + 1, VertexId{}};
+  return {link.time_ms, VertexId{static_cast<uint64_t>(link.neighbor) + 1}};
+}
 
 // A stored or transmitted link is its little-endian neighbor followed by 48 bits of time.
 inline constexpr size_t link_size_bytes = 14;

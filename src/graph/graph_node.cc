@@ -1,0 +1,55 @@
+#include "graph/graph_node.h"
+
+#include "graph/service/reactor_service.h"
+#include "graph/shard/graph_state_machine.h"
+
+namespace hivegraph::graph {
+
+struct GraphNode::ReactorState {
+  std::unique_ptr<ReactorContext> context;
+  std::unique_ptr<LeaderContext> leader_context;
+  std::unique_ptr<GraphService> service;
+};
+
+GraphNode::GraphNode(size_t reactor_count, const GraphOptions& options)
+    : options_(options), reactors_(reactor_count) {
+  HIVEGRAPH_CHECK(options.max_block_link_count >= 4 && options.max_block_link_count <= 32768,
+                  "max_block_link_count must be in [4, 32768], got {}",
+                  options.max_block_link_count);
+  HIVEGRAPH_CHECK(options.read_sampling_period > 0 && options.fetches_per_second_per_relay > 0,
+                  "read_sampling_period and fetches_per_second_per_relay must be positive");
+}
+
+GraphNode::~GraphNode() = default;
+
+kv::StateMachineFactory GraphNode::get_state_machine_factory() {
+  return [this](kv::Shard& shard) {
+    return std::make_unique<GraphStateMachine>(
+        shard, options_, reactors_.at(shard.get_reactor().get_index()).leader_context);
+  };
+}
+
+GraphService& GraphNode::create_service(Reactor& reactor, kv::Router& router,
+                                        rpc::Endpoint& endpoint) {
+  ReactorState& state = reactors_.at(reactor.get_index());
+  state.context =
+      std::make_unique<ReactorContext>(options_, reactors_.size(), reactor, router, endpoint);
+  state.leader_context = std::make_unique<LeaderContext>(*state.context);
+  state.service = create_reactor_service(*state.context);
+  return *state.service;
+}
+
+GraphService& GraphNode::get_service(size_t reactor_index) {
+  return *reactors_.at(reactor_index).service;
+}
+
+std::vector<std::string> get_initial_split_keys(size_t shard_count) {
+  std::vector<std::string> keys;
+  for (size_t index = 1; index < shard_count; ++index) {
+    const Section section(get_partition_start(index, shard_count), EdgeType{}, SectionKind::Index);
+    keys.emplace_back(section.get_start_key());
+  }
+  return keys;
+}
+
+}  // namespace hivegraph::graph

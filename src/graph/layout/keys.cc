@@ -1,0 +1,30 @@
+#include "graph/layout/keys.h"
+
+#include <absl/numeric/int128.h>
+
+namespace hivegraph::graph {
+
+VertexId invert_vertex_hash(uint64_t hash) {
+  // The factors are the inverses, modulo 2^64, of those in mix_bits().
+  hash = (hash ^ hash >> 31 ^ hash >> 62) * 0x319642b2d24d8ec3;
+  hash = (hash ^ hash >> 27 ^ hash >> 54) * 0x96de1b173f119089;
+  return VertexId{hash ^ hash >> 30 ^ hash >> 60};
+}
+
+uint64_t get_partition_start(uint64_t index, uint64_t count) {
+  return absl::Uint128Low64(absl::MakeUint128(index, 0) / count);
+}
+
+Section Section::from_key(std::string_view key) {
+  Section section;
+  store_bytes(section.prefix_.data(), key.substr(0, section_key_size_bytes));
+  return section;
+}
+
+Key get_properties_key(const EdgeId& edge) {
+  Key key = get_edge_key(edge, /*time_ms=*/0, SectionKind::Index);
+  key.append("p");
+  return key;
+}
+
+}  // namespace hivegraph::graph

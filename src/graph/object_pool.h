@@ -1,0 +1,34 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+namespace hivegraph::graph {
+
+// Recycles the state of requests, so that a request allocates nothing. Addresses are stable, and
+// the pool destroys the objects that are never released.
+template <typename T>
+class ObjectPool {
+ public:
+  // Returns a default-constructed object.
+  T* acquire() {
+    if (free_objects_.empty()) return &objects_.emplace_back();
+    T* object = free_objects_.back();
+    free_objects_.pop_back();
+    return object;
+  }
+
+  void release(T* object) {
+    std::destroy_at(object);
+    free_objects_.push_back(new (object) T);
+  }
+
+  size_t get_capacity() const { return objects_.size(); }
+
+ private:
+  std::deque<T> objects_;
+  std::vector<T*> free_objects_;
+};
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <vector>
+
+#include "graph/graph_service.h"
+
+namespace hivegraph::graph {
+
+// Measures the event rates of the busiest lists, over consecutive windows of 400 ms.
+class RateMeter {
+ public:
+  void add_events(const ListId& list, uint64_t event_count, MonotonicTime now);
+
+  // Ends the current window if it is due. add_events() does so too.
+  void advance_window(MonotonicTime now);
+
+  // These describe the last complete window. A list that is not among the busiest has rate zero.
+  double get_rate(const ListId& list) const;
+  double get_max_rate() const { return busiest_.empty() ? 0 : busiest_.front().reads_per_second; }
+  const std::vector<HotList>& get_busiest_lists() const { return busiest_; }
+
+ private:
+  MonotonicTime window_start_;
+  absl::flat_hash_map<ListId, uint64_t> event_counts_;
+  std::vector<HotList> busiest_;  // By descending rate.
+  absl::flat_hash_map<ListId, double> rates_;
+};
+
+}  // namespace hivegraph::graph

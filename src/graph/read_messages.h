@@ -1,0 +1,99 @@
+// The read requests that a service sends to a shard, and their replies.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "graph/graph_service.h"
+#include "graph/layout/keys.h"
+
+namespace hivegraph::graph {
+
+// The first byte of a request. The comments give the body of the reply.
+enum class ReadKind : uint8_t {
+  Page,       // Links, oldest first.
+  Count,      // The 64-bit link count of the sub-partition.
+  Describe,   // An encoded PartDescription.
+  CheckEdge,  // Nothing if the edge is absent, or else its 64-bit time.
+  GetEdge,    // Like CheckEdge, followed by the properties.
+  Probe,      // Nothing.
+  Vertices,   // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
+};
+
+// Reads the sub-partition that holds `range.newest`, or the edge to `range.newest.neighbor`.
+struct ReadRequest {
+  ReadKind kind{};
+  Direction direction{};
+  EdgeType type{};
+  uint16_t limit = 0;  // Of links or of samples.
+  // How many fetches the leader would have received in place of this one without relays. Zero
+  // unless the list is hot.
+  uint16_t fetch_count = 0;
+  VertexId vertex{};
+  LinkRange range;
+
+  static ReadRequest for_list(ReadKind kind, const ListId& list, const LinkRange& range = {},
+                              size_t limit = 0) {
+    return {kind, list.direction, list.type, static_cast<uint16_t>(limit), 0, list.vertex, range};
+  }
+  static ReadRequest for_edge(ReadKind kind, const EdgeId& edge) {
+    return for_list(kind, edge.get_forward_list(), {.newest = {.neighbor = edge.target}});
+  }
+
+  ListId get_list() const { return {type, direction, vertex}; }
+  EdgeId get_edge() const { return {type, vertex, range.newest.neighbor}; }
+  Key get_key() const {
+    if (kind == ReadKind::CheckEdge || kind == ReadKind::GetEdge) {
+      return get_edge_key(get_edge(), /*time_ms=*/0, SectionKind::Index);
+    }
+    return Section(get_list()).get_position_key(range.newest);
+  }
+};
+
+struct ReadReplyHeader {
+  uint8_t relay_count = 0;  // Set if the request had a fetch count.
+  uint8_t has_next = 0;
+  // The reply covered the range down to this link, which it excludes.
+  std::array<char, link_size_bytes> next{};
+};
+
+struct ReadReply {
+  explicit ReadReply(std::string_view bytes) : body(bytes.substr(sizeof(ReadReplyHeader))) {
+    const auto header = load_value<ReadReplyHeader>(bytes.data());
+    relay_count = header.relay_count;
+    if (header.has_next != 0) next = load_link(header.next.data());
+  }
+
+  std::string_view body;
+  uint32_t relay_count = 0;
+  std::optional<Link> next;  // Nullopt if the reply covered the whole range.
+};
+
+struct PartDescription {
+  struct Sample {
+    Link bound;
+    uint64_t newer_link_count = 0;  // The links of the sub-partition above `bound`.
+  };
+
+  SubPartition sub_partition;
+  std::vector<Sample> samples;  // Newest first.
+};
+
+struct VertexScanRequest {
+  ReadKind kind = ReadKind::Vertices;
+  Direction direction{};
+  EdgeType type{};
+  uint32_t limit : 31 = 0;
+  uint32_t is_continuation : 1 = 0;
+  uint64_t first_hash = 0;
+  uint64_t last_hash = 0;
+
+  Section get_section(uint64_t hash) const {
+    return {hash, type, Section::get_list_kind(direction)};
+  }
+};
+
+}  // namespace hivegraph::graph

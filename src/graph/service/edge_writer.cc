@@ -1,0 +1,156 @@
+#include "graph/service/edge_writer.h"
+
+#include <algorithm>
+
+namespace hivegraph::graph {
+namespace {
+
+constexpr Duration max_busy_backoff = 8ms;
+constexpr Duration max_stalled_backoff = 100ms;
+// No retry starts this close to the deadline, where it would turn a certain failure into an unknown
+// outcome.
+constexpr Duration min_retry_time = 50ms;
+
+}  // namespace
+
+EdgeWriter::EdgeWriter(ReactorContext& context)
+    : context_(context), sender_(context.reactor.generate_random()) {}
+
+void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
+                             std::string_view properties, kv::Priority priority,
+                             MonotonicTime deadline, Completion on_done) {
+  Operation& operation = *operations_.acquire();
+  operation.header = header;
+  if (!properties.empty()) operation.properties = properties;
+  operation.options = {kv::RequestKind::Write, priority, deadline};
+  operation.start_time = context_.reactor.get_time();
+  operation.on_done = std::move(on_done);
+  if (deadline <= operation.start_time) {
+    context_.reactor.defer(Phase::Process, [this, &operation] {
+      fail_operation(operation, absl::UnavailableError("the deadline of the write has passed"));
+    });
+    return;
+  }
+  const GraphOptions& options = context_.options;
+  assign_request_id(operation, priority == kv::Priority::Bulk ? options.bulk_write_lifetime
+                                                              : options.max_write_lifetime);
+  start_round(operation, records);
+}
+
+void EdgeWriter::assign_request_id(Operation& operation, Duration lifetime) {
+  operation.header.sender = sender_;
+  operation.header.version = next_sequence_;
+  next_sequence_ += max_bulk_edge_count;
+  operation.header.expiry =
+      context_.endpoint.get_cluster_time() +
+      std::min(lifetime, operation.options.deadline - context_.reactor.get_time());
+}
+
+void EdgeWriter::start_round(Operation& operation, std::span<const EdgeRecord> records) {
+  if (records.size() == 1) {
+    send_request(operation, records);
+    return;
+  }
+  const auto get_key = [&](const EdgeRecord& record) {
+    return record.get_key(operation.header.type, SectionKind::Index);
+  };
+  for (const auto& [shard, group] :
+       group_by_shard(context_.router.get_routes(), records, get_key)) {
+    send_request(operation, group);
+  }
+}
+
+void EdgeWriter::send_request(Operation& operation, std::span<const EdgeRecord> records) {
+  Request* request = requests_.acquire();
+  request->operation = &operation;
+  request->records.assign(records.begin(), records.end());
+  ++operation.round.pending_request_count;
+
+  operation.header.edge_count = static_cast<uint32_t>(records.size());
+  buffer_.clear();
+  buffer_.append_value(operation.header);
+  for (const EdgeRecord& record : records) buffer_.append_value(record);
+  buffer_.append(operation.properties);
+  context_.router.send_request(
+      records.front().get_key(operation.header.type, SectionKind::Index).view(), buffer_.view(),
+      operation.options, [this, request](const absl::StatusOr<std::string_view>& reply) {
+        Operation& owner = *request->operation;
+        record_reply(*request, reply);
+        requests_.release(request);
+        if (--owner.round.pending_request_count == 0) finish_round(owner);
+      });
+}
+
+void EdgeWriter::record_reply(const Request& request,
+                              const absl::StatusOr<std::string_view>& reply) {
+  Operation& operation = *request.operation;
+  Round& round = operation.round;
+  if (!reply.ok()) {
+    round.error = reply.status();
+    round.is_uncertain |= operation.was_uncertain || absl::IsUnknown(reply.status());
+    return;
+  }
+  const bool has_unknown_attempt = operation.was_uncertain || reply->front() != 0;
+  for (size_t index = 0; index < request.records.size(); ++index) {
+    const auto outcome = static_cast<Outcome>((*reply)[1 + index]);
+    if (outcome == Outcome::Applied) ++operation.changed_count;
+    if (outcome == Outcome::Applied || outcome == Outcome::Unchanged) continue;
+    operation.remaining.push_back(request.records[index]);
+    round.is_uncertain |= has_unknown_attempt && outcome != Outcome::Aborted;
+    round.has_expired |= outcome == Outcome::Aborted || outcome == Outcome::Expired;
+    if (outcome == Outcome::WrongShard) continue;
+    round.max_backoff = std::max(
+        round.max_backoff, outcome == Outcome::Stalled ? max_stalled_backoff : max_busy_backoff);
+  }
+}
+
+void EdgeWriter::finish_round(Operation& operation) {
+  const Round& round = operation.round;
+  if (!round.error.ok()) {
+    fail_operation(operation, round.error);
+    return;
+  }
+  if (operation.remaining.empty()) {
+    std::visit(
+        [&]<typename T>(ResultCallback<T>& on_done) {
+          on_done(static_cast<T>(operation.changed_count));
+        },
+        operation.on_done);
+    operations_.release(&operation);
+    return;
+  }
+  const MonotonicTime now = context_.reactor.get_time();
+  const auto max_backoff_ns = static_cast<uint64_t>(
+      std::min(round.max_backoff, 1ms + (now - operation.start_time) / 2).count());
+  const Duration backoff(context_.reactor.generate_random() % (max_backoff_ns + 1));
+  if ((round.is_uncertain && round.has_expired) ||
+      now + backoff + min_retry_time > operation.options.deadline) {
+    fail_operation(operation,
+                   absl::UnavailableError("the write expired before its shards completed it"));
+    return;
+  }
+  if (!operation.retry_timer) {
+    ++context_.statistics.delayed_write_count;
+    operation.retry_timer =
+        context_.reactor.create_timer([this, &operation] { retry_remaining(operation); });
+  }
+  operation.retry_timer->schedule_after(backoff);
+}
+
+void EdgeWriter::retry_remaining(Operation& operation) {
+  operation.was_uncertain = operation.round.is_uncertain;
+  operation.round = {};
+  if (!operation.was_uncertain) assign_request_id(operation, context_.options.max_write_lifetime);
+  // Duplicates of an edge were in one request, so they are still in their original order.
+  const Records records = std::exchange(operation.remaining, {});
+  start_round(operation, records);
+}
+
+void EdgeWriter::fail_operation(Operation& operation, const absl::Status& error) {
+  const absl::Status status =
+      operation.round.is_uncertain ? absl::UnknownError(error.message()) : error;
+  std::visit([&](auto& on_done) { on_done(status); }, operation.on_done);
+  operations_.release(&operation);
+}
+
+}  // namespace hivegraph::graph

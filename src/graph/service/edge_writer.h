@@ -1,0 +1,78 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <span>
+#include <string>
+#include <variant>
+
+#include "graph/object_pool.h"
+#include "graph/reactor_context.h"
+#include "graph/write_messages.h"
+
+namespace hivegraph::graph {
+
+// Sends writes to the shards of their index entries, in rounds, until each edge has an outcome.
+//
+// An edge that a shard could not take is sent again in the next round. While an earlier attempt has
+// an unknown outcome, rounds keep its request ID and expiry, so no write applies twice.
+class EdgeWriter {
+ public:
+  // Receives whether the edge changed, or how many edges changed.
+  using Completion = std::variant<ResultCallback<bool>, ResultCallback<uint64_t>>;
+
+  explicit EdgeWriter(ReactorContext& context);
+
+  // `header` gives the type and the flags. The ordinals of `records` must be their indexes.
+  void write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
+                   std::string_view properties, kv::Priority priority, MonotonicTime deadline,
+                   Completion on_done);
+
+ private:
+  using Records = absl::InlinedVector<EdgeRecord, 1>;
+
+  // What the replies of one round have shown about the edges that remain.
+  struct Round {
+    size_t pending_request_count = 0;
+    bool is_uncertain = false;  // An attempt for one of them has an unknown outcome.
+    bool has_expired = false;
+    Duration max_backoff{};
+    absl::Status error;
+  };
+
+  struct Operation {
+    WriteHeader header;
+    std::string properties;
+    kv::RequestOptions options;
+    MonotonicTime start_time;
+    Completion on_done;
+    bool was_uncertain = false;  // Round::is_uncertain of the previous round.
+    Round round;
+    Records remaining;
+    uint64_t changed_count = 0;
+    std::unique_ptr<Timer> retry_timer;
+  };
+
+  struct Request {
+    Operation* operation = nullptr;
+    Records records;
+  };
+
+  void assign_request_id(Operation& operation, Duration lifetime);
+  void start_round(Operation& operation, std::span<const EdgeRecord> records);
+  void send_request(Operation& operation, std::span<const EdgeRecord> records);
+  static void record_reply(const Request& request, const absl::StatusOr<std::string_view>& reply);
+  void finish_round(Operation& operation);
+  void retry_remaining(Operation& operation);
+  void fail_operation(Operation& operation, const absl::Status& error);
+
+  ReactorContext& context_;
+  uint64_t sender_;
+  uint64_t next_sequence_ = 0;
+  ObjectPool<Operation> operations_;
+  ObjectPool<Request> requests_;
+  ByteBuffer buffer_;
+};
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,159 @@
+#include "graph/service/fetcher.h"
+
+#include <algorithm>
+
+namespace hivegraph::graph {
+namespace {
+
+constexpr rpc::MessageType relay_message_type{96};
+// When a shared fetch fails or takes this long, its reads go on alone, each to its own deadline.
+constexpr Duration shared_fetch_timeout = 250ms;
+// A larger page that continues a scan yields to interactive requests.
+constexpr size_t max_interactive_limit = 1000;
+
+}  // namespace
+
+Fetcher::Fetcher(ReactorContext& context) : context_(context), relays_(context) {
+  context.endpoint.set_call_handler(
+      relay_message_type,
+      [this](rpc::Address, std::string_view payload, rpc::CallResponder responder) {
+        relay_fetch(payload, std::move(responder));
+      });
+}
+
+void Fetcher::sample_read(const ListId& list) {
+  // Random intervals keep a periodic workload from hiding a list.
+  const uint64_t period = context_.options.read_sampling_period;
+  reads_until_sample_ = 1 + context_.reactor.generate_random() % (2 * period - 1);
+  read_rates_.add_events(list, period, context_.reactor.get_time());
+}
+
+bool Fetcher::is_hot(const ListId& list) const {
+  const double threshold = context_.options.hot_reads_per_second;
+  return read_rates_.get_max_rate() >= threshold && read_rates_.get_rate(list) >= threshold;
+}
+
+std::vector<HotList> Fetcher::get_hot_lists(size_t max_list_count) {
+  read_rates_.advance_window(context_.reactor.get_time());
+  std::vector<HotList> lists = read_rates_.get_busiest_lists();
+  lists.resize(std::min(lists.size(), max_list_count));
+  for (HotList& entry : lists) entry.relay_count = relays_.get_relay_count(entry.list);
+  return lists;
+}
+
+void Fetcher::fetch(const ReadRequest& request, MonotonicTime deadline,
+                    kv::ResponseCallback on_reply) {
+  // A coalesced read can wait for two fetches.
+  const Duration max_wait = 2 * (context_.options.relay_timeout + shared_fetch_timeout) + 50ms;
+  if (is_hot(request.get_list()) && deadline > context_.reactor.get_time() + max_wait) {
+    join_group(request, /*is_relayed=*/false, {deadline, std::move(on_reply)});
+  } else {
+    send_to_leader(request, deadline, std::move(on_reply));
+  }
+}
+
+void Fetcher::send_to_leader(const ReadRequest& request, MonotonicTime deadline,
+                             kv::ResponseCallback on_reply) {
+  const bool is_deep_scan =
+      request.limit > max_interactive_limit && request.range.newest != max_link;
+  const kv::Priority priority = is_deep_scan ? kv::Priority::Bulk : kv::Priority::Interactive;
+  context_.router.send_request(request.get_key().view(), view_bytes(request),
+                               {kv::RequestKind::Read, priority, deadline}, std::move(on_reply));
+}
+
+void Fetcher::relay_fetch(std::string_view payload, rpc::CallResponder responder) {
+  auto on_reply =
+      [responder = std::move(responder)](const absl::StatusOr<std::string_view>& reply) mutable {
+        responder(absl::StatusOr<std::string>(reply));
+      };
+  join_group(ByteReader(payload).read_value<ReadRequest>(), /*is_relayed=*/true,
+             {.on_reply = std::move(on_reply)});
+}
+
+Fetcher::GroupKey Fetcher::make_group_key(const ReadRequest& request, bool is_relayed) {
+  GroupKey key{};
+  store_value(store_value(key.data(), request), static_cast<uint8_t>(is_relayed));
+  return key;
+}
+
+void Fetcher::join_group(ReadRequest request, bool is_relayed, Waiter waiter) {
+  const size_t fetch_count = std::exchange(request.fetch_count, 0);
+  std::unique_ptr<Group>& group = groups_[make_group_key(request, is_relayed)];
+  const bool is_new = group == nullptr;
+  if (is_new) {
+    if (free_groups_.empty()) free_groups_.push_back(std::make_unique<Group>());
+    group = std::move(free_groups_.back());
+    free_groups_.pop_back();
+    group->request = request;
+    group->is_relayed = is_relayed;
+  }
+  group->waiting.push_back(std::move(waiter));
+  group->waiting_fetch_count += fetch_count;
+  // Deferred, so that the reads of this reactor iteration share the fetch.
+  if (is_new) {
+    context_.reactor.defer(Phase::Process,
+                           [this, created = group.get()] { start_fetch(*created); });
+  }
+}
+
+void Fetcher::start_fetch(Group& group) {
+  std::swap(group.sharing, group.waiting);
+  context_.statistics.coalesced_read_count += group.sharing.size() - 1;
+  ReadRequest request = group.request;
+  request.fetch_count = static_cast<uint16_t>(
+      std::clamp<size_t>(std::exchange(group.waiting_fetch_count, 0), 1, UINT16_MAX));
+  // A read that no other shares, such as a page of one scan, gains nothing from a relay.
+  group.is_common =
+      group.is_relayed || request.range.newest == max_link || group.sharing.size() > 1;
+  if (!group.is_common) request.fetch_count = 0;
+  const std::optional<rpc::Address> relay = group.is_common && !group.is_relayed
+                                                ? relays_.choose_relay(request.get_list())
+                                                : std::nullopt;
+  if (!relay) {
+    send_shared_fetch(group, request);
+    return;
+  }
+  ++context_.statistics.relayed_fetch_count;
+  context_.endpoint.call(
+      *relay, relay_message_type, view_bytes(request), context_.options.relay_timeout,
+      rpc::Channel::Default,
+      [this, &group, request, node = relay->node](const absl::StatusOr<std::string_view>& reply) {
+        if (reply.ok()) {
+          finish_fetch(group, reply);
+          return;
+        }
+        ++context_.statistics.relay_timeout_count;
+        relays_.report_failure(node);
+        send_shared_fetch(group, request);
+      });
+}
+
+void Fetcher::send_shared_fetch(Group& group, const ReadRequest& request) {
+  send_to_leader(request, context_.reactor.get_time() + shared_fetch_timeout,
+                 [this, &group](const absl::StatusOr<std::string_view>& reply) {
+                   finish_fetch(group, reply);
+                 });
+}
+
+void Fetcher::finish_fetch(Group& group, const absl::StatusOr<std::string_view>& reply) {
+  if (reply.ok() && group.is_common) {
+    relays_.set_relay_count(group.request.get_list(), ReadReply(*reply).relay_count);
+  }
+  // A callback can join this group again, which changes only `waiting`.
+  for (Waiter& waiter : group.sharing) {
+    if (reply.ok() || group.is_relayed) {
+      waiter.on_reply(reply);
+    } else {
+      send_to_leader(group.request, waiter.deadline, std::move(waiter.on_reply));
+    }
+  }
+  group.sharing.clear();
+  if (group.waiting.empty()) {
+    free_groups_.push_back(
+        std::move(groups_.extract(make_group_key(group.request, group.is_relayed)).mapped()));
+  } else {
+    context_.reactor.defer(Phase::Process, [this, &group] { start_fetch(group); });
+  }
+}
+
+}  // namespace hivegraph::graph

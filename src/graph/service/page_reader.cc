@@ -1,0 +1,79 @@
+#include "graph/service/page_reader.h"
+
+#include "graph/service/list_walker.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// After an empty sub-partition, a purge has probably emptied the following ones too.
+constexpr size_t width_after_empty_part = 8;
+
+}  // namespace
+
+void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
+                           ResultCallback<Page> on_done) {
+  Operation& operation = *operations_.acquire();
+  operation.request =
+      ReadRequest::for_list(ReadKind::Page, request.list, request.range, request.limit);
+  operation.deadline = deadline;
+  operation.on_done = std::move(on_done);
+  fetcher_.fetch(operation.request, deadline,
+                 [this, &operation](const absl::StatusOr<std::string_view>& reply) {
+                   if (reply.ok()) {
+                     handle_first_reply(operation, ReadReply(*reply));
+                   } else {
+                     finish_operation(operation, reply.status());
+                   }
+                 });
+}
+
+void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply) {
+  const LinkSpan links(reply.body);
+  if (!reply.next || links.size() == operation.request.limit) {
+    complete_page(operation, links, reply.next);
+    return;
+  }
+  operation.links = reply.body;
+  ReadRequest rest = operation.request;
+  rest.range.newest = *reply.next;
+  rest.limit -= links.size();
+  walk_list(
+      fetcher_, routes_,
+      {.request = rest,
+       .deadline = operation.deadline,
+       .initial_width = links.empty() ? width_after_empty_part : 1,
+       .visit_reply = [&operation](const ReadReply& part) { return add_links(operation, part); },
+       .on_done =
+           [this, &operation](const absl::Status& status) {
+             if (status.ok()) {
+               complete_page(operation, LinkSpan(operation.links), operation.next);
+             } else {
+               finish_operation(operation, status);
+             }
+           }});
+}
+
+bool PageReader::add_links(Operation& operation, const ReadReply& reply) {
+  const size_t missing_count = operation.request.limit - LinkSpan(operation.links).size();
+  LinkSpan links(reply.body);
+  operation.next = reply.next;
+  if (links.size() > missing_count) {
+    links = links.slice(links.size() - missing_count, links.size());
+    operation.next = get_predecessor(links[0]);
+  }
+  operation.links.insert(0, links.get_bytes());
+  return links.size() < missing_count;
+}
+
+void PageReader::complete_page(Operation& operation, LinkSpan links, std::optional<Link> next) {
+  Page page{.oldest_first_links = links};
+  if (next) page.remaining_range = LinkRange{*next, operation.request.range.oldest};
+  finish_operation(operation, page);
+}
+
+void PageReader::finish_operation(Operation& operation, const absl::StatusOr<Page>& result) {
+  operation.on_done(result);
+  operations_.release(&operation);
+}
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "graph/object_pool.h"
+#include "graph/service/fetcher.h"
+
+namespace hivegraph::graph {
+
+// Reads pages of links. A page that one shard fills is passed on without being copied.
+class PageReader {
+ public:
+  PageReader(Fetcher& fetcher, const kv::RouteTable& routes) : fetcher_(fetcher), routes_(routes) {}
+
+  // Ignores `request.with_properties`.
+  void read_page(const PageRequest& request, MonotonicTime deadline, ResultCallback<Page> on_done);
+
+ private:
+  struct Operation {
+    ReadRequest request;
+    MonotonicTime deadline;
+    ResultCallback<Page> on_done;
+    // For a page that spans sub-partitions.
+    std::string links;
+    std::optional<Link> next;
+  };
+
+  void handle_first_reply(Operation& operation, const ReadReply& reply);
+  // Returns whether the page needs more links.
+  static bool add_links(Operation& operation, const ReadReply& reply);
+  void complete_page(Operation& operation, LinkSpan links, std::optional<Link> next);
+  void finish_operation(Operation& operation, const absl::StatusOr<Page>& result);
+
+  Fetcher& fetcher_;
+  const kv::RouteTable& routes_;
+  ObjectPool<Operation> operations_;
+};
+
+}  // namespace hivegraph::graph

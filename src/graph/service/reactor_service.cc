@@ -1,0 +1,208 @@
+#include "graph/service/reactor_service.h"
+
+#include "base/codec.h"
+#include "graph/service/degree_reader.h"
+#include "graph/service/edge_reader.h"
+#include "graph/service/edge_writer.h"
+#include "graph/service/list_description.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// The sizes of scan ranges differ by about the inverse of this.
+constexpr size_t samples_per_scan_range = 16;
+constexpr uint32_t max_vertex_page_limit = 1'000'000;
+
+// Returns a callback that passes `convert(value)`, or the error, to `on_done`.
+template <typename T, typename Convert>
+auto map_result(ResultCallback<T> on_done, Convert convert) {
+  return [on_done = std::move(on_done), convert](const auto& result) mutable {
+    on_done(result.ok() ? absl::StatusOr<T>(convert(*result)) : result.status());
+  };
+}
+
+// Validates the arguments of each operation and passes it to its component.
+class ReactorService final : public GraphService {
+ public:
+  explicit ReactorService(ReactorContext& context)
+      : context_(context),
+        writer_(context),
+        fetcher_(context),
+        pages_(fetcher_, context.router.get_routes()),
+        degrees_(context, fetcher_) {}
+
+  void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
+                MonotonicTime deadline, ResultCallback<bool> on_done) override {
+    const std::string_view bytes = properties.value_or("");
+    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done) ||
+        !validate_argument("properties size", bytes.size(), 0, max_properties_size_bytes,
+                           on_done)) {
+      return;
+    }
+    write_edge({.is_add = 1, .has_properties = static_cast<uint8_t>(properties.has_value())}, edge,
+               time_ms, bytes, deadline, std::move(on_done));
+  }
+
+  void remove_edge(const EdgeId& edge, MonotonicTime deadline,
+                   ResultCallback<bool> on_done) override {
+    write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, deadline, std::move(on_done));
+  }
+
+  void repair_edge(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+                   Callback<const absl::Status&> on_done) override {
+    ResultCallback<bool> on_written = [on_done = std::move(on_done)](const auto& result) mutable {
+      on_done(result.status());
+    };
+    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
+    write_edge({.is_add = 1, .is_repair = 1}, edge, time_ms, {}, deadline, std::move(on_written));
+  }
+
+  void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
+                 ResultCallback<uint64_t> on_done) override {
+    if (!validate_argument("edge count", edges.size(), 0, max_bulk_edge_count, on_done)) return;
+    if (edges.empty()) {
+      complete_later<uint64_t>(on_done, 0);
+      return;
+    }
+    std::vector<EdgeRecord> records;
+    records.reserve(edges.size());
+    for (const BulkEdge& edge : edges) {
+      if (!validate_argument("time_ms", edge.time_ms, 0, max_time_ms, on_done)) return;
+      records.push_back({edge.source, edge.target, edge.time_ms, records.size()});
+    }
+    writer_.write_edges(
+        {.is_add = 1, .type = type}, records, {}, kv::Priority::Bulk, deadline,
+        EdgeWriter::Completion(std::in_place_type<ResultCallback<uint64_t>>, std::move(on_done)));
+  }
+
+  void get_edge(const EdgeId& edge, MonotonicTime deadline,
+                ResultCallback<std::optional<EdgeValue>> on_done) override {
+    fetcher_.record_read(edge.get_forward_list());
+    read_edge(fetcher_, edge, deadline, std::move(on_done));
+  }
+
+  void check_edges(const ListId& list, std::span<const VertexId> neighbors, MonotonicTime deadline,
+                   ResultCallback<std::span<const uint8_t>> on_done) override {
+    if (!validate_argument("neighbor count", neighbors.size(), 1, max_exists_neighbor_count,
+                           on_done)) {
+      return;
+    }
+    fetcher_.record_read(list);
+    check_neighbors(fetcher_, list, neighbors, deadline, std::move(on_done));
+  }
+
+  void read_page(const PageRequest& request, MonotonicTime deadline,
+                 ResultCallback<Page> on_done) override {
+    if (!validate_argument("limit", request.limit, 1, max_page_limit, on_done)) return;
+    fetcher_.record_read(request.list);
+    if (request.range.empty()) {
+      complete_later<Page>(on_done, Page{});
+    } else if (request.with_properties) {
+      read_page_with_properties(fetcher_, pages_, request, deadline, std::move(on_done));
+    } else {
+      pages_.read_page(request, deadline, std::move(on_done));
+    }
+  }
+
+  void get_degree(const ListId& list, MonotonicTime deadline,
+                  ResultCallback<uint64_t> on_done) override {
+    fetcher_.record_read(list);
+    degrees_.read_degree(list, deadline, std::move(on_done));
+  }
+
+  void get_scan_ranges(const ListId& list, uint32_t range_count, MonotonicTime deadline,
+                       ResultCallback<std::vector<LinkRange>> on_done) override {
+    if (!validate_argument("range_count", range_count, 1, max_scan_range_count, on_done)) return;
+    describe_list(fetcher_, context_.router.get_routes(), list,
+                  samples_per_scan_range * range_count, deadline,
+                  map_result(std::move(on_done), [=](const ListDescription& description) {
+                    return divide_list(description, range_count);
+                  }));
+  }
+
+  void locate_list(const ListId& list, MonotonicTime deadline,
+                   ResultCallback<std::vector<SubPartition>> on_done) override {
+    describe_list(fetcher_, context_.router.get_routes(), list, /*sample_count=*/0, deadline,
+                  map_result(std::move(on_done), [](const ListDescription& description) {
+                    std::vector<SubPartition> parts;
+                    for (const auto& part : description) parts.push_back(part.sub_partition);
+                    return parts;
+                  }));
+  }
+
+  void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
+                     ResultCallback<VertexPage> on_done) override {
+    const uint64_t index = request.partition_index;
+    const uint64_t count = request.partition_count;
+    if (!validate_argument("limit", request.limit, 1, max_vertex_page_limit, on_done) ||
+        !validate_argument("partition_count", count, 1, UINT32_MAX, on_done) ||
+        !validate_argument("partition_index", index, 0, count - 1, on_done)) {
+      return;
+    }
+    VertexScanRequest scan{.direction = request.direction,
+                           .type = request.type,
+                           .limit = request.limit,
+                           .first_hash = get_partition_start(index, count),
+                           .last_hash = get_partition_start(index + 1, count) - 1};
+    if (request.cursor != 0) {
+      if (!validate_argument("cursor", request.cursor, scan.first_hash, scan.last_hash, on_done))
+        return;
+      scan.first_hash = request.cursor;
+      scan.is_continuation = 1;
+    }
+    context_.router.send_request(scan.get_section(scan.first_hash).get_start_key(),
+                                 view_bytes(scan),
+                                 {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
+                                 map_result(std::move(on_done), decode<VertexPage>));
+  }
+
+  std::vector<HotList> get_hot_lists(size_t max_list_count) override {
+    return fetcher_.get_hot_lists(max_list_count);
+  }
+
+  GraphStatistics get_statistics() const override { return context_.statistics; }
+
+ private:
+  void write_edge(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
+                  std::string_view properties, MonotonicTime deadline,
+                  ResultCallback<bool> on_done) {
+    header.type = edge.type;
+    const EdgeRecord record{edge.source, edge.target, time_ms};
+    writer_.write_edges(
+        header, {&record, 1}, properties, kv::Priority::Interactive, deadline,
+        EdgeWriter::Completion(std::in_place_type<ResultCallback<bool>>, std::move(on_done)));
+  }
+
+  // Consumes `on_done`.
+  template <typename T>
+  void complete_later(ResultCallback<T>& on_done, absl::StatusOr<T> result) {
+    context_.reactor.defer(
+        Phase::Process,
+        [on_done = std::move(on_done), result = std::move(result)]() mutable { on_done(result); });
+  }
+
+  // Consumes `on_done` and returns false if `value` is out of range.
+  template <typename T>
+  bool validate_argument(std::string_view name, uint64_t value, uint64_t min_value,
+                         uint64_t max_value, ResultCallback<T>& on_done) {
+    if (value >= min_value && value <= max_value) return true;
+    complete_later<T>(on_done,
+                      absl::InvalidArgumentError(fmt::format("{} must be in [{}, {}], got {}", name,
+                                                             min_value, max_value, value)));
+    return false;
+  }
+
+  ReactorContext& context_;
+  EdgeWriter writer_;
+  Fetcher fetcher_;
+  PageReader pages_;
+  DegreeReader degrees_;
+};
+
+}  // namespace
+
+std::unique_ptr<GraphService> create_reactor_service(ReactorContext& context) {
+  return std::make_unique<ReactorService>(context);
+}
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,237 @@
+#include "graph/shard/command_applier.h"
+
+#include <xxhash.h>
+
+#include "graph/shard/command_loader.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// A fence records that a link has admitted a version, until that write expires. It need not refuse
+// lower versions: a write begins only after the previous write of its edge has been admitted, which
+// left a fence of its own, or has expired at the reverse shard. In the second case the new version
+// exceeds that expiry, and preparing it raises the horizon of the forward link's shard.
+OutcomeKey get_fence_key(const WriteHeader& header, const EdgeRecord& record) {
+  const uint64_t seed = static_cast<uint64_t>(header.type) << 8 |
+                        static_cast<uint64_t>(get_step_section(header.step));
+  return {header.expiry, header.version, XXH3_64bits_withSeed(&record, sizeof(record), seed)};
+}
+
+}  // namespace
+
+CommandApplier::CommandApplier(ShardState& state, SplitPolicy& split_policy,
+                               Coordinator* coordinator)
+    : state_(state),
+      split_policy_(split_policy),
+      coordinator_(coordinator),
+      storage_(state.get_storage()),
+      horizon_(state.get_horizon()),
+      new_version_(static_cast<uint64_t>(horizon_.time_since_epoch().count()) + 1) {}
+
+kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
+  if (load_value<WriteStep>(bytes.data()) == WriteStep::ConfirmById) {
+    for (ByteReader ids(bytes.substr(1)); !ids.empty();) {
+      Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
+      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
+    }
+  } else {
+    const WriteCommand command(bytes);
+    const WriteHeader& header = command.get_header();
+    if (header.edge_count > 1 && !load_command_keys(storage_, {&bytes, 1})) {
+      return kv::Progress::Blocked;
+    }
+    for (size_t index = 0; index < header.edge_count; ++index) {
+      const std::optional<Outcome> outcome = apply_record(command, command.get_record(index));
+      if (!outcome) {
+        HIVEGRAPH_CHECK(index == 0, "a command blocked at edge {} after its keys had loaded",
+                        index);
+        return kv::Progress::Blocked;
+      }
+      outcomes_.push_back(*outcome);
+    }
+    if (coordinator_ != nullptr) {
+      coordinator_->handle_applied(header, responder, outcomes_, new_intents_);
+    }
+  }
+  state_.outcomes.remove_expired(horizon_);
+  return kv::Progress::Done;
+}
+
+std::optional<Outcome> CommandApplier::apply_record(const WriteCommand& command,
+                                                    const EdgeRecord& record) {
+  switch (const WriteHeader& header = command.get_header(); header.step) {
+    case WriteStep::Begin:
+      return begin_write(command, record);
+    case WriteStep::Prepare:
+      return prepare_link(header, record);
+    case WriteStep::Commit:
+    case WriteStep::Query:
+      return commit_link(header, record);
+    default:
+      return finalize_version(header, record);
+  }
+}
+
+std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
+                                                   const EdgeRecord& record) {
+  const WriteHeader& header = command.get_header();
+  const EdgeId edge = record.get_edge(header.type);
+  ForwardList list(storage_, Section(edge.get_forward_list()));
+  if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
+  // This check comes first because the recorded outcome of a write with an intent is provisional.
+  const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
+  if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
+  const OutcomeKey request{header.expiry, header.version + record.ordinal, header.sender};
+  if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
+  if (header.expiry < horizon_) return Outcome::Expired;
+
+  const IntentRecord intent{.edge = edge,
+                            .version = new_version_,
+                            .time_ms = record.time_ms,
+                            .request = request,
+                            .is_add = header.is_add != 0,
+                            .is_repair = header.is_repair != 0};
+  const std::optional<Outcome> outcome = decide_write(command, intent, list);
+  if (outcome) {
+    state_.outcomes.record_outcome(request,
+                                   *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
+  }
+  return outcome;
+}
+
+std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
+                                                    IntentRecord intent, ForwardList& list) {
+  std::optional<uint64_t> stored_time_ms;
+  if (!list.load_headers() || !list.find_time(intent.edge.target, stored_time_ms)) return {};
+  const std::string_view properties = command.get_properties();
+  if (intent.is_repair) {
+    intent.is_add = !stored_time_ms || *stored_time_ms == intent.time_ms;
+  } else if (intent.is_add == stored_time_ms.has_value()) {
+    if (command.get_header().has_properties != 0) store_properties(intent.edge, properties, list);
+    return Outcome::Unchanged;
+  } else {
+    intent.time_ms = stored_time_ms.value_or(intent.time_ms);
+    intent.has_properties = intent.is_add ? !properties.empty() : list.may_have_properties();
+  }
+  intent.records = list.get_local_records(intent.get_link());
+  intent.is_prepared = intent.records.link;
+  Intent* logged = log_intent(intent, list);
+  if (logged == nullptr) return std::nullopt;
+  if (!properties.empty()) store_properties(intent.edge, properties, list);
+  new_intents_.push_back(logged);
+  return Outcome::Pending;
+}
+
+Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list) {
+  ForwardRecords changed = record.records;
+  // A repair removes only links that the index entry does not refer to.
+  if (record.is_repair && !record.is_add) changed.index_entry = false;
+  if (!list.set_presence(record.get_link(), changed, record.is_add)) return nullptr;
+  split_policy_.observe_list(list.get_links());
+  split_policy_.observe_list(list.get_index());
+
+  // An older intent of the link has been finalized at the index entry, and no longer matters.
+  const auto is_superseded = [&](const Intent& intent) {
+    return intent.time_ms == record.time_ms && !intent.records.index_entry;
+  };
+  if (Intent* older = state_.intents.find_intent(record.edge, is_superseded)) {
+    state_.intents.erase_intent(*older);
+  }
+  state_.last_version = std::max(state_.last_version, record.version);
+  return &state_.intents.add_intent(record, state_.shard.get_applying_index());
+}
+
+void CommandApplier::store_properties(const EdgeId& edge, std::string_view properties,
+                                      ForwardList& list) const {
+  if (!properties.empty()) list.mark_properties();
+  if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
+}
+
+std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
+                                                    const EdgeRecord& record) {
+  const EdgeId edge = record.get_edge(header.type);
+  ForwardList list(storage_, Section(edge.get_forward_list()));
+  if (!list.get_local_records(record.get_forward_link()).link) return Outcome::WrongShard;
+  const OutcomeKey fence = get_fence_key(header, record);
+  if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
+  if (header.expiry < horizon_) return Outcome::Expired;
+
+  const IntentRecord intent{.edge = edge,
+                            .version = header.version,
+                            .time_ms = record.time_ms,
+                            .request = {.expiry = header.expiry},
+                            .records = {.link = true},
+                            .is_add = header.is_add != 0,
+                            .is_repair = header.is_repair != 0,
+                            .is_prepared = true};
+  if (!list.load_headers() || log_intent(intent, list) == nullptr) return std::nullopt;
+  state_.outcomes.record_outcome(fence, Outcome::Applied);
+  return Outcome::Applied;
+}
+
+std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
+                                                   const EdgeRecord& record) {
+  const Section section(record.get_edge(header.type).get_reverse_list());
+  const Link link = record.get_reverse_link();
+  if (!storage_.range.contains(section.get_position_key(link).view())) return Outcome::WrongShard;
+  const OutcomeKey fence = get_fence_key(header, record);
+  if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
+
+  BlockList list(storage_, section);
+  if (!list.load_header()) return std::nullopt;
+  const bool is_add = header.is_add != 0;
+  if (header.expiry < horizon_) {
+    const auto position = list.find_link(link);
+    if (!position) return std::nullopt;
+    return position->is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
+  }
+  if (header.step == WriteStep::Query) return Outcome::Busy;
+  if (!list.set_presence(link, is_add)) return std::nullopt;
+  split_policy_.observe_list(list);
+  state_.outcomes.record_outcome(fence, Outcome::Applied);
+  return Outcome::Applied;
+}
+
+std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& header,
+                                                        const EdgeRecord& record) {
+  const auto has_version = [&](const Intent& intent) { return intent.version == header.version; };
+  Intent* intent = state_.intents.find_intent(record.get_edge(header.type), has_version);
+  if (intent == nullptr) return Outcome::Unchanged;
+  if (header.step == WriteStep::Confirm) {
+    finalize_intent(*intent, Outcome::Applied);
+    return Outcome::Applied;
+  }
+  if (!intent->is_repair && !undo_change(*intent)) return std::nullopt;
+  if (intent->records.index_entry)
+    state_.outcomes.record_outcome(intent->request, Outcome::Aborted);
+  // The write has expired at the reverse shard. See get_fence_key() for why later versions must
+  // show that, whatever the time of this shard.
+  const auto expiry = static_cast<uint64_t>(header.expiry.time_since_epoch().count());
+  state_.last_version = std::max(state_.last_version, expiry + 1);
+  finalize_intent(*intent, Outcome::Aborted);
+  return Outcome::Applied;
+}
+
+bool CommandApplier::undo_change(const Intent& intent) {
+  ForwardList list(storage_, Section(intent.edge.get_forward_list()));
+  if (!list.load_headers() ||
+      !list.set_presence(intent.get_link(), intent.records, !intent.is_add)) {
+    return false;
+  }
+  if (!intent.is_add) {
+    if (intent.has_properties) list.mark_properties();
+    state_.last_restore_index = state_.shard.get_applying_index();
+  }
+  return true;
+}
+
+void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
+  const bool is_present = intent.is_add == (outcome == Outcome::Applied);
+  if (intent.has_properties && !is_present) {
+    storage_.data.put(get_properties_key(intent.edge).view(), {});
+  }
+  if (coordinator_ != nullptr) coordinator_->report_outcome(intent, outcome);
+  state_.intents.erase_intent(intent);
+}
+
+}  // namespace hivegraph::graph

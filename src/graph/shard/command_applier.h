@@ -1,0 +1,52 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "graph/shard/coordinator.h"
+#include "graph/shard/shard_state.h"
+#include "graph/shard/split_policy.h"
+
+namespace hivegraph::graph {
+
+// The replicated side of the edge protocol: applies one command, in the same way on every replica.
+//
+// A write changes the index entry and the forward link when it logs its intent, and undoes that if
+// it aborts. Finalizing a committed write therefore touches no list.
+class CommandApplier {
+ public:
+  // `coordinator` is null unless the replica serves.
+  CommandApplier(ShardState& state, SplitPolicy& split_policy, Coordinator* coordinator);
+
+  kv::Progress apply_command(std::string_view bytes, const kv::Responder* responder);
+
+  // One for each edge of the command.
+  const Outcomes& get_outcomes() const { return outcomes_; }
+
+ private:
+  // These return nullopt, having changed nothing, if a key is not cached.
+  std::optional<Outcome> apply_record(const WriteCommand& command, const EdgeRecord& record);
+  std::optional<Outcome> begin_write(const WriteCommand& command, const EdgeRecord& record);
+  std::optional<Outcome> decide_write(const WriteCommand& command, IntentRecord intent,
+                                      ForwardList& list);
+  std::optional<Outcome> prepare_link(const WriteHeader& header, const EdgeRecord& record);
+  std::optional<Outcome> commit_link(const WriteHeader& header, const EdgeRecord& record);
+  std::optional<Outcome> finalize_version(const WriteHeader& header, const EdgeRecord& record);
+
+  // Makes the change of `record` and stores it. Returns null if a key is not cached.
+  Intent* log_intent(const IntentRecord& record, ForwardList& list);
+  void store_properties(const EdgeId& edge, std::string_view properties, ForwardList& list) const;
+  [[nodiscard]] bool undo_change(const Intent& intent);
+  void finalize_intent(Intent& intent, Outcome outcome);
+
+  ShardState& state_;
+  SplitPolicy& split_policy_;
+  Coordinator* coordinator_;
+  ListStorage storage_;
+  ClusterTime horizon_;
+  uint64_t new_version_;  // For the intents that a Begin command creates.
+  Outcomes outcomes_;
+  IntentList new_intents_;
+};
+
+}  // namespace hivegraph::graph

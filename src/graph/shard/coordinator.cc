@@ -1,0 +1,305 @@
+#include "graph/shard/coordinator.h"
+
+#include <array>
+
+namespace hivegraph::graph {
+namespace {
+
+constexpr Duration retry_interval = 50ms;
+constexpr Duration expiry_interval = 1s;
+// Also the time after which a write fails at once instead of waiting for a stalled shard.
+constexpr Duration unreachable_timeout = 5s;
+
+}  // namespace
+
+Coordinator::Coordinator(ShardState& state, LeaderContext& context)
+    : state_(state),
+      context_(context),
+      retry_timer_(context.common.reactor.create_timer([this] { retry_intents(); })),
+      expiry_timer_(context.common.reactor.create_timer([this] { expire_outcomes(); })) {}
+
+void Coordinator::resume_intents() {
+  for (Intent* intent : state_.intents.list_intents()) {
+    intent->reply = nullptr;
+    if (intent->phase == IntentPhase::Committed) {
+      confirm_intents(std::array{intent});
+    } else {
+      resend_step(*intent);
+    }
+  }
+  schedule_expiry();
+}
+
+void Coordinator::receive_write(const kv::Request& request) {
+  if (context_.stalls.has_stalls() && refuse_if_stalled(request)) return;
+  // An acknowledged write must be finalized before the next write of its edge applies.
+  propose_confirmations();
+  if (!request.is_retry) {
+    state_.shard.propose_command(request.payload, &request.responder);
+    return;
+  }
+  std::string command(request.payload);
+  auto header = load_value<WriteHeader>(command.data());
+  header.is_retry = 1;
+  store_value(command.data(), header);
+  state_.shard.propose_command(command, &request.responder);
+}
+
+bool Coordinator::refuse_if_stalled(const kv::Request& request) {
+  const WriteCommand command(request.payload);
+  const WriteHeader& header = command.get_header();
+  if (header.step != WriteStep::Begin) return false;
+  std::optional<Duration> longest;
+  for (size_t index = 0; index < header.edge_count; ++index) {
+    longest = std::max(longest, find_stall_duration(header, command.get_record(index)));
+  }
+  if (!longest) return false;
+  if (*longest < unreachable_timeout) {
+    send_reply(request.responder, request.is_retry, Outcomes(header.edge_count, Outcome::Stalled));
+  } else {
+    state_.shard.send_error(
+        request.responder,
+        absl::UnavailableError("the shard of a link of the edge is unreachable"));
+  }
+  return true;
+}
+
+std::optional<Duration> Coordinator::find_stall_duration(const WriteHeader& header,
+                                                         EdgeRecord record) const {
+  if (header.is_add == 0) {
+    // The time selects the sub-partitions of split lists. If it is not cached, assumes the newest.
+    ForwardList list(state_.get_storage(),
+                     Section(record.get_edge(header.type).get_forward_list()));
+    std::optional<uint64_t> time_ms;
+    if (list.load_headers() && list.find_time(record.target, time_ms) && !time_ms) return {};
+    record.time_ms = time_ms.value_or(max_time_ms);
+  }
+  const StallTracker& stalls = context_.stalls;
+  return std::max(stalls.find_stall_duration(record.get_key(header.type, SectionKind::Forward)),
+                  stalls.find_stall_duration(record.get_key(header.type, SectionKind::Reverse)));
+}
+
+void Coordinator::send_reply(const kv::Responder& responder, bool is_retry,
+                             const Outcomes& outcomes) {
+  char* output = state_.shard.allocate_reply(responder, 1 + outcomes.size());
+  output = store_value(output, static_cast<uint8_t>(is_retry));
+  for (const Outcome outcome : outcomes) output = store_value(output, outcome);
+}
+
+void Coordinator::handle_applied(const WriteHeader& header, const kv::Responder* responder,
+                                 const Outcomes& outcomes, const IntentList& intents) {
+  schedule_expiry();
+  if (header.step == WriteStep::Prepare) schedule_retry();
+  if (intents.empty()) {
+    if (responder != nullptr) send_reply(*responder, header.is_retry != 0, outcomes);
+    return;
+  }
+  PendingReply* reply = nullptr;
+  if (responder != nullptr) {
+    reply = replies_.acquire();
+    *reply = {*responder, header.is_retry != 0, intents.size(), outcomes};
+  }
+  IntentList prepared;
+  IntentList unprepared;
+  uint32_t reply_index = 0;
+  for (Intent* intent : intents) {
+    while (outcomes[reply_index] != Outcome::Pending) ++reply_index;
+    intent->reply = reply;
+    intent->reply_index = reply_index++;
+    (intent->is_prepared ? prepared : unprepared).push_back(intent);
+  }
+  send_step(WriteStep::Commit, prepared);
+  send_step(WriteStep::Prepare, unprepared);
+}
+
+void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
+  PendingReply* reply = std::exchange(intent.reply, nullptr);
+  if (outcome == Outcome::Aborted) ++context_.common.statistics.aborted_intent_count;
+  if (reply == nullptr) return;
+  reply->outcomes[intent.reply_index] = outcome;
+  if (--reply->pending_count > 0) return;
+  send_reply(reply->responder, reply->is_retry, reply->outcomes);
+  replies_.release(reply);
+}
+
+std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
+  const Intent& first = *intents.front();
+  ByteBuffer& buffer = context_.command_buffer;
+  buffer.clear();
+  buffer.append_value(WriteHeader{.step = step,
+                                  .is_add = static_cast<uint8_t>(first.is_add),
+                                  .is_repair = static_cast<uint8_t>(first.is_repair),
+                                  .type = first.edge.type,
+                                  .edge_count = static_cast<uint32_t>(intents.size()),
+                                  .version = first.version,
+                                  .expiry = first.request.expiry});
+  for (const Intent* intent : intents) {
+    buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
+  }
+  return buffer.view();
+}
+
+void Coordinator::send_step(WriteStep step, IntentSpan intents) {
+  if (intents.empty()) return;
+  const Duration timeout = context_.common.options.stalled_commit_timeout;
+  if (intents.size() == 1) {
+    send_step_request(step, intents, timeout);
+    return;
+  }
+  const auto get_key = [&](const Intent* intent) {
+    return intent->get_key(get_step_section(step));
+  };
+  for (const auto& [shard, group] :
+       group_by_shard(context_.common.router.get_routes(), intents, get_key)) {
+    send_step_request(step, group, timeout);
+  }
+}
+
+void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration timeout) {
+  // The holder of a link asks for the outcome itself if Confirm or Abort is lost.
+  kv::ResponseCallback on_reply = [](const absl::StatusOr<std::string_view>&) {};
+  if (step != WriteStep::Confirm && step != WriteStep::Abort) {
+    StepRequest* request = context_.step_requests.acquire();
+    request->coordinator = weak_from_this();
+    request->step = step;
+    for (Intent* intent : intents) {
+      intent->phase = IntentPhase::Requested;
+      request->intents.push_back(intent->id);
+    }
+    on_reply = [&context = context_, request](const absl::StatusOr<std::string_view>& reply) {
+      if (const std::shared_ptr<Coordinator> coordinator = request->coordinator.lock()) {
+        if (reply.ok()) {
+          coordinator->handle_step_reply(*request, reply->substr(1));
+        } else {
+          coordinator->handle_step_failure(*request);
+        }
+      }
+      context.step_requests.release(request);
+    };
+  }
+  context_.common.router.send_request(intents.front()->get_key(get_step_section(step)).view(),
+                                      encode_step(step, intents),
+                                      {kv::RequestKind::Write, kv::Priority::Critical,
+                                       context_.common.reactor.get_time() + timeout},
+                                      std::move(on_reply));
+}
+
+void Coordinator::resend_step(Intent& intent) {
+  WriteStep step = WriteStep::Commit;
+  if (!intent.is_prepared) {
+    // A write must not commit before its forward link is known to hold the intent.
+    const bool has_expired = intent.request.expiry < context_.common.endpoint.get_cluster_time();
+    step = has_expired ? WriteStep::Query : WriteStep::Prepare;
+  }
+  const bool is_stalled =
+      context_.stalls.find_stall_duration(intent.get_key(get_step_section(step))).has_value();
+  send_step_request(
+      step, std::array{&intent},
+      is_stalled ? unreachable_timeout : context_.common.options.stalled_commit_timeout);
+}
+
+void Coordinator::handle_step_reply(const StepRequest& request, std::string_view outcomes) {
+  IntentList admitted;
+  for (size_t index = 0; index < request.intents.size(); ++index) {
+    Intent* intent = state_.intents.find_intent(request.intents[index]);
+    if (intent == nullptr) continue;
+    switch (static_cast<Outcome>(outcomes[index])) {
+      case Outcome::Applied:
+        admitted.push_back(intent);
+        break;
+      case Outcome::Unchanged:
+        propose_outcome(*intent, WriteStep::Confirm);
+        break;
+      case Outcome::Aborted:
+        propose_outcome(*intent, WriteStep::Abort);
+        break;
+      case Outcome::WrongShard:
+        send_step(request.step, std::array{intent});
+        break;
+      default:
+        intent->phase = IntentPhase::Idle;
+        schedule_retry();
+    }
+  }
+  if (request.step == WriteStep::Prepare) {
+    send_step(WriteStep::Commit, admitted);
+  } else {
+    confirm_intents(admitted);
+  }
+}
+
+void Coordinator::handle_step_failure(const StepRequest& request) {
+  for (const IntentId id : request.intents) {
+    Intent* intent = state_.intents.find_intent(id);
+    if (intent == nullptr) continue;
+    context_.stalls.report_stall(intent->get_key(get_step_section(request.step)));
+    intent->phase = IntentPhase::Idle;
+    schedule_retry();
+  }
+}
+
+// An admitted commit is final, so clients and readers need not wait until it is logged here.
+void Coordinator::confirm_intents(IntentSpan intents) {
+  if (intents.empty()) return;
+  if (confirmations_.empty()) {
+    confirmations_.append_value(WriteStep::ConfirmById);
+    schedule_retry();
+  }
+  IntentList remote_links;
+  for (Intent* intent : intents) {
+    intent->phase = IntentPhase::Committed;
+    confirmations_.append_value(intent->id);
+    report_outcome(*intent, Outcome::Applied);
+    if (!intent->records.link) remote_links.push_back(intent);
+  }
+  send_step(WriteStep::Confirm, remote_links);
+  state_.shard.wake_reads();
+}
+
+// The presence of the reverse link shows the outcome only if no later write of the link has begun,
+// and only applying the command to the intent proves that.
+void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
+  intent.phase = IntentPhase::Finalizing;
+  const std::array intents{&intent};
+  if (!intent.records.link) send_step(step, intents);
+  state_.shard.propose_command(encode_step(step, intents), nullptr);
+}
+
+void Coordinator::propose_confirmations() {
+  if (confirmations_.empty()) return;
+  state_.shard.propose_command(confirmations_.view(), nullptr);
+  confirmations_.clear();
+}
+
+void Coordinator::schedule_retry() {
+  if (!retry_timer_->is_scheduled()) retry_timer_->schedule_after(retry_interval);
+}
+
+void Coordinator::retry_intents() {
+  propose_confirmations();
+  for (Intent* intent : state_.intents.list_intents()) {
+    if (intent->phase == IntentPhase::Idle) {
+      resend_step(*intent);
+    } else if (intent->phase == IntentPhase::New) {
+      intent->phase = IntentPhase::Idle;
+      schedule_retry();
+    }
+  }
+}
+
+void Coordinator::schedule_expiry() {
+  if (!expiry_timer_->is_scheduled() && state_.outcomes.get_next_expiry()) {
+    expiry_timer_->schedule_after(expiry_interval);
+  }
+}
+
+// Shard time advances only with the log, so an idle shard needs an entry to drop its outcomes.
+void Coordinator::expire_outcomes() {
+  const std::optional<ClusterTime> expiry = state_.outcomes.get_next_expiry();
+  if (expiry && *expiry <= context_.common.endpoint.get_cluster_time()) {
+    state_.shard.propose_command(view_bytes(WriteStep::ConfirmById), nullptr);
+  }
+  schedule_expiry();
+}
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+#include <span>
+
+#include "graph/shard/leader_context.h"
+#include "graph/shard/shard_state.h"
+
+namespace hivegraph::graph {
+
+using Outcomes = absl::InlinedVector<Outcome, 16>;
+using IntentList = absl::InlinedVector<Intent*, 2>;
+
+// The reply to a write, which waits for the outcomes of its intents.
+struct PendingReply {
+  kv::Responder responder;
+  bool is_retry = false;
+  size_t pending_count = 0;
+  Outcomes outcomes;
+};
+
+// The leader's side of the edge protocol: admits writes, drives every intent of the shard to its
+// outcome without being asked, and replies. It exists while its replica serves.
+class Coordinator : public std::enable_shared_from_this<Coordinator> {
+ public:
+  Coordinator(ShardState& state, LeaderContext& context);
+
+  // Takes over the intents of earlier leaders.
+  void resume_intents();
+
+  void receive_write(const kv::Request& request);
+
+  // Continues after a command has applied. For Begin, `intents` has an element for each Pending one
+  // of `outcomes`.
+  void handle_applied(const WriteHeader& header, const kv::Responder* responder,
+                      const Outcomes& outcomes, const IntentList& intents);
+  // Reports the outcome of `intent` to its client, if that is still waiting.
+  void report_outcome(Intent& intent, Outcome outcome);
+
+ private:
+  using IntentSpan = std::span<Intent* const>;
+
+  bool refuse_if_stalled(const kv::Request& request);
+  std::optional<Duration> find_stall_duration(const WriteHeader& header, EdgeRecord record) const;
+  void send_reply(const kv::Responder& responder, bool is_retry, const Outcomes& outcomes);
+
+  // `intents` must be of one command.
+  std::string_view encode_step(WriteStep step, IntentSpan intents);
+  void send_step(WriteStep step, IntentSpan intents);
+  void send_step_request(WriteStep step, IntentSpan intents, Duration timeout);
+  void resend_step(Intent& intent);
+  void handle_step_reply(const StepRequest& request, std::string_view outcomes);
+  void handle_step_failure(const StepRequest& request);
+
+  void confirm_intents(IntentSpan intents);
+  void propose_outcome(Intent& intent, WriteStep step);
+  void propose_confirmations();
+
+  void schedule_retry();
+  void retry_intents();
+  void schedule_expiry();
+  void expire_outcomes();
+
+  ShardState& state_;
+  LeaderContext& context_;
+  ObjectPool<PendingReply> replies_;
+  ByteBuffer confirmations_;  // A ConfirmById command that waits for the next entry, or empty.
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
+};
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,138 @@
+#include "graph/shard/graph_state_machine.h"
+
+#include "base/codec.h"
+#include "graph/layout/boundaries.h"
+#include "graph/shard/command_applier.h"
+#include "graph/shard/command_loader.h"
+#include "graph/shard/read_executor.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// The saved state is this record followed by the outcome table.
+struct SavedState {
+  uint64_t last_version = 0;
+  IntentTable::Snapshot intents;
+};
+
+// Restricts `intent` to its records in `range`. Returns false if it has none there.
+bool restrict_intent(IntentRecord& intent, const KeyRange& range) {
+  intent.records.index_entry &= range.contains(intent.get_key(SectionKind::Index).view());
+  intent.records.link &= range.contains(intent.get_key(SectionKind::Forward).view());
+  intent.has_properties &= intent.records.index_entry;
+  return intent.records.index_entry || intent.records.link;
+}
+
+}  // namespace
+
+GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& options,
+                                     const std::unique_ptr<LeaderContext>& context)
+    : state_{shard, options}, split_policy_(state_), context_(context) {}
+
+void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands) {
+  load_command_keys(state_.get_storage(), commands);
+}
+
+kv::Progress GraphStateMachine::apply_command(std::string_view command,
+                                              const kv::Responder* responder) {
+  return CommandApplier(state_, split_policy_, coordinator_.get())
+      .apply_command(command, responder);
+}
+
+absl::Cord GraphStateMachine::save_state() {
+  absl::Cord output(encode(SavedState{state_.last_version, state_.intents.save_snapshot()}));
+  state_.outcomes.save_to(output);
+  return output;
+}
+
+void GraphStateMachine::load_state(std::string_view state) {
+  if (state.empty()) return;
+  ByteReader input(state);
+  SavedState saved;
+  read_encoded(input, saved);
+  state_.last_version = saved.last_version;
+  state_.intents.load_snapshot(saved.intents);
+  state_.outcomes.load_from(input);
+  HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
+}
+
+kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
+  const ListStorage storage = state_.get_storage();
+  if (!add_boundary(storage, key)) return kv::Progress::Blocked;
+  auto& other = dynamic_cast<GraphStateMachine&>(right);
+  const KeyRange left_range{storage.range.start, std::string(key)};
+  const KeyRange right_range{std::string(key), storage.range.end};
+  for (Intent* intent : state_.intents.list_intents()) {
+    IntentRecord moved = static_cast<const IntentRecord&>(*intent);
+    if (restrict_intent(moved, right_range))
+      other.state_.intents.add_intent(moved, /*log_index=*/0);
+    if (!restrict_intent(*intent, left_range)) state_.intents.erase_intent(*intent);
+  }
+  // Outcomes are not stored by key, so both halves keep all of them until they expire.
+  other.state_.outcomes.add_outcomes(state_.outcomes);
+  other.state_.last_version = state_.last_version;
+  other.split_policy_.add_candidates(split_policy_, right_range);
+  return kv::Progress::Done;
+}
+
+kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
+  auto& other = dynamic_cast<GraphStateMachine&>(right);
+  const KeyRange& right_range = other.state_.shard.get_descriptor().range;
+  if (!remove_boundary(state_.get_storage(), right_range)) return kv::Progress::Blocked;
+  for (const Intent* intent : other.state_.intents.list_intents()) {
+    state_.intents.add_intent(*intent, /*log_index=*/0);
+  }
+  state_.outcomes.add_outcomes(other.state_.outcomes);
+  state_.last_version = std::max(state_.last_version, other.state_.last_version);
+  split_policy_.add_candidates(other.split_policy_, right_range);
+  return kv::Progress::Done;
+}
+
+void GraphStateMachine::start_serving() {
+  HIVEGRAPH_CHECK(context_ != nullptr, "a graph shard serves before GraphNode::create_service()");
+  local_node_ = context_->common.endpoint.get_local_address().node;
+  coordinator_ = std::make_shared<Coordinator>(state_, *context_);
+  coordinator_->resume_intents();
+  vertex_scanner_ = std::make_unique<VertexScanner>(state_);
+  split_policy_.start_serving();
+}
+
+void GraphStateMachine::stop_serving() {
+  coordinator_.reset();
+  vertex_scanner_.reset();
+  split_policy_.stop_serving();
+}
+
+kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
+  if (load_value<ReadKind>(request.payload.data()) == ReadKind::Vertices) {
+    vertex_scanner_->start_scan(request);
+    return kv::Progress::Done;
+  }
+  const uint8_t relay_count = update_relay_count(load_value<ReadRequest>(request.payload.data()));
+  const ReadResult result = ReadExecutor(state_, request, relay_count, local_node_).execute_read();
+  if (result == ReadResult::NeedsOutcome) ++context_->common.statistics.intent_wait_count;
+  return result == ReadResult::Replied ? kv::Progress::Done : kv::Progress::Blocked;
+}
+
+uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
+  if (request.fetch_count == 0) return 0;
+  RateMeter& rates = context_->fetch_rates;
+  rates.add_events(request.get_list(), request.fetch_count, context_->common.reactor.get_time());
+  const double load =
+      rates.get_rate(request.get_list()) / state_.options.fetches_per_second_per_relay;
+  return load >= 1 ? static_cast<uint8_t>(std::min(load + 1, double{UINT8_MAX})) : 0;
+}
+
+void GraphStateMachine::receive_write(const kv::Request& request) {
+  coordinator_->receive_write(request);
+}
+
+std::string GraphStateMachine::choose_split_key(std::string_view key) {
+  return split_policy_.choose_split_key(key);
+}
+
+size_t GraphStateMachine::get_merge_limit_bytes(size_t default_limit_bytes) {
+  return split_policy_.can_merge() ? default_limit_bytes : 0;
+}
+
+}  // namespace hivegraph::graph

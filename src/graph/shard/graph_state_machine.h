@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "graph/shard/coordinator.h"
+#include "graph/shard/split_policy.h"
+#include "graph/shard/vertex_scanner.h"
+#include "kv/state_machine.h"
+
+namespace hivegraph::graph {
+
+// One replica of a shard of the graph key space.
+class GraphStateMachine final : public kv::StateMachine {
+ public:
+  // `context` must have been set by the time that the replica serves.
+  GraphStateMachine(kv::Shard& shard, const GraphOptions& options,
+                    const std::unique_ptr<LeaderContext>& context);
+
+  void prefetch_commands(std::span<const std::string_view> commands) override;
+  kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
+
+  absl::Cord save_state() override;
+  void load_state(std::string_view state) override;
+  kv::Progress split(std::string_view key, kv::StateMachine& right) override;
+  kv::Progress merge(kv::StateMachine& right) override;
+
+  void start_serving() override;
+  void stop_serving() override;
+  kv::Progress execute_read(const kv::Request& request) override;
+  void receive_write(const kv::Request& request) override;
+
+  std::string choose_split_key(std::string_view key) override;
+  size_t get_merge_limit_bytes(size_t default_limit_bytes) override;
+
+ private:
+  // Measures the fetch rate of a hot list and returns the number of relays that it needs.
+  uint8_t update_relay_count(const ReadRequest& request);
+
+  ShardState state_;
+  SplitPolicy split_policy_;
+  const std::unique_ptr<LeaderContext>& context_;
+  // Set while the replica serves.
+  NodeId local_node_{};
+  std::shared_ptr<Coordinator> coordinator_;
+  std::unique_ptr<VertexScanner> vertex_scanner_;
+};
+
+}  // namespace hivegraph::graph

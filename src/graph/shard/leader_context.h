@@ -1,0 +1,35 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <memory>
+
+#include "graph/object_pool.h"
+#include "graph/rate_meter.h"
+#include "graph/reactor_context.h"
+#include "graph/shard/intent_table.h"
+#include "graph/shard/stall_tracker.h"
+
+namespace hivegraph::graph {
+
+class Coordinator;
+
+// A prepare, commit or query in flight. It can outlive its coordinator.
+struct StepRequest {
+  std::weak_ptr<Coordinator> coordinator;
+  WriteStep step{};
+  absl::InlinedVector<IntentId, 2> intents;
+};
+
+// What the shard leaders of one reactor share.
+struct LeaderContext {
+  explicit LeaderContext(ReactorContext& context) : common(context), stalls(context) {}
+
+  ReactorContext& common;
+  StallTracker stalls;
+  RateMeter fetch_rates;  // Of hot lists.
+  ObjectPool<StepRequest> step_requests;
+  ByteBuffer command_buffer;
+};
+
+}  // namespace hivegraph::graph

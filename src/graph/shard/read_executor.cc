@@ -1,0 +1,194 @@
+#include "graph/shard/read_executor.h"
+
+#include <algorithm>
+#include <functional>
+#include <iterator>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace hivegraph::graph {
+namespace {
+
+bool is_undecided(const Intent& intent) {
+  return intent.phase != IntentPhase::Committed && !intent.is_repair;
+}
+
+// Returns the links of `spans`, newest first, as they were before `intents`.
+std::vector<Link> undo_intents(const BlockList::Spans& spans,
+                               std::span<const Intent* const> intents) {
+  std::vector<Link> stored;
+  for (const LinkSpan& span : spans) {
+    for (size_t index = span.size(); index > 0; --index) stored.push_back(span[index - 1]);
+  }
+  std::vector<Link> changed;
+  for (const Intent* intent : intents) {
+    const Link link = intent->get_link();
+    if (!intent->is_add || (!stored.empty() && link >= stored.back())) changed.push_back(link);
+  }
+  std::sort(changed.begin(), changed.end(), std::greater());
+  std::vector<Link> links;
+  links.reserve(stored.size() + changed.size());
+  std::set_symmetric_difference(stored.begin(), stored.end(), changed.begin(), changed.end(),
+                                std::back_inserter(links), std::greater());
+  return links;
+}
+
+}  // namespace
+
+ReadExecutor::ReadExecutor(ShardState& state, const kv::Request& request, uint8_t relay_count,
+                           NodeId local_node)
+    : state_(state),
+      storage_(state.get_storage()),
+      request_(load_value<ReadRequest>(request.payload.data())),
+      responder_(request.responder),
+      read_index_(request.read_index),
+      relay_count_(relay_count),
+      local_node_(local_node) {}
+
+ReadResult ReadExecutor::execute_read() {
+  if (request_.kind == ReadKind::CheckEdge || request_.kind == ReadKind::GetEdge)
+    return read_edge();
+  if (request_.kind == ReadKind::Probe) {
+    allocate_reply(std::nullopt, 0);
+    return ReadResult::Replied;
+  }
+  BlockList list(storage_, Section(request_.get_list()));
+  if (!list.load_header()) return ReadResult::NeedsLoad;
+  if (request_.kind == ReadKind::Page) return read_page(list);
+  return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
+}
+
+ReadExecutor::UndecidedIntents ReadExecutor::find_undecided_intents() const {
+  UndecidedIntents intents;
+  if (request_.direction == Direction::In || state_.intents.empty()) return intents;
+  state_.intents.visit_list_intents(request_.type, request_.vertex, [&](const Intent& intent) {
+    if (intent.records.link && is_undecided(intent) && request_.range.contains(intent.get_link())) {
+      intents.push_back(&intent);
+    }
+  });
+  return intents;
+}
+
+std::optional<Link> ReadExecutor::find_next_part(const BlockList& list) const {
+  const std::optional<Link> start = list.get_section().parse_position_key(storage_.range.end);
+  return start && *start >= request_.range.oldest ? start : std::nullopt;
+}
+
+char* ReadExecutor::allocate_reply(std::optional<Link> next, size_t body_size_bytes) {
+  ReadReplyHeader header{relay_count_, static_cast<uint8_t>(next.has_value())};
+  if (next) store_link(header.next.data(), *next);
+  return store_value(state_.shard.allocate_reply(responder_, sizeof(header) + body_size_bytes),
+                     header);
+}
+
+ReadResult ReadExecutor::read_page(const BlockList& list) {
+  if (const UndecidedIntents intents = find_undecided_intents(); !intents.empty()) {
+    return read_page_with_intents(list, intents);
+  }
+  // One more link than the limit shows whether the scan continues.
+  BlockList::Spans spans;
+  const size_t limit = request_.limit;
+  const std::optional<size_t> link_count = list.read_links(request_.range, limit + 1, spans);
+  if (!link_count) return ReadResult::NeedsLoad;
+  std::optional<Link> next;
+  if (*link_count > limit) {
+    spans.back() = spans.back().slice(1, spans.back().size());
+    if (spans.back().empty()) spans.pop_back();
+    next = get_predecessor(spans.back()[0]);
+  } else {
+    next = find_next_part(list);
+  }
+  char* output = allocate_reply(next, std::min(*link_count, limit) * link_size_bytes);
+  for (; !spans.empty(); spans.pop_back()) output = store_bytes(output, spans.back().get_bytes());
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::read_page_with_intents(const BlockList& list,
+                                                const UndecidedIntents& intents) {
+  BlockList::Spans spans;
+  const size_t limit = request_.limit;
+  if (!list.read_links(request_.range, limit + 1 + intents.size(), spans))
+    return ReadResult::NeedsLoad;
+  std::vector<Link> links = undo_intents(spans, intents);
+  bool has_more = links.size() > limit;
+  if (has_more) links.resize(limit);
+  for (const Intent* intent : intents) {
+    if (!must_wait_for(*intent)) continue;
+    if (links.size() < limit || intent->get_link() >= links.back()) return ReadResult::NeedsOutcome;
+    has_more = true;
+  }
+  char* output = allocate_reply(has_more ? get_predecessor(links.back()) : find_next_part(list),
+                                links.size() * link_size_bytes);
+  for (; !links.empty(); links.pop_back()) output = store_link(output, links.back());
+  return ReadResult::Replied;
+}
+
+// The range starts inside the sub-partition if that has merged with one that was already counted.
+ReadResult ReadExecutor::count_links(const BlockList& list) {
+  std::optional<uint64_t> link_count = list.count_links_up_to(request_.range.newest);
+  if (!link_count) return ReadResult::NeedsLoad;
+  for (const Intent* intent : find_undecided_intents()) {
+    if (must_wait_for(*intent)) return ReadResult::NeedsOutcome;
+    *link_count = intent->is_add ? *link_count - 1 : *link_count + 1;
+  }
+  store_value(allocate_reply(find_next_part(list), sizeof(uint64_t)), *link_count);
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::describe_part(const BlockList& list) {
+  const std::optional<uint64_t> link_count = list.count_links_up_to(request_.range.newest);
+  if (!link_count) return ReadResult::NeedsLoad;
+  const kv::ShardDescriptor& descriptor = state_.shard.get_descriptor();
+  PartDescription description{{descriptor.id, *link_count, local_node_}};
+  for (const raft::Member& member : descriptor.configuration.members) {
+    if (member.role == raft::MemberRole::Learner) continue;
+    description.sub_partition.replicas.push_back(member.peer.node);
+  }
+  const size_t stride = list.get_directory_size() / (request_.limit + 1) + 1;
+  uint64_t older_link_count = 0;
+  for (size_t index = 0; index < list.get_directory_size(); ++index) {
+    older_link_count += list.get_block_link_count(index);
+    if (older_link_count >= *link_count) break;
+    if ((index + 1) % stride != 0) continue;
+    description.samples.push_back({list.get_block_bound(index), *link_count - older_link_count});
+  }
+  description.samples.push_back({request_.range.newest, 0});
+  std::reverse(description.samples.begin(), description.samples.end());
+  const std::string body = encode(description);
+  store_bytes(allocate_reply(find_next_part(list), body.size()), body);
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::read_edge() {
+  const EdgeId edge = request_.get_edge();
+  const Intent* intent = state_.intents.find_intent(edge, [](const Intent& candidate) {
+    return candidate.records.index_entry && is_undecided(candidate);
+  });
+  std::optional<uint64_t> time_ms;
+  bool may_have_properties = false;
+  if (intent == nullptr) {
+    ForwardList list(storage_, Section(edge.get_forward_list()));
+    if (!list.load_headers() || !list.find_time(edge.target, time_ms)) return ReadResult::NeedsLoad;
+    may_have_properties = list.may_have_properties();
+  } else if (must_wait_for(*intent)) {
+    return ReadResult::NeedsOutcome;
+  } else if (!intent->is_add) {
+    time_ms = intent->time_ms;
+    may_have_properties = intent->has_properties;
+  }
+  if (!time_ms) {
+    allocate_reply(std::nullopt, 0);
+    return ReadResult::Replied;
+  }
+  std::optional<std::string_view> properties = std::string_view();
+  if (request_.kind == ReadKind::GetEdge && may_have_properties) {
+    properties = storage_.data.find(get_properties_key(edge).view());
+  }
+  if (!properties) return ReadResult::NeedsLoad;
+  char* output = allocate_reply(std::nullopt, sizeof(uint64_t) + properties->size());
+  store_bytes(store_value(output, *time_ms), *properties);
+  return ReadResult::Replied;
+}
+
+}  // namespace hivegraph::graph

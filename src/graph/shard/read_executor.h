@@ -1,0 +1,52 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <optional>
+
+#include "graph/read_messages.h"
+#include "graph/shard/shard_state.h"
+
+namespace hivegraph::graph {
+
+enum class ReadResult : uint8_t { Replied, NeedsLoad, NeedsOutcome };
+
+// Makes one attempt to answer a ReadRequest, without suspending.
+//
+// A forward read waits for each undecided intent that was logged by its read index and could change
+// its answer. A later intent cannot have committed before the read began, so the read returns the
+// state before it; waiting for those too would starve the readers of a list under constant writes.
+class ReadExecutor {
+ public:
+  // `relay_count` and `local_node` are copied to the reply.
+  ReadExecutor(ShardState& state, const kv::Request& request, uint8_t relay_count,
+               NodeId local_node);
+
+  ReadResult execute_read();
+
+ private:
+  using UndecidedIntents = absl::InlinedVector<const Intent*, 4>;
+
+  ReadResult read_page(const BlockList& list);
+  ReadResult read_page_with_intents(const BlockList& list, const UndecidedIntents& intents);
+  ReadResult count_links(const BlockList& list);
+  ReadResult describe_part(const BlockList& list);
+  ReadResult read_edge();
+
+  UndecidedIntents find_undecided_intents() const;
+  bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
+  // Returns the start of the following sub-partition if the requested range reaches into it.
+  std::optional<Link> find_next_part(const BlockList& list) const;
+  // Returns the body of the reply.
+  char* allocate_reply(std::optional<Link> next, size_t body_size_bytes);
+
+  ShardState& state_;
+  ListStorage storage_;
+  ReadRequest request_;
+  const kv::Responder& responder_;
+  raft::Index read_index_;
+  uint8_t relay_count_;
+  NodeId local_node_;
+};
+
+}  // namespace hivegraph::graph

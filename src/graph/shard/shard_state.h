@@ -1,0 +1,34 @@
+#pragma once
+
+#include <algorithm>
+
+#include "graph/graph_options.h"
+#include "graph/shard/intent_table.h"
+#include "graph/shard/outcome_table.h"
+
+namespace hivegraph::graph {
+
+// The state of one replica that its components share.
+struct ShardState {
+  kv::Shard& shard;
+  GraphOptions options;
+
+  // Replicated, as are the shard's keys.
+  IntentTable intents;
+  OutcomeTable outcomes;
+  uint64_t last_version = 0;  // The greatest that the shard has assigned or prepared.
+
+  // The entry that last undid a removal, since this replica was created.
+  raft::Index last_restore_index = 0;
+
+  ListStorage get_storage() const {
+    return {shard.get_data(), shard.get_descriptor().range, options.max_block_link_count};
+  }
+
+  // Requests with an earlier expiry have expired. Deterministic, and never decreases for a key.
+  ClusterTime get_horizon() const {
+    return std::max(shard.get_shard_time(), ClusterTime(Duration(last_version)));
+  }
+};
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,84 @@
+#include "graph/shard/split_policy.h"
+
+namespace hivegraph::graph {
+namespace {
+
+constexpr Duration split_delay = 10ms;
+constexpr Duration split_retry_interval = 200ms;
+
+}  // namespace
+
+void SplitPolicy::add_candidate(const Section& section) {
+  candidates_.insert(section);
+  if (timer_ && !timer_->is_scheduled()) timer_->schedule_after(split_delay);
+}
+
+void SplitPolicy::add_candidates(const SplitPolicy& other, const KeyRange& range) {
+  for (const Section& section : other.candidates_) {
+    if (section.overlaps(range)) add_candidate(section);
+  }
+}
+
+void SplitPolicy::start_serving() {
+  timer_ = state_.shard.get_reactor().create_timer([this] { request_split(); });
+  if (!candidates_.empty()) timer_->schedule_after(split_delay);
+}
+
+void SplitPolicy::request_split() {
+  const ListStorage storage = state_.get_storage();
+  for (; !candidates_.empty(); candidates_.erase(candidates_.begin())) {
+    const Section section = *candidates_.begin();
+    if (!section.overlaps(storage.range)) continue;
+    BlockList list(storage, section);
+    if (!list.load_header()) {
+      timer_->schedule_after(split_delay);
+      return;
+    }
+    if (list.get_link_count() > state_.options.split_link_count && list.get_directory_size() > 0) {
+      const Link bound = list.get_block_bound((list.get_directory_size() - 1) / 2);
+      timer_->schedule_after(split_retry_interval);
+      state_.shard.request_split(section.get_position_key(bound).view());
+      return;
+    }
+  }
+}
+
+std::optional<size_t> SplitPolicy::find_link_count(const Section& section) const {
+  const ListStorage storage = state_.get_storage();
+  if (!section.overlaps(storage.range)) return 0;
+  BlockList list(storage, section);
+  return list.load_header() ? std::optional(list.get_link_count()) : std::nullopt;
+}
+
+std::string SplitPolicy::choose_split_key(std::string_view key) const {
+  if (key.size() < section_key_size_bytes) return std::string(key);
+  const Section section = Section::from_key(key);
+  const Section first_section = section.get_kind() == SectionKind::Forward
+                                    ? section.get_sibling(SectionKind::Index)
+                                    : section;
+  std::string list_start(first_section.get_start_key());
+  const auto bound = section.parse_position_key(key.substr(0, position_key_size_bytes));
+  if (!bound) return list_start;
+
+  // Properties can fill a shard although their list is short.
+  const bool is_filled_by_properties = key.size() == properties_key_size_bytes &&
+                                       list_start <= state_.shard.get_descriptor().range.start;
+  const GraphOptions& options = state_.options;
+  const size_t min_link_count = std::min(options.merge_link_count, options.split_link_count);
+  if (!is_filled_by_properties && find_link_count(section).value_or(0) <= min_link_count) {
+    return list_start;
+  }
+  return std::string(section.get_position_key(*bound).view());
+}
+
+bool SplitPolicy::can_merge() const {
+  const auto is_removable = [&](std::string_view boundary) {
+    if (boundary.size() != position_key_size_bytes) return true;
+    const std::optional<size_t> link_count = find_link_count(Section::from_key(boundary));
+    return link_count && 2 * *link_count < state_.options.merge_link_count;
+  };
+  const KeyRange& range = state_.shard.get_descriptor().range;
+  return is_removable(range.start) && is_removable(range.end);
+}
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,108 @@
+// The commands of the edge protocol. A write request is logged as it was received, so a change of
+// these formats needs new log and peer protocol versions.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <string_view>
+#include <vector>
+
+#include "base/types.h"
+#include "graph/layout/keys.h"
+#include "kv/route_table.h"
+
+namespace hivegraph::graph {
+
+enum class WriteStep : uint8_t {
+  Begin,    // At the index entry: decides the write and, if it changes the edge, logs an intent.
+  Prepare,  // At a forward link that is not in the shard of the index entry: logs an intent.
+  Commit,   // At the reverse link: the commit point.
+  Query,    // At the reverse link: reports the outcome of an expired write.
+  Confirm,  // Finalizes the intents of a version as committed.
+  Abort,    // Finalizes the intent of a version as not committed, and undoes its change.
+  // Like Confirm, for a leader's own intents. This byte is followed by 64-bit intent IDs only.
+  ConfirmById,
+};
+
+// Returns the section whose shard executes `step` when it is sent as a request.
+constexpr SectionKind get_step_section(WriteStep step) {
+  if (step == WriteStep::Begin) return SectionKind::Index;
+  const bool is_reverse = step == WriteStep::Commit || step == WriteStep::Query;
+  return is_reverse ? SectionKind::Reverse : SectionKind::Forward;
+}
+
+// The reply to a write is WriteHeader::is_retry, as one byte, and an outcome for each edge.
+enum class Outcome : uint8_t {
+  Pending,     // Not in replies: the write has an intent.
+  Applied,     // By this request or by a duplicate of it.
+  Unchanged,   // The edge or link was in the requested state.
+  Aborted,     // The write has expired and did not commit.
+  Expired,     // This request was not applied, and any record of a duplicate is gone.
+  Busy,        // Not applied: the edge has an intent, or a queried write has not expired.
+  Stalled,     // Not applied: the shard of a reverse link does not answer.
+  WrongShard,  // Not applied: the sender's route for this edge is stale.
+};
+
+struct WriteHeader {
+  WriteStep step{};
+  uint8_t is_add : 1 = 0;
+  uint8_t is_repair : 1 = 0;
+  uint8_t has_properties : 1 = 0;
+  uint8_t is_retry : 1 = 0;  // Set by the leader from kv::Request.
+  uint8_t reserved : 4 = 0;
+  EdgeType type{};
+  // Only a command that removes no link has several edges: loading what an insertion needs suffices
+  // after any other insertions, whereas a removal changes which blocks the next one merges.
+  uint32_t edge_count = 0;
+  // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
+  uint64_t sender = 0;
+  uint64_t version = 0;
+  ClusterTime expiry;
+};
+
+struct EdgeRecord {
+  VertexId source{};
+  VertexId target{};
+  uint64_t time_ms : 48 = 0;
+  uint64_t ordinal : 16 = 0;
+
+  EdgeId get_edge(EdgeType type) const { return {type, source, target}; }
+  Link get_forward_link() const { return {time_ms, target}; }
+  Link get_reverse_link() const { return {time_ms, source}; }
+  Key get_key(EdgeType type, SectionKind kind) const {
+    return get_edge_key(get_edge(type), time_ms, kind);
+  }
+};
+
+// A view of a header, its edge records and the properties, in that order.
+class WriteCommand {
+ public:
+  explicit WriteCommand(std::string_view bytes)
+      : header_(load_value<WriteHeader>(bytes.data())), body_(bytes.substr(sizeof(WriteHeader))) {}
+
+  const WriteHeader& get_header() const { return header_; }
+  EdgeRecord get_record(size_t index) const {
+    return load_value<EdgeRecord>(&body_[index * sizeof(EdgeRecord)]);
+  }
+  std::string_view get_properties() const {
+    return body_.substr(header_.edge_count * sizeof(EdgeRecord));
+  }
+
+ private:
+  WriteHeader header_;
+  std::string_view body_;
+};
+
+// Groups `elements`, in order, by the shard to which `routes` assign `get_key(element)`.
+template <typename Elements, typename GetKey>
+auto group_by_shard(const kv::RouteTable& routes, const Elements& elements, GetKey get_key) {
+  absl::btree_map<ShardId, std::vector<typename Elements::value_type>> groups;
+  for (const auto& element : elements) {
+    const kv::Route* route = routes.find_route(get_key(element).view());
+    groups[route == nullptr ? ShardId{} : route->descriptor.id].push_back(element);
+  }
+  return groups;
+}
+
+}  // namespace hivegraph::graph
