@@ -29,12 +29,14 @@ template <typename... Arguments>
 #define HIVEGRAPH_CHECK(condition, ...) \
   ((condition) ? void() : ::hivegraph::fail_check(__FILE__, __LINE__, __VA_ARGS__))
 
-#define RETURN_IF_ERROR(expression)                                           \
+#define HIVEGRAPH_EXIT_IF_ERROR(return_keyword, expression)                   \
   do {                                                                        \
     if (absl::Status returned_status = (expression); !returned_status.ok()) { \
-      return returned_status;                                                 \
+      return_keyword returned_status;                                         \
     }                                                                         \
   } while (false)
+#define RETURN_IF_ERROR(...) HIVEGRAPH_EXIT_IF_ERROR(return, (__VA_ARGS__))
+#define CO_RETURN_IF_ERROR(...) HIVEGRAPH_EXIT_IF_ERROR(co_return, (__VA_ARGS__))
 
 #define HIVEGRAPH_CONCATENATE_TOKENS(left, right) left##right
 #define HIVEGRAPH_CONCATENATE(left, right) HIVEGRAPH_CONCATENATE_TOKENS(left, right)

@@ -19,10 +19,6 @@ inline constexpr rpc::MessageType redirect{19};         // Redirect
 inline constexpr rpc::MessageType serving_stopped{20};  // ShardId
 inline constexpr rpc::MessageType leader_query{21};     // LeaderQuery
 inline constexpr rpc::MessageType leader_report{22};    // LeaderReport
-inline constexpr rpc::MessageType raft{23};
-inline constexpr rpc::MessageType replica_removed{24};
-inline constexpr rpc::MessageType snapshot_chunk{25};
-inline constexpr rpc::MessageType checksum_report{26};
 }  // namespace message_types
 
 struct RequestHeader {

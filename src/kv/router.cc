@@ -8,7 +8,7 @@
 namespace hivegraph::kv {
 namespace {
 
-constexpr uint64_t attempt_increment = uint64_t{1} << 32;
+constexpr uint64_t attempt_increment = uint64_t{1} << 24;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr size_t max_pooled_buffer_size_bytes = 256;
 
@@ -57,7 +57,10 @@ void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<uint32_t>(requests_.size()));
-    requests_.push_back({.attempt_id = requests_.size()});
+    // The random start keeps a reply to this node's previous process from matching.
+    requests_.push_back(
+        {.attempt_id = reactor_.generate_random() * attempt_increment + requests_.size()});
+    HIVEGRAPH_CHECK(requests_.size() <= attempt_increment, "too many pending requests");
   }
   PendingRequest& request = requests_[free_indexes_.back()];
   free_indexes_.pop_back();
@@ -73,7 +76,7 @@ void Router::send_request(std::string_view key, std::string_view payload,
 }
 
 Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
-  const auto index = static_cast<uint32_t>(attempt_id);
+  const size_t index = attempt_id % attempt_increment;
   if (index >= requests_.size() || requests_[index].attempt_id != attempt_id) return nullptr;
   return &requests_[index];
 }
@@ -119,7 +122,7 @@ void Router::complete_request(PendingRequest& request,
   if (request.key_and_payload.capacity() > max_pooled_buffer_size_bytes) {
     request.key_and_payload = {};
   }
-  free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id));
+  free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id % attempt_increment));
   on_response(response);
 }
 

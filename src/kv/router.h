@@ -43,7 +43,7 @@ class Router {
 
  private:
   struct PendingRequest {
-    // The index in `requests_` in the low half; the high half rises with each attempt.
+    // The index in `requests_` in the low bits; the high bits rise with each attempt.
     uint64_t attempt_id = 0;
     ResponseCallback on_response;  // Null if the element is free.
     ByteBuffer key_and_payload;

@@ -20,6 +20,7 @@ struct ShardStatus {
   double requests_per_second = 0;
   bool is_changing = false;           // A split, merge, move or leader transfer is in progress.
   std::vector<NodeId> lagging_nodes;  // Members that are down or far behind.
+  raft::Index freeze_index = 0;       // Of the last Freeze entry.
 };
 
 enum class AdminOperation : uint8_t {
@@ -36,6 +37,9 @@ enum class AdminOperation : uint8_t {
   TransferLeader,
   // Compares checksums of all replicas' keys at one log index. Returns DataLoss if they differ.
   CompareReplicas,
+  // Steps of a merge, which only the preceding shard may request; see shard_merge.h.
+  Freeze,
+  Unfreeze,
 };
 
 struct AdminRequest {

@@ -1,0 +1,64 @@
+// The payload of a Raft command entry: a stamp, a PayloadKind, and either length-prefixed state
+// machine commands or one ControlCommand.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/bytes.h"
+#include "kv/descriptor.h"
+
+namespace hivegraph::kv {
+
+enum class PayloadKind : uint8_t { Commands, Control };
+
+enum class ControlKind : uint8_t {
+  Split,        // `split_key`, `right_shard`
+  BeginMerge,   // `right_epoch`
+  CommitMerge,  // `right_shard`, `freeze_index`
+  AbortMerge,
+  EndMerge,  // Follows AbortMerge once the right shard can no longer be frozen for this merge.
+  Freeze,
+  Unfreeze,  // Raises the epoch, even if the shard is not frozen, so that a late Freeze is refused.
+  Checksum,  // `report_node`
+};
+
+struct ControlCommand {
+  ControlKind kind = ControlKind::Split;
+  std::string split_key;
+  ShardId right_shard{};
+  uint64_t right_epoch = 0;
+  raft::Index freeze_index = 0;
+  NodeId report_node{};
+};
+
+struct EntryPayload {
+  ClusterTime stamp;
+  PayloadKind kind;
+  std::string_view body;
+};
+
+inline std::string format_entry_payload(const EntryPayload& payload) {
+  std::string bytes;
+  bytes.reserve(sizeof(int64_t) + sizeof(PayloadKind) + payload.body.size());
+  bytes.append(view_bytes(payload.stamp.time_since_epoch().count()));
+  bytes.append(view_bytes(payload.kind)).append(payload.body);
+  return bytes;
+}
+
+inline EntryPayload parse_entry_payload(std::string_view bytes) {
+  ByteReader reader(bytes);
+  const ClusterTime stamp{Duration(reader.read_value<int64_t>())};
+  const auto kind = reader.read_value<PayloadKind>();
+  return {stamp, kind, reader.get_remaining()};
+}
+
+// Replaces the elements of `commands` with those of a Commands payload.
+inline void parse_commands(std::string_view body, std::vector<std::string_view>& commands) {
+  commands.clear();
+  for (ByteReader reader(body); !reader.empty();) commands.push_back(reader.read_string());
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,119 @@
+#include "kv/node_store.h"
+
+#include <absl/container/btree_set.h>
+
+#include "kv/reactor_store.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// Loads wait for the disk, so their threads outnumber the cores.
+constexpr size_t load_threads_per_reactor = 4;
+// By then every group that the copied files had forgotten has contacted this node or replaced it.
+constexpr Duration copy_flag_duration = 10min;
+
+class RecoveredNodeStore final : public NodeStore {
+ public:
+  RecoveredNodeStore(Runtime& runtime, storage::Engine& engine, std::unique_ptr<storage::Log> log,
+                     StoreOptions options, RecoveredState recovered)
+      : runtime_(runtime),
+        engine_(engine),
+        log_(std::move(log)),
+        options_(std::move(options)),
+        recovered_(std::move(recovered)) {
+    for (const auto& [shard, stored] : recovered_.replicas) summarize_record(stored.record);
+  }
+
+  storage::Log& get_log() override { return *log_; }
+  ClusterTime get_recovered_time() const override { return recovered_time_; }
+  std::vector<NodeId> get_recovered_peers() const override {
+    return {recovered_peers_.begin(), recovered_peers_.end()};
+  }
+  Store& get_store(size_t reactor_index) override { return *stores_.at(reactor_index); }
+
+  absl::Status create_stores(const std::vector<rpc::Endpoint*>& endpoints, bool is_copy) override {
+    if (is_copy) RETURN_IF_ERROR(quarantine_replicas());
+    using enum Runtime::JobPriority;
+    const size_t reactor_count = runtime_.get_reactor_count();
+    const NodeResources resources{
+        runtime_,
+        engine_,
+        *log_,
+        options_,
+        runtime_.create_executor("load", load_threads_per_reactor * reactor_count, Foreground),
+        runtime_.create_executor("scan", reactor_count, Foreground),
+        runtime_.create_executor("bulk", reactor_count + 1, Background)};
+
+    std::vector<RecoveredState> shares(reactor_count, {.tombstones = recovered_.tombstones,
+                                                       .has_copy_flag = recovered_.has_copy_flag});
+    for (auto& [shard, stored] : recovered_.replicas) {
+      shares[get_reactor_index(stored.record.name.lane, reactor_count)].replicas.emplace(
+          shard, std::move(stored));
+    }
+    for (size_t index = 0; index < reactor_count; ++index) {
+      stores_.push_back(std::make_unique<ReactorStore>(
+          resources, runtime_.get_reactor(index), *endpoints[index], std::move(shares[index])));
+    }
+    if (recovered_.has_copy_flag) spawn_task(clear_copy_flag_later(resources.bulk_executor));
+    recovered_ = {};
+    return absl::OkStatus();
+  }
+
+ private:
+  void summarize_record(const ReplicaRecord& record) {
+    if (record.state) recovered_time_ = std::max(recovered_time_, record.state->shard_time);
+    for (const raft::Entry& entry : record.raft.entries) {
+      if (entry.kind != raft::EntryKind::Command) continue;
+      recovered_time_ = std::max(recovered_time_, parse_entry_payload(*entry.payload).stamp);
+    }
+    for (const raft::Member& member : record.raft.configuration.members) {
+      if (member.peer.replica != record.name.replica) recovered_peers_.insert(member.peer.node);
+    }
+  }
+
+  absl::Status quarantine_replicas() {
+    LocalWrites writes;
+    recovered_.has_copy_flag = true;
+    writes.set_copy_flag(true);
+    for (auto& [shard, stored] : recovered_.replicas) {
+      stored.record.raft.hard_state.is_quarantined = true;
+      writes.put_replica(stored.record, absl::Cord(stored.machine_state));
+    }
+    return writes.commit(*engine_.create_batch());
+  }
+
+  Task<> clear_copy_flag_later(Executor& executor) {
+    Reactor& reactor = runtime_.get_reactor(0);
+    co_await sleep_for(reactor, copy_flag_duration);
+    const absl::Status status = co_await run_job(executor, reactor, [this] {
+      LocalWrites writes;
+      writes.set_copy_flag(false);
+      return writes.commit(*engine_.create_batch());
+    });
+    if (!status.ok()) runtime_.request_stop(status);
+  }
+
+  Runtime& runtime_;
+  storage::Engine& engine_;
+  std::unique_ptr<storage::Log> log_;
+  const StoreOptions options_;
+  RecoveredState recovered_;  // Until the stores are created.
+  ClusterTime recovered_time_;
+  absl::btree_set<NodeId> recovered_peers_;
+  std::vector<std::unique_ptr<ReactorStore>> stores_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
+                                                           storage::Engine& engine,
+                                                           const storage::LogOptions& log_options,
+                                                           StoreOptions options) {
+  ASSIGN_OR_RETURN(RecoveredState recovered, read_checkpoints(engine));
+  const auto replay = [&](std::string_view record) { return replay_log_record(record, recovered); };
+  ASSIGN_OR_RETURN(auto log, storage::open_log(runtime, log_options, replay));
+  return std::make_unique<RecoveredNodeStore>(runtime, engine, std::move(log), std::move(options),
+                                              std::move(recovered));
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,292 @@
+#include "kv/reactor_store.h"
+
+#include "base/codec.h"
+#include "kv/leader.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr Duration poll_interval = 5ms;
+constexpr Duration drain_timeout = 2s;
+
+}  // namespace
+
+ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
+                           rpc::Endpoint& endpoint, RecoveredState recovered)
+    : router_(reactor, endpoint),
+      cache_(resources.runtime, reactor, resources.engine, resources.load_executor,
+             resources.options.cache_size_bytes / resources.runtime.get_reactor_count(),
+             [this] {
+               for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
+             }),
+      context_{
+          resources,
+          reactor,
+          endpoint,
+          router_,
+          cache_,
+          *this,
+          resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
+      replicas_(std::move(recovered.tombstones)),
+      checkpointer_(context_, replicas_),
+      scanner_(context_, checkpointer_),
+      replacer_(context_, *this, replicas_, checkpointer_),
+      collector_(context_, replicas_, replacer_),
+      snapshot_sender_(context_, replicas_, checkpointer_),
+      snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_),
+      log_batcher_(context_, replicas_, snapshot_sender_) {
+  context_.is_copy = recovered.has_copy_flag;
+  for (auto& [shard, stored] : recovered.replicas) {
+    if (stored.record.state) {
+      router_.update_route(
+          replacer_.add_replica(std::move(stored.record), stored.machine_state).get_route());
+    } else {
+      unclaimed_records_.emplace(shard, std::move(stored.record));
+    }
+  }
+  const auto set_handler = [&](rpc::MessageType type, auto method) {
+    endpoint.set_message_handler(type, std::bind_front(method, this));
+  };
+  set_handler(message_types::request, &ReactorStore::receive_request);
+  set_handler(message_types::leader_query, &ReactorStore::receive_leader_query);
+  set_handler(message_types::raft, &ReactorStore::receive_raft_message);
+  set_handler(message_types::replica_removed, &ReactorStore::receive_removal);
+  set_handler(message_types::checksum_report, &ReactorStore::receive_checksum);
+  endpoint.add_peer_listener(std::bind_front(&ReactorStore::on_peer_event, this));
+}
+
+void ReactorStore::start() { spawn_task(finish_replay()); }
+
+Task<> ReactorStore::finish_replay() {
+  while (std::ranges::any_of(replicas_.list_replicas(), &Replica::has_unapplied_commits)) {
+    co_await sleep_for(context_.reactor, poll_interval);
+  }
+  for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
+    if (record.raft.commit_index != 0) {
+      co_return context_.runtime.request_stop(
+          absl::DataLossError(fmt::format("the log lacks the split that created shard {}", shard)));
+    }
+    replacer_.add_replica(std::move(record));
+  }
+  context_.is_running = true;
+  for (Replica* replica : replicas_.list_replicas()) {
+    replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
+  }
+  spawn_task(collector_.check_periodically());
+  co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
+}
+
+void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
+                                           Callback<> on_durable) {
+  std::vector<ShardDescriptor> local_descriptors;
+  for (const ShardDescriptor& descriptor : descriptors) {
+    router_.update_route({descriptor});
+    if (descriptor.configuration.find_member(context_.get_node()) &&
+        get_reactor_index(descriptor.lane, context_.runtime.get_reactor_count()) ==
+            context_.reactor.get_index()) {
+      local_descriptors.push_back(descriptor);
+    }
+  }
+  spawn_task(replacer_.install_initial_replicas(std::move(local_descriptors)),
+             std::move(on_durable));
+}
+
+std::vector<ShardStatus> ReactorStore::list_replicas() {
+  std::vector<ShardStatus> statuses;
+  for (Replica* replica : replicas_.list_replicas()) {
+    if (Leader* leader = replica->get_leader()) {
+      statuses.push_back(leader->get_admin_handler().get_status());
+    } else if (replica->is_initialized() && !replica->is_suspended()) {
+      statuses.push_back({replica->get_route(), replica->get_size_bytes()});
+    }
+  }
+  return statuses;
+}
+
+void ReactorStore::set_route_listener(Callback<const Route&> listener) {
+  route_listener_ = std::move(listener);
+}
+
+void ReactorStore::drain_leaders(Callback<> on_drained) {
+  context_.is_draining = true;
+  for (Replica* replica : replicas_.list_replicas()) replica->schedule_processing();
+  spawn_task(wait_until_drained(), std::move(on_drained));
+}
+
+Task<> ReactorStore::wait_until_drained() {
+  const MonotonicTime deadline = get_time() + drain_timeout;
+  const auto is_handing_over = [](Replica* replica) {
+    return replica->get_raft().is_leader() && replica->get_raft().is_transferring_leadership();
+  };
+  do {
+    co_await sleep_for(context_.reactor, poll_interval);
+  } while (get_time() < deadline &&
+           std::ranges::any_of(replicas_.list_replicas(), is_handing_over));
+}
+
+void ReactorStore::force_single_voter(ShardId shard, Callback<absl::Status> on_done) {
+  Replica* replica = find_replica(shard);
+  if (!context_.is_running || !replica || !replica->is_initialized() || replica->is_suspended()) {
+    return on_done(absl::NotFoundError(fmt::format("this node has no replica of shard {}", shard)));
+  }
+  spawn_task(replacer_.force_single_voter(*replica),
+             [on_done = std::move(on_done)]() mutable { on_done(absl::OkStatus()); });
+}
+
+StoreStatistics ReactorStore::get_statistics() const {
+  StoreStatistics statistics = context_.statistics;
+  statistics.cache = cache_.get_statistics();
+  for (Replica* replica : replicas_.list_replicas()) {
+    statistics.replica_count += replica->is_initialized() ? 1 : 0;
+    statistics.leader_count += replica->get_leader() ? 1 : 0;
+    statistics.raft_log_size_bytes += replica->get_raft().get_log_size_bytes();
+  }
+  return statistics;
+}
+
+void ReactorStore::schedule_replica(ShardId shard) {
+  if (scheduled_shards_.empty()) {
+    context_.reactor.defer(Phase::Process, [this] { process_replicas(); });
+  }
+  scheduled_shards_.push_back(shard);
+}
+
+void ReactorStore::process_replicas() {
+  // NOLINTNEXTLINE(modernize-loop-convert): processing a replica can schedule others.
+  for (size_t index = 0; index < scheduled_shards_.size(); ++index) {
+    if (Replica* replica = find_replica(scheduled_shards_[index])) replica->process_events();
+  }
+  scheduled_shards_.clear();
+  checkpointer_.on_changes(log_batcher_.flush_records());
+}
+
+void ReactorStore::append_log_record(const LogRecord& record, uint64_t write_sequence) {
+  log_batcher_.add_record(record, write_sequence);
+}
+
+ReplicaRecord ReactorStore::get_uninitialized_record(const ReplicaName& name) {
+  ReplicaRecord record;
+  if (Replica* replica = find_replica(name.shard)) {
+    record = replica->export_record();
+  } else if (unclaimed_records_.contains(name.shard)) {
+    record = unclaimed_records_.at(name.shard);
+  }
+  if (record.name.replica == name.replica) return record;
+  return {.name = name, .raft = {.hard_state = {.is_quarantined = context_.is_copy}}};
+}
+
+void ReactorStore::add_split_replica(std::unique_ptr<Replica> replica) {
+  const ReplicaName name = replica->get_name();
+  router_.update_route(replica->get_route());
+  const Replica* existing = find_replica(name.shard);
+  const auto unclaimed = unclaimed_records_.find(name.shard);
+  if (replicas_.get_tombstones().covers(name) ||
+      (existing && existing->get_name().replica != name.replica) ||
+      (unclaimed != unclaimed_records_.end() && unclaimed->second.name.replica != name.replica)) {
+    replica->suspend();
+    replacer_.discard_range(replica->get_descriptor().range);
+    return;
+  }
+  unclaimed_records_.erase(name.shard);
+  replicas_.erase_replica(name.shard);
+  replicas_.add_replica(std::move(replica));
+}
+
+void ReactorStore::publish_route(const Route& route) {
+  if (route_listener_) route_listener_(route);
+}
+
+void ReactorStore::send_snapshot(Replica& replica, raft::Peer receiver) {
+  snapshot_sender_.send_snapshot(replica, receiver);
+}
+
+void ReactorStore::scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) {
+  spawn_task(scanner_.scan_keys(shard, std::move(options)), std::move(on_scanned));
+}
+
+void ReactorStore::measure_shard(ShardId shard, Duration max_delay,
+                                 Callback<ShardMeasurement> on_measured) {
+  spawn_task(scanner_.measure_shard(shard, max_delay), std::move(on_measured));
+}
+
+void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId report_node) {
+  spawn_task(scanner_.compute_checksum(replica.get_descriptor().range),
+             [=, this, name = replica.get_name()](std::optional<uint64_t> checksum) {
+               context_.endpoint.send_message({report_node, name.lane},
+                                              message_types::checksum_report,
+                                              encode(ChecksumReport{name.shard, index, checksum}));
+             });
+}
+
+Leader* ReactorStore::find_leader(ShardId shard, std::string_view key) {
+  Replica* replica = find_replica(shard);
+  if (!replica || !replica->is_initialized() || !context_.is_running) return nullptr;
+  if (Leader* leader = replica->get_leader()) [[likely]] {
+    return replica->get_descriptor().range.contains(key) ? leader : nullptr;
+  }
+  replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
+  router_.update_route(replica->get_route());
+  return nullptr;
+}
+
+void ReactorStore::receive_request(rpc::Address source, std::string_view message) {
+  const ReceivedRequest received = parse_request(source, message, get_time());
+  if (Leader* leader = find_leader(received.shard, received.request.key)) [[likely]] {
+    leader->receive_request(received);
+  } else {
+    context_.send_redirect(received.request.responder, received.request.key);
+  }
+}
+
+void ReactorStore::receive_leader_query(rpc::Address source, std::string_view message) {
+  const auto query = decode_trusted<LeaderQuery>(message);
+  Leader* leader = find_leader(query.shard, query.key);
+  context_.endpoint.send_message(
+      source, message_types::leader_report,
+      encode(LeaderReport{query.shard, leader != nullptr, context_.find_route(query.key)}));
+}
+
+void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_view message) {
+  if (!context_.is_running) return;
+  auto envelope = decode_trusted<RaftEnvelope>(message);
+  const ReplicaName name{envelope.shard, envelope.message.to.replica, envelope.lane};
+  Replica* replica = find_replica(name.shard);
+  if (!replica) {
+    if (!envelope.message.is_request() || replicas_.get_tombstones().covers(name)) return;
+    replica = &replacer_.add_replica(get_uninitialized_record(name));
+  }
+  const ReplicaId local_replica = replica->get_name().replica;
+  if (local_replica == name.replica) [[likely]] {
+    replica->deliver_to_raft(
+        [&](raft::Raft& raft) { raft.receive_message(std::move(envelope.message)); });
+  } else if (local_replica < name.replica) {
+    // A node joins a group again only after its earlier replica's removal has been committed.
+    replacer_.destroy_replica(*replica, local_replica);
+  }
+}
+
+void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view message) {
+  const auto name = decode_trusted<ReplicaName>(message);
+  Replica* replica = find_replica(name.shard);
+  if (context_.is_running && replica && replica->get_name().replica == name.replica) {
+    replacer_.destroy_replica(*replica, name.replica);
+  }
+}
+
+void ReactorStore::receive_checksum(rpc::Address source, std::string_view message) {
+  const auto report = decode_trusted<ChecksumReport>(message);
+  if (Replica* replica = find_replica(report.shard); replica && replica->get_leader()) {
+    replica->get_leader()->get_admin_handler().receive_checksum(source.node, report);
+  }
+}
+
+void ReactorStore::on_peer_event(NodeId node, rpc::PeerEvent event) {
+  if (!context_.is_running) return;
+  for (Replica* replica : replicas_.list_replicas()) {
+    replica->deliver_to_raft([&](raft::Raft& raft) {
+      event == rpc::PeerEvent::Down ? raft.on_node_down(node) : raft.on_node_up(node);
+    });
+  }
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <vector>
+
+#include "kv/log_batcher.h"
+#include "kv/recovery.h"
+#include "kv/snapshot_receiver.h"
+
+namespace hivegraph::kv {
+
+// Connects the parts of one reactor's store, and delivers messages and events to its replicas.
+class ReactorStore final : public Store, private ReplicaHost, private raft::Environment {
+ public:
+  // `recovered` holds this reactor's replicas only.
+  ReactorStore(const NodeResources& resources, Reactor& reactor, rpc::Endpoint& endpoint,
+               RecoveredState recovered);
+
+  // Store
+  Router& get_router() override { return router_; }
+  void start() override;
+  void create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
+                               Callback<> on_durable) override;
+  std::vector<ShardStatus> list_replicas() override;
+  void set_route_listener(Callback<const Route&> listener) override;
+  void drain_leaders(Callback<> on_drained) override;
+  void force_single_voter(ShardId shard, Callback<absl::Status> on_done) override;
+  StoreStatistics get_statistics() const override;
+
+ private:
+  // ReplicaHost
+  void schedule_replica(ShardId shard) override;
+  void append_log_record(const LogRecord& record, uint64_t write_sequence) override;
+  Replica* find_replica(ShardId shard) override { return replicas_.find_replica(shard); }
+  ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;
+  void add_split_replica(std::unique_ptr<Replica> replica) override;
+  void remove_merged_replica(ShardId shard) override { replicas_.erase_merged_replica(shard); }
+  void publish_route(const Route& route) override;
+  void send_snapshot(Replica& replica, raft::Peer receiver) override;
+  void scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) override;
+  void measure_shard(ShardId shard, Duration max_delay,
+                     Callback<ShardMeasurement> on_measured) override;
+  void report_checksum(Replica& replica, raft::Index index, NodeId report_node) override;
+
+  // raft::Environment
+  MonotonicTime get_time() const override { return context_.reactor.get_time(); }
+  uint64_t generate_random() override { return context_.reactor.generate_random(); }
+  bool is_node_down(NodeId node) override { return context_.endpoint.is_peer_down(node); }
+
+  void receive_request(rpc::Address source, std::string_view message);
+  void receive_leader_query(rpc::Address source, std::string_view message);
+  void receive_raft_message(rpc::Address source, std::string_view message);
+  void receive_removal(rpc::Address source, std::string_view message);
+  void receive_checksum(rpc::Address source, std::string_view message);
+  void on_peer_event(NodeId node, rpc::PeerEvent event);
+  // Returns the local leader of `shard` if it owns `key`. Otherwise prompts an election if one is
+  // needed, and gives the router the local replica's route.
+  Leader* find_leader(ShardId shard, std::string_view key);
+
+  void process_replicas();
+  Task<> finish_replay();
+  Task<> wait_until_drained();
+
+  Router router_;
+  storage::Cache cache_;
+  StoreContext context_;
+  ReplicaSet replicas_;
+  Checkpointer checkpointer_;
+  ShardScanner scanner_;
+  ReplicaReplacer replacer_;
+  ReplicaCollector collector_;
+  SnapshotSender snapshot_sender_;
+  SnapshotReceiver snapshot_receiver_;
+  LogBatcher log_batcher_;
+
+  // Recovered records without a state. Replayed splits claim theirs, and the rest become replicas.
+  absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
+  std::vector<ShardId> scheduled_shards_;
+  Callback<const Route&> route_listener_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,94 @@
+// What a store keeps on disk besides the shards' keys: checkpoint records in the engine, under
+// `local_key_prefix`, and log records.
+#pragma once
+
+#include <absl/strings/cord.h>
+
+#include <cstdint>
+#include <limits>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "kv/descriptor.h"
+#include "storage/engine.h"
+
+namespace hivegraph::kv {
+
+// A merge is a two-phase commit that the left shard coordinates; see shard_merge.h.
+enum class MergePhase : uint8_t {
+  None,
+  Preparing,  // Of the left shard, which may have asked the right one to freeze.
+  Aborting,   // Of the left shard, which must unfreeze the right one.
+  Frozen,     // Of the right shard, which neither serves nor changes.
+};
+
+// The applied state of a shard, apart from its keys and its state machine's memory.
+struct ShardState {
+  ShardDescriptor descriptor;
+  // A cache miss can interrupt an entry. This many commands of the next entry are applied.
+  uint32_t applied_command_count = 0;
+  ClusterTime shard_time;
+  MergePhase merge_phase = MergePhase::None;
+  uint64_t merge_right_epoch = 0;  // While preparing or aborting.
+  raft::Index freeze_index = 0;    // While frozen.
+  // An estimate that may differ between replicas.
+  int64_t size_bytes = 0;
+  bool is_size_measured = true;
+};
+
+struct ReplicaName {
+  ShardId shard{};
+  ReplicaId replica{};
+  Lane lane{};
+};
+
+// A replica as of a checkpoint. It includes the unapplied entries, so no earlier log is needed.
+struct ReplicaRecord {
+  ReplicaName name;
+  uint64_t log_sequence = 0;  // Of the last LogRecord that this record includes.
+  raft::PersistentState raft;
+  std::optional<ShardState> state;  // Absent while the replica is uninitialized.
+
+  // Sets the applied state and its position. Keeps the vote unless the term rises.
+  void set_state(ShardState new_state, raft::Position position);
+};
+
+// One Raft write. A record of the shared log is a sequence of these.
+struct LogRecord {
+  ReplicaName name;
+  uint64_t log_sequence = 0;  // Counts the records of one replica.
+  raft::HardState hard_state;
+  raft::Index commit_index = 0;
+  std::vector<raft::Entry> entries;
+};
+
+enum class LocalKeyKind : char {
+  CopyFlag = 'c',      // Present while new replicas must be quarantined. Its shard ID is zero.
+  Replica = 'r',       // ReplicaRecord
+  StateMachine = 's',  // The result of StateMachine::save_state
+  Tombstone = 't',     // The greatest ReplicaId of the shard that this node has destroyed
+};
+
+// The tombstone of a shard that was merged away, of which no replica can exist again.
+inline constexpr ReplicaId merged_shard_tombstone{std::numeric_limits<uint32_t>::max()};
+
+std::string make_local_key(LocalKeyKind kind, ShardId shard);
+std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view key);
+
+// Changes of local records that must reach the engine in one batch.
+class LocalWrites {
+ public:
+  void put_replica(const ReplicaRecord& record, absl::Cord machine_state);
+  void remove_replica(ShardId shard, ReplicaId tombstone);
+  void set_copy_flag(bool is_set);
+
+  // Adds the records to `batch`, after its replicated keys, and commits it. Blocks.
+  absl::Status commit(storage::BatchWriter& batch);
+
+ private:
+  std::map<std::string, absl::Cord> values_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,87 @@
+#include "kv/recovery.h"
+
+#include "base/codec.h"
+
+namespace hivegraph::kv {
+namespace {
+
+absl::Status read_local_record(std::string_view key, std::string_view value,
+                               RecoveredState& state) {
+  const auto [kind, shard] = parse_local_key(key).value_or(std::pair<LocalKeyKind, ShardId>());
+  switch (kind) {
+    case LocalKeyKind::CopyFlag:
+      state.has_copy_flag = true;
+      return absl::OkStatus();
+    case LocalKeyKind::Replica: {
+      ASSIGN_OR_RETURN(state.replicas[shard].record, decode<ReplicaRecord>(value));
+      return absl::OkStatus();
+    }
+    case LocalKeyKind::StateMachine:
+      state.replicas[shard].machine_state = value;
+      return absl::OkStatus();
+    case LocalKeyKind::Tombstone: {
+      ASSIGN_OR_RETURN(const ReplicaId replica, decode<ReplicaId>(value));
+      state.tombstones.raise(shard, replica);
+      return absl::OkStatus();
+    }
+  }
+  return absl::DataLossError("the engine holds an unknown local record");
+}
+
+absl::Status replay_write(LogRecord write, RecoveredState& state) {
+  if (state.tombstones.covers(write.name)) return absl::OkStatus();
+  ReplicaRecord& record = state.replicas[write.name.shard].record;
+  if (write.name.replica < record.name.replica || write.log_sequence <= record.log_sequence) {
+    return absl::OkStatus();
+  }
+  const auto make_gap_error = [&] {
+    return absl::DataLossError(fmt::format("the log of shard {} has a gap before record {}",
+                                           write.name.shard, write.log_sequence));
+  };
+  if (write.log_sequence != record.log_sequence + 1) return make_gap_error();
+  record.name = write.name;
+  record.log_sequence = write.log_sequence;
+
+  raft::PersistentState& raft = record.raft;
+  raft.hard_state = write.hard_state;
+  raft.commit_index = std::max(raft.commit_index, write.commit_index);
+  // A replica with entries and no checkpointed state comes from a split that will be replayed.
+  const raft::Index base_index = std::max(raft.base.index, raft::initial_position.index);
+  for (raft::Entry& entry : write.entries) {
+    if (entry.position.index <= base_index) {
+      raft.entries.clear();
+      continue;
+    }
+    const size_t offset = entry.position.index - base_index - 1;
+    if (offset > raft.entries.size()) return make_gap_error();
+    raft.entries.resize(offset);
+    raft.entries.push_back(std::move(entry));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
+  RecoveredState state;
+  absl::Status status;
+  RETURN_IF_ERROR(engine.create_snapshot()->scan(get_key_space_range(local_key_prefix),
+                                                 [&](std::string_view key, std::string_view value) {
+                                                   status = read_local_record(key, value, state);
+                                                   return status.ok();
+                                                 }));
+  RETURN_IF_ERROR(status);
+  return state;
+}
+
+absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {
+  for (ByteReader reader(bytes); !reader.empty();) {
+    LogRecord write;
+    read_encoded(reader, write);
+    if (!reader.ok()) return absl::DataLossError("the log holds a malformed record");
+    RETURN_IF_ERROR(replay_write(std::move(write), state));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,211 @@
+// The part of Replica that applies committed entries.
+#include "base/codec.h"
+#include "base/logging.h"
+#include "kv/replica.h"
+#include "kv/replica_protocol.h"
+#include "kv/shard_server.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// A replica that is catching up yields the reactor after this much.
+constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+constexpr Duration merge_poll_interval = 1ms;
+
+size_t get_payload_size(const raft::Entry& entry) {
+  return entry.payload ? entry.payload->size() : 0;
+}
+
+// Dirty values cannot be evicted, so applying waits for the checkpoint before they fill the cache.
+bool is_cache_too_dirty(const StoreContext& context) {
+  const storage::CacheStatistics& cache = context.cache.get_statistics();
+  return context.is_running &&
+         cache.dirty_bytes + cache.checkpoint_bytes >
+             context.get_reactor_share(context.options.cache_size_bytes) / 4 * 3;
+}
+
+}  // namespace
+
+void Replica::prefetch_entry(const raft::Entry& entry) {
+  if (entry.kind != raft::EntryKind::Command || entry.position.index <= applied_index_) return;
+  const EntryPayload payload = parse_entry_payload(*entry.payload);
+  if (payload.kind == PayloadKind::Control) last_control_index_ = entry.position.index;
+  // The commands after a control entry can be meant for another range.
+  if (last_control_index_ > applied_index_) return;
+  parse_commands(payload.body, commands_);
+  machine_->prefetch_commands(commands_);
+}
+
+void Replica::apply_entries() {
+  while (backlog_end_index_ < raft_.get_commit_index()) {
+    backlog_size_bytes_ += get_payload_size(raft_.get_entry(++backlog_end_index_));
+  }
+  size_t applied_size_bytes = 0;
+  while (applied_index_ < backlog_end_index_ && !is_cache_too_dirty(context_)) {
+    if (applied_size_bytes >= max_applied_bytes_per_iteration) {
+      schedule_timer(context_.reactor.get_time());
+      return;
+    }
+    const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
+    const size_t size_bytes = get_payload_size(entry);
+    has_changed_ = true;
+    if (apply_entry(entry) == Progress::Blocked) return;
+    ++applied_index_;
+    applied_size_bytes += size_bytes;
+    backlog_size_bytes_ -= size_bytes;
+    if (ShardServer* server = find_server()) server->on_entry_applied(applied_index_);
+  }
+}
+
+Progress Replica::apply_entry(const raft::Entry& entry) {
+  if (entry.kind == raft::EntryKind::Configuration) {
+    apply_configuration(decode_trusted<raft::Configuration>(*entry.payload));
+  }
+  if (entry.kind != raft::EntryKind::Command) return Progress::Done;
+  const EntryPayload payload = parse_entry_payload(*entry.payload);
+  state_.shard_time = std::max(state_.shard_time, payload.stamp);
+  return payload.kind == PayloadKind::Commands
+             ? apply_commands(payload.body)
+             : apply_control(decode_trusted<ControlCommand>(payload.body));
+}
+
+Progress Replica::apply_commands(std::string_view body) {
+  parse_commands(body, commands_);
+  uint32_t& index = state_.applied_command_count;
+  machine_->prefetch_commands(std::span(commands_).subspan(index));
+  const ShardServer* server = find_server();
+  const auto responders =
+      server ? server->get_responders(get_applying_index()) : std::span<const Responder>();
+  const int64_t old_written_bytes = context_.cache.get_statistics().net_written_bytes;
+  for (; index < commands_.size(); ++index) {
+    const bool has_responder = !responders.empty() && responders[index].attempt_id != 0;
+    if (machine_->apply_command(commands_[index], has_responder ? &responders[index] : nullptr) ==
+        Progress::Blocked) {
+      break;
+    }
+  }
+  state_.size_bytes += context_.cache.get_statistics().net_written_bytes - old_written_bytes;
+  if (index < commands_.size()) return Progress::Blocked;
+  index = 0;
+  return Progress::Done;
+}
+
+void Replica::apply_configuration(raft::Configuration configuration) {
+  for (const raft::Member& member : state_.descriptor.configuration.members) {
+    if (!context_.is_running || configuration.find_member(member.peer.replica)) continue;
+    context_.endpoint.send_message(
+        {member.peer.node, name_.lane}, message_types::replica_removed,
+        encode(ReplicaName{name_.shard, member.peer.replica, name_.lane}));
+  }
+  watch_nodes(configuration);
+  state_.descriptor.configuration = std::move(configuration);
+  on_descriptor_changed();
+}
+
+Progress Replica::apply_control(const ControlCommand& command) {
+  switch (command.kind) {
+    case ControlKind::Split:
+      return apply_split(command);
+    case ControlKind::CommitMerge:
+      return apply_merge(command);
+    case ControlKind::BeginMerge:
+      state_.merge_phase = MergePhase::Preparing;
+      state_.merge_right_epoch = command.right_epoch;
+      break;
+    case ControlKind::AbortMerge:
+      state_.merge_phase = MergePhase::Aborting;
+      break;
+    case ControlKind::EndMerge:
+      state_.merge_phase = MergePhase::None;
+      break;
+    case ControlKind::Freeze:
+      state_.merge_phase = MergePhase::Frozen;
+      state_.freeze_index = get_applying_index();
+      break;
+    case ControlKind::Unfreeze:
+      if (state_.merge_phase == MergePhase::Frozen) state_.merge_phase = MergePhase::None;
+      ++state_.descriptor.epoch;
+      on_descriptor_changed();
+      break;
+    case ControlKind::Checksum:
+      if (context_.is_running) {
+        host_.report_checksum(*this, get_applying_index(), command.report_node);
+      }
+      break;
+  }
+  return Progress::Done;
+}
+
+Progress Replica::apply_split(const ControlCommand& command) {
+  ShardState left_state = state_;
+  ++left_state.descriptor.epoch;
+  left_state.size_bytes /= 2;
+  left_state.is_size_measured = false;
+  ShardState right_state = left_state;
+  left_state.descriptor.range.end = command.split_key;
+  right_state.descriptor.range.start = command.split_key;
+  right_state.descriptor.id = command.right_shard;
+
+  ReplicaRecord record =
+      host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
+  record.set_state(std::move(right_state), raft::initial_position);
+  // A replica that may have applied this split before, and forgotten it, may also have forgotten
+  // what its right half acknowledged.
+  const raft::HardState& hard_state = raft_.get_hard_state();
+  if (record.log_sequence == 0 || context_.is_running) {
+    record.raft.hard_state.is_quarantined |=
+        hard_state.is_quarantined || hard_state.vote_floor.index >= get_applying_index();
+  }
+  auto right =
+      std::make_unique<Replica>(context_, host_, std::move(record), "", data_.get_generation());
+  if (machine_->split(command.split_key, *right->machine_) == Progress::Blocked) {
+    right->suspend();
+    return Progress::Blocked;
+  }
+  log_debug("shard {}: split off shard {}", name_.shard, command.right_shard);
+  ++context_.statistics.split_count;
+  state_ = std::move(left_state);
+  on_descriptor_changed();
+  if (raft_.is_leader()) {
+    raft_.broadcast_commit_index();
+    right->raft_.campaign();
+  }
+  // Recovery must replay this split before it can use the right half's log records.
+  if (context_.is_running) flush_raft_output(/*force_log_record=*/true);
+  host_.add_split_replica(std::move(right));
+  return Progress::Done;
+}
+
+Progress Replica::apply_merge(const ControlCommand& command) {
+  Replica* right = host_.find_replica(command.right_shard);
+  const bool holds_freeze = right && right->raft_.get_last_index() >= command.freeze_index;
+  if (holds_freeze && !right->is_suspended_) {
+    right->raft_.advance_commit_index(command.freeze_index);
+    right->apply_entries();
+  } else if (!holds_freeze && context_.is_running) {
+    // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
+    context_.runtime.request_stop(absl::DataLossError(fmt::format(
+        "shard {} lacks entry {} for its merge", command.right_shard, command.freeze_index)));
+  }
+  if (!holds_freeze || right->is_suspended_ || right->applied_index_ < command.freeze_index) {
+    schedule_timer(context_.reactor.get_time() + merge_poll_interval);
+    return Progress::Blocked;
+  }
+  data_.set_generation(std::max(data_.get_generation(), right->data_.get_generation()));
+  state_.shard_time = std::max(state_.shard_time, right->state_.shard_time);
+  if (machine_->merge(*right->machine_) == Progress::Blocked) return Progress::Blocked;
+
+  log_debug("shard {}: merged shard {}", name_.shard, command.right_shard);
+  ++context_.statistics.merge_count;
+  state_.descriptor.range.end = right->state_.descriptor.range.end;
+  state_.descriptor.epoch = std::max(state_.descriptor.epoch, right->state_.descriptor.epoch) + 1;
+  state_.size_bytes += right->state_.size_bytes;
+  state_.is_size_measured &= right->state_.is_size_measured;
+  state_.merge_phase = MergePhase::None;
+  on_descriptor_changed();
+  if (raft_.is_leader()) raft_.broadcast_commit_index();
+  host_.remove_merged_replica(command.right_shard);
+  return Progress::Done;
+}
+
+}  // namespace hivegraph::kv

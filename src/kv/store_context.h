@@ -1,0 +1,55 @@
+#pragma once
+
+#include <algorithm>
+
+#include "kv/node_store.h"
+#include "kv/protocol.h"
+#include "raft/raft.h"
+#include "runtime/task.h"
+
+namespace hivegraph::kv {
+
+// What the reactors of a node share.
+struct NodeResources {
+  Runtime& runtime;
+  storage::Engine& engine;
+  storage::Log& log;
+  const StoreOptions& options;
+  Executor& load_executor;  // Cache misses.
+  Executor& scan_executor;  // Scans that a client waits for.
+  Executor& bulk_executor;  // Snapshots, checksums and size measurements.
+};
+
+// What the parts of one reactor's store share.
+struct StoreContext : NodeResources {
+  Reactor& reactor;
+  rpc::Endpoint& endpoint;
+  Router& router;
+  storage::Cache& cache;
+  raft::Environment& raft_environment;
+  // Has one thread, so that this reactor's engine batches commit in the order of submission.
+  Executor& commit_executor;
+
+  StoreStatistics statistics;
+  bool is_copy = false;      // New replicas are quarantined.
+  bool is_running = false;   // The logs are replayed, and replicas exchange messages.
+  bool is_draining = false;  // Leaders hand over.
+
+  NodeId get_node() const { return endpoint.get_local_address().node; }
+  size_t get_reactor_share(size_t node_total) const {
+    return node_total / runtime.get_reactor_count();
+  }
+  // The bound of each queue of one replica.
+  size_t get_queue_limit_bytes() const {
+    return std::clamp(get_reactor_share(options.raft_log_size_bytes) / 8, 128 * kibibyte,
+                      2 * mebibyte);
+  }
+
+  // Runs `job` on `executor`. If it fails, stops the node and never returns.
+  Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
+
+  std::optional<Route> find_route(std::string_view key) const;
+  void send_redirect(const Responder& responder, std::string_view key) const;
+};
+
+}  // namespace hivegraph::kv
