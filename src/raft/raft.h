@@ -59,7 +59,7 @@ class Raft {
   void on_deadline();  // Harmless before the deadline.
 
   Output take_output();
-  // Valid after take_output(). MonotonicTime::max() if the replica is idle.
+  // Valid after take_output(). MonotonicTime::max() if the replica is idle. Can be in the past.
   MonotonicTime get_deadline() const;
 
   // A request needs a leader. A follower that has not heard from its leader recently probes it, and

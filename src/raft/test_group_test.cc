@@ -43,14 +43,13 @@ bool TestGroup::run_until(Duration timeout, const std::function<bool()>& is_done
   for (const MonotonicTime end_time = now_ + timeout; !is_done();) {
     const Node& due_node = *std::ranges::min_element(nodes_, {}, get_deadline);
     const MonotonicTime event_time = events_.empty() ? no_deadline : events_.begin()->first;
-    now_ = std::min({event_time, get_deadline(due_node), end_time});
+    now_ = std::max(now_, std::min({event_time, get_deadline(due_node), end_time}));
     if (now_ == end_time) return false;
     if (now_ == event_time) {
       events_.extract(events_.begin()).mapped()();
     } else {
       due_node.raft->on_deadline();
       flush_output(get_node_index(due_node.self.node));
-      HIVEGRAPH_CHECK(get_deadline(due_node) >= now_, "the deadline is in the past");
     }
   }
   return true;
