@@ -1,1 +1,3 @@
-add_layer(storage DEPENDS hivegraph_runtime external_rocksdb)
+add_layer(storage
+  DEPENDS hivegraph_runtime external_rocksdb
+  TEST_DEPENDS hivegraph_simulated_runtime)

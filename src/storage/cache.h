@@ -9,22 +9,14 @@
 #include <string_view>
 
 #include "runtime/runtime.h"
+#include "storage/cache/cache_entry.h"
+#include "storage/cache/cache_loader.h"
+#include "storage/cache/cache_table.h"
+#include "storage/cache/dirty_tracker.h"
+#include "storage/cache/eviction_policy.h"
 #include "storage/engine.h"
 
 namespace hivegraph::storage {
-
-// Orders cached values relative to changes that bypassed the cache, such as a received snapshot.
-using CacheGeneration = uint32_t;
-
-// The values that were dirty when a checkpoint began. Immutable, and usable on any thread until
-// Cache::finish_checkpoint().
-class DirtySet {
- public:
-  virtual ~DirtySet() = default;
-
-  // Sorts the values and puts them into `batch`. Blocks.
-  virtual absl::Status write_to(BatchWriter& batch) = 0;
-};
 
 struct CacheStatistics {
   size_t used_bytes = 0;        // Includes all overhead.
@@ -41,17 +33,19 @@ struct CacheStatistics {
 // blocks. As in the engine, an empty value stands for an absent key.
 //
 // Eviction runs in callbacks of its own and skips dirty values. A returned view is therefore valid
-// until its key is written or the caller returns to the reactor.
+// until its key is written or the caller returns to the reactor. It also skips the values found
+// or loaded during the last few load batches, even if they exceed the capacity, so an operation
+// that is retried after every batch completes with a cache of any size.
 class Cache {
  public:
   // Loads run in batches on `load_executor`; `on_loaded` runs after each batch. A failed load stops
   // the node.
   Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
         size_t capacity_bytes, Callback<> on_loaded);
-  ~Cache();
 
   // Returns the value, or starts a load (one at a time for each key) and returns nullopt. A clean
-  // value whose load or write began before `min_generation` counts as uncached.
+  // value whose load or write began before `min_generation` counts as uncached. No load starts
+  // while too many are pending: repeat the call after `on_loaded`.
   std::optional<std::string_view> find(std::string_view key, CacheGeneration min_generation);
 
   // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
@@ -78,7 +72,38 @@ class Cache {
   DirtySet& begin_checkpoint();
   void finish_checkpoint();
 
-  const CacheStatistics& get_statistics() const;
+  const CacheStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  void start_load(std::string_view key, uint64_t hash, CacheSlot* stale_slot);
+  void install_values(const LoadBatch& batch);
+
+  // Gives `slot` a dirty entry with a value of `size_bytes` that starts with `prefix`, which
+  // may be part of the current value.
+  std::span<char> resize_value(CacheSlot& slot, size_t size_bytes, std::string_view prefix);
+
+  void update_memory_statistics();
+  size_t get_excess_bytes() const;
+  void request_maintenance();
+  void run_maintenance();
+
+  Reactor& reactor_;
+  size_t capacity_bytes_;
+  size_t max_pending_load_count_;
+  Callback<> on_loaded_;
+  CacheGeneration generation_ = 0;
+  CacheStatistics statistics_;
+
+  CacheTable table_;
+  DirtyTracker dirty_tracker_;
+  EvictionPolicy eviction_policy_;
+  CacheLoader loader_;
+
+  std::unique_ptr<Timer> maintenance_timer_;
+  bool is_maintenance_deferred_ = false;
+  // Both count from the last maintenance.
+  bool has_installed_values_ = false;
+  size_t allocation_count_ = 0;
 };
 
 }  // namespace hivegraph::storage

@@ -11,36 +11,43 @@ constexpr DelayRange post_delay{1us, 30us};
 // The events of this interval share the deferred phases, as those of a real iteration do.
 constexpr DelayRange iteration_duration{1us, 50us};
 
+// The event of a scheduled timer owns the callback, which can own the timer, so that stopping the
+// process destroys both.
 class SimulatedTimer final : public Timer {
  public:
   SimulatedTimer(Process& process, Callback<> on_expiry)
       : process_(process),
         scheduler_(process.machine.scheduler),
         clock_(process.machine.clock),
-        on_expiry_(std::make_shared<Callback<>>(std::move(on_expiry))) {}
+        idle_callback_(std::make_shared<Callback<>>(std::move(on_expiry))),
+        callback_(idle_callback_) {}
   ~SimulatedTimer() override { cancel(); }
 
   void schedule_at(MonotonicTime deadline) override {
+    if (process_.events.is_stopped) return;
     cancel();
-    event_ = process_.schedule_after(clock_.get_delay_until(deadline), [this, deadline] {
-      if (clock_.get_time() < deadline) {  // The clock's rate has changed.
-        schedule_at(deadline);
-        return;
-      }
-      const auto on_expiry = on_expiry_;  // The callback may destroy this timer.
-      (*on_expiry)();
-    });
+    auto expire = [this, deadline, callback = std::move(idle_callback_)] {
+      idle_callback_ = callback;
+      if (clock_.get_time() < deadline) return schedule_at(deadline);  // The clock's rate changed.
+      (*callback)();
+    };
+    event_ = process_.schedule_after(clock_.get_delay_until(deadline), std::move(expire));
+  }
+
+  void cancel() override {
+    idle_callback_ = callback_.lock();
+    scheduler_.cancel_event(event_);
   }
 
   void schedule_after(Duration delay) override { schedule_at(clock_.get_time() + delay); }
-  void cancel() override { scheduler_.cancel_event(event_); }
   bool is_scheduled() const override { return scheduler_.is_pending(event_); }
 
  private:
   Process& process_;
   Scheduler& scheduler_;
   SimulatedClock& clock_;
-  std::shared_ptr<Callback<>> on_expiry_;
+  std::shared_ptr<Callback<>> idle_callback_;
+  std::weak_ptr<Callback<>> callback_;
   EventId event_;
 };
 

@@ -1,0 +1,222 @@
+#include "storage/cache.h"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+namespace hivegraph::storage {
+namespace {
+
+// The entries that one maintenance step may free, beyond a share for each new allocation.
+constexpr size_t base_maintenance_entry_count = 512;
+constexpr Duration maintenance_interval = 200us;
+
+uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+
+}  // namespace
+
+Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
+             size_t capacity_bytes, Callback<> on_loaded)
+    : reactor_(reactor),
+      capacity_bytes_(capacity_bytes),
+      max_pending_load_count_(std::clamp<size_t>(capacity_bytes / (32 * kibibyte), 256, 4096)),
+      on_loaded_(std::move(on_loaded)),
+      table_(capacity_bytes),
+      eviction_policy_(table_, dirty_tracker_, capacity_bytes),
+      loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
+              [this](const LoadBatch& batch) { install_values(batch); }),
+      maintenance_timer_(reactor.create_timer([this] { request_maintenance(); })) {}
+
+std::optional<std::string_view> Cache::find(std::string_view key, CacheGeneration min_generation) {
+  const uint64_t hash = hash_key(key);
+  CacheSlot* slot = table_.find_slot(key, hash);
+  if (slot != nullptr) [[likely]] {
+    if (slot->is_loading) return std::nullopt;
+    const CacheEntry& entry = slot->get_entry();
+    if (entry.generation >= min_generation || !dirty_tracker_.is_clean(entry)) [[likely]] {
+      eviction_policy_.record_access(*slot);
+      ++statistics_.hit_count;
+      return entry.get_value();
+    }
+  }
+  start_load(key, hash, slot);
+  return std::nullopt;
+}
+
+void Cache::prefetch(std::span<const std::string_view> keys) {
+  // A software pipeline: a slot has arrived by the time that its entry's address is needed.
+  constexpr size_t depth = 16;
+  std::array<uint64_t, depth> hashes;
+  const auto prefetch_entry = [&](size_t index) {
+    if (const CacheSlot* slot = table_.find_slot_by_hash(hashes[index % depth])) {
+      slot->get_entry().prefetch_lines(slot->extra_line_count + 1);
+    }
+  };
+  for (size_t index = 0; index < keys.size(); ++index) {
+    if (index >= depth) prefetch_entry(index - depth);
+    hashes[index % depth] = hash_key(keys[index]);
+    table_.prefetch_slot(hashes[index % depth]);
+  }
+  for (size_t index = std::max(keys.size(), depth) - depth; index < keys.size(); ++index) {
+    prefetch_entry(index);
+  }
+}
+
+std::span<char> Cache::edit(std::string_view key, size_t size_bytes) {
+  CacheSlot* slot = table_.find_slot(key, hash_key(key));
+  HIVEGRAPH_CHECK(slot != nullptr && !slot->is_loading, "edit of the uncached key {:?}", key);
+  return resize_value(*slot, size_bytes, slot->get_entry().get_value().substr(0, size_bytes));
+}
+
+void Cache::put(std::string_view key, std::string_view value) {
+  const uint64_t hash = hash_key(key);
+  CacheSlot* slot = table_.find_slot(key, hash);
+  if (slot == nullptr) {
+    slot = &table_.insert_entry(hash, allocate_cache_entry(key, 0, generation_));
+    ++allocation_count_;
+  } else if (slot->is_loading) {
+    slot->is_loading = false;
+    slot->get_entry().sequence = 0;
+  }
+  resize_value(*slot, value.size(), value);
+}
+
+void Cache::put_ordered(std::string_view key, std::string_view value) {
+  dirty_tracker_.add_ordered_key(key);
+  put(key, value);
+  update_memory_statistics();
+}
+
+std::map<std::string, std::string> Cache::get_ordered_writes(const KeyRange& range,
+                                                             size_t limit) const {
+  std::map<std::string, std::string> writes;
+  for (const std::string_view key : dirty_tracker_.list_ordered_keys(range, limit)) {
+    writes.emplace_hint(writes.end(), key, table_.get_entry(key, hash_key(key)).get_value());
+  }
+  return writes;
+}
+
+CacheGeneration Cache::advance_generation() { return ++generation_; }
+
+DirtySet& Cache::begin_checkpoint() {
+  DirtySet& dirty_set = dirty_tracker_.begin_checkpoint();
+  update_memory_statistics();
+  return dirty_set;
+}
+
+void Cache::finish_checkpoint() {
+  dirty_tracker_.finish_checkpoint();
+  update_memory_statistics();
+  request_maintenance();
+}
+
+void Cache::start_load(std::string_view key, uint64_t hash, CacheSlot* stale_slot) {
+  if (statistics_.pending_load_count >= max_pending_load_count_) return;
+  ++statistics_.pending_load_count;
+  ++statistics_.load_count;
+  CacheEntryPointer placeholder = allocate_cache_entry(key, 0, generation_);
+  placeholder->sequence = loader_.add_key(key);
+  if (stale_slot != nullptr) table_.erase_entry(table_.get_partition_index(hash), *stale_slot);
+  table_.insert_entry(hash, std::move(placeholder)).is_loading = true;
+  request_maintenance();
+}
+
+void Cache::install_values(const LoadBatch& batch) {
+  for (ByteReader rows(batch.rows.view()); !rows.empty(); --statistics_.pending_load_count) {
+    const std::string_view key = rows.read_string();
+    const std::string_view value = rows.read_string();
+    const uint64_t hash = hash_key(key);
+    CacheSlot* slot = table_.find_slot(key, hash);
+    // A write supersedes a load, even if the key has since been evicted and is loading again.
+    if (slot == nullptr || !slot->is_loading || slot->get_entry().sequence != batch.id) continue;
+    CacheEntryPointer entry = allocate_cache_entry(key, value.size(), slot->get_entry().generation);
+    store_bytes(entry->get_mutable_value().data(), value);
+    table_.replace_entry(*slot, std::move(entry));
+    slot->is_loading = false;
+    eviction_policy_.record_load(*slot, hash);
+    ++allocation_count_;
+  }
+  has_installed_values_ = true;
+  request_maintenance();
+  on_loaded_();
+}
+
+std::span<char> Cache::resize_value(CacheSlot& slot, size_t size_bytes, std::string_view prefix) {
+  CacheEntry& entry = slot.get_entry();
+  const auto get_stored_size = [&](size_t value_size) {
+    return static_cast<int64_t>(value_size == 0 ? 0 : entry.key_size + value_size);
+  };
+  statistics_.net_written_bytes += get_stored_size(size_bytes) - get_stored_size(entry.value_size);
+
+  const bool is_clean = dirty_tracker_.is_clean(entry);
+  if ((is_clean || dirty_tracker_.is_dirty(entry)) &&
+      CacheEntry::get_allocation_size(entry.key_size, size_bytes) == entry.get_allocation_size()) {
+    entry.value_size = size_bytes;
+    entry.generation = generation_;
+    if (!prefix.empty() && prefix.data() != entry.get_value().data()) {
+      std::memmove(entry.get_mutable_value().data(), prefix.data(), prefix.size());
+    }
+    if (!is_clean) return entry.get_mutable_value();
+    dirty_tracker_.mark_dirty(entry);
+  } else {
+    CacheEntryPointer copy = allocate_cache_entry(entry.get_key(), size_bytes, generation_);
+    store_bytes(copy->get_mutable_value().data(), prefix);
+    CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
+    dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry());
+    ++allocation_count_;
+  }
+  update_memory_statistics();
+  return slot.get_entry().get_mutable_value();
+}
+
+void Cache::update_memory_statistics() {
+  statistics_.dirty_bytes = dirty_tracker_.get_dirty_bytes();
+  statistics_.checkpoint_bytes = dirty_tracker_.get_frozen_bytes();
+  statistics_.used_bytes = table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
+                           statistics_.dirty_bytes + statistics_.checkpoint_bytes +
+                           dirty_tracker_.get_garbage_bytes() + eviction_policy_.get_used_bytes();
+  if (get_excess_bytes() > 0) request_maintenance();
+}
+
+size_t Cache::get_excess_bytes() const {
+  const size_t needed_bytes = statistics_.used_bytes - dirty_tracker_.get_garbage_bytes();
+  if (needed_bytes <= capacity_bytes_) return 0;
+  // When dirty values fill the cache, a sweep for the last clean ones would only waste time.
+  const size_t clean_bytes = table_.get_entry_bytes() - dirty_tracker_.get_pinned_entry_bytes();
+  return std::min(needed_bytes - capacity_bytes_,
+                  clean_bytes - std::min(clean_bytes, capacity_bytes_ / 8));
+}
+
+void Cache::request_maintenance() {
+  if (std::exchange(is_maintenance_deferred_, true)) return;
+  // In this phase, the operations that `on_loaded_` woke have been retried.
+  reactor_.defer(Phase::Flush, [this] {
+    run_maintenance();
+    is_maintenance_deferred_ = false;
+  });
+}
+
+void Cache::run_maintenance() {
+  loader_.submit_open_batch();
+  // A blocked operation renews its values only when a load completes, so rounds wait for that.
+  const bool has_pending_loads = statistics_.pending_load_count > 0;
+  if (std::exchange(has_installed_values_, false) || !has_pending_loads) {
+    eviction_policy_.advance_round();
+  }
+
+  const size_t max_entry_count =
+      base_maintenance_entry_count + (4 * std::exchange(allocation_count_, 0));
+  const bool has_garbage = dirty_tracker_.free_garbage(max_entry_count);
+  update_memory_statistics();
+  const bool has_progressed = eviction_policy_.evict_entries(get_excess_bytes(), max_entry_count);
+  update_memory_statistics();
+  const bool can_evict = get_excess_bytes() > 0 && (has_progressed || !has_pending_loads);
+  if ((has_garbage || can_evict) && !maintenance_timer_->is_scheduled()) {
+    maintenance_timer_->schedule_after(maintenance_interval);
+  }
+}
+
+}  // namespace hivegraph::storage

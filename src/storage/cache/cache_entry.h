@@ -1,0 +1,59 @@
+#pragma once
+
+#include <algorithm>
+#include <bit>
+#include <cstdint>
+#include <memory>
+#include <span>
+#include <string_view>
+
+namespace hivegraph::storage {
+
+// Orders cached values relative to changes that bypassed the cache, such as a received snapshot.
+using CacheGeneration = uint32_t;
+
+inline constexpr size_t cache_line_bytes = 64;
+
+// Rounds up to jemalloc's size classes: multiples of 16, and four classes for each doubling.
+constexpr size_t round_to_size_class(size_t size_bytes) {
+  const size_t spacing = std::max<size_t>(16, std::bit_floor(size_bytes - 1) / 4);
+  return (size_bytes + spacing - 1) & ~(spacing - 1);
+}
+
+// The header of one allocation, in which the key and the value follow.
+struct CacheEntry {
+  // The entry's position in the order of becoming dirty (see DirtyTracker), or zero. For the
+  // placeholder of a pending load, the ID of its batch.
+  uint64_t sequence : 48;
+  uint64_t key_size : 16;
+  CacheGeneration generation;
+  uint32_t value_size;
+
+  static size_t get_allocation_size(size_t key_size, size_t value_size) {
+    return round_to_size_class(sizeof(CacheEntry) + key_size + value_size);
+  }
+  size_t get_allocation_size() const { return get_allocation_size(key_size, value_size); }
+
+  std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
+  std::string_view get_value() const { return {get_key().data() + key_size, value_size}; }
+  std::span<char> get_mutable_value() {
+    return {reinterpret_cast<char*>(this + 1) + key_size, value_size};
+  }
+
+  void prefetch_lines(size_t line_count) const {
+    for (size_t line = 0; line < line_count; ++line) {
+      __builtin_prefetch(reinterpret_cast<const char*>(this) + (line * cache_line_bytes));
+    }
+  }
+};
+
+struct CacheEntryDeleter {
+  void operator()(CacheEntry* entry) const;
+};
+using CacheEntryPointer = std::unique_ptr<CacheEntry, CacheEntryDeleter>;
+
+// The value is uninitialized.
+CacheEntryPointer allocate_cache_entry(std::string_view key, size_t value_size,
+                                       CacheGeneration generation);
+
+}  // namespace hivegraph::storage

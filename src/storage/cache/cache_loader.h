@@ -1,0 +1,48 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "runtime/runtime.h"
+#include "storage/engine.h"
+
+namespace hivegraph::storage {
+
+struct LoadBatch {
+  uint64_t id = 0;
+  ByteBuffer keys;  // Length-prefixed.
+  size_t key_count = 0;
+  size_t unread_offset = 0;  // In `keys`.
+  ByteBuffer rows;           // The length-prefixed keys and values that the last job read.
+};
+
+// Reads keys from an engine in batches, off the reactor.
+class CacheLoader {
+ public:
+  // A batch reaches `on_rows` in several parts if `max_buffered_bytes` of rows await the reactor.
+  CacheLoader(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& executor,
+              size_t max_buffered_bytes, Callback<const LoadBatch&> on_rows);
+
+  // Returns the ID of the key's batch, which starts when it is full or on submit_open_batch().
+  uint64_t add_key(std::string_view key);
+  void submit_open_batch();
+
+ private:
+  void submit_batch(std::unique_ptr<LoadBatch> batch);
+  absl::Status read_rows(LoadBatch& batch);
+  void deliver_rows(std::unique_ptr<LoadBatch> batch);
+
+  Runtime& runtime_;
+  Reactor& reactor_;
+  Engine& engine_;
+  Executor& executor_;
+  size_t max_buffered_bytes_;
+  Callback<const LoadBatch&> on_rows_;
+  std::atomic<size_t> buffered_bytes_ = 0;
+  uint64_t last_batch_id_ = 0;
+  std::unique_ptr<LoadBatch> open_batch_;
+};
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,248 @@
+#include "storage/cache.h"
+
+#include <gmock/gmock.h>
+
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::storage {
+namespace {
+
+using Rows = std::map<std::string, std::string>;
+
+std::string make_key(size_t index) { return fmt::format("key{:06}", index); }
+
+class CacheTest : public testing::Test {
+ protected:
+  explicit CacheTest(uint64_t seed = 1) : simulation_(seed) {}
+
+  void create_cache(size_t capacity_bytes) {
+    cache_.emplace(runtime_, runtime_.get_reactor(0), *engine_,
+                   runtime_.create_executor("load", 4, Runtime::JobPriority::Foreground),
+                   capacity_bytes, [this] { ++load_batch_count_; });
+  }
+
+  void store_rows(size_t row_count, const std::string& value) {
+    const auto batch = engine_->create_batch();
+    for (size_t index = 0; index < row_count; ++index) {
+      ASSERT_TRUE(batch->put(make_key(index), value).ok());
+    }
+    ASSERT_TRUE(batch->commit().ok());
+  }
+
+  Rows scan_engine() {
+    Rows rows;
+    const auto add_row = [&](auto key, auto value) { return rows.emplace(key, value).second; };
+    EXPECT_TRUE(engine_->create_snapshot()->scan({"", "z"}, add_row).ok());
+    return rows;
+  }
+
+  void wait_for_load_batch() {
+    const size_t previous_count = load_batch_count_;
+    HIVEGRAPH_CHECK(simulation_.run_until([&] { return load_batch_count_ > previous_count; }),
+                    "no load completed");
+  }
+
+  std::string load_value(const std::string& key, CacheGeneration min_generation = 0) {
+    while (!cache_->find(key, min_generation)) wait_for_load_batch();
+    return std::string(*cache_->find(key, min_generation));
+  }
+
+  void commit_checkpoint(const DirtySet& dirty_set) {
+    const auto batch = engine_->create_batch();
+    ASSERT_TRUE(dirty_set.write_to(*batch).ok());
+    ASSERT_TRUE(batch->commit().ok());
+    cache_->finish_checkpoint();
+  }
+
+  // Returns when the load has read the engine, one second before the cache receives the value.
+  void start_slow_load(const std::string& key) {
+    machine_.disk.set_latency({2s, 2s});
+    EXPECT_FALSE(cache_->find(key, 0));
+    simulation_.run_for(1001ms);
+  }
+
+  const CacheStatistics& get_statistics() { return cache_->get_statistics(); }
+
+  simulation::Simulation simulation_;
+  simulation::Machine& machine_ = simulation_.add_machine("node");
+  simulation::SimulatedRuntime runtime_{machine_};
+  std::unique_ptr<Engine> engine_ = *open_memory_engine(machine_.disk, "engine");
+  std::optional<Cache> cache_;
+  size_t load_batch_count_ = 0;
+};
+
+TEST_F(CacheTest, LoadsValuesAndAbsencesOnce) {
+  store_rows(1, "value");
+  create_cache(mebibyte);
+  EXPECT_FALSE(cache_->find(make_key(0), 0));
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(load_value(make_key(0)), "value");
+    EXPECT_EQ(load_value("absent"), "");
+  }
+  EXPECT_EQ(get_statistics().load_count, 2);
+  EXPECT_EQ(get_statistics().pending_load_count, 0);
+}
+
+TEST_F(CacheTest, ReloadsValueWhoseLoadBeganInOlderGeneration) {
+  store_rows(1, "old");
+  create_cache(mebibyte);
+  start_slow_load(make_key(0));
+  store_rows(1, "new");
+  EXPECT_EQ(load_value(make_key(0), cache_->advance_generation()), "new");
+}
+
+TEST_F(CacheTest, IgnoresSupersededLoadAfterEviction) {
+  store_rows(1, "old");
+  create_cache(0);
+  start_slow_load(make_key(0));
+  cache_->put(make_key(0), "new");
+  commit_checkpoint(cache_->begin_checkpoint());
+  machine_.disk.set_latency({1ms, 1ms});
+  for (size_t index = 1; index < 20; ++index) load_value(make_key(index));
+  machine_.disk.set_latency({5s, 5s});
+  ASSERT_FALSE(cache_->find(make_key(0), 0));
+  EXPECT_EQ(load_value(make_key(0)), "new");
+}
+
+TEST_F(CacheTest, CompletesDependentLoadsWithZeroCapacity) {
+  constexpr size_t key_count = 50;
+  store_rows(key_count, "value");
+  create_cache(0);
+  machine_.disk.set_latency({1ms, 500ms});
+  for (size_t index = 0; index < key_count && get_statistics().load_count <= key_count;) {
+    if (cache_->find(make_key(index++), 0)) continue;
+    wait_for_load_batch();
+    index = 0;
+  }
+  EXPECT_EQ(get_statistics().load_count, key_count);
+  simulation_.run_for(100ms);
+  EXPECT_LT(get_statistics().used_bytes, kibibyte);
+}
+
+TEST_F(CacheTest, KeepsReusedValuesDuringScan) {
+  constexpr size_t hot_key_count = 1000;
+  constexpr size_t key_count = 30'000;
+  store_rows(key_count, std::string(400, 'v'));
+  create_cache(mebibyte);
+  const auto read_keys = [&](size_t start, size_t end) {
+    for (size_t index = start; index < end; ++index) load_value(make_key(index));
+  };
+  for (int round = 0; round < 3; ++round) read_keys(0, hot_key_count);
+  read_keys(hot_key_count, key_count);
+  simulation_.run_for(1ms);
+  EXPECT_LE(get_statistics().used_bytes, mebibyte);
+  read_keys(0, hot_key_count);
+  EXPECT_EQ(get_statistics().load_count, key_count);
+}
+
+TEST_F(CacheTest, BoundsPendingLoadsAndCompletesLargeOnes) {
+  store_rows(300, std::string(100 * kibibyte, 'v'));
+  create_cache(mebibyte);
+  for (size_t index = 0; index < 300; ++index) cache_->find(make_key(index), 0);
+  EXPECT_EQ(get_statistics().pending_load_count, 256);
+  size_t max_used_bytes = 0;
+  EXPECT_TRUE(simulation_.run_until([&] {
+    max_used_bytes = std::max(max_used_bytes, get_statistics().used_bytes);
+    return get_statistics().pending_load_count == 0;
+  }));
+  EXPECT_LT(max_used_bytes, 6 * mebibyte);
+}
+
+TEST_F(CacheTest, CountsNetGrowthOfKeysAndValues) {
+  create_cache(mebibyte);
+  cache_->put("key", "value");
+  EXPECT_EQ(get_statistics().net_written_bytes, 8);
+  cache_->put("key", cache_->find("key", 0)->substr(1));
+  EXPECT_EQ(cache_->find("key", 0), "alue");
+  EXPECT_EQ(get_statistics().net_written_bytes, 7);
+  cache_->edit("key", 0);
+  EXPECT_EQ(get_statistics().net_written_bytes, 0);
+}
+
+TEST_F(CacheTest, StopsNodeWhenLoadFails) {
+  create_cache(mebibyte);
+  ASSERT_TRUE(machine_.disk.corrupt_file("engine"));
+  EXPECT_FALSE(cache_->find("key", 0));
+  simulation_.run_for(1s);
+  EXPECT_TRUE(absl::IsDataLoss(runtime_.get_stop_reason().value()));
+}
+
+class CacheModelTest : public testing::WithParamInterface<int>, public CacheTest {
+ protected:
+  CacheModelTest() : CacheTest(GetParam()) {}
+
+  // Keys share long prefixes and differ in trailing zero bytes, which exercises the sort.
+  std::string draw_key() {
+    return std::string(simulation_.draw_below(3) * 7, 'p') + make_key(simulation_.draw_below(60)) +
+           std::string(simulation_.draw_below(3), '\0');
+  }
+
+  void write_random_value(const std::string& key) {
+    const size_t size_bytes = simulation_.draw_boolean(0.2) ? 0 : simulation_.draw_below(200);
+    const auto byte = static_cast<char>(simulation_.generate_random());
+    std::string& expected = model_[key];
+    if (simulation_.draw_boolean(0.6)) {
+      ASSERT_EQ(load_value(key), expected);
+      const std::span<char> value = cache_->edit(key, size_bytes);
+      std::ranges::fill(value.subspan(std::min(size_bytes, expected.size())), byte);
+      expected.resize(size_bytes, byte);
+    } else if (simulation_.draw_boolean(0.5)) {
+      cache_->put(key, expected.assign(size_bytes, byte));
+    } else {
+      cache_->put_ordered(key, expected.assign(size_bytes, byte));
+      ordered_keys_[key] = checkpoint_count_;
+    }
+  }
+
+  void advance_checkpoint() {
+    if (dirty_set_ == nullptr) {
+      dirty_set_ = &cache_->begin_checkpoint();
+      ++checkpoint_count_;
+      std::erase_if(model_, [](const auto& row) { return row.second.empty(); });
+      checkpoint_model_ = model_;
+      return;
+    }
+    commit_checkpoint(*std::exchange(dirty_set_, nullptr));
+    ASSERT_EQ(scan_engine(), checkpoint_model_);
+    std::erase_if(ordered_keys_, [&](const auto& item) { return item.second < checkpoint_count_; });
+  }
+
+  void check_ordered_writes(const KeyRange& range, size_t limit) {
+    Rows expected;
+    for (const auto& [key, checkpoint] : ordered_keys_) {
+      if (range.contains(key) && expected.size() < limit) expected[key] = model_[key];
+    }
+    ASSERT_EQ(cache_->get_ordered_writes(range, limit), expected);
+  }
+
+  Rows model_;
+  Rows checkpoint_model_;
+  std::map<std::string, size_t> ordered_keys_;  // The checkpoint count at the last ordered write.
+  size_t checkpoint_count_ = 0;
+  DirtySet* dirty_set_ = nullptr;
+};
+
+TEST_P(CacheModelTest, MatchesMap) {
+  const size_t capacity_bytes = size_t{256} << simulation_.draw_below(10);
+  create_cache(capacity_bytes);
+  machine_.disk.set_latency({10us, 1ms * (1 << simulation_.draw_below(8))});
+  for (int step = 0; step < 5000 && !HasFailure(); ++step) {
+    const std::string key = draw_key();
+    cache_->prefetch(std::vector<std::string_view>(simulation_.draw_below(40), key));
+    if (const auto value = cache_->find(key, 0)) ASSERT_EQ(*value, model_[key]);
+    write_random_value(simulation_.draw_boolean(0.3) ? key : draw_key());
+    if (simulation_.draw_boolean(0.03)) advance_checkpoint();
+    if (simulation_.draw_boolean(0.1)) check_ordered_writes({key, draw_key()}, step % 10);
+    simulation_.run_for(simulation_.draw_delay({0us, 100us}));
+  }
+  for (int step = 0; step < 2 || dirty_set_ != nullptr; ++step) advance_checkpoint();
+  simulation_.run_for(10s);
+
+  EXPECT_EQ(get_statistics().dirty_bytes + get_statistics().checkpoint_bytes, 0);
+  EXPECT_LE(get_statistics().used_bytes, capacity_bytes + (2 * kibibyte));
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, CacheModelTest, testing::Range(0, 12));
+
+}  // namespace
+}  // namespace hivegraph::storage
