@@ -1,0 +1,150 @@
+#include "rpc/handshake.h"
+
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
+
+namespace hivegraph::rpc {
+namespace {
+
+constexpr Duration handshake_timeout = 2500ms;
+
+template <FixedWidth T>
+std::span<char> get_writable_bytes(T& value) {
+  return {reinterpret_cast<char*>(&value), sizeof(T)};
+}
+
+}  // namespace
+
+Handshake::Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done)
+    : local_(local),
+      on_done_(std::move(on_done)),
+      timer_(local.get_control_reactor().create_timer(
+          [this] { fail(absl::UnavailableError("timed out")); })) {}
+
+void Handshake::initiate(const std::string& address, Duration connect_timeout, NodeId expected_node,
+                         ConnectionPurpose purpose) {
+  is_initiator_ = true;
+  receiver_ = expected_node;
+  purpose_ = purpose;
+  local_.get_control_reactor().get_network().connect(
+      address, connect_timeout,
+      [this, lifetime = std::weak_ptr(lifetime_)](absl::StatusOr<std::unique_ptr<Stream>> stream) {
+        if (lifetime.expired()) return;
+        if (!stream.ok()) return finish(absl::UnavailableError(stream.status().message()));
+        exchange_greetings(*std::move(stream));
+      });
+}
+
+void Handshake::accept(std::unique_ptr<Stream> stream) { exchange_greetings(std::move(stream)); }
+
+void Handshake::exchange_bytes(std::string_view output, std::span<char> input, Step next_step) {
+  if (!output.empty()) {
+    stream_->write_all(output, [this, input, next_step](const absl::Status& status) {
+      if (!status.ok()) return fail(absl::UnavailableError(status.message()));
+      exchange_bytes({}, input, next_step);
+    });
+  } else if (!input.empty()) {
+    stream_->read_some(input, [this, input, next_step](const absl::StatusOr<size_t>& size_bytes) {
+      if (!size_bytes.ok()) return fail(absl::UnavailableError(size_bytes.status().message()));
+      exchange_bytes({}, input.subspan(*size_bytes), next_step);
+    });
+  } else {
+    (this->*next_step)();
+  }
+}
+
+void Handshake::exchange_greetings(std::unique_ptr<Stream> stream) {
+  stream_ = std::move(stream);
+  timer_->schedule_after(handshake_timeout);
+  local_.get_runtime().generate_secure_random(local_greeting_.nonce);
+  exchange_bytes(view_bytes(local_greeting_), get_writable_bytes(remote_greeting_),
+                 &Handshake::handle_greeting);
+}
+
+void Handshake::handle_greeting() {
+  if (remote_greeting_.magic != local_greeting_.magic) {
+    return fail(absl::FailedPreconditionError("it does not use the peer protocol"));
+  }
+  if (remote_greeting_.version != protocol_version) {
+    return fail(
+        absl::FailedPreconditionError(fmt::format("the peer protocol version must be {}, got {}",
+                                                  protocol_version, remote_greeting_.version)));
+  }
+  if (is_initiator_) {
+    prepare_hello();
+    exchange_bytes(view_bytes(local_hello_), get_writable_bytes(remote_hello_),
+                   &Handshake::complete_exchange);
+  } else {
+    exchange_bytes({}, get_writable_bytes(remote_hello_), &Handshake::answer_hello);
+  }
+}
+
+void Handshake::answer_hello() {
+  if (is_remote_authentic()) {
+    receiver_ = remote_hello_.hello.node;
+    purpose_ = remote_hello_.hello.purpose;
+    prepare_hello();
+  }
+  exchange_bytes(view_bytes(local_hello_), {}, &Handshake::complete_exchange);
+}
+
+void Handshake::complete_exchange() {
+  if (!is_remote_authentic()) return fail(absl::PermissionDeniedError("the peer secrets differ"));
+  const Hello& remote = remote_hello_.hello;
+  const auto differs = [](NodeId expected, NodeId actual) {
+    return expected != NodeId{} && expected != actual;
+  };
+  if (differs(receiver_, remote.node) || differs(remote.receiver.node, local_.get_options().node)) {
+    return fail(absl::UnavailableError("the address now belongs to another node"));
+  }
+  finish(AuthenticatedStream{std::move(stream_), remote});
+}
+
+void Handshake::prepare_hello() {
+  Hello& hello = local_hello_.hello;
+  hello = {.node = local_.get_options().node,
+           .incarnation = local_.get_incarnation(),
+           .start_position = local_.get_start_position(),
+           .reactor_count = local_.get_runtime().get_reactor_count(),
+           .stamp = local_.create_stamp(local_.get_control_reactor()),
+           .purpose = purpose_,
+           .receiver = local_.get_peer_record(receiver_)};
+  local_.get_options().advertised_address.copy(hello.address.data(), hello.address.size());
+  local_hello_.signature = compute_signature(hello, is_initiator_);
+  has_sent_hello_ = true;
+}
+
+Handshake::Signature Handshake::compute_signature(const Hello& hello,
+                                                  bool is_from_initiator) const {
+  ByteBuffer transcript;
+  transcript.append_value(static_cast<uint8_t>(is_from_initiator));
+  transcript.append_value(is_initiator_ ? local_greeting_ : remote_greeting_);
+  transcript.append_value(is_initiator_ ? remote_greeting_ : local_greeting_);
+  transcript.append_value(hello);
+  const std::string& secret = local_.get_options().peer_secret;
+  Signature signature;
+  const unsigned char* result = HMAC(EVP_sha256(), secret.data(), static_cast<int>(secret.size()),
+                                     reinterpret_cast<unsigned char*>(transcript.data()),
+                                     transcript.size(), signature.data(), nullptr);
+  HIVEGRAPH_CHECK(result != nullptr, "HMAC-SHA256 is unavailable");
+  return signature;
+}
+
+bool Handshake::is_remote_authentic() const {
+  const Signature expected = compute_signature(remote_hello_.hello, !is_initiator_);
+  return CRYPTO_memcmp(expected.data(), remote_hello_.signature.data(), expected.size()) == 0;
+}
+
+void Handshake::fail(const absl::Status& status) {
+  finish(absl::Status(status.code(),
+                      fmt::format("handshake with {} failed: {}", stream_->get_remote_address(),
+                                  std::string(status.message()))));
+}
+
+void Handshake::finish(absl::StatusOr<AuthenticatedStream> result) {
+  timer_->cancel();
+  stream_.reset();
+  std::exchange(on_done_, nullptr)(std::move(result));
+}
+
+}  // namespace hivegraph::rpc

@@ -1,0 +1,114 @@
+// The start of every peer connection:
+//
+// 1. Both sides send a greeting with the protocol version and a nonce.
+// 2. The initiator sends its hello, with an HMAC over its role, both nonces and the hello.
+// 3. The acceptor does the same, but only if that HMAC was valid, so it reveals nothing to a
+//    stranger. Otherwise it sends zeros, which the initiator reports as a different secret.
+#pragma once
+
+#include <array>
+#include <memory>
+#include <string>
+
+#include "rpc/local_node.h"
+#include "runtime/network.h"
+
+namespace hivegraph::rpc {
+
+inline constexpr uint32_t protocol_version = 1;
+inline constexpr size_t max_address_length = 264;
+
+// Names a data connection of a session. On each node it belongs to the reactor of `lane`, and it
+// carries the messages that the reactors with exactly that index send.
+struct LinkId {
+  Lane lane{};
+  uint16_t channel_index = 0;
+
+  auto operator<=>(const LinkId&) const = default;
+};
+
+inline constexpr size_t channel_count = 2;
+
+enum class ConnectionKind : uint32_t { Identification, Control, Link };
+
+struct ConnectionPurpose {
+  ConnectionKind kind{};
+  LinkId link;
+  uint64_t session_id = 0;
+};
+
+struct Hello {
+  std::string get_address() const { return {address.begin(), std::ranges::find(address, '\0')}; }
+
+  NodeId node{};
+  uint64_t incarnation = 0;
+  uint64_t start_position = 0;
+  uint64_t reactor_count = 0;
+  SenderStamp stamp;
+  ConnectionPurpose purpose;
+  // What the sender remembers of the node that it expects to reach; zeros if it expects none.
+  PeerRecord receiver;
+  std::array<char, max_address_length> address{};
+};
+
+struct AuthenticatedStream {
+  std::unique_ptr<Stream> stream;  // No byte after the handshake has been read.
+  Hello remote;
+};
+
+// Runs on the control reactor. Destroying it cancels it; its completion may destroy it.
+class Handshake {
+ public:
+  Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done);
+
+  void initiate(const std::string& address, Duration connect_timeout, NodeId expected_node,
+                ConnectionPurpose purpose);
+  void accept(std::unique_ptr<Stream> stream);
+
+  // From then on, the other side can complete the handshake.
+  bool has_sent_hello() const { return has_sent_hello_; }
+
+ private:
+  struct Greeting {
+    std::array<char, 12> magic{"HIVEGRAPH\r\n"};
+    uint32_t version = protocol_version;
+    std::array<char, 16> nonce{};
+  };
+
+  using Signature = std::array<unsigned char, 32>;
+
+  struct SignedHello {
+    Hello hello;
+    Signature signature{};
+  };
+
+  using Step = void (Handshake::*)();
+
+  // Writes `output`, fills `input` and runs `next_step`. Either buffer may be empty.
+  void exchange_bytes(std::string_view output, std::span<char> input, Step next_step);
+  void exchange_greetings(std::unique_ptr<Stream> stream);
+  void handle_greeting();
+  void answer_hello();
+  void complete_exchange();
+  void prepare_hello();
+  Signature compute_signature(const Hello& hello, bool is_from_initiator) const;
+  bool is_remote_authentic() const;
+  void fail(const absl::Status& status);
+  void finish(absl::StatusOr<AuthenticatedStream> result);
+
+  LocalNode& local_;
+  Callback<absl::StatusOr<AuthenticatedStream>> on_done_;
+  std::unique_ptr<Timer> timer_;
+  bool is_initiator_ = false;
+  bool has_sent_hello_ = false;
+  NodeId receiver_{};
+  ConnectionPurpose purpose_;
+  Greeting local_greeting_;
+  Greeting remote_greeting_;
+  SignedHello local_hello_;
+  SignedHello remote_hello_;
+  std::unique_ptr<Stream> stream_;
+  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+};
+
+}  // namespace hivegraph::rpc

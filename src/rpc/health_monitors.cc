@@ -1,0 +1,45 @@
+#include "rpc/health_monitors.h"
+
+namespace hivegraph::rpc {
+namespace {
+
+constexpr Ticks stall_recovery_duration = 3s;
+
+constexpr Duration min_window_duration = 5s;
+// A delayed heartbeat or a clock jump distorts at most two consecutive windows.
+constexpr int min_deviating_window_count = 3;
+constexpr int tolerated_deviation_divisor = 10;
+
+}  // namespace
+
+void LogStallDetector::observe_tick(const LogProgress& progress) {
+  const uint64_t previous_position = std::exchange(durable_position_, progress.durable_position);
+  if (durable_position_ == previous_position && progress.end_position > durable_position_) {
+    if (++waiting_ticks_ >= base_timeout) healthy_ticks_ = {};
+    return;
+  }
+  if (is_stalled()) timeout_ *= 2;
+  waiting_ticks_ = {};
+  if (++healthy_ticks_ >= stall_recovery_duration) timeout_ = base_timeout;
+}
+
+void ClockRateMonitor::observe_times(MonotonicTime local_time, MonotonicTime remote_time) {
+  if (window_local_start_) {
+    const Duration local_elapsed = local_time - *window_local_start_;
+    const Duration remote_elapsed = remote_time - window_remote_start_;
+    if (std::max(local_elapsed, remote_elapsed) < min_window_duration) return;
+    const Duration tolerance = remote_elapsed / tolerated_deviation_divisor;
+    const int sign = (local_elapsed > remote_elapsed + tolerance ? 1 : 0) -
+                     (local_elapsed < remote_elapsed - tolerance ? 1 : 0);
+    same_sign_window_count_ = sign == window_sign_ ? same_sign_window_count_ + 1 : 1;
+    window_sign_ = sign;
+  }
+  window_local_start_ = local_time;
+  window_remote_start_ = remote_time;
+}
+
+int ClockRateMonitor::get_deviation_sign() const {
+  return same_sign_window_count_ >= min_deviating_window_count ? window_sign_ : 0;
+}
+
+}  // namespace hivegraph::rpc

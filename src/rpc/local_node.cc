@@ -1,0 +1,73 @@
+#include "rpc/local_node.h"
+
+namespace hivegraph::rpc {
+
+LocalNode::LocalNode(Runtime& runtime, const TransportOptions& options)
+    : runtime_(runtime),
+      options_(options),
+      incarnation_(get_control_reactor().generate_random()),
+      start_position_(get_log_progress().durable_position),
+      cluster_id_(options.cluster_id),
+      cluster_time_offset_(-get_control_reactor().get_time().time_since_epoch()) {
+  for (const PeerRecord& record : options.peer_records) update_peer_record(record);
+}
+
+LogProgress LocalNode::get_log_progress() const {
+  return options_.get_log_progress ? options_.get_log_progress() : LogProgress{};
+}
+
+void LocalNode::set_cluster_id(ClusterId cluster_id) {
+  const ClusterId previous_id = cluster_id_.exchange(cluster_id);
+  HIVEGRAPH_CHECK(previous_id == 0 || previous_id == cluster_id,
+                  "cluster_id cannot change from {} to {}", previous_id, cluster_id);
+}
+
+void LocalNode::observe_cluster_time(const Reactor& reactor, ClusterTime time) {
+  const Duration offset = time.time_since_epoch() - reactor.get_time().time_since_epoch();
+  Duration current = cluster_time_offset_.load();
+  while (offset > current && !cluster_time_offset_.compare_exchange_weak(current, offset)) {
+  }
+}
+
+SenderStamp LocalNode::create_stamp(const Reactor& reactor) const {
+  return {get_cluster_time(reactor), get_cluster_id(), get_log_progress().durable_position};
+}
+
+absl::Status LocalNode::observe_stamp(const Reactor& reactor, const SenderStamp& stamp) {
+  const ClusterId cluster_id = get_cluster_id();
+  if (cluster_id == 0 || cluster_id == stamp.cluster_id) {
+    observe_cluster_time(reactor, stamp.cluster_time);
+  } else if (stamp.cluster_id != 0) {
+    return absl::FailedPreconditionError(
+        fmt::format("the peer belongs to cluster {}, and this node to cluster {}", stamp.cluster_id,
+                    cluster_id));
+  }
+  return absl::OkStatus();
+}
+
+PeerRecord LocalNode::get_peer_record(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = peer_records_.find(node);
+  return entry == peer_records_.end() ? PeerRecord{.node = node} : entry->second;
+}
+
+std::vector<PeerRecord> LocalNode::get_peer_records() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<PeerRecord> records;
+  records.reserve(peer_records_.size());
+  for (const auto& [node, record] : peer_records_) records.push_back(record);
+  return records;
+}
+
+void LocalNode::update_peer_record(const PeerRecord& record) {
+  const std::lock_guard lock(mutex_);
+  PeerRecord& remembered = peer_records_[record.node];
+  if (record.log_position >= remembered.log_position) remembered = record;
+}
+
+void LocalNode::erase_peer_record(NodeId node) {
+  const std::lock_guard lock(mutex_);
+  peer_records_.erase(node);
+}
+
+}  // namespace hivegraph::rpc

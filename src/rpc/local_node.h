@@ -1,0 +1,57 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "rpc/frame.h"
+
+namespace hivegraph::rpc {
+
+// What this node tells its peers about itself and remembers about them. Thread-safe.
+class LocalNode {
+ public:
+  LocalNode(Runtime& runtime, const TransportOptions& options);
+
+  Runtime& get_runtime() const { return runtime_; }
+  // Runs the handshakes and the liveness checks.
+  Reactor& get_control_reactor() const { return runtime_.get_reactor(0); }
+  const TransportOptions& get_options() const { return options_; }
+
+  uint64_t get_incarnation() const { return incarnation_; }
+  uint64_t get_start_position() const { return start_position_; }
+  LogProgress get_log_progress() const;
+
+  ClusterId get_cluster_id() const { return cluster_id_; }
+  void set_cluster_id(ClusterId cluster_id);
+
+  // `reactor` is that of the calling thread.
+  ClusterTime get_cluster_time(const Reactor& reactor) const {
+    return ClusterTime(reactor.get_time().time_since_epoch() + cluster_time_offset_.load());
+  }
+  void observe_cluster_time(const Reactor& reactor, ClusterTime time);
+  SenderStamp create_stamp(const Reactor& reactor) const;
+  // Returns FailedPrecondition if the sender belongs to another cluster.
+  absl::Status observe_stamp(const Reactor& reactor, const SenderStamp& stamp);
+
+  // Returns zeros for an unknown node.
+  PeerRecord get_peer_record(NodeId node) const;
+  std::vector<PeerRecord> get_peer_records() const;
+  // Ignores a position below the remembered one.
+  void update_peer_record(const PeerRecord& record);
+  void erase_peer_record(NodeId node);
+
+ private:
+  Runtime& runtime_;
+  const TransportOptions& options_;
+  const uint64_t incarnation_;
+  const uint64_t start_position_;
+  std::atomic<ClusterId> cluster_id_;
+  std::atomic<Duration> cluster_time_offset_;
+
+  mutable std::mutex mutex_;
+  absl::btree_map<NodeId, PeerRecord> peer_records_;
+};
+
+}  // namespace hivegraph::rpc

@@ -1,0 +1,402 @@
+#include "rpc/reactor_endpoint.h"
+
+#include "runtime/task.h"
+
+namespace hivegraph::rpc {
+namespace {
+
+// A request to this reactor and its response complete within one iteration, while a longer chain
+// of local messages cannot starve the sockets.
+constexpr size_t max_early_delivery_count = 4;
+constexpr Duration reconnect_demand_interval = 1s;
+// A message sent this long before an idle session was closed cannot have been lost.
+constexpr Duration max_unconfirmed_send_age = 20s;
+// Limits the rate at which a sender repeats messages that its peer refuses.
+constexpr Duration refusal_report_delay = 50ms;
+
+bool requires_membership(MessageType type) {
+  const auto value = static_cast<uint8_t>(type);
+  return (value >= 16 && value <= 47) || (value >= 96 && value <= 127);
+}
+
+absl::Status validate_payload_size(std::string_view payload) {
+  if (payload.size() <= max_message_size_bytes) return absl::OkStatus();
+  return absl::InvalidArgumentError(fmt::format("a call's payload must be at most {} bytes, got {}",
+                                                max_message_size_bytes, payload.size()));
+}
+
+}  // namespace
+
+ReactorEndpoint::ReactorEndpoint(LocalNode& local, PeerManager& manager, const Siblings& siblings,
+                                 size_t index)
+    : local_(local),
+      manager_(manager),
+      siblings_(siblings),
+      reactor_(local.get_runtime().get_reactor(index)),
+      index_(index),
+      address_{local.get_options().node, static_cast<Lane>(index)},
+      local_batches_(local.get_runtime().get_reactor_count()),
+      calls_(reactor_, *this) {}
+
+void ReactorEndpoint::set_message_handler(MessageType type,
+                                          Callback<Address, std::string_view> handler) {
+  message_handlers_[static_cast<size_t>(type)] = std::move(handler);
+}
+
+void ReactorEndpoint::set_call_handler(MessageType type,
+                                       Callback<Address, std::string_view, CallResponder> handler) {
+  call_handlers_[static_cast<size_t>(type)] = std::move(handler);
+}
+
+void ReactorEndpoint::add_statistics(TransportStatistics& statistics) const {
+  statistics.sent_message_count += sent_message_count_.get_value();
+  statistics.sent_batch_count += sent_batch_count_.get_value();
+  statistics.sent_size_bytes += sent_size_bytes_.get_value();
+  statistics.received_size_bytes += received_size_bytes_.get_value();
+}
+
+// Sending.
+
+ReactorEndpoint::Peer& ReactorEndpoint::get_peer(NodeId node) {
+  std::unique_ptr<Peer>& peer = peers_[node];
+  if (!peer) [[unlikely]] {
+    peer = std::make_unique<Peer>();
+    peer->state.node = node;
+  }
+  return *peer;
+}
+
+char* ReactorEndpoint::allocate_message(Address destination, MessageType type, size_t size_bytes) {
+  HIVEGRAPH_CHECK(size_bytes <= max_message_size_bytes, "size_bytes must be at most {}, got {}",
+                  max_message_size_bytes, size_bytes);
+  return allocate_payload(destination, type, MessageKind::OneWay, Channel::Default, size_bytes);
+}
+
+char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, MessageKind kind,
+                                        Channel channel, size_t size_bytes) {
+  const MessageHeader header{static_cast<uint32_t>(size_bytes), type, kind, destination.lane};
+  if (destination.node == address_.node) {
+    return allocate_local_message({.node = address_.node, .lane = address_.lane}, header);
+  }
+  Peer& peer = get_peer(destination.node);
+  FrameWriter& writer = peer.outboxes[static_cast<size_t>(channel)].writer;
+  if (!writer.has_room() && !open_frame(peer, writer)) [[unlikely]] {
+    dropped_payload_.reserve(size_bytes + 1);
+    schedule_flush();
+    return dropped_payload_.data();
+  }
+  sent_message_count_.add_value(1);
+  return writer.allocate_message(header);
+}
+
+bool ReactorEndpoint::open_frame(Peer& peer, FrameWriter& writer) {
+  if (peer.state.is_down) request_reconnect(peer);
+  if (peer.state.is_down || peer.has_overflowed) return false;
+  if (writer.get_size() > local_.get_options().max_send_queue_size_bytes) {
+    peer.has_overflowed = true;
+    manager_.post_task(&PeerManager::reset_peer, peer.state.node,
+                       absl::UnavailableError(fmt::format("the send queue overflowed at {} bytes",
+                                                          writer.get_size())));
+    return false;
+  }
+  if (writer.has_open_frame()) writer.close_frame(local_.create_stamp(reactor_));
+  writer.open_frame();
+  schedule_peer_flush(peer);
+  return true;
+}
+
+void ReactorEndpoint::call(Address destination, MessageType type, std::string_view request,
+                           Duration timeout, Channel channel,
+                           Callback<CallTable::Response> on_response) {
+  const absl::Status status = is_peer_down(destination.node)
+                                  ? CallTable::create_peer_down_error(destination.node)
+                                  : validate_payload_size(request);
+  if (!status.ok()) {
+    reactor_.post(
+        [status, on_response = std::move(on_response)]() mutable { on_response(status); });
+    return;
+  }
+  const uint64_t call_id = calls_.add_call(destination.node, timeout, std::move(on_response));
+  send_call_message(destination, type, MessageKind::Request, {call_id, channel == Channel::Bulk},
+                    request);
+}
+
+void ReactorEndpoint::send_call_message(Address destination, MessageType type, MessageKind kind,
+                                        CallHeader header, std::string_view payload) {
+  const Channel channel = header.is_bulk ? Channel::Bulk : Channel::Default;
+  char* output =
+      allocate_payload(destination, type, kind, channel, sizeof(header) + payload.size());
+  store_bytes(store_value(output, header), payload);
+}
+
+void ReactorEndpoint::schedule_flush() {
+  if (std::exchange(is_flush_scheduled_, true)) return;
+  reactor_.defer(Phase::Flush, [this] { flush_output(); });
+}
+
+void ReactorEndpoint::schedule_peer_flush(Peer& peer) {
+  if (std::exchange(peer.is_flush_pending, true)) return;
+  peers_to_flush_.push_back(&peer);
+  schedule_flush();
+}
+
+void ReactorEndpoint::flush_output() {
+  is_flush_scheduled_ = false;
+  early_delivery_count_ = 0;
+  dropped_payload_ = {};
+  for (size_t index = 0; index < local_batches_.size(); ++index) post_local_batch(index);
+  if (peers_to_flush_.empty()) return;
+
+  const SenderStamp stamp = local_.create_stamp(reactor_);
+  for (Peer* peer : peers_to_flush_) {
+    peer->is_flush_pending = false;
+    peer->last_send_time = reactor_.get_time();
+    for (size_t index = 0; index < channel_count; ++index) flush_outbox(*peer, index, stamp);
+  }
+  peers_to_flush_.clear();
+}
+
+void ReactorEndpoint::flush_outbox(Peer& peer, size_t channel_index, const SenderStamp& stamp) {
+  Outbox& outbox = peer.outboxes[channel_index];
+  const size_t size_bytes = outbox.writer.get_size();
+  if (size_bytes == 0) return;
+  if (outbox.writer.has_open_frame()) outbox.writer.close_frame(stamp);
+
+  if (outbox.connection) {
+    if (!outbox.connection->write_frames(outbox.writer.get_frames())) return;
+    sent_batch_count_.add_value(1);
+    sent_size_bytes_.add_value(size_bytes);
+    return;
+  }
+  if (std::exchange(outbox.is_requested, true)) return;
+  if (peer.state.session_id == 0) {
+    manager_.post_task(&PeerManager::request_session, peer.state.node);
+  } else {
+    manager_.post_task(&PeerManager::request_link, peer.state.node, peer.state.session_id,
+                       LinkId{address_.lane, static_cast<uint16_t>(channel_index)});
+  }
+}
+
+// Messages between the reactors of this node.
+
+char* ReactorEndpoint::allocate_local_message(const Origin& origin, MessageHeader header) {
+  const size_t reactor_index = get_reactor_index(header.lane, local_batches_.size());
+  if (reactor_index == index_) schedule_early_delivery();
+  schedule_flush();
+  char* output =
+      local_batches_[reactor_index].extend(sizeof(origin) + sizeof(header) + header.size_bytes);
+  return store_value(store_value(output, origin), header);
+}
+
+void ReactorEndpoint::schedule_early_delivery() {
+  if (is_early_delivery_scheduled_ || early_delivery_count_ == max_early_delivery_count) return;
+  is_early_delivery_scheduled_ = true;
+  ++early_delivery_count_;
+  reactor_.defer(Phase::Process, [this] { deliver_early(); });
+}
+
+// Keeps the rest of this iteration out of the latency of received and self-addressed messages.
+void ReactorEndpoint::deliver_early() {
+  is_early_delivery_scheduled_ = false;
+  if (std::exchange(has_messages_to_forward_, false)) {
+    for (size_t index = 0; index < local_batches_.size(); ++index) {
+      if (index != index_) post_local_batch(index);
+    }
+  }
+  // A batch must not overtake an earlier one that is still in the reactor's queue.
+  if (posted_own_batch_count_ > 0) return;
+  std::swap(delivered_batch_, local_batches_[index_]);
+  dispatch_local_batch(delivered_batch_.view());
+  delivered_batch_.clear();
+  if (delivered_batch_.capacity() > max_retained_capacity_bytes) delivered_batch_ = {};
+}
+
+void ReactorEndpoint::post_local_batch(size_t reactor_index) {
+  ByteBuffer& next_batch = local_batches_[reactor_index];
+  if (next_batch.empty()) return;
+  ByteBuffer batch = std::exchange(next_batch, {});
+  next_batch.reserve(std::min(std::bit_ceil(batch.size() * 3 / 2), target_frame_size_bytes));
+
+  ReactorEndpoint& target = *siblings_[reactor_index];
+  if (&target == this) ++posted_own_batch_count_;
+  target.reactor_.post([this, &target, batch = std::move(batch)] {
+    if (&target == this) --posted_own_batch_count_;
+    target.dispatch_local_batch(batch.view());
+  });
+}
+
+void ReactorEndpoint::dispatch_local_batch(std::string_view batch) {
+  uint64_t open_session_id = 0;
+  for (ByteReader reader(batch); !reader.empty();) {
+    const auto origin = reader.read_value<Origin>();
+    const Message message = read_message(reader);
+    if (origin.session_id != 0 && origin.session_id != open_session_id) {
+      // No message of a session may follow its Down event.
+      if (get_peer(origin.node).state.session_id != origin.session_id) continue;
+      open_session_id = origin.session_id;
+    }
+    dispatch_message(origin, message);
+  }
+}
+
+// Receiving.
+
+void ReactorEndpoint::adopt_link(Link link) {
+  Peer& peer = get_peer(link.node);
+  if (peer.state.session_id != link.session_id) return;
+  Outbox& outbox = peer.outboxes[link.id.channel_index];
+  const Origin origin{link.node, link.session_id, link.id.lane};
+  Connection::Handlers handlers;
+  handlers.on_frame = [this, origin](const Frame& frame) { return receive_frame(origin, frame); };
+  handlers.on_writable = [this, &peer, &outbox] {
+    if (outbox.writer.get_size() > 0) schedule_peer_flush(peer);
+  };
+  handlers.on_failed = [this, origin](const absl::Status& reason) {
+    manager_.post_task(&PeerManager::report_link_failure, origin.node, origin.session_id, reason);
+  };
+  peer.connections.push_back(std::make_unique<Connection>(
+      std::move(link.stream), std::move(link.counters), std::move(handlers)));
+  if (link.id.lane != address_.lane) return;
+  outbox.connection = peer.connections.back().get();
+  schedule_peer_flush(peer);
+}
+
+absl::Status ReactorEndpoint::receive_frame(Origin origin, const Frame& frame) {
+  RETURN_IF_ERROR(local_.observe_stamp(reactor_, frame.stamp));
+  received_size_bytes_.add_value(sizeof(FrameHeader) + frame.body.size());
+  origin.is_member =
+      frame.stamp.cluster_id != 0 && frame.stamp.cluster_id == local_.get_cluster_id();
+  for (ByteReader body(frame.body); !body.empty();) {
+    const Message message = read_message(body);
+    if (!body.ok()) return absl::DataLossError("a message extends beyond its frame");
+    if (get_reactor_index(message.header.lane, local_batches_.size()) == index_) {
+      dispatch_message(origin, message);
+    } else {
+      store_bytes(allocate_local_message(origin, message.header), message.payload);
+      has_messages_to_forward_ = true;
+    }
+  }
+  if (has_messages_to_forward_) schedule_early_delivery();
+  return absl::OkStatus();
+}
+
+void ReactorEndpoint::dispatch_message(const Origin& origin, const Message& message) {
+  const Address source{origin.node, origin.lane};
+  const MessageType type = message.header.type;
+  const bool is_permitted = origin.is_member || !requires_membership(type);
+  if (message.header.kind == MessageKind::Refusal) {
+    handle_refusal(source.node);
+  } else if (message.header.kind != MessageKind::OneWay) {
+    dispatch_call_message(source, message, is_permitted);
+  } else if (!is_permitted) {
+    allocate_payload(source, type, MessageKind::Refusal, Channel::Default, 0);
+  } else if (auto& handler = message_handlers_[static_cast<size_t>(type)]) {
+    handler(source, message.payload);
+  }
+}
+
+void ReactorEndpoint::dispatch_call_message(Address source, const Message& message,
+                                            bool is_permitted) {
+  ByteReader reader(message.payload);
+  auto header = reader.read_value<CallHeader>();
+  if (!reader.ok()) return;
+  const std::string_view payload = reader.get_remaining();
+  if (message.header.kind == MessageKind::Response) {
+    const absl::Status status(header.status_code, {payload.data(), payload.size()});
+    calls_.complete_call(header.call_id, status.ok() ? CallTable::Response(payload) : status);
+    return;
+  }
+
+  const MessageType type = message.header.type;
+  auto respond = [this, source, type, header](const absl::StatusOr<std::string>& response) mutable {
+    const absl::Status status =
+        response.ok() ? validate_payload_size(*response) : response.status();
+    header.status_code = status.code();
+    const std::string error_message(status.message());
+    send_call_message(source, type, MessageKind::Response, header,
+                      status.ok() ? *response : error_message);
+  };
+  auto& handler = call_handlers_[static_cast<size_t>(type)];
+  if (is_permitted && handler) return handler(source, payload, respond);
+  respond(absl::UnavailableError(fmt::format("node {} does not yet accept calls of type {}",
+                                             address_.node, static_cast<int>(type))));
+}
+
+// Peer state.
+
+// The loss is reported without a reset, which would also fail the calls by which a node joins.
+void ReactorEndpoint::handle_refusal(NodeId node) {
+  if (std::exchange(get_peer(node).is_refusal_pending, true)) return;
+  run_after(reactor_, refusal_report_delay, [this, node] {
+    Peer& peer = get_peer(node);
+    peer.is_refusal_pending = false;
+    if (std::exchange(peer.state.is_down, true)) return;
+    notify_listeners(node, PeerEvent::Down);
+    peer.state.is_down = false;
+    notify_listeners(node, PeerEvent::Up);
+  });
+}
+
+void ReactorEndpoint::apply_peer_state(PeerState state) {
+  Peer& peer = get_peer(state.node);
+  if (state.session_id == 0 && !state.is_down) {
+    if (!peer.is_flush_pending &&
+        peer.last_send_time < reactor_.get_time() - max_unconfirmed_send_age) {
+      peers_.erase(state.node);
+      return;
+    }
+    // A message raced with the closing of an idle session.
+    state.is_down = true;
+    request_reconnect(peer);
+  }
+
+  const bool was_down = std::exchange(peer.state, state).is_down;
+  if (state.is_down) {
+    peer.outboxes = {};
+    peer.connections.clear();
+    peer.has_overflowed = false;
+    if (!was_down) notify_listeners(state.node, PeerEvent::Down);
+    calls_.fail_calls(state.node);
+    return;
+  }
+  for (Outbox& outbox : peer.outboxes) outbox.is_requested = false;
+  schedule_peer_flush(peer);
+  if (was_down) notify_listeners(state.node, PeerEvent::Up);
+}
+
+bool ReactorEndpoint::is_peer_down(NodeId node) {
+  const auto entry = peers_.find(node);
+  if (entry == peers_.end() || !entry->second->state.is_down) return false;
+  request_reconnect(*entry->second);
+  return true;
+}
+
+void ReactorEndpoint::request_reconnect(Peer& peer) {
+  if (reactor_.get_time() < peer.next_demand_time) return;
+  peer.next_demand_time = reactor_.get_time() + reconnect_demand_interval;
+  manager_.post_task(&PeerManager::request_session, peer.state.node);
+}
+
+void ReactorEndpoint::watch_peer(NodeId node) {
+  if (node == address_.node) return;
+  if (++watch_counts_[node] == 1) manager_.post_task(&PeerManager::add_watches, node, 1);
+}
+
+void ReactorEndpoint::unwatch_peer(NodeId node) {
+  if (node == address_.node) return;
+  const auto entry = watch_counts_.find(node);
+  HIVEGRAPH_CHECK(entry != watch_counts_.end(), "node {} is not watched", node);
+  if (--entry->second > 0) return;
+  watch_counts_.erase(entry);
+  manager_.post_task(&PeerManager::add_watches, node, -1);
+}
+
+void ReactorEndpoint::add_peer_listener(Callback<NodeId, PeerEvent> listener) {
+  listeners_.push_back(std::move(listener));
+}
+
+void ReactorEndpoint::notify_listeners(NodeId node, PeerEvent event) {
+  for (auto& listener : listeners_) listener(node, event);
+}
+
+}  // namespace hivegraph::rpc
