@@ -11,12 +11,13 @@
 
 namespace hivegraph::storage {
 
-// Grows with every record, across restarts too.
+// Grows with every record, across restarts too. A sync rounds it up to a whole block, so the
+// difference of two positions approximates bytes on disk.
 using LogPosition = uint64_t;
 
 struct LogOptions {
   std::string directory;
-  size_t segment_size_bytes = 16 * mebibyte;
+  size_t segment_size_bytes = 8 * mebibyte;  // A multiple of 4 KiB. Applies to a new log only.
 };
 
 // The write-ahead log that all reactors of a node share: checksummed, with group commit and
@@ -27,7 +28,7 @@ class Log {
   virtual ~Log() = default;
 
   // Copies `record`, which may exceed a segment. `on_durable` runs on `reactor` after the sync, in
-  // the order of that reactor's appends.
+  // the order of that reactor's appends. It may be null.
   virtual void append(Reactor& reactor, std::string_view record, Callback<> on_durable) = 0;
 
   // The position that follows the last appended record, and the last synced one.
@@ -39,11 +40,12 @@ class Log {
   virtual void release(Reactor& reactor, LogPosition position) = 0;
 };
 
+using ReplayFunction = absl::FunctionRef<absl::Status(std::string_view record)>;
+
 // Opens or creates a log and passes each retained record to `replay`, oldest first; released
 // records can be among them. Blocks. Returns DataLoss if a durable record is damaged or missing,
 // and FailedPrecondition for an unknown format version.
-absl::StatusOr<std::unique_ptr<Log>> open_log(
-    Runtime& runtime, const LogOptions& options,
-    absl::FunctionRef<absl::Status(std::string_view record)> replay);
+absl::StatusOr<std::unique_ptr<Log>> open_log(Runtime& runtime, const LogOptions& options,
+                                              ReplayFunction replay);
 
 }  // namespace hivegraph::storage

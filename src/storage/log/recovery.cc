@@ -1,0 +1,126 @@
+#include "storage/log/recovery.h"
+
+#include <algorithm>
+
+namespace hivegraph::storage {
+namespace {
+
+class LogReader {
+ public:
+  LogReader(const SegmentDirectory& directory, ReplayFunction replay)
+      : directory_(directory), replay_(replay), segment_(directory.get_segment_size()) {}
+
+  absl::StatusOr<RecoveredLog> read_log() {
+    RETURN_IF_ERROR(find_segments());
+    FrameLocation& location = log_.end_location;
+    for (location = {log_.oldest_segment_number};; location = {location.segment_number + 1}) {
+      // The writer fills a segment only when the next one exists.
+      if (location.segment_number > log_.newest_segment_number) {
+        return make_missing_error(location.segment_number);
+      }
+      RETURN_IF_ERROR(replay_segment());
+      if (location.offset < segment_.size()) break;
+    }
+    if (first_required_number_ < log_.oldest_segment_number) {
+      return make_missing_error(log_.oldest_segment_number - 1);
+    }
+    RETURN_IF_ERROR(verify_no_later_frame());
+
+    // Otherwise sectors of the torn frame could later combine with those of its replacement.
+    ASSIGN_OR_RETURN(const auto file, directory_.open_segment(location.segment_number));
+    RETURN_IF_ERROR(clear_file_range(
+        *file, location.offset, std::min(location.offset + max_frame_size_bytes, segment_.size())));
+    return log_;
+  }
+
+ private:
+  absl::Status make_missing_error(uint32_t segment_number) const {
+    return absl::DataLossError(
+        fmt::format("log segment {} is missing", directory_.get_segment_path(segment_number)));
+  }
+
+  absl::Status make_damage_error() const {
+    const auto [segment_number, offset] = log_.end_location;
+    return absl::DataLossError(fmt::format("log segment {} has a damaged frame at offset {}",
+                                           directory_.get_segment_path(segment_number), offset));
+  }
+
+  absl::Status find_segments() {
+    ASSIGN_OR_RETURN(const auto numbers, directory_.list_segments());
+    if (numbers.empty()) return make_missing_error(1);
+    const auto gap = std::ranges::adjacent_find(
+        numbers, [](uint32_t number, uint32_t next_number) { return number + 1 != next_number; });
+    if (gap != numbers.end()) return make_missing_error(*gap + 1);
+    log_.oldest_segment_number = numbers.front();
+    log_.newest_segment_number = numbers.back();
+    return absl::OkStatus();
+  }
+
+  // Overwrites the previous result.
+  absl::StatusOr<std::string_view> read_segment(uint32_t number, size_t size_bytes) {
+    ASSIGN_OR_RETURN(const auto file, directory_.open_segment(number));
+    // A killed process can leave a complete frame that a power loss would still take.
+    RETURN_IF_ERROR(file->sync());
+    RETURN_IF_ERROR(file->read_at(0, {segment_.data(), size_bytes}).status());
+    return std::string_view(segment_.data(), size_bytes);
+  }
+
+  // Advances the end location to the end of its segment or to the first incomplete frame.
+  absl::Status replay_segment() {
+    FrameLocation& location = log_.end_location;
+    ASSIGN_OR_RETURN(const auto segment, read_segment(location.segment_number, segment_.size()));
+    while (location.offset < segment.size()) {
+      const DecodedFrame frame = decode_frame(location, segment, frame_buffer_);
+      if (frame.state == FrameState::Incomplete) break;
+      if (frame.state == FrameState::Damaged) return make_damage_error();
+      RETURN_IF_ERROR(replay_frame(frame));
+      location.offset += frame.size_bytes;
+    }
+    return absl::OkStatus();
+  }
+
+  absl::Status replay_frame(const DecodedFrame& frame) {
+    // A batch lacks its end if a crash interrupted it, and its start if that was recycled.
+    if (frame.header.batch_offset == 0) batch_.clear();
+    if (frame.header.batch_offset != batch_.size()) return absl::OkStatus();
+    batch_.append(frame.payload);
+    if (batch_.size() < frame.header.batch_size_bytes) return absl::OkStatus();
+
+    for (ByteReader records(batch_.view()); !records.empty();) {
+      const std::string_view record = records.read_string();
+      RETURN_IF_ERROR(records.ok() ? replay_(record) : make_damage_error());
+    }
+    log_.end_position = frame.header.end_position;
+    first_required_number_ = frame.header.first_segment_number;
+    return absl::OkStatus();
+  }
+
+  // A frame is written only after its predecessor is durable, so a later one proves damage.
+  absl::Status verify_no_later_frame() {
+    const auto [end_number, end_offset] = log_.end_location;
+    if (contains_frame_from({end_number, end_offset + 1}, {segment_.data(), segment_.size()})) {
+      return make_damage_error();
+    }
+    for (uint32_t number = log_.newest_segment_number; number > end_number; --number) {
+      ASSIGN_OR_RETURN(const auto first_block, read_segment(number, File::alignment_bytes));
+      if (contains_frame_from({number, 0}, first_block)) return make_damage_error();
+    }
+    return absl::OkStatus();
+  }
+
+  const SegmentDirectory& directory_;
+  ReplayFunction replay_;
+  RecoveredLog log_;
+  uint32_t first_required_number_ = 1;
+  AlignedBytes segment_;
+  ByteBuffer frame_buffer_;
+  ByteBuffer batch_;
+};
+
+}  // namespace
+
+absl::StatusOr<RecoveredLog> recover_log(const SegmentDirectory& directory, ReplayFunction replay) {
+  return LogReader(directory, replay).read_log();
+}
+
+}  // namespace hivegraph::storage

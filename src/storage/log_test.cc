@@ -1,0 +1,221 @@
+#include "storage/log.h"
+
+#include <gmock/gmock.h>
+#include <xxhash.h>
+
+#include <array>
+
+#include "base/bytes.h"
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::storage {
+namespace {
+
+using simulation::DiskImage;
+
+constexpr size_t reactor_count = 3;
+constexpr size_t segment_size_bytes = 16 * kibibyte;
+
+class LogTest : public testing::Test {
+ protected:
+  explicit LogTest(uint64_t seed = 1) : simulation_(seed) {}
+
+  void SetUp() override { ASSERT_EQ(reopen_log(), absl::OkStatus()); }
+
+  void restart_runtime() {
+    log_.reset();
+    runtime_.emplace(machine_, reactor_count);
+  }
+
+  absl::Status recover_log() {
+    replayed_records_.clear();
+    const auto replay = [this](std::string_view record) {
+      replayed_records_.emplace_back(record);
+      return absl::OkStatus();
+    };
+    ASSIGN_OR_RETURN(log_, open_log(*runtime_, {"/log", segment_size_bytes}, replay));
+    return absl::OkStatus();
+  }
+
+  absl::Status reopen_log() {
+    restart_runtime();
+    return recover_log();
+  }
+
+  absl::Status reopen_log_from(const DiskImage& image) {
+    machine_.disk.restore_image(image, simulation::RestoreLevel::Block);
+    return reopen_log();
+  }
+
+  // Each record takes one block, so a segment holds four.
+  void append_blocks(size_t reactor_index, size_t record_count) {
+    for (size_t index = 0; index < record_count; ++index) {
+      log_->append(runtime_->get_reactor(reactor_index), "record", [] {});
+      simulation_.run_for(10ms);
+    }
+  }
+
+  void release_all(size_t reactor_index) {
+    log_->release(runtime_->get_reactor(reactor_index), log_->get_end_position());
+  }
+
+  size_t count_segments() { return machine_.disk.list_directory("/log")->size() - 1; }
+
+  simulation::Simulation simulation_;
+  simulation::Machine& machine_ = simulation_.add_machine("node");
+  std::optional<simulation::SimulatedRuntime> runtime_;
+  std::unique_ptr<Log> log_;
+  std::vector<std::string> replayed_records_;
+};
+
+TEST_F(LogTest, RemovesSegmentsThatNoReactorNeeds) {
+  append_blocks(0, 1);
+  append_blocks(1, 40);
+  release_all(1);
+  simulation_.run_for(20s);
+  EXPECT_EQ(count_segments(), 12);
+  const LogPosition end_position = log_->get_end_position();
+  release_all(0);
+  simulation_.run_for(20s);
+  EXPECT_EQ(count_segments(), 2);
+  ASSERT_EQ(reopen_log(), absl::OkStatus());
+  EXPECT_EQ(log_->get_end_position(), end_position);
+}
+
+TEST_F(LogTest, RecyclesSegmentsWithoutNewDiskSpace) {
+  append_blocks(0, 20);
+  machine_.disk.set_full(true);
+  for (int round = 0; round < 10; ++round) {
+    release_all(0);
+    append_blocks(0, 8);
+  }
+  EXPECT_EQ(log_->get_durable_position(), log_->get_end_position());
+  append_blocks(0, 40);
+  EXPECT_TRUE(absl::IsResourceExhausted(runtime_->get_stop_reason().value()));
+}
+
+TEST_F(LogTest, DetectsBitFlipInEveryDurableSector) {
+  append_blocks(0, 3);
+  const DiskImage original = machine_.disk.copy_image();
+  for (size_t offset = 0; offset < segment_size_bytes; offset += 103) {
+    DiskImage image = original;
+    image["/log/0000000001.segment"].content[offset] ^= 1;
+    const bool is_durable = offset < 3 * File::alignment_bytes;
+    EXPECT_EQ(reopen_log_from(image).code(),
+              is_durable ? absl::StatusCode::kDataLoss : absl::StatusCode::kOk)
+        << "offset " << offset;
+  }
+}
+
+TEST_F(LogTest, DetectsZeroedBlockBeforeLastFrame) {
+  append_blocks(0, 5);
+  const DiskImage original = machine_.disk.copy_image();
+  for (size_t offset = 0; offset < segment_size_bytes; offset += File::alignment_bytes) {
+    DiskImage image = original;
+    std::fill_n(&image["/log/0000000001.segment"].content[offset], File::alignment_bytes, 0);
+    EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << "offset " << offset;
+  }
+}
+
+TEST_F(LogTest, DetectsMissingAndTruncatedFiles) {
+  append_blocks(0, 10);
+  DiskImage original = machine_.disk.copy_image();
+  ASSERT_EQ(original.erase("/log/0000000004.segment"), 1);
+  ASSERT_EQ(reopen_log_from(original), absl::OkStatus());
+  for (const auto& [path, inode] : original) {
+    if (inode.is_directory) continue;
+    DiskImage image = original;
+    image[path].content.resize(inode.content.size() / 4);
+    EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
+    image.erase(path);
+    EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
+  }
+}
+
+TEST_F(LogTest, RefusesUnknownFormatVersion) {
+  ByteBuffer content;
+  content.append_value(uint32_t{99});
+  content.append_value(XXH3_64bits(content.data(), content.size()));
+  ASSERT_TRUE(machine_.disk.write_file("/log/FORMAT", content.view()).ok());
+  EXPECT_EQ(reopen_log(),
+            absl::FailedPreconditionError("log /log has format version 99, expected 1"));
+}
+
+class LogCrashTest : public testing::WithParamInterface<int>, public LogTest {
+ protected:
+  LogCrashTest() : LogTest(GetParam()) {}
+
+  void schedule_crash(size_t max_mutation_count) {
+    runtime_->crash_after_disk_mutations(simulation_.draw_below(max_mutation_count),
+                                         {.loses_unsynced_writes = simulation_.draw_boolean(0.7)});
+  }
+
+  void append_random_record(size_t reactor_index) {
+    const size_t max_size_bytes = simulation_.draw_boolean(0.1) ? 3 * segment_size_bytes : 2000;
+    const std::string& record =
+        records_.emplace_back(std::to_string(simulation_.generate_random()) +
+                              std::string(simulation_.draw_below(max_size_bytes), 'r'));
+    auto on_durable = [this, reactor_index, record_count = records_.size()] {
+      EXPECT_LT(std::exchange(durable_counts_[reactor_index], record_count), record_count);
+      durable_position_ = log_->get_durable_position();
+    };
+    log_->append(runtime_->get_reactor(reactor_index), record, on_durable);
+  }
+
+  void run_until_crash() {
+    schedule_crash(60);
+    while (!runtime_->get_stop_reason()) {
+      const size_t reactor_index = simulation_.draw_below(reactor_count);
+      if (simulation_.draw_boolean(0.2)) {
+        release_all(reactor_index);
+        first_needed_indexes_[reactor_index] = SIZE_MAX;
+      } else {
+        first_needed_indexes_[reactor_index] =
+            std::min(first_needed_indexes_[reactor_index], records_.size());
+        append_random_record(reactor_index);
+      }
+      simulation_.run_for(simulation_.draw_delay({0us, 1ms}));
+    }
+  }
+
+  // The log must hold a contiguous run of records that covers all the durable, needed ones.
+  void check_replayed_records() {
+    const size_t durable_count = std::ranges::max(durable_counts_);
+    const size_t start = replayed_records_.empty()
+                             ? durable_count
+                             : std::ranges::find(records_, replayed_records_[0]) - records_.begin();
+    ASSERT_LE(start, std::ranges::min(first_needed_indexes_));
+    ASSERT_GE(start + replayed_records_.size(), durable_count);
+    ASSERT_LE(start + replayed_records_.size(), records_.size());
+    ASSERT_TRUE(std::ranges::equal(replayed_records_,
+                                   std::span(records_).subspan(start, replayed_records_.size())));
+    ASSERT_GE(log_->get_durable_position(), durable_position_);
+  }
+
+  std::vector<std::string> records_;
+  std::array<size_t, reactor_count> durable_counts_{};
+  std::array<size_t, reactor_count> first_needed_indexes_{};
+  LogPosition durable_position_ = 0;
+};
+
+TEST_P(LogCrashTest, KeepsDurableRecords) {
+  for (int round = 0; round < 40; ++round) {
+    run_until_crash();
+    restart_runtime();
+    schedule_crash(10);
+    const absl::Status status = recover_log();
+    ASSERT_TRUE(status.ok() || absl::IsCancelled(status)) << status;
+    runtime_->crash();
+
+    ASSERT_EQ(reopen_log(), absl::OkStatus());
+    ASSERT_NO_FATAL_FAILURE(check_replayed_records());
+    records_ = replayed_records_;
+    durable_counts_.fill(records_.size());
+    first_needed_indexes_.fill(0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LogCrashTest, testing::Range(0, 20));
+
+}  // namespace
+}  // namespace hivegraph::storage
