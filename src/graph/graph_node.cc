@@ -52,4 +52,9 @@ std::vector<std::string> get_initial_split_keys(size_t shard_count) {
   return keys;
 }
 
+std::string get_spread_group(const KeyRange& range) {
+  if (range.start.size() != position_key_size_bytes) return {};
+  return range.start.substr(0, section_key_size_bytes);
+}
+
 }  // namespace hivegraph::graph

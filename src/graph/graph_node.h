@@ -36,4 +36,8 @@ class GraphNode {
 // Returns the `shard_count` - 1 keys that divide the graph key space evenly, in ascending order.
 std::vector<std::string> get_initial_split_keys(size_t shard_count);
 
+// Identifies the list or edge index inside which `range` starts, so that its sub-partitions can be
+// placed on different nodes. Returns an empty string if `range` starts between lists.
+std::string get_spread_group(const KeyRange& range);
+
 }  // namespace hivegraph::graph

@@ -10,6 +10,22 @@ constexpr Duration expiry_interval = 1s;
 // Also the time after which a write fails at once instead of waiting for a stalled shard.
 constexpr Duration unreachable_timeout = 5s;
 
+WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_count) {
+  return {.step = step,
+          .is_add = static_cast<uint8_t>(intent.is_add),
+          .is_repair = static_cast<uint8_t>(intent.is_repair),
+          .type = intent.edge.type,
+          .edge_count = static_cast<uint32_t>(edge_count),
+          .version = intent.version,
+          .expiry = intent.request.expiry};
+}
+
+// A write must not commit before its forward link is known to hold the intent.
+WriteStep choose_retry_step(const Intent& intent, ClusterTime now) {
+  if (intent.is_prepared) return WriteStep::Commit;
+  return intent.request.expiry < now ? WriteStep::Query : WriteStep::Prepare;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
@@ -24,9 +40,10 @@ void Coordinator::resume_intents() {
     if (intent->phase == IntentPhase::Committed) {
       confirm_intents(std::array{intent});
     } else {
-      resend_step(*intent);
+      intent->phase = IntentPhase::Idle;
     }
   }
+  resend_idle_intents();
   schedule_expiry();
 }
 
@@ -123,25 +140,21 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
 }
 
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
-  const Intent& first = *intents.front();
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
-  buffer.append_value(WriteHeader{.step = step,
-                                  .is_add = static_cast<uint8_t>(first.is_add),
-                                  .is_repair = static_cast<uint8_t>(first.is_repair),
-                                  .type = first.edge.type,
-                                  .edge_count = static_cast<uint32_t>(intents.size()),
-                                  .version = first.version,
-                                  .expiry = first.request.expiry});
+  buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }
   return buffer.view();
 }
 
-void Coordinator::send_step(WriteStep step, IntentSpan intents) {
+void Coordinator::send_step(WriteStep step, IntentSpan intents, bool is_retry) {
   if (intents.empty()) return;
-  const Duration timeout = context_.common.options.stalled_commit_timeout;
+  // A first attempt detects a stall. A prepare must not delay the query that follows its expiry.
+  const Duration timeout = is_retry && step != WriteStep::Prepare
+                               ? unreachable_timeout
+                               : context_.common.options.stalled_commit_timeout;
   if (intents.size() == 1) {
     send_step_request(step, intents, timeout);
     return;
@@ -184,18 +197,27 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
                                       std::move(on_reply));
 }
 
-void Coordinator::resend_step(Intent& intent) {
-  WriteStep step = WriteStep::Commit;
-  if (!intent.is_prepared) {
-    // A write must not commit before its forward link is known to hold the intent.
-    const bool has_expired = intent.request.expiry < context_.common.endpoint.get_cluster_time();
-    step = has_expired ? WriteStep::Query : WriteStep::Prepare;
+void Coordinator::resend_idle_intents() {
+  // Additions that have the same command header share a command again.
+  absl::btree_map<std::string, IntentList> commands;
+  const ClusterTime now = context_.common.endpoint.get_cluster_time();
+  for (Intent* intent : state_.intents.list_intents()) {
+    if (intent->phase == IntentPhase::New) {
+      intent->phase = IntentPhase::Idle;
+      schedule_retry();
+      continue;
+    }
+    if (intent->phase != IntentPhase::Idle) continue;
+    const WriteStep step = choose_retry_step(*intent, now);
+    if (intent->is_add) {
+      commands[std::string(view_bytes(make_step_header(step, *intent, 0)))].push_back(intent);
+    } else {
+      send_step(step, std::array{intent}, /*is_retry=*/true);
+    }
   }
-  const bool is_stalled =
-      context_.stalls.find_stall_duration(intent.get_key(get_step_section(step))).has_value();
-  send_step_request(
-      step, std::array{&intent},
-      is_stalled ? unreachable_timeout : context_.common.options.stalled_commit_timeout);
+  for (const auto& [header, intents] : commands) {
+    send_step(load_value<WriteStep>(header.data()), intents, /*is_retry=*/true);
+  }
 }
 
 void Coordinator::handle_step_reply(const StepRequest& request, std::string_view outcomes) {
@@ -277,14 +299,7 @@ void Coordinator::schedule_retry() {
 
 void Coordinator::retry_intents() {
   propose_confirmations();
-  for (Intent* intent : state_.intents.list_intents()) {
-    if (intent->phase == IntentPhase::Idle) {
-      resend_step(*intent);
-    } else if (intent->phase == IntentPhase::New) {
-      intent->phase = IntentPhase::Idle;
-      schedule_retry();
-    }
-  }
+  resend_idle_intents();
 }
 
 void Coordinator::schedule_expiry() {

@@ -48,9 +48,9 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // `intents` must be of one command.
   std::string_view encode_step(WriteStep step, IntentSpan intents);
-  void send_step(WriteStep step, IntentSpan intents);
+  void send_step(WriteStep step, IntentSpan intents, bool is_retry = false);
   void send_step_request(WriteStep step, IntentSpan intents, Duration timeout);
-  void resend_step(Intent& intent);
+  void resend_idle_intents();
   void handle_step_reply(const StepRequest& request, std::string_view outcomes);
   void handle_step_failure(const StepRequest& request);
 
