@@ -28,11 +28,10 @@ void Handshake::initiate(const std::string& address, Duration connect_timeout, N
   purpose_ = purpose;
   local_.get_control_reactor().get_network().connect(
       address, connect_timeout,
-      [this, lifetime = std::weak_ptr(lifetime_)](absl::StatusOr<std::unique_ptr<Stream>> stream) {
-        if (lifetime.expired()) return;
+      lifetime_.guard_callback([this](absl::StatusOr<std::unique_ptr<Stream>> stream) {
         if (!stream.ok()) return finish(absl::UnavailableError(stream.status().message()));
         exchange_greetings(*std::move(stream));
-      });
+      }));
 }
 
 void Handshake::accept(std::unique_ptr<Stream> stream) { exchange_greetings(std::move(stream)); }

@@ -10,6 +10,7 @@
 #include <memory>
 #include <string>
 
+#include "base/lifetime.h"
 #include "rpc/local_node.h"
 #include "runtime/network.h"
 
@@ -108,7 +109,7 @@ class Handshake {
   SignedHello local_hello_;
   SignedHello remote_hello_;
   std::unique_ptr<Stream> stream_;
-  std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
+  Lifetime lifetime_;
 };
 
 }  // namespace hivegraph::rpc

@@ -11,7 +11,7 @@ namespace hivegraph {
 
 // Paths of PEM files.
 struct TlsOptions {
-  std::string certificate_path;  // The chain that listeners present.
+  std::string certificate_path;  // The chain that listeners present; empty if none listens.
   std::string key_path;
   // An outgoing connection requires a certificate that these authorities issued for the host that
   // it connects to. Empty selects the system's trust store.

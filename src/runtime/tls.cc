@@ -95,13 +95,15 @@ absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions&
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
 
-  RETURN_IF_ERROR(check_file_loaded(
-      SSL_CTX_use_certificate_chain_file(context, options.certificate_path.c_str()), "certificate",
-      options.certificate_path));
-  RETURN_IF_ERROR(check_file_loaded(
-      SSL_CTX_use_PrivateKey_file(context, options.key_path.c_str(), SSL_FILETYPE_PEM), "key",
-      options.key_path));
-  RETURN_IF_ERROR(check_file_loaded(SSL_CTX_check_private_key(context), "key", options.key_path));
+  if (!options.certificate_path.empty()) {
+    RETURN_IF_ERROR(check_file_loaded(
+        SSL_CTX_use_certificate_chain_file(context, options.certificate_path.c_str()),
+        "certificate", options.certificate_path));
+    RETURN_IF_ERROR(check_file_loaded(
+        SSL_CTX_use_PrivateKey_file(context, options.key_path.c_str(), SSL_FILETYPE_PEM), "key",
+        options.key_path));
+    RETURN_IF_ERROR(check_file_loaded(SSL_CTX_check_private_key(context), "key", options.key_path));
+  }
   RETURN_IF_ERROR(check_file_loaded(
       options.ca_path.empty() ? SSL_CTX_set_default_verify_paths(context)
                               : SSL_CTX_load_verify_file(context, options.ca_path.c_str()),

@@ -1,0 +1,109 @@
+#include "runtime/system_runtime.h"
+
+#include <gtest/gtest.h>
+
+#include <csignal>
+#include <functional>
+
+#include "runtime/task.h"
+
+namespace hivegraph {
+namespace {
+
+class SystemRuntimeTest : public testing::Test {
+ protected:
+  void stop_runtime() { runtime->request_stop(absl::OkStatus()); }
+
+  absl::Status run_with_timeout() {
+    run_after(reactor, 30s, [this] { runtime->request_stop(absl::DeadlineExceededError("")); });
+    return runtime->run();
+  }
+
+  std::unique_ptr<SystemRuntime> runtime = *create_system_runtime({.reactor_count = 2});
+  Reactor& reactor = runtime->get_reactor(0);
+};
+
+TEST_F(SystemRuntimeTest, RunsTasksThenTimersThenPhases) {
+  std::string order;
+  reactor.defer(Phase::Flush, [&] {
+    order += 'F';
+    reactor.defer(Phase::Process, [&] { stop_runtime(); });
+  });
+  reactor.defer(Phase::Process, [&] {
+    order += 'P';
+    reactor.defer(Phase::Process, [&] { order += 'Q'; });
+  });
+  run_after(reactor, 0s, [&] { order += 'T'; });
+  reactor.post([&] { order += 'A'; });
+  reactor.post([&] { order += 'B'; });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+  EXPECT_EQ(order, "ABTPQF");
+}
+
+TEST_F(SystemRuntimeTest, TimersFollowTheirLatestSchedule) {
+  std::string order;
+  const MonotonicTime start = reactor.get_time();
+  const auto cancelled = reactor.create_timer([&] { order += 'C'; });
+  const auto advanced = reactor.create_timer([&] { order += 'A'; });
+  const auto postponed = reactor.create_timer([&] {
+    EXPECT_GE(reactor.get_time() - start, 20ms);
+    stop_runtime();
+  });
+  cancelled->schedule_at(start);
+  cancelled->cancel();
+  postponed->schedule_at(start);
+  postponed->schedule_at(start + 20ms);
+  advanced->schedule_at(start + 1h);
+  advanced->schedule_at(start + 10ms);
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+  EXPECT_EQ(order, "A");
+}
+
+TEST_F(SystemRuntimeTest, RepeatingTasksAndTimersDoNotStarveOthers) {
+  std::function<void()> repost = [&] { reactor.post(repost); };
+  repost();
+  std::unique_ptr<Timer> timer;
+  timer = reactor.create_timer([&] { timer->schedule_at({}); });
+  timer->schedule_at({});
+  run_after(reactor, 5ms, [&] { reactor.defer(Phase::Flush, [&] { stop_runtime(); }); });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+}
+
+Task<int> count_round_trips(Runtime& runtime, int round_trip_count) {
+  Executor& executor = runtime.create_executor("test", 2, Runtime::JobPriority::Background);
+  int count = 0;
+  while (count < round_trip_count) {
+    count =
+        co_await run_job(executor, runtime.get_reactor(count % 2), [count] { return count + 1; });
+  }
+  co_return count;
+}
+
+TEST_F(SystemRuntimeTest, PostWakesSleepingReactor) {
+  spawn_task(count_round_trips(*runtime, 1000), [&](int count) {
+    EXPECT_EQ(count, 1000);
+    stop_runtime();
+  });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+}
+
+TEST_F(SystemRuntimeTest, StopReturnsFirstReasonAndDestroysPendingCallbacks) {
+  const auto resource = std::make_shared<int>();
+  spawn_task(sleep_for(reactor, 1h), [resource] { FAIL(); });
+  reactor.post([&] {
+    runtime->request_stop(absl::AbortedError("restart"));
+    stop_runtime();
+  });
+  reactor.post([resource] { FAIL(); });
+  EXPECT_EQ(run_with_timeout(), absl::AbortedError("restart"));
+  EXPECT_EQ(resource.use_count(), 1);
+}
+
+TEST_F(SystemRuntimeTest, RunsTerminationHandlerOnSigterm) {
+  runtime->set_termination_handler([&] { stop_runtime(); });
+  reactor.post([] { std::raise(SIGTERM); });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace hivegraph
