@@ -34,6 +34,7 @@ void write_properties(client::Client& client, const std::string& edge_type,
     commands.push_back(graph.build_add_command(edge.source, edge.target, options));
   }
   execute_all(client, commands);
+  if (!commands.empty()) client.wait_for_unanswered_writes();
 }
 
 }  // namespace
@@ -133,6 +134,8 @@ void EdgeLoader::write_batches(client::Client& client, BatchQueue& queue) {
     write_properties(client, edge_type_, std::move(records_with_properties));
     progress_.add_count(record_count);
   }
+  // Otherwise a delayed attempt could restore an edge that the caller removes next.
+  client.wait_for_unanswered_writes();
   created_count_ += writer.get_created_count();
 }
 

@@ -60,6 +60,7 @@ absl::StatusOr<uint64_t> purge_vertex(ClientPool& pool, uint64_t vertex) {
     for (size_t index = 0; !pool.is_cancelled() && (index = next_index++) < intervals.size();) {
       remove_interval(client, vertex, intervals[index], progress);
     }
+    client.wait_for_unanswered_writes();
     return absl::OkStatus();
   }));
   return progress.get_count();

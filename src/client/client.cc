@@ -15,6 +15,9 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
+// The cluster settles an unacknowledged write within this time.
+constexpr std::chrono::seconds settlement_timeout{10};
+
 // Exponential backoff whose timeout counts from the first failure.
 class Backoff {
  public:
@@ -105,6 +108,8 @@ std::vector<Reply> Client::execute_pipeline(std::span<const Command> commands, R
   return replies;
 }
 
+void Client::wait_for_unanswered_writes() const { std::this_thread::sleep_until(settlement_time_); }
+
 void Client::exchange(std::span<const Command> commands, std::span<const size_t> indexes,
                       std::vector<Reply>& replies) {
   std::string requests;
@@ -112,10 +117,10 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
     if (commands[index].empty()) throw Error(ErrorCode::InvalidRequest, "command is empty");
     append_command(commands[index], requests);
   }
-  std::string_view failure_prefix = "UNAVAILABLE";
+  bool was_sent = false;
   try {
     if (!connection_ || !connection_->is_open()) connect();
-    failure_prefix = "INDETERMINATE";
+    was_sent = true;
     connection_->send_requests(std::move(requests));
     for (; !indexes.empty(); indexes = indexes.subspan(1)) {
       record_attempt(connection_->receive_reply(options_.reply_timeout), replies[indexes.front()]);
@@ -123,9 +128,9 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
   } catch (const Error& error) {
     select_next_address();
     if (error.get_code() != ErrorCode::Unreachable || !has_connected_) throw;
-    for (const size_t index : indexes) {
-      record_attempt(create_error_reply(failure_prefix, error.what()), replies[index]);
-    }
+    if (was_sent) settlement_time_ = Clock::now() + settlement_timeout;
+    const Reply failure = create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());
+    for (const size_t index : indexes) record_attempt(failure, replies[index]);
   }
 }
 

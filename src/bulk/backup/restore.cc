@@ -45,6 +45,7 @@ absl::Status restore_keys(client::Client& client, const fs::path& path,
           {"KV.PUT", std::string(reader.read_string()), std::string(reader.read_string())});
     }
     if (reader.ok()) progress.add_count(execute_all(client, commands).size());
+    client.wait_for_unanswered_writes();
     return absl::OkStatus();
   });
 }

@@ -39,6 +39,11 @@ class LayoutDetector {
       roles_[0] = ColumnRole::Source;
       roles_[1] = ColumnRole::Target;
     }
+    if (find_columns({ColumnRole::Endpoint}).size() < 2) return;
+    // In "user_id,post_id,source", the source is a label such as "web".
+    for (const size_t index : find_columns({ColumnRole::Source, ColumnRole::Target})) {
+      if (!has_mostly(index, is_numeric)) roles_[index] = ColumnRole::Attribute;
+    }
   }
 
   absl::StatusOr<ColumnLayout> detect_layout(const TimeOptions& time_options) {
@@ -238,6 +243,7 @@ absl::StatusOr<ColumnLayout> parse_layout(std::span<const std::string> items,
 }
 
 std::string describe_layout(const ColumnLayout& layout, const TableSample& sample) {
+  if (sample.rows.empty()) return "no rows with numbers found";
   std::vector<std::string> parts;
   std::set<size_t> used_indexes;
   for (const RoleName& role : role_names) {

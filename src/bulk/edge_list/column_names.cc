@@ -20,9 +20,9 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
     return std::regex(qualifiers + "(" + words + ")" + qualifiers);
   };
   return {
-      {qualify("source|src|from|start|follower|fan|subscriber|liker|sender"), Source},
-      {qualify("target|tgt|dst|dest|destination|to|end|followee|followed|following|follows|"
-               "recipient|receiver"),
+      {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender"), Source},
+      {qualify("target|tgt|dst|dest|destination|to|end(id|node|vertex)|followee|followed|"
+               "following|follows|recipient|receiver"),
        Target},
       {std::regex("(id|node|vertex|user|account|person)+1(id)?"), Source},
       {std::regex("(id|node|vertex|user|account|person)+2(id)?"), Target},

@@ -72,6 +72,9 @@ class Client {
   std::vector<Reply> execute_pipeline(std::span<const Command> commands,
                                       Retry retry = Retry::Never);
 
+  // Blocks until no write that a failed connection left unanswered can still take effect.
+  void wait_for_unanswered_writes() const;
+
  private:
   void connect();
   // Sends the commands at `indexes` once, and stores their replies at the same indexes.
@@ -82,6 +85,7 @@ class Client {
   ClientOptions options_;
   size_t address_index_ = 0;
   uint64_t retry_count_ = 0;
+  std::chrono::steady_clock::time_point settlement_time_;
   bool has_connected_ = false;
   std::unique_ptr<Connection> connection_;
 };

@@ -1,0 +1,67 @@
+// Scans all followers of an account in parallel, and prints those that are on a block list.
+// Usage: moderation_scan HOST:PORT ACCOUNT_ID < blocked_ids.txt
+#include <hivegraph/graph.h>
+
+#include <future>
+#include <iostream>
+#include <iterator>
+#include <unordered_set>
+
+namespace {
+
+namespace client = hivegraph::client;
+
+constexpr uint32_t thread_count = 8;
+
+struct Scan {
+  client::ClientOptions connection;
+  uint64_t account_id = 0;
+  std::unordered_set<uint64_t> blocked_ids;
+};
+
+// Each thread has its own connection, and scans the interval of one cursor.
+std::vector<uint64_t> find_blocked_followers(const Scan& scan, const std::string& cursor) {
+  client::Client connection(scan.connection);
+  client::Graph follows(connection, "follow");
+  client::PageOptions options{.limit = 10'000, .cursor = cursor};
+  std::vector<uint64_t> matches;
+  while (true) {
+    const client::Page page = follows.read_page(client::Direction::In, scan.account_id, options);
+    for (const client::Link& link : page.links) {
+      if (scan.blocked_ids.contains(link.neighbor)) matches.push_back(link.neighbor);
+    }
+    if (page.is_last()) return matches;
+    options.cursor = page.next_cursor;
+  }
+}
+
+void print_blocked_followers(const Scan& scan) {
+  client::Client connection(scan.connection);
+  client::Graph follows(connection, "follow");
+  std::vector<std::future<std::vector<uint64_t>>> results;
+  for (const std::string& cursor :
+       follows.get_scan_cursors(client::Direction::In, scan.account_id, thread_count)) {
+    results.push_back(std::async(std::launch::async, find_blocked_followers, std::cref(scan), cursor));
+  }
+  for (auto& result : results) {
+    for (const uint64_t follower_id : result.get()) std::cout << follower_id << '\n';
+  }
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  if (argument_count != 3) {
+    std::cerr << "usage: moderation_scan HOST:PORT ACCOUNT_ID < blocked_ids.txt\n";
+    return 2;
+  }
+  try {
+    using IdIterator = std::istream_iterator<uint64_t>;
+    print_blocked_followers({.connection = {.addresses = {arguments[1]}},
+                             .account_id = std::stoull(arguments[2]),
+                             .blocked_ids{IdIterator(std::cin), IdIterator()}});
+  } catch (const std::exception& error) {
+    std::cerr << "error: " << error.what() << '\n';
+    return 1;
+  }
+}

@@ -1,0 +1,229 @@
+#include "bulk/edge_list/edge_list_reader.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <random>
+
+#include "bulk/file.h"
+
+namespace hivegraph::bulk {
+
+void PrintTo(const TimedEdge& edge, std::ostream* stream) {
+  *stream << edge.source << "->" << edge.target << " at " << edge.time_ms;
+}
+
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t sample_time_ms = 1'705'314'600'000;  // 2024-01-15T10:30:00Z
+
+struct ReadResult : EdgeListHandler {
+  void handle_layout(const std::string& /*description*/) override {}
+
+  absl::Status handle_edge(const EdgeRecord& record) override {
+    edges.push_back(record.edge);
+    properties.emplace_back(record.properties);
+    return absl::OkStatus();
+  }
+
+  void handle_invalid_row(const std::string& message) override { errors.push_back(message); }
+
+  std::vector<TimedEdge> edges;
+  std::vector<std::string> properties;
+  std::vector<std::string> errors;  // Invalid rows, then the error that ended the file.
+};
+
+class EdgeListReaderTest : public testing::Test {
+ protected:
+  ~EdgeListReaderTest() override { std::filesystem::remove(path_); }
+
+  ReadResult read_file(EdgeListOptions options = {}) const {
+    ReadResult result;
+    options.edge_type = "follow";
+    const absl::Status status = read_edge_list(path_, options, result);
+    if (!status.ok()) result.errors.emplace_back(status.message());
+    return result;
+  }
+
+  ReadResult read_text(const std::string& text, const EdgeListOptions& options = {}) const {
+    std::filesystem::remove(path_);  // Truncation would force the old content to disk.
+    std::ofstream(path_, std::ios::binary) << text;
+    return read_file(options);
+  }
+
+  std::vector<TimedEdge> read_edges(const std::string& text,
+                                    const EdgeListOptions& options = {}) const {
+    ReadResult result = read_text(text, options);
+    EXPECT_THAT(result.errors, IsEmpty()) << text;
+    return result.edges;
+  }
+
+  const std::string path_ = fmt::format("{}edges-{}.gz", testing::TempDir(), getpid());
+};
+
+TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
+  for (const char* text : {
+           "1,2\n3,4",
+           "1;2;\r\n;;\r\n3;4;\r\n",
+           "1\t2\r\r\n3\t4",
+           "1 2\r3 4\r",
+           "  1   2\n3\t4\n",
+           "1, 2\n3, 4\n",
+           "1.0,2.0\n3.0,4.0\n",
+           "1 2 0.5\n3 4 7\n",
+           "\xEF\xBB\xBF\"Target\",\"Source\"\n\"2\",\"1\"\n\"4\",\"3\"\n",
+           "# Nodes: 4 Edges: 2\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
+           "# dst,src\n2,1\n4,3\n",
+           "%%MatrixMarket matrix coordinate pattern general\n4 4 2\n1 2\n3 4\n",
+           ":END_ID(Person)|:START_ID(Forum)|:TYPE\n2|1|FOLLOWS\n4|3|FOLLOWS\n",
+           "Followers, all regions\nGenerated;2024-01-15\n\nfrom;to\n1;2\n3;4\n",
+           "Export\nvoter,candidate\n1,2\n3,4\n",
+           ",a,b\n0,1,2\n1,3,4\n",
+           "id,user_id,follower_id\n9,2,1\n8,4,3\n",
+           "user_id,post_id,source\n1,2,web\n3,4,app\n",
+           "id,friend_id\n1,2\n3,4\n",
+           "src,dst,note\n1,2,\"a,\"\"b\n5,6\"\n3,4,\n",
+           "src,dst\n1,2\nsrc,dst\n3,4\n",
+           " src | dst\n-----+-----\n   1 |   2\n   3 |   4\n",
+       }) {
+    EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
+  }
+}
+
+TEST_F(EdgeListReaderTest, FindsTimeColumn) {
+  for (const char* text : {
+           "% asym\n1 2 1 1705314600\n",
+           "1 2 2024-01-15 11:30:00 +0100\n",
+           "Source,Target,Weight,Timestamp\n1,2,-10,1705314600\n",
+           "creationDate|Person.id|Person.id\n2024-01-15T10:30:00.000+0000|1|2\n",
+           "id,updated_at,created_at,target_account_id,account_id\n7,2025-01-01,1705314600,2,1\n",
+           "von;nach;Zeit\n1;2;15.01.2024 10:30\n",
+           "fan,star,followed_at\n1,2,1705314600000\n",
+       }) {
+    EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2, sample_time_ms})) << text;
+  }
+}
+
+TEST_F(EdgeListReaderTest, ReadsTimeFormatsAndUnits) {
+  for (const char* time :
+       {"1705314600", "1705314600.000", "1705314600000", "1705314600000000", "1705314600000000000",
+        "20240115103000", "2024-01-15T10:30:00Z", "2024-01-15 12:30:00+02", "2024-01-15 10:30:00 UTC",
+        "2024/01/15 10:30", "1/15/2024 10:30 AM", "15/01/2024 10:30:00", "15-Jan-2024 10:30",
+        "Mon, 15 Jan 2024 10:30:00 GMT", "Mon Jan 15 10:30:00 +0000 2024"}) {
+    EXPECT_THAT(read_edges(fmt::format("src;dst;date\n1;2;{}\n", time)),
+                ElementsAre(TimedEdge{1, 2, sample_time_ms}))
+        << time;
+  }
+  EXPECT_THAT(read_edges("src,dst,ts\n1,2,1705314600.25\n3,4,\\N\n"),
+              ElementsAre(TimedEdge{1, 2, sample_time_ms + 250}, TimedEdge{3, 4}));
+  EXPECT_THAT(read_edges("src,dst,time_s\n1,2,5\n"), ElementsAre(TimedEdge{1, 2, 5000}));
+  EXPECT_THAT(read_edges("1 2 5\n", {.time = {.unit = TimeUnit::Seconds}}),
+              ElementsAre(TimedEdge{1, 2, 5000}));
+  EXPECT_THAT(read_edges("1,2,02/01/1970\n", {.time = {.format = "%d/%m/%Y"}}),
+              ElementsAre(TimedEdge{1, 2, 86'400'000}));
+}
+
+TEST_F(EdgeListReaderTest, ReadsExportExactly) {
+  const ReadResult result =
+      read_text("source,target,time,properties\n0,18446744073709551615,1705314600,AP8=\n1,1,0,\n");
+  EXPECT_THAT(result.edges, ElementsAre(TimedEdge{0, UINT64_MAX, 1705314600}, TimedEdge{1, 1, 0}));
+  EXPECT_THAT(result.properties, ElementsAre(std::string("\0\xff", 2), ""));
+}
+
+TEST_F(EdgeListReaderTest, ReportsInvalidFirstLineAndReadsTheRest) {
+  for (const char* line : {"-1,2", "1.23457E+18,2", "18446744073709551616,2", "abc,2", "1,", "1",
+                           "#N/A,2", "1,234,5", "1.000,2", "9007199254740993.0,2", "0x10,0x20"}) {
+    const ReadResult result = read_text(fmt::format("{}\n3,4\n5,6\n", line));
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(path_ + ":1: "))) << line;
+    EXPECT_THAT(result.edges, ElementsAre(TimedEdge{3, 4}, TimedEdge{5, 6})) << line;
+  }
+}
+
+TEST_F(EdgeListReaderTest, NamesLineAndCauseInsteadOfGuessing) {
+  const std::pair<std::string, const char*> cases[] = {
+      {"src,dst,date\n\n1,2,01/02/2024\n", ":3: time '01/02/2024' is in a column where"},
+      {"src,dst,date\n1,2,45306\n", ":2: time '45306' is too small"},
+      {"src,dst,date\n1,2,2999-01-01\n", "more than a day ahead"},
+      {"src,dst,date\n1,2,1969-12-31\n", "before 1970"},
+      {"src,dst,date\n1,2,2024-02-30\n", "known date format"},
+      {"a_id,b_id,c_id\n1,2,3\n", ":1: column 1 'a_id' or column 2"},
+      {"src,weight\n1,2\n", "no target column"},
+      {"src,dst\n1234567890123450000,2\n", ":2: every long ID"},
+      {"src,dst,properties\n1,2,hello\n", ":2: properties must be Base64"},
+      {"src,dst,type\n1,2,a\n3,4,b\n", "mixes 'a' and 'b'"},
+      {"src,dst\n\"1,2\n3,4\n", ":2: quoted field has no closing quote"},
+      {"src,dst\nalice,bob\n", ":2: source must be an integer"},
+      {"alice,bob\ncarol,dave\n", ":2: source must be an integer"},
+      {std::string("1\0,\0002\0", 6), "UTF-16"},
+      {std::string(2'000'000, '1'), ":1: line is longer than"},
+  };
+  for (const auto& [text, expected_message] : cases) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(expected_message)));
+    EXPECT_THAT(result.edges, IsEmpty()) << expected_message;
+  }
+}
+
+TEST_F(EdgeListReaderTest, AcceptsRoundIdBesideExactOnes) {
+  EXPECT_EQ(read_edges("1234567890123450000,1234567890123456789\n").size(), 1);
+  EXPECT_EQ(read_edges("1000000000000000000,2\n").size(), 1);
+  EXPECT_EQ(read_edges("1234567890123450000,2\n", {.allow_rounded_ids = true}).size(), 1);
+}
+
+TEST_F(EdgeListReaderTest, ReportsRowsOfAnotherType) {
+  const ReadResult result = read_text("type,src,dst\nlike,1,2\nfollow,3,4\n");
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":2: type must be 'follow', got 'like'")));
+  EXPECT_THAT(result.edges, ElementsAre(TimedEdge{3, 4}));
+}
+
+TEST_F(EdgeListReaderTest, AppliesEachFormOfColumnsOption) {
+  using Items = std::vector<std::string>;
+  const std::string text = "a,b,c,d\n9,2,1,1705314600\n";
+  for (const Items& columns : {Items{"skip", "target", "source", "time"},
+                               Items{"time=4", "source=C", "target=b"}, Items{"3", "b", "4"}}) {
+    EXPECT_THAT(read_edges(text, {.columns = columns}), ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+  }
+  for (const Items& columns : {Items{"source=a"}, Items{"a", "a"}, Items{"a", "x"}, Items{"x=a"}}) {
+    EXPECT_THAT(read_text(text, {.columns = columns}).errors, ElementsAre(HasSubstr("--columns")));
+  }
+  EXPECT_THAT(read_text("id,source,target\n9,1,2\n", {.columns = {"source", "target"}}).errors,
+              ElementsAre(HasSubstr("but the header has column 3 'target'")));
+  EXPECT_THAT(read_text("1,2,a b\n", {.columns = {"source", "target", "text"}}).properties,
+              ElementsAre("a b"));
+}
+
+TEST_F(EdgeListReaderTest, ReadsGzipLargerThanBufferAndDetectsTruncation) {
+  std::vector<TimedEdge> expected_edges(200'000);
+  std::string text;
+  for (uint64_t index = 0; index < expected_edges.size(); ++index) {
+    expected_edges[index] = {index, index * 7919};
+    text += fmt::format("{},{}\n", index, index * 7919);
+  }
+  const auto file = OutputFile::create(path_).value();
+  ASSERT_TRUE(file->write(text).ok() && file->commit().ok());
+  EXPECT_TRUE(read_file().edges == expected_edges);
+
+  std::filesystem::resize_file(path_, std::filesystem::file_size(path_) - 1);
+  EXPECT_THAT(read_file().errors, ElementsAre(HasSubstr("truncated or damaged")));
+}
+
+TEST_F(EdgeListReaderTest, NamesTheFileInEveryErrorForRandomInput) {
+  constexpr std::array tokens = {"1", "22", "-", ",", ",", ";", "\t", " ", "\n", "\n", "\r", "\"",
+                                 "#", ":", "src", "dst", "time", "type", "props", "2024-01-15", "."};
+  std::mt19937 random(1);
+  for (int iteration = 0; iteration < 1000; ++iteration) {
+    std::string text;
+    for (size_t count = random() % 30; count > 0; --count) text += tokens[random() % tokens.size()];
+    EXPECT_THAT(read_text(text).errors, testing::Each(testing::StartsWith(path_ + ":"))) << text;
+  }
+}
+
+}  // namespace
+}  // namespace hivegraph::bulk

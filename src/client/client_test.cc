@@ -1,0 +1,157 @@
+#include "hivegraph/client.h"
+
+#include <gtest/gtest.h>
+#include <netinet/in.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <functional>
+#include <optional>
+#include <thread>
+
+#include "client/resp.h"
+
+namespace hivegraph::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Answers PING, and passes other commands to a handler. A null result closes the connection.
+class FakeNode {
+ public:
+  using Handler = std::function<std::optional<std::string>(const Reply& command)>;
+
+  explicit FakeNode(Handler handler) : handler_(std::move(handler)) {
+    sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    socklen_t address_size = sizeof(address);
+    EXPECT_EQ(bind(listener_, reinterpret_cast<sockaddr*>(&address), address_size), 0);
+    EXPECT_EQ(listen(listener_, SOMAXCONN), 0);
+    getsockname(listener_, reinterpret_cast<sockaddr*>(&address), &address_size);
+    address_ = "127.0.0.1:" + std::to_string(ntohs(address.sin_port));
+    thread_ = std::thread([this] {
+      for (int socket = 0; (socket = accept(listener_, nullptr, nullptr)) >= 0; close(socket)) {
+        serve_connection(socket);
+      }
+    });
+  }
+
+  ~FakeNode() {
+    stop_listening();
+    thread_.join();
+    close(listener_);
+  }
+
+  const std::string& get_address() const { return address_; }
+  void stop_listening() const { shutdown(listener_, SHUT_RDWR); }
+
+ private:
+  void serve_connection(int socket) {
+    std::string input;
+    std::string chunk(65536, '\0');
+    ReplyFramer framer;
+    for (ssize_t size = 0; (size = read(socket, chunk.data(), chunk.size())) > 0;) {
+      input.append(chunk, 0, size);
+      for (size_t command_size = 0; framer.find_reply(input, command_size) == ParseResult::Complete;) {
+        const Reply command = decode_reply(input);
+        input.erase(0, command_size);
+        const auto reply = command.get_element(0).text == "PING" ? "+PONG\r\n" : handler_(command);
+        if (!reply) return;
+        send(socket, reply->data(), reply->size(), MSG_NOSIGNAL);
+      }
+    }
+  }
+
+  Handler handler_;
+  int listener_ = socket(AF_INET, SOCK_STREAM, 0);
+  std::string address_;
+  std::thread thread_;
+};
+
+FakeNode::Handler reply_with(std::optional<std::string> reply) {
+  return [=](const Reply& /*command*/) { return reply; };
+}
+
+std::optional<ErrorCode> get_failure_code(Client client, Retry retry) {
+  try {
+    client.execute({"WRITE"}, retry);
+    return std::nullopt;
+  } catch (const Error& error) {
+    return error.get_code();
+  }
+}
+
+TEST(ClientTest, SkipsUnreachableAddress) {
+  const FakeNode stopped_node(reply_with(":0\r\n"));
+  const FakeNode live_node(reply_with(":1\r\n"));
+  stopped_node.stop_listening();
+  Client client({.addresses = {stopped_node.get_address(), live_node.get_address()}});
+  EXPECT_EQ(client.execute({"WRITE"}, Retry::Never).get_integer(), 1);
+}
+
+TEST(ClientTest, FailsWithoutRetryingIfNoAddressWasEverReachable) {
+  const FakeNode node(reply_with(":1\r\n"));
+  node.stop_listening();
+  EXPECT_EQ(get_failure_code(Client({.addresses = {node.get_address()}}), Retry::Always),
+            ErrorCode::Unreachable);
+}
+
+TEST(ClientTest, RetriesRefusalOnNextAddress) {
+  const FakeNode isolated_node(reply_with("-UNAVAILABLE no majority\r\n"));
+  const FakeNode live_node(reply_with(":1\r\n"));
+  Client client({.addresses = {isolated_node.get_address(), live_node.get_address()}});
+  EXPECT_EQ(client.execute({"WRITE"}).get_integer(), 1);
+  EXPECT_EQ(client.get_retry_count(), 1);
+}
+
+TEST(ClientTest, RepeatsUnansweredCommandOnlyOnRequest) {
+  const FakeNode closing_node(reply_with(std::nullopt));
+  const FakeNode live_node(reply_with(":1\r\n"));
+  const ClientOptions options{.addresses = {closing_node.get_address(), live_node.get_address()}};
+  EXPECT_EQ(get_failure_code(Client(options), Retry::IfNotApplied), ErrorCode::Indeterminate);
+  EXPECT_EQ(get_failure_code(Client(options), Retry::Always), std::nullopt);
+}
+
+TEST(ClientTest, ReportsTimeoutAsIndeterminate) {
+  const FakeNode silent_node(reply_with(""));
+  const ClientOptions options{.addresses = {silent_node.get_address()}, .reply_timeout = 50ms};
+  EXPECT_EQ(get_failure_code(Client(options), Retry::IfNotApplied), ErrorCode::Indeterminate);
+}
+
+TEST(ClientTest, KeepsOutcomeIndeterminateWhenRetriesAreRefused) {
+  std::atomic<int> attempt_count = 0;
+  const FakeNode node([&](const Reply& /*command*/) {
+    return attempt_count++ == 0 ? "-INDETERMINATE timeout\r\n" : "-OVERLOADED busy\r\n";
+  });
+  const ClientOptions options{.addresses = {node.get_address()}, .retry_timeout = 100ms};
+  EXPECT_EQ(get_failure_code(Client(options), Retry::Always), ErrorCode::Indeterminate);
+  EXPECT_GT(attempt_count, 1);
+}
+
+TEST(ClientTest, ReportsWrongPassword) {
+  const FakeNode node(reply_with("-WRONGPASS invalid password\r\n"));
+  const ClientOptions options{.addresses = {node.get_address()}, .user = "a", .password = "b"};
+  EXPECT_EQ(get_failure_code(Client(options), Retry::Always), ErrorCode::AccessDenied);
+}
+
+TEST(ClientTest, RejectsMalformedAddress) {
+  for (const char* address : {"localhost", ":1", "localhost:", "localhost:x", "localhost:65536"}) {
+    EXPECT_EQ(get_failure_code(Client({.addresses = {address}}), Retry::Always),
+              ErrorCode::InvalidRequest);
+  }
+}
+
+TEST(ClientTest, CompletesPipelineLargerThanSocketBuffers) {
+  const FakeNode node([](const Reply& command) { return "+" + command.elements[1].text + "\r\n"; });
+  std::vector<Command> commands(400);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    commands[index] = {"ECHO", std::to_string(index) + std::string(60'000, 'x')};
+  }
+  const auto replies = Client({.addresses = {node.get_address()}}).execute_pipeline(commands);
+  for (size_t index = 0; index < commands.size(); ++index) {
+    ASSERT_EQ(replies.at(index).get_string(), commands[index][1]);
+  }
+}
+
+}  // namespace
+}  // namespace hivegraph::client

@@ -1,0 +1,88 @@
+// Uses a cluster through an unmodified Node.js client. Run by test_node_clients.py.
+// Usage: node check_client.js {ioredis|node-redis|node-redis-resp3} {commands|failover} PORT TYPE
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+import Redis from "ioredis";
+import { createClient } from "redis";
+
+const [libraryName, scenarioName, port, edgeType] = process.argv.slice(2);
+const url = `redis://127.0.0.1:${port}`;
+const hubId = (2n ** 64n - 1n).toString();
+const followerIds = Array.from({ length: 250 }, (_, index) =>
+  (2n ** 63n + BigInt(index)).toString(),
+);
+
+async function connectClient() {
+  const isIoredis = libraryName === "ioredis";
+  const client = isIoredis
+    ? new Redis(url, { lazyConnect: true })
+    : createClient({ url, RESP: libraryName.endsWith("resp3") ? 3 : 2 });
+  const connection = {
+    readyCount: 0,
+    sendCommand: (...command) =>
+      isIoredis ? client.call(...command) : client.sendCommand(command.map(String)),
+    close: () => client.quit(),
+  };
+  client.on("ready", () => connection.readyCount++);
+  client.on("error", (error) => console.error(`connection error: ${error.message}`));
+  await client.connect();
+  return connection;
+}
+
+async function addFollowers({ sendCommand }) {
+  const replies = await Promise.all(
+    followerIds.map((id, index) => sendCommand("EDGE.ADD", edgeType, id, hubId, "TIME", index)),
+  );
+  assert.deepEqual(new Set(replies), new Set([1]));
+}
+
+async function scanFollowers({ sendCommand }, cursor = "0") {
+  const ids = [];
+  do {
+    const reply = await sendCommand("EDGE.PAGE", edgeType, "IN", hubId, "CURSOR", cursor);
+    cursor = reply[0];
+    ids.push(...reply[1]);
+  } while (cursor !== "0");
+  return ids;
+}
+
+async function checkCommands(connection) {
+  const { sendCommand } = connection;
+  const [oldestId, secondId] = followerIds;
+  await addFollowers(connection);
+  assert.deepEqual((await scanFollowers(connection)).reverse(), followerIds);
+  assert.deepEqual(await sendCommand("EDGE.PAGE", edgeType, "OUT", oldestId), ["0", [hubId]]);
+  assert.equal(await sendCommand("EDGE.ADD", edgeType, secondId, hubId, "PROPS", "näh"), 0);
+  assert.deepEqual(await sendCommand("EDGE.GET", edgeType, secondId, hubId), [1, "näh"]);
+  assert.equal(await sendCommand("EDGE.REMOVE", edgeType, oldestId, hubId), 1);
+  assert.equal(await sendCommand("EDGE.GET", edgeType, oldestId, hubId), null);
+  assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "IN", hubId), followerIds.length - 1);
+  await assert.rejects(sendCommand("EDGE.ADD", edgeType, "-1", hubId), /ERR .*-1/);
+}
+
+// Keeps writing while the test restarts the node, and continues a scan from before the restart.
+async function checkFailover(connection) {
+  const { sendCommand } = connection;
+  await addFollowers(connection);
+  const [cursor, firstPage] = await sendCommand("EDGE.PAGE", edgeType, "IN", hubId);
+  console.log("scan started");
+  let acknowledgedCount = 0;
+  for (let remainingCount = 20; remainingCount > 0; ) {
+    try {
+      await sendCommand("EDGE.ADD", edgeType, hubId, acknowledgedCount);
+      acknowledgedCount++;
+      if (connection.readyCount > 1) remainingCount--;
+    } catch (error) {
+      assert.doesNotMatch(error.message, /^ERR/);
+      await sleep(100);
+    }
+  }
+  assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "OUT", hubId), acknowledgedCount);
+  const remainingIds = await scanFollowers(connection, cursor);
+  assert.deepEqual([...firstPage, ...remainingIds].reverse(), followerIds);
+}
+
+const connection = await connectClient();
+await { commands: checkCommands, failover: checkFailover }[scenarioName](connection);
+await connection.close();
+console.log("passed");

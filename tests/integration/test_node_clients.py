@@ -1,0 +1,30 @@
+"""Unmodified ioredis and node-redis. The assertions are in node_clients/check_client.js."""
+
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from harness import run_program, start_program
+
+SCRIPT_PATH = Path(__file__).parent / "node_clients/check_client.js"
+LIBRARIES = ["ioredis", "node-redis", "node-redis-resp3"]
+
+
+@pytest.mark.parametrize("library", LIBRARIES)
+def test_commands_keep_ids_above_2_to_the_63(shared_cluster, edge_type, library):
+    port = shared_cluster.nodes[0].port
+    assert run_program("node", SCRIPT_PATH, library, "commands", port, edge_type).stdout == "passed\n"
+
+
+def test_clients_reconnect_and_continue_after_node_is_killed(cluster):
+    node = cluster.nodes[0]
+    with ExitStack() as cleanup:
+        processes = []
+        for library, edge_type in zip(LIBRARIES, ["follow", "like", "member"], strict=True):
+            command = ("node", SCRIPT_PATH, library, "failover", node.port, edge_type)
+            processes.append(cleanup.enter_context(start_program(*command)))
+        for process in processes:
+            assert process.stdout.readline() == "scan started\n"
+        node.restart()
+        for process in processes:
+            assert process.communicate(timeout=120)[0] == "passed\n"

@@ -1,0 +1,135 @@
+"""The verify subcommand. A sound cluster cannot be made inconsistent, so findings use a fake node."""
+
+import json
+import socketserver
+import struct
+import threading
+
+import pytest
+from churn import run_churn
+from edge_files import HUB_ID, generate_edges, import_edges
+from harness import HOST, reserve_port, run_hivegraph
+
+
+class FakeGraph:
+    """The commands that verify uses, over copies of the edges that a test can change separately."""
+
+    def __init__(self):
+        edges = [(source, 1, 100) for source in range(2, 50)]
+        self.links = {
+            "OUT": set(edges),
+            "IN": {(target, source, time_ms) for source, target, time_ms in edges},
+        }
+        self.index = {(source, target): time_ms for source, target, time_ms in edges}
+        self.degree_errors = {}
+        self.divergent_shards = []
+        self.repairs = []
+
+    def get_list(self, direction, vertex):
+        return [link[1:] for link in self.links[direction] if link[0] == vertex]
+
+    def execute_command(self, command):
+        match command:
+            case ["PING"]:
+                return b"PONG"
+            case ["INFO"]:
+                return b"# Server\r\ncluster_id:1\r\nreactor_count:1\r\n"
+            case ["ADMIN.STATUS"]:
+                return b'{"nodes": []}'
+            case ["ADMIN.CHECKSUM"]:
+                result = {"shard_count": 1, "divergent_shards": self.divergent_shards}
+                return json.dumps(result).encode()
+            case ["EDGE.TYPES"]:
+                return [b"follow"]
+            case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:
+                vertices = {link[0] for link in self.links[direction] if link[0] % count == index}
+                return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
+            case ["EDGE.PAGE", _, direction, vertex, *_]:
+                links = self.get_list(direction, vertex)
+                return [b"0", b"".join(struct.pack("<QQ", *link) for link in links)]
+            case ["EDGE.DEGREE", _, direction, vertex]:
+                return len(self.get_list(direction, vertex)) + self.degree_errors.get(vertex, 0)
+            case ["EDGE.EXISTS", _, "OUT", source, *targets]:
+                return [int((source, target) in self.index) for target in targets]
+            case ["EDGE.HASLINK", _, direction, *link]:
+                return int(tuple(link) in self.links[direction])
+            case ["EDGE.GET", _, *edge]:
+                return [self.index[tuple(edge)], b""] if tuple(edge) in self.index else None
+            case ["EDGE.REPAIR", _, *edge]:
+                self.repairs.append(tuple(edge))
+                return b"OK"
+        raise AssertionError(f"unexpected command {command}")
+
+
+def encode_reply(value):
+    if isinstance(value, bytes):
+        return b"$%d\r\n%s\r\n" % (len(value), value)
+    if isinstance(value, list):
+        return b"*%d\r\n" % len(value) + b"".join(map(encode_reply, value))
+    return b"$-1\r\n" if value is None else b":%d\r\n" % value
+
+
+class FakeConnection(socketserver.StreamRequestHandler):
+    disable_nagle_algorithm = True
+
+    def handle(self):
+        while header := self.rfile.readline():
+            lines = [self.rfile.readline().decode().strip() for _ in range(2 * int(header[1:]))]
+            command = [int(word) if word.isdigit() else word for word in lines[1::2]]
+            self.wfile.write(encode_reply(self.server.graph.execute_command(command)))
+
+
+class FakeNode(socketserver.ThreadingTCPServer):
+    allow_reuse_address = True
+
+
+def run_verify(graph, *options):
+    with reserve_port() as port, FakeNode((HOST, port), FakeConnection) as server:
+        server.graph = graph
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        result = run_hivegraph("verify", "--json", f"--address={HOST}:{port}", *options, check=False)
+        server.shutdown()
+    return result.returncode, json.loads(result.stdout)["findings"]
+
+
+def test_finds_nothing_under_concurrent_writes(cluster):
+    import_edges(cluster, "follow", generate_edges(5000))
+    churned_edges = [(source, target) for source in range(1, 9) for target in (1, 2, HUB_ID)]
+    with run_churn(cluster, "follow", churned_edges):
+        for _ in range(5):
+            assert cluster.run_json("verify", "--repair")["findings"] == []
+    summary = cluster.run_json("verify")
+    assert summary["forward_link_count"] == summary["reverse_link_count"] >= 5000
+    assert summary["changing_list_count"] == 0
+
+
+def test_finds_nothing_in_consistent_graph():
+    assert run_verify(FakeGraph()) == (0, [])
+
+
+@pytest.mark.parametrize("repair", [False, True])
+def test_reports_each_inconsistent_edge_once(repair):
+    graph = FakeGraph()
+    graph.links["IN"] ^= {(1, 2, 100), (1, 6, 99)}
+    graph.links["OUT"] -= {(3, 1, 100), (5, 1, 100)}
+    del graph.index[4, 1], graph.index[5, 1]
+    exit_status, findings = run_verify(graph, *["--repair"] * repair)
+    assert sorted(finding.removeprefix("follow ") for finding in findings) == [
+        "2 -> 1 at time 100: forward link present, reverse link missing, index entry has time 100",
+        "3 -> 1 at time 100: forward link missing, reverse link present, index entry has time 100",
+        "4 -> 1 at time 100: forward link present, reverse link present, index entry missing",
+        "5 -> 1 at time 100: forward link missing, reverse link present, index entry missing",
+        "6 -> 1 at time 99: forward link missing, reverse link present, index entry has time 100",
+    ]
+    expected_repairs = [(2, 1, 100), (3, 1, 100), (4, 1, 100), (5, 1, 100), (6, 1, 99)]
+    assert (exit_status, sorted(graph.repairs)) == ((0, expected_repairs) if repair else (1, []))
+
+
+def test_reports_wrong_degree_and_divergent_replicas():
+    graph = FakeGraph()
+    graph.degree_errors[1] = 1
+    graph.divergent_shards = [{"id": 7}]
+    assert run_verify(graph, "--repair") == (
+        1,
+        ["shard 7: replica checksums differ", "follow IN 1: degree is 49, but the list has 48 links"],
+    )

@@ -1,0 +1,54 @@
+// Usage: typed_client_test HOST:PORT EDGE_TYPE
+#include <gtest/gtest.h>
+#include <hivegraph/graph.h>
+
+namespace hivegraph::client {
+namespace {
+
+using Links = std::vector<Link>;
+
+std::vector<std::string> command_line;
+
+class GraphTest : public testing::Test {
+ protected:
+  Client client_{{.addresses = {command_line.at(1)}}};
+  Graph graph_{client_, command_line.at(2)};
+};
+
+TEST_F(GraphTest, AddsReadsAndRemovesEdge) {
+  EXPECT_TRUE(graph_.add_edge(1, UINT64_MAX, {.time_ms = 5}));
+  EXPECT_FALSE(graph_.add_edge(1, UINT64_MAX, {.properties = "muted"}));
+  EXPECT_EQ(graph_.get_edge(1, UINT64_MAX), (Link{UINT64_MAX, 5, "muted"}));
+  EXPECT_EQ(graph_.read_page(Direction::In, UINT64_MAX, {.with_properties = true}).links,
+            (Links{{1, 5, "muted"}}));
+  EXPECT_EQ(graph_.check_neighbors(Direction::In, UINT64_MAX, std::vector<uint64_t>{1, 2}),
+            (std::vector{true, false}));
+  EXPECT_EQ(graph_.get_degree(Direction::Out, 1), 1);
+  EXPECT_TRUE(graph_.remove_edge(1, UINT64_MAX));
+  EXPECT_FALSE(graph_.remove_edge(1, UINT64_MAX));
+  EXPECT_EQ(graph_.get_edge(1, UINT64_MAX), std::nullopt);
+}
+
+TEST_F(GraphTest, PagesWithinTimeBounds) {
+  for (uint64_t target = 1; target <= 5; ++target) graph_.add_edge(7, target, {.time_ms = target});
+  PageOptions options{.limit = 2, .since_ms = 2, .until_ms = 4};
+  const Page first_page = graph_.read_page(Direction::Out, 7, options);
+  EXPECT_EQ(first_page.links, (Links{{4, 4}, {3, 3}}));
+  options.cursor = first_page.next_cursor;
+  const Page last_page = graph_.read_page(Direction::Out, 7, options);
+  EXPECT_EQ(last_page.links, (Links{{2, 2}}));
+  EXPECT_TRUE(last_page.is_last());
+}
+
+TEST_F(GraphTest, ThrowsForUnknownType) {
+  EXPECT_THROW(Graph(client_, "unknown").add_edge(1, 2), Error);
+}
+
+}  // namespace
+}  // namespace hivegraph::client
+
+int main(int argument_count, char** arguments) {
+  testing::InitGoogleTest(&argument_count, arguments);
+  hivegraph::client::command_line.assign(arguments, arguments + argument_count);
+  return RUN_ALL_TESTS();
+}
