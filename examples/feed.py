@@ -26,7 +26,9 @@ def build_feed(client: redis.Redis, account_id: int, item_count: int) -> list[Fe
     )
     pipeline = client.pipeline(transaction=False)
     for followee in followees:
-        pipeline.execute_command("EDGE.PAGE", "like", "OUT", followee, "LIMIT", item_count, "WITHTIMES")
+        pipeline.execute_command(
+            "EDGE.PAGE", "like", "OUT", followee, "LIMIT", item_count, "WITHTIMES"
+        )
     likes_by_followee = [
         [FeedItem(int(time_ms), int(followee), int(item_id)) for item_id, time_ms in likes]
         for followee, (_, likes) in zip(followees, pipeline.execute(), strict=True)

@@ -15,7 +15,7 @@ list_packages() {
     benchmark) echo python3 ;;
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
-      echo ca-certificates openssl python3 python3-pytest python3-pytest-xdist python3-redis \
+      echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
         redis-tools
       command -v npm >/dev/null || echo nodejs npm
       ;;

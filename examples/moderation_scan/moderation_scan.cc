@@ -41,7 +41,8 @@ void print_blocked_followers(const Scan& scan) {
   std::vector<std::future<std::vector<uint64_t>>> results;
   for (const std::string& cursor :
        follows.get_scan_cursors(client::Direction::In, scan.account_id, thread_count)) {
-    results.push_back(std::async(std::launch::async, find_blocked_followers, std::cref(scan), cursor));
+    results.push_back(
+        std::async(std::launch::async, find_blocked_followers, std::cref(scan), cursor));
   }
   for (auto& result : results) {
     for (const uint64_t follower_id : result.get()) std::cout << follower_id << '\n';

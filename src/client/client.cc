@@ -129,7 +129,8 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
     select_next_address();
     if (error.get_code() != ErrorCode::Unreachable || !has_connected_) throw;
     if (was_sent) settlement_time_ = Clock::now() + settlement_timeout;
-    const Reply failure = create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());
+    const Reply failure =
+        create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());
     for (const size_t index : indexes) record_attempt(failure, replies[index]);
   }
 }

@@ -52,7 +52,8 @@ class FakeNode {
     ReplyFramer framer;
     for (ssize_t size = 0; (size = read(socket, chunk.data(), chunk.size())) > 0;) {
       input.append(chunk, 0, size);
-      for (size_t command_size = 0; framer.find_reply(input, command_size) == ParseResult::Complete;) {
+      for (size_t command_size = 0;
+           framer.find_reply(input, command_size) == ParseResult::Complete;) {
         const Reply command = decode_reply(input);
         input.erase(0, command_size);
         const auto reply = command.get_element(0).text == "PING" ? "+PONG\r\n" : handler_(command);

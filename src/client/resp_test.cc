@@ -22,7 +22,8 @@ TEST(RespTest, FramesReplyThatArrivesOneByteAtATime) {
   ReplyFramer framer;
   size_t reply_size = 0;
   for (size_t size = 0; size < reply.size(); ++size) {
-    ASSERT_EQ(framer.find_reply(input.substr(0, size), reply_size), ParseResult::Incomplete) << size;
+    ASSERT_EQ(framer.find_reply(input.substr(0, size), reply_size), ParseResult::Incomplete)
+        << size;
   }
   ASSERT_EQ(framer.find_reply(input, reply_size), ParseResult::Complete);
   EXPECT_EQ(reply_size, reply.size());

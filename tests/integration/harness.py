@@ -56,6 +56,18 @@ def run_program(
     return result
 
 
+@contextmanager
+def start_program(*arguments: object) -> Iterator[subprocess.Popen[str]]:
+    """Starts a program with pipes for its input and output, and kills it when the block ends."""
+    command = [str(argument) for argument in arguments]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(command, stdin=pipe, stdout=pipe, text=True) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
 def run_hivegraph(*arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
     return run_program(BINARY_PATH, *arguments, **options)
 
@@ -77,6 +89,13 @@ def reserve_port() -> Iterator[int]:
             yield port
             return
     raise RuntimeError(f"no free port in {first_port}-{last_port}")
+
+
+def execute_pipeline(client: redis.Redis, commands: Sequence[Sequence[object]]) -> list[Any]:
+    pipeline = client.pipeline(transaction=False)
+    for command in commands:
+        pipeline.execute_command(*command)
+    return pipeline.execute()
 
 
 def scan_list(client: redis.Redis, direction: str, vertex: int, *options: object) -> list[Any]:

@@ -1,6 +1,5 @@
 """The import, export and purge subcommands."""
 
-
 import gzip
 import os
 import time
@@ -11,7 +10,9 @@ import pytest
 from edge_files import HUB_ID, export_edges, format_edges, generate_edges, import_edges
 from harness import REPOSITORY_ROOT, start_program, wait_until
 
-PUBLIC_DATA_DIRECTORY = Path(os.environ.get("HIVEGRAPH_TEST_DATA", REPOSITORY_ROOT / "../shared/data"))
+PUBLIC_DATA_DIRECTORY = Path(
+    os.environ.get("HIVEGRAPH_TEST_DATA", REPOSITORY_ROOT / "../shared/data")
+)
 
 
 def get_in_degree(cluster, edge_type, vertex):

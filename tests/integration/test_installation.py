@@ -19,7 +19,13 @@ def build_client_project(source_directory, prefix):
     """Builds with the system's default compiler, and returns the project's program."""
     output_directory = prefix.parent / "build"
     run_program(
-        "cmake", "-GNinja", "-S", source_directory, "-B", output_directory, f"-DCMAKE_PREFIX_PATH={prefix}"
+        "cmake",
+        "-GNinja",
+        "-S",
+        source_directory,
+        "-B",
+        output_directory,
+        f"-DCMAKE_PREFIX_PATH={prefix}",
     )
     run_program("cmake", "--build", output_directory)
     return output_directory / source_directory.name
@@ -32,7 +38,9 @@ def test_binary_needs_only_the_language_runtimes(prefix):
 
 
 def test_moderation_scan_example_finds_blocked_followers(shared_cluster, prefix):
-    import_edges(shared_cluster, "follow", {(source, HUB_ID): (source, b"") for source in range(30_000)})
+    import_edges(
+        shared_cluster, "follow", {(source, HUB_ID): (source, b"") for source in range(30_000)}
+    )
     program = build_client_project(REPOSITORY_ROOT / "examples/moderation_scan", prefix)
     blocked_ids = "\n".join(map(str, range(0, 40_000, 7)))
     result = run_program(program, shared_cluster.nodes[0].address, HUB_ID, input=blocked_ids)

@@ -13,7 +13,9 @@ LIBRARIES = ["ioredis", "node-redis", "node-redis-resp3"]
 @pytest.mark.parametrize("library", LIBRARIES)
 def test_commands_keep_ids_above_2_to_the_63(shared_cluster, edge_type, library):
     port = shared_cluster.nodes[0].port
-    assert run_program("node", SCRIPT_PATH, library, "commands", port, edge_type).stdout == "passed\n"
+    assert (
+        run_program("node", SCRIPT_PATH, library, "commands", port, edge_type).stdout == "passed\n"
+    )
 
 
 def test_clients_reconnect_and_continue_after_node_is_killed(cluster):

@@ -1,4 +1,4 @@
-"""The verify subcommand. A sound cluster cannot be made inconsistent, so findings use a fake node."""
+"""The verify subcommand. Inconsistencies come from a fake node, since a real one has none."""
 
 import json
 import socketserver
@@ -87,7 +87,9 @@ def run_verify(graph, *options):
     with reserve_port() as port, FakeNode((HOST, port), FakeConnection) as server:
         server.graph = graph
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        result = run_hivegraph("verify", "--json", f"--address={HOST}:{port}", *options, check=False)
+        result = run_hivegraph(
+            "verify", "--json", f"--address={HOST}:{port}", *options, check=False
+        )
         server.shutdown()
     return result.returncode, json.loads(result.stdout)["findings"]
 
@@ -131,5 +133,8 @@ def test_reports_wrong_degree_and_divergent_replicas():
     graph.divergent_shards = [{"id": 7}]
     assert run_verify(graph, "--repair") == (
         1,
-        ["shard 7: replica checksums differ", "follow IN 1: degree is 49, but the list has 48 links"],
+        [
+            "shard 7: replica checksums differ",
+            "follow IN 1: degree is 49, but the list has 48 links",
+        ],
     )

@@ -20,7 +20,8 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
     return std::regex(qualifiers + "(" + words + ")" + qualifiers);
   };
   return {
-      {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender"), Source},
+      {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender"),
+       Source},
       {qualify("target|tgt|dst|dest|destination|to|end(id|node|vertex)|followee|followed|"
                "following|follows|recipient|receiver"),
        Target},

@@ -114,9 +114,9 @@ TEST_F(EdgeListReaderTest, FindsTimeColumn) {
 TEST_F(EdgeListReaderTest, ReadsTimeFormatsAndUnits) {
   for (const char* time :
        {"1705314600", "1705314600.000", "1705314600000", "1705314600000000", "1705314600000000000",
-        "20240115103000", "2024-01-15T10:30:00Z", "2024-01-15 12:30:00+02", "2024-01-15 10:30:00 UTC",
-        "2024/01/15 10:30", "1/15/2024 10:30 AM", "15/01/2024 10:30:00", "15-Jan-2024 10:30",
-        "Mon, 15 Jan 2024 10:30:00 GMT", "Mon Jan 15 10:30:00 +0000 2024"}) {
+        "20240115103000", "2024-01-15T10:30:00Z", "2024-01-15 12:30:00+02",
+        "2024-01-15 10:30:00 UTC", "2024/01/15 10:30", "1/15/2024 10:30 AM", "15/01/2024 10:30:00",
+        "15-Jan-2024 10:30", "Mon, 15 Jan 2024 10:30:00 GMT", "Mon Jan 15 10:30:00 +0000 2024"}) {
     EXPECT_THAT(read_edges(fmt::format("src;dst;date\n1;2;{}\n", time)),
                 ElementsAre(TimedEdge{1, 2, sample_time_ms}))
         << time;
@@ -188,7 +188,8 @@ TEST_F(EdgeListReaderTest, AppliesEachFormOfColumnsOption) {
   const std::string text = "a,b,c,d\n9,2,1,1705314600\n";
   for (const Items& columns : {Items{"skip", "target", "source", "time"},
                                Items{"time=4", "source=C", "target=b"}, Items{"3", "b", "4"}}) {
-    EXPECT_THAT(read_edges(text, {.columns = columns}), ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+    EXPECT_THAT(read_edges(text, {.columns = columns}),
+                ElementsAre(TimedEdge{1, 2, sample_time_ms}));
   }
   for (const Items& columns : {Items{"source=a"}, Items{"a", "a"}, Items{"a", "x"}, Items{"x=a"}}) {
     EXPECT_THAT(read_text(text, {.columns = columns}).errors, ElementsAre(HasSubstr("--columns")));
@@ -215,8 +216,9 @@ TEST_F(EdgeListReaderTest, ReadsGzipLargerThanBufferAndDetectsTruncation) {
 }
 
 TEST_F(EdgeListReaderTest, NamesTheFileInEveryErrorForRandomInput) {
-  constexpr std::array tokens = {"1", "22", "-", ",", ",", ";", "\t", " ", "\n", "\n", "\r", "\"",
-                                 "#", ":", "src", "dst", "time", "type", "props", "2024-01-15", "."};
+  constexpr std::array tokens = {"1",   "22",  "-",    ",",    ",",     ";",          "\t",
+                                 " ",   "\n",  "\n",   "\r",   "\"",    "#",          ":",
+                                 "src", "dst", "time", "type", "props", "2024-01-15", "."};
   std::mt19937 random(1);
   for (int iteration = 0; iteration < 1000; ++iteration) {
     std::string text;

@@ -87,7 +87,6 @@ std::vector<std::string> select_formats(std::span<const std::string_view> sample
 }
 
 std::optional<TimeUnit> infer_unit(uint64_t number) {
-  if (number == 0) return TimeUnit::Seconds;
   if (number < min_inferable_number) return std::nullopt;
   if (number < min_inferable_number * 1'000) return TimeUnit::Seconds;
   if (number < min_inferable_number * 1'000'000) return TimeUnit::Milliseconds;
@@ -169,6 +168,7 @@ bool TimeParser::resembles_time(std::string_view text) {
 absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,
                                                    std::string_view text) const {
   if (options_.unit) return convert_to_milliseconds(number, *options_.unit);
+  if (text.find_first_not_of("0.") == std::string_view::npos) return 0;
   if (const auto time_ms = parse_compact_date(text)) return *time_ms;
   std::optional<TimeUnit> unit = infer_unit(number.integer_part);
   if (!unit && number.fraction_digits.empty()) unit = options_.small_number_unit;
