@@ -15,6 +15,8 @@ struct RocksDbOptions {
   size_t memory_bytes = 64 * mebibyte;
   // Obsolete data is reclaimed once writes have nearly stopped for this long.
   Duration idle_interval = 15s;
+  // A RocksDB options string, with which tests and benchmarks vary the settings.
+  std::string option_overrides;
 };
 
 struct EngineStatistics {

@@ -1,0 +1,70 @@
+#include "storage/engine/compaction_monitor.h"
+
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include "storage/engine/rocksdb_adapter.h"
+
+namespace hivegraph::storage {
+namespace {
+
+constexpr uint64_t max_sorted_run_count = 3 * compaction_trigger_run_count;
+
+}  // namespace
+
+EngineStatistics CompactionMonitor::get_statistics() const {
+  const std::lock_guard lock(mutex_);
+  return statistics_;
+}
+
+void CompactionMonitor::count_files(rocksdb::DB& database) {
+  const std::lock_guard counting_lock(counting_mutex_);
+  rocksdb::ColumnFamilyMetaData metadata;
+  database.GetColumnFamilyMetaData(&metadata);
+  const std::lock_guard lock(mutex_);
+  statistics_.disk_size_bytes = metadata.size;
+  statistics_.file_count = metadata.file_count;
+  statistics_.sorted_run_count = 0;
+  for (const rocksdb::LevelMetaData& level : metadata.levels) {
+    if (!level.files.empty())
+      statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
+  }
+  state_changed_.notify_all();
+}
+
+absl::Status CompactionMonitor::wait_for_capacity() {
+  std::unique_lock lock(mutex_);
+  state_changed_.wait(lock, [this] {
+    return statistics_.sorted_run_count < max_sorted_run_count || !background_error_.ok();
+  });
+  return background_error_;
+}
+
+void CompactionMonitor::OnExternalFileIngested(
+    rocksdb::DB* database, const rocksdb::ExternalFileIngestionInfo& ingestion) {
+  count_files(*database);
+  const rocksdb::TableProperties& table = ingestion.table_properties;
+  const std::lock_guard lock(mutex_);
+  statistics_.committed_bytes += table.raw_key_size + table.raw_value_size;
+}
+
+void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
+                                          const rocksdb::CompactionJobInfo& /*job*/) {
+  setpriority(PRIO_PROCESS, gettid(), 10);
+}
+
+void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
+                                              const rocksdb::CompactionJobInfo& job) {
+  count_files(*database);
+  const std::lock_guard lock(mutex_);
+  statistics_.compacted_bytes += job.stats.total_output_bytes;
+}
+
+void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+                                          rocksdb::Status* error) {
+  const std::lock_guard lock(mutex_);
+  background_error_.Update(convert_status(*error));
+  state_changed_.notify_all();
+}
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <rocksdb/db.h>
+#include <rocksdb/listener.h>
+
+#include <condition_variable>
+#include <mutex>
+
+#include "storage/rocksdb_engine.h"
+
+namespace hivegraph::storage {
+
+// Follows the ingestions and compactions of one database. Thread-safe.
+class CompactionMonitor final : public rocksdb::EventListener {
+ public:
+  // Leaves `memory_bytes` zero. Unlike RocksDB's getters, it never waits for the database's mutex.
+  EngineStatistics get_statistics() const;
+  void count_files(rocksdb::DB& database);
+
+  // Blocks while compaction is far behind, which bounds the number of files and the cost of a read.
+  // Returns the error of a failed compaction.
+  absl::Status wait_for_capacity();
+
+  void OnExternalFileIngested(rocksdb::DB* database,
+                              const rocksdb::ExternalFileIngestionInfo& ingestion) override;
+  void OnCompactionBegin(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override;
+  void OnCompactionCompleted(rocksdb::DB* database, const rocksdb::CompactionJobInfo& job) override;
+  void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
+
+ private:
+  std::mutex counting_mutex_;  // Keeps an older count from replacing a newer one.
+  mutable std::mutex mutex_;
+  std::condition_variable state_changed_;
+  EngineStatistics statistics_;
+  absl::Status background_error_;
+};
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,106 @@
+#include "storage/engine/rocksdb_adapter.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/convenience.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+
+#include <array>
+#include <climits>
+#include <cstdio>
+
+#include "base/logging.h"
+
+namespace hivegraph::storage {
+namespace {
+
+constexpr size_t memory_bytes_per_open_file = 128 * kibibyte;
+
+class WarningLogger final : public rocksdb::Logger {
+ public:
+  WarningLogger() : Logger(rocksdb::WARN_LEVEL) {}
+
+  using Logger::Logv;
+  void Logv(rocksdb::InfoLogLevel level, const char* format, va_list arguments) override {
+    if (level < rocksdb::WARN_LEVEL) return;
+    std::array<char, 1024> message{};
+    std::vsnprintf(message.data(), message.size(), format, arguments);
+    log_warning("RocksDB: {}", message.data());
+  }
+  void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
+};
+
+rocksdb::BlockBasedTableOptions make_table_options(size_t memory_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  // Values are cached above the engine, so index and filter blocks get most of this cache.
+  const size_t buffer_bytes = std::min(memory_bytes / 2, (12 * mebibyte) + (memory_bytes / 8));
+  options.block_cache = rocksdb::NewLRUCache(memory_bytes - buffer_bytes, /*num_shard_bits=*/-1,
+                                             /*strict_capacity_limit=*/false,
+                                             /*high_pri_pool_ratio=*/0.9);
+  options.cache_index_and_filter_blocks = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  options.optimize_filters_for_memory = true;
+  options.block_size = 8 * kibibyte;
+  options.checksum = rocksdb::kXXH3;
+  return options;
+}
+
+void configure_compaction(rocksdb::Options& options) {
+  options.compaction_style = rocksdb::kCompactionStyleUniversal;
+  options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
+  options.compaction_options_universal.max_size_amplification_percent = 75;
+  options.compaction_options_universal.size_ratio = 50;
+  // Only a run with a level of its own is divided into files.
+  options.num_levels = compaction_trigger_run_count;
+  // A small compaction can run beside a full one.
+  options.max_background_compactions = 2;
+  options.max_background_flushes = 1;
+  // RocksDB runs compactions in parallel only under pressure, which this limit makes permanent.
+  options.soft_pending_compaction_bytes_limit = 0;
+  options.hard_pending_compaction_bytes_limit = 0;
+  // Write stalls do not apply to ingestion: CompactionMonitor delays commits instead.
+  options.level0_slowdown_writes_trigger = INT_MAX;
+  options.level0_stop_writes_trigger = INT_MAX;
+}
+
+}  // namespace
+
+absl::Status convert_status(const rocksdb::Status& status) {
+  if (status.ok()) return absl::OkStatus();
+  const std::string message = "storage engine: " + status.ToString();
+  if (status.IsCorruption() || status.IsPathNotFound()) return absl::DataLossError(message);
+  return status.IsNoSpace() ? absl::ResourceExhaustedError(message) : absl::InternalError(message);
+}
+
+absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options) {
+  const size_t memory_bytes = engine_options.memory_bytes;
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.info_log = std::make_shared<WarningLogger>();
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  options.max_manifest_file_size = 4 * mebibyte;
+  options.allow_fallocate = false;
+  options.verify_sst_unique_id_in_manifest = false;  // Ingested files have none.
+  options.avoid_unnecessary_blocking_io = true;
+  options.max_open_files = static_cast<int>(memory_bytes / memory_bytes_per_open_file);
+  options.table_cache_numshardbits = 2;
+  options.max_file_opening_threads = 1;
+
+  // Each file has at most this much writeback in the disk's queue, ahead of the log's syncs.
+  options.bytes_per_sync = mebibyte;
+  options.strict_bytes_per_sync = true;
+  options.writable_file_max_buffer_size = 256 * kibibyte;
+
+  options.compression = rocksdb::kNoCompression;
+  options.optimize_filters_for_hits = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes)));
+  configure_compaction(options);
+  RETURN_IF_ERROR(convert_status(
+      rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
+  return options;
+}
+
+}  // namespace hivegraph::storage

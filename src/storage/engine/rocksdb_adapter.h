@@ -1,0 +1,18 @@
+// Translates between RocksDB's options, statuses and log messages and ours.
+#pragma once
+
+#include <rocksdb/options.h>
+
+#include "storage/rocksdb_engine.h"
+
+namespace hivegraph::storage {
+
+// Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
+inline constexpr int compaction_trigger_run_count = 16;
+
+absl::Status convert_status(const rocksdb::Status& status);
+
+// journal/storage-engine.md has the measurements behind these settings.
+absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options);
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,80 @@
+#include "storage/engine/space_reclaimer.h"
+
+#include <utility>
+
+#include "base/logging.h"
+#include "storage/engine/rocksdb_adapter.h"
+
+namespace hivegraph::storage {
+namespace {
+
+// Both are relative to the size on disk.
+constexpr uint64_t max_idle_write_percent = 1;
+constexpr uint64_t max_garbage_percent = 12;
+// Writes and garbage below this size are negligible at any size on disk.
+constexpr uint64_t negligible_bytes = 256 * kibibyte;
+// Limits the cost under a steady, low write rate to 4% of a core.
+constexpr int wait_to_compaction_ratio = 25;
+// That limit is lifted after this many idle intervals without any write.
+constexpr int quiet_interval_count = 6;
+
+bool is_significant(uint64_t size_bytes, uint64_t disk_size_bytes, uint64_t max_percent) {
+  return size_bytes > std::max(negligible_bytes, disk_size_bytes / 100 * max_percent);
+}
+
+}  // namespace
+
+SpaceReclaimer::SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
+                               GarbageEstimator& estimator, Duration idle_interval)
+    : database_(database),
+      monitor_(monitor),
+      estimator_(estimator),
+      thread_([this, idle_interval] { run_until_stopped(idle_interval); }) {}
+
+SpaceReclaimer::~SpaceReclaimer() {
+  stop_request_.Notify();
+  database_.DisableManualCompaction();
+}
+
+void SpaceReclaimer::run_until_stopped(Duration idle_interval) {
+  using Clock = std::chrono::steady_clock;
+  uint64_t committed_bytes = 0;
+  bool may_have_garbage = true;
+  Clock::time_point last_write_time = Clock::now();
+  Clock::time_point earliest_start_time = last_write_time;
+  while (!stop_request_.WaitForNotificationWithTimeout(absl::FromChrono(idle_interval))) {
+    const EngineStatistics statistics = monitor_.get_statistics();
+    const Clock::time_point now = Clock::now();
+    const uint64_t written_bytes =
+        statistics.committed_bytes - std::exchange(committed_bytes, statistics.committed_bytes);
+    if (written_bytes > 0) {
+      may_have_garbage = true;
+      last_write_time = now;
+    }
+    if (!may_have_garbage ||
+        is_significant(written_bytes, statistics.disk_size_bytes, max_idle_write_percent) ||
+        now < std::min(earliest_start_time,
+                       last_write_time + (quiet_interval_count * idle_interval))) {
+      continue;
+    }
+    const absl::StatusOr<bool> has_compacted = reclaim_space(statistics.disk_size_bytes);
+    // A snapshot can have kept obsolete data through the compaction.
+    may_have_garbage = has_compacted.value_or(false);
+    if (!has_compacted.ok() && !stop_request_.HasBeenNotified()) {
+      log_warning("cannot reclaim disk space: {}", has_compacted.status().ToString());
+    }
+    earliest_start_time = now + (Clock::now() - now) * wait_to_compaction_ratio;
+  }
+}
+
+absl::StatusOr<bool> SpaceReclaimer::reclaim_space(uint64_t disk_size_bytes) {
+  ASSIGN_OR_RETURN(const uint64_t garbage_bytes, estimator_.compute_upper_bound(database_));
+  if (!is_significant(garbage_bytes, disk_size_bytes, max_garbage_percent)) return false;
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  RETURN_IF_ERROR(convert_status(database_.CompactRange(options, nullptr, nullptr)));
+  return true;
+}
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/synchronization/notification.h>
+#include <rocksdb/db.h>
+
+#include <thread>
+
+#include "storage/engine/compaction_monitor.h"
+#include "storage/engine/garbage_estimator.h"
+
+namespace hivegraph::storage {
+
+// Runs a full compaction when writes have nearly stopped and much of the data may be obsolete.
+// RocksDB itself compacts only in response to further writes.
+class SpaceReclaimer {
+ public:
+  SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
+                 GarbageEstimator& estimator, Duration idle_interval);
+  // Cancels a compaction in progress.
+  ~SpaceReclaimer();
+
+ private:
+  void run_until_stopped(Duration idle_interval);
+  // Returns false if there is too little garbage for a compaction.
+  absl::StatusOr<bool> reclaim_space(uint64_t disk_size_bytes);
+
+  rocksdb::DB& database_;
+  const CompactionMonitor& monitor_;
+  GarbageEstimator& estimator_;
+  absl::Notification stop_request_;
+  std::jthread thread_;
+};
+
+}  // namespace hivegraph::storage

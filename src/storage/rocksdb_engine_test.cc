@@ -1,0 +1,199 @@
+#include "storage/rocksdb_engine.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <thread>
+
+#include "runtime/system_runtime.h"
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::storage {
+namespace {
+
+namespace fs = std::filesystem;
+using Rows = std::vector<std::pair<std::string, std::string>>;
+
+std::string make_key(size_t index) { return fmt::format("k{:07}", index); }
+
+Rows scan_rows(const EngineSnapshot& snapshot, const KeyRange& range = {"a", "z"}) {
+  Rows rows;
+  const auto add_row = [&](std::string_view key, std::string_view value) {
+    rows.emplace_back(key, value);
+    return true;
+  };
+  EXPECT_EQ(snapshot.scan(range, add_row), absl::OkStatus());
+  return rows;
+}
+
+absl::StatusOr<std::vector<std::string>> read_values(Engine& engine,
+                                                     const std::vector<std::string>& keys) {
+  std::vector<std::string> values(keys.size(), "unvisited");
+  RETURN_IF_ERROR(engine.get_values(std::vector<std::string_view>(keys.begin(), keys.end()),
+                                    [&](size_t index, auto value) { values[index] = value; }));
+  return values;
+}
+
+class RocksDbEngineTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(reopen_engine(), absl::OkStatus()); }
+
+  void TearDown() override {
+    engine_.reset();
+    fs::remove_all(directory_);
+  }
+
+  absl::Status reopen_engine(Duration idle_interval = 1h) {
+    engine_.reset();
+    ASSIGN_OR_RETURN(engine_, open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval}));
+    return absl::OkStatus();
+  }
+
+  void write_rows(size_t start, size_t end, size_t value_size) {
+    const auto batch = engine_->create_batch();
+    for (size_t index = start; index < end; ++index) {
+      ASSERT_TRUE(batch->put(make_key(index), std::string(value_size, 'v')).ok());
+    }
+    ASSERT_EQ(batch->commit(), absl::OkStatus());
+  }
+
+  bool wait_for_disk_size_below(size_t size_bytes) {
+    for (int attempt = 0; attempt < 3000; ++attempt) {
+      if (engine_->get_statistics().disk_size_bytes < size_bytes) return true;
+      std::this_thread::sleep_for(10ms);
+    }
+    return false;
+  }
+
+  std::string find_table_file() const {
+    for (const auto& entry : fs::directory_iterator(directory_)) {
+      if (entry.path().extension() == ".sst") return entry.path();
+    }
+    return "";
+  }
+
+  const std::string directory_ = fmt::format("{}engine_test_{}", testing::TempDir(), getpid());
+  FileSystem& file_system_ = get_system_file_system();
+  std::unique_ptr<RocksDbEngine> engine_;
+};
+
+TEST_F(RocksDbEngineTest, RemovesStagedFiles) {
+  ASSERT_TRUE(file_system_.write_file(directory_ + "/staging/7.sst", "left by a crash").ok());
+  ASSERT_TRUE(reopen_engine().ok());
+  ASSERT_TRUE(engine_->create_batch()->put("key", "discarded").ok());
+  write_rows(0, 1, 1);
+  EXPECT_TRUE(fs::is_empty(directory_ + "/staging"));
+  EXPECT_EQ(scan_rows(*engine_->create_snapshot()), (Rows{{make_key(0), "v"}}));
+}
+
+TEST_F(RocksDbEngineTest, ReportsDamagedFilesAsDataLoss) {
+  write_rows(0, 1000, 100);
+  const std::string path = find_table_file();
+  std::string content = *file_system_.read_file(path);
+  content[50] ^= 1;
+  ASSERT_TRUE(file_system_.write_file(path, content).ok());
+  ASSERT_TRUE(reopen_engine().ok());
+  EXPECT_TRUE(absl::IsDataLoss(read_values(*engine_, {make_key(0)}).status()));
+  fs::remove(path);
+  EXPECT_TRUE(absl::IsDataLoss(reopen_engine()));
+}
+
+TEST_F(RocksDbEngineTest, ReportsMissingManifestPointerAsDataLoss) {
+  write_rows(0, 1, 1);
+  fs::remove(directory_ + "/CURRENT");
+  EXPECT_TRUE(absl::IsDataLoss(reopen_engine()));
+  EXPECT_TRUE(absl::IsDataLoss(reopen_engine()));
+}
+
+TEST_F(RocksDbEngineTest, ReclaimsFewLargeValuesAmongManySmallOnes) {
+  ASSERT_TRUE(reopen_engine(10ms).ok());
+  write_rows(100, 50'000, 10);
+  for (const size_t new_value_size : {1, 0}) {
+    write_rows(0, 8, mebibyte);
+    auto snapshot = engine_->create_snapshot();
+    write_rows(0, 8, new_value_size);
+    std::this_thread::sleep_for(500ms);
+    EXPECT_GT(engine_->get_statistics().disk_size_bytes, 8 * mebibyte);
+    snapshot.reset();
+    EXPECT_TRUE(wait_for_disk_size_below(2 * mebibyte));
+  }
+}
+
+TEST_F(RocksDbEngineTest, ReclaimsDeletedRangeBeforeAndAfterRestart) {
+  for (const bool restarts : {true, false}) {
+    write_rows(0, 4000, 1000);
+    const auto batch = engine_->create_batch();
+    ASSERT_TRUE(batch->delete_range({make_key(100), "z"}).ok());
+    ASSERT_TRUE(batch->commit().ok());
+    if (restarts) ASSERT_TRUE(reopen_engine(10ms).ok());
+    EXPECT_TRUE(wait_for_disk_size_below(120'000));
+  }
+}
+
+TEST_F(RocksDbEngineTest, BoundsFileCountUnderConcurrentSmallBatches) {
+  std::vector<std::jthread> threads;
+  for (size_t start = 0; start < 180; start += 60) {
+    threads.emplace_back([this, start] {
+      for (size_t index = start; index < start + 60; ++index) {
+        write_rows(index, index + 1, 10);
+        EXPECT_LT(engine_->get_statistics().file_count, 55);
+      }
+    });
+  }
+  threads.clear();
+  EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), 180);
+}
+
+class EngineModelTest : public testing::WithParamInterface<int>, public RocksDbEngineTest {
+ protected:
+  static constexpr size_t key_count = 300;
+
+  std::string draw_key() { return make_key(random_.draw_below(key_count)); }
+
+  void commit_random_batch() {
+    const std::array batches = {engine_->create_batch(), model_->create_batch()};
+    const size_t max_gap = size_t{2} << random_.draw_below(9);
+    for (size_t index = random_.draw_below(max_gap); index < key_count;
+         index += 1 + random_.draw_below(max_gap)) {
+      const std::string value(random_.draw_below(4) * 100, 'a' + random_.draw_below(26));
+      for (const auto& batch : batches) ASSERT_TRUE(batch->put(make_key(index), value).ok());
+    }
+    while (random_.draw_boolean(0.4)) {
+      const KeyRange range{draw_key(), draw_key()};
+      for (const auto& batch : batches) ASSERT_TRUE(batch->delete_range(range).ok());
+    }
+    for (const auto& batch : batches) ASSERT_EQ(batch->commit(), absl::OkStatus());
+  }
+
+  simulation::Scheduler random_{static_cast<uint64_t>(GetParam())};
+  simulation::SimulatedDisk disk_{random_};
+  std::unique_ptr<Engine> model_ = *open_memory_engine(disk_, "model");
+};
+
+TEST_P(EngineModelTest, MatchesMemoryEngine) {
+  for (const Duration idle_interval : {5ms, 1000ms, 1000ms}) {
+    engine_.reset();
+    // Small files make compactions cut the range tombstones.
+    engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval,
+                                    "target_file_size_base=10000;max_compaction_bytes=1G"});
+    std::array<std::array<std::shared_ptr<const EngineSnapshot>, 2>, 8> snapshots;
+    for (int step = 0; step < 30; ++step) {
+      ASSERT_NO_FATAL_FAILURE(commit_random_batch());
+      std::vector<std::string> keys(40);
+      std::ranges::generate(keys, [this] { return draw_key(); });
+      ASSERT_EQ(read_values(*engine_, keys), read_values(*model_, keys));
+
+      snapshots[random_.draw_below(8)] = {engine_->create_snapshot(), model_->create_snapshot()};
+      for (const auto& [actual, expected] : snapshots) {
+        const KeyRange range{draw_key(), draw_key()};
+        if (actual) ASSERT_EQ(scan_rows(*actual, range), scan_rows(*expected, range));
+      }
+    }
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, EngineModelTest, testing::Range(0, 5));
+
+}  // namespace
+}  // namespace hivegraph::storage
