@@ -1,5 +1,5 @@
-// Measures the transport on loopback sockets. Every reactor keeps a fixed number of requests
-// outstanding to random reactors of other nodes, all within this process.
+// Measures the transport on loopback sockets. Every reactor sends requests, in a closed or an open
+// loop, to random reactors of other nodes, all within this process.
 #include <CLI/CLI.hpp>
 
 #include <ctime>
@@ -19,6 +19,7 @@ constexpr MessageType request_type{16};
 constexpr MessageType response_type{17};
 constexpr size_t request_size_bytes = 40;
 constexpr size_t max_response_size_bytes = 900;
+constexpr Duration min_arrival_interval = 200us;
 constexpr Duration warmup_duration = 500ms;
 
 struct Options {
@@ -26,6 +27,7 @@ struct Options {
   size_t reactor_count = 3;
   size_t outstanding_count = 128;
   int64_t work_ns = 0;
+  int64_t request_rate = 0;
   int64_t duration_ms = 2000;
 };
 
@@ -38,15 +40,26 @@ class Worker {
     endpoint.set_message_handler(response_type, [&, this](Address, std::string_view response) {
       const auto send_time = load_value<MonotonicTime>(response.data());
       if (is_measuring) latencies_.push_back(reactor_.get_time() - send_time);
-      send_request();
+      if (options_.request_rate == 0) send_request();
     });
     for (uint64_t node = 1; node <= options.node_count; ++node) endpoint.watch_peer(NodeId{node});
-    for (size_t index = 0; index < options.outstanding_count; ++index) send_request();
+    if (options.request_rate > 0) {
+      send_due_requests();
+    } else {
+      for (size_t index = 0; index < options.outstanding_count; ++index) send_request();
+    }
   }
 
   const std::deque<Duration>& get_latencies() const { return latencies_; }
 
  private:
+  void send_due_requests() {
+    const Duration interval = Duration(1s) / options_.request_rate;
+    for (; next_request_time_ <= reactor_.get_time(); next_request_time_ += interval)
+      send_request();
+    timer_->schedule_after(std::max(interval, min_arrival_interval));
+  }
+
   void send_request() {
     const uint64_t offset = reactor_.generate_random() % (options_.node_count - 1);
     const auto local_node = static_cast<uint64_t>(endpoint_.get_local_address().node);
@@ -74,6 +87,8 @@ class Worker {
   const Options& options_;
   Reactor& reactor_;
   Endpoint& endpoint_;
+  MonotonicTime next_request_time_ = reactor_.get_time();
+  std::unique_ptr<Timer> timer_ = reactor_.create_timer([this] { send_due_requests(); });
   alignas(64) std::deque<Duration> latencies_;
 };
 
@@ -112,8 +127,9 @@ void run_benchmark(const Options& options) {
   std::vector<Node> nodes(options.node_count);
   for (uint64_t id = 0; Node & node : nodes) {
     node.runtime = create_system_runtime({.reactor_count = options.reactor_count}).value();
-    TransportOptions settings{
-        .node = NodeId{++id}, .cluster_id = 1, .listen_address = "127.0.0.1:0"};
+    TransportOptions settings{.node = NodeId{++id},
+                              .cluster_id = 1,
+                              .listen_address = "127.0.0.1:0"};
     node.transport = create_transport(*node.runtime, std::move(settings)).value();
   }
   std::deque<Worker> workers;
@@ -153,6 +169,7 @@ int main(int argument_count, char** arguments) {
   app.add_option("--outstanding", options.outstanding_count, "Per reactor; 0 measures idle nodes");
   app.add_option("--work-ns", options.work_ns, "Time that the handler spends on each request");
   app.add_option("--duration-ms", options.duration_ms)->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.request_rate, "Requests/s per reactor; replaces --outstanding");
   CLI11_PARSE(app, argument_count, arguments);
   hivegraph::set_log_level(hivegraph::LogLevel::Warning);
   hivegraph::rpc::run_benchmark(options);
