@@ -1,0 +1,41 @@
+#pragma once
+
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <array>
+#include <filesystem>
+
+#include "base/bytes.h"
+#include "base/status.h"
+
+namespace hivegraph::storage {
+
+// A key with the shape of a list header's: a prefix, a hash and a short suffix.
+class BenchmarkKey {
+ public:
+  explicit BenchmarkKey(uint64_t index = 0) {
+    store_value(&bytes_[1], XXH3_64bits(&index, sizeof(index)));
+  }
+
+  std::string_view view() const { return {bytes_.data(), bytes_.size()}; }
+
+ private:
+  std::array<char, 13> bytes_{'g'};
+};
+
+// Between 100 and 400 bytes.
+inline size_t get_value_size(uint64_t index) { return 100 + (index * 7919 % 301); }
+
+inline void check_ok(const absl::Status& status) {
+  HIVEGRAPH_CHECK(status.ok(), "{}", status.ToString());
+}
+
+struct TemporaryDirectory {
+  ~TemporaryDirectory() { std::filesystem::remove_all(path); }
+
+  std::string path =
+      std::filesystem::temp_directory_path() / fmt::format("storage_benchmark_{}", getpid());
+};
+
+}  // namespace hivegraph::storage
