@@ -1,1 +1,1 @@
-add_layer(graph DEPENDS hivegraph_kv)
+add_layer(graph DEPENDS hivegraph_kv TEST_DEPENDS hivegraph_simulated_runtime)

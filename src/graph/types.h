@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <limits>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 
@@ -46,6 +47,11 @@ struct EdgeId {
   ListId get_reverse_list() const { return {type, Direction::In, target}; }
   auto operator<=>(const EdgeId&) const = default;
 };
+
+inline EdgeId get_list_edge(const ListId& list, VertexId neighbor) {
+  return list.direction == Direction::Out ? EdgeId{list.type, list.vertex, neighbor}
+                                          : EdgeId{list.type, neighbor, list.vertex};
+}
 
 // One element of a list. A greater link is newer, and a list is read from its greatest link down.
 struct Link {
@@ -94,6 +100,10 @@ class LinkSpan {
   size_t size() const { return bytes_.size() / link_size_bytes; }
   bool empty() const { return bytes_.empty(); }
   Link operator[](size_t index) const { return load_link(&bytes_[index * link_size_bytes]); }
+
+  void append_reversed(std::vector<Link>& output) const {
+    for (size_t index = size(); index > 0; --index) output.push_back((*this)[index - 1]);
+  }
 
   // Returns the links with indexes in [begin, end).
   LinkSpan slice(size_t begin, size_t end) const {

@@ -13,11 +13,6 @@ namespace {
 // With properties of the maximum size, the replies of one round take 8 MiB.
 constexpr size_t max_round_link_count = 128;
 
-EdgeId get_list_edge(const ListId& list, VertexId neighbor) {
-  return list.direction == Direction::Out ? EdgeId{list.type, list.vertex, neighbor}
-                                          : EdgeId{list.type, neighbor, list.vertex};
-}
-
 std::optional<EdgeValue> parse_edge_reply(std::string_view reply) {
   ByteReader body(ReadReply(reply).body);
   if (body.empty()) return std::nullopt;

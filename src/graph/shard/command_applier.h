@@ -20,9 +20,6 @@ class CommandApplier {
 
   kv::Progress apply_command(std::string_view bytes, const kv::Responder* responder);
 
-  // One for each edge of the command.
-  const Outcomes& get_outcomes() const { return outcomes_; }
-
  private:
   // These return nullopt, having changed nothing, if a key is not cached.
   std::optional<Outcome> apply_record(const WriteCommand& command, const EdgeRecord& record);

@@ -18,9 +18,7 @@ bool is_undecided(const Intent& intent) {
 std::vector<Link> undo_intents(const BlockList::Spans& spans,
                                std::span<const Intent* const> intents) {
   std::vector<Link> stored;
-  for (const LinkSpan& span : spans) {
-    for (size_t index = span.size(); index > 0; --index) stored.push_back(span[index - 1]);
-  }
+  for (const LinkSpan& span : spans) span.append_reversed(stored);
   std::vector<Link> changed;
   for (const Intent* intent : intents) {
     const Link link = intent->get_link();

@@ -1,0 +1,215 @@
+#include "graph/testing/graph_fixture.h"
+
+namespace hivegraph::graph {
+namespace {
+
+constexpr uint64_t time_ms = 1000;
+const EdgeId edge = make_edge(1, 2);
+
+// The parameter says whether the forward link is in another shard than the index entry.
+class EdgeProtocolTest : public GraphFixture, public testing::WithParamInterface<bool> {
+ protected:
+  EdgeProtocolTest() {
+    split_shard(Section(edge.get_reverse_list()).get_start_key());
+    split_shard(Section({edge.type, Direction::In, edge.source}).get_start_key());
+    if (GetParam()) split_shard(Section(edge.get_forward_list()).get_start_key());
+  }
+
+  TestShard& find_owner(SectionKind kind) {
+    return find_shard(get_edge_key(edge, time_ms, kind).view());
+  }
+
+  void start_add(PendingResult<bool>& result) {
+    draw_service().add_edge(edge, time_ms, "value", get_deadline(), store_result(result));
+  }
+
+  void drop_requests(WriteStep step) {
+    request_filter = [step](const kv::ReceivedRequest& request) { return !is_step(request, step); };
+  }
+
+  void repair_edge(uint64_t link_time_ms) {
+    visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); },
+                 &GraphService::repair_edge, edge, link_time_ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(SplitForwardList, EdgeProtocolTest, testing::Bool());
+
+TEST_P(EdgeProtocolTest, AddsUpdatesAndRemovesInBothDirections) {
+  EXPECT_FALSE(remove_edge(edge).value());
+  EXPECT_TRUE(add_edge(edge, time_ms, "first").value());
+  EXPECT_FALSE(add_edge(edge, time_ms + 1).value());
+  EXPECT_EQ(get_edge(edge), StoredEdge({time_ms, "first"}));
+  EXPECT_FALSE(add_edge(edge, time_ms + 2, "second").value());
+  EXPECT_EQ(get_edge(edge), StoredEdge({time_ms, "second"}));
+  expect_edge_time(edge, time_ms);
+
+  EXPECT_TRUE(remove_edge(edge).value());
+  expect_edge_time(edge, std::nullopt);
+  EXPECT_TRUE(add_edge(edge, 5).value());
+  EXPECT_EQ(get_edge(edge), StoredEdge({5, ""}));
+  EXPECT_TRUE(remove_edge(edge).value());
+  EXPECT_EQ(count_rows(), 0);
+}
+
+TEST_P(EdgeProtocolTest, StoresExtremeIdsAndTimesAndSelfEdges) {
+  for (const uint64_t id : {uint64_t{0}, UINT64_MAX}) {
+    EXPECT_TRUE(add_edge(make_edge(id, id), id & max_time_ms).value());
+    expect_edge_time(make_edge(id, id), id & max_time_ms);
+  }
+  EXPECT_TRUE(absl::IsInvalidArgument(add_edge(edge, max_time_ms + 1).status()));
+}
+
+TEST_P(EdgeProtocolTest, CreatesEdgeOnceAmongConcurrentAdds) {
+  std::vector<PendingResult<bool>> results(20);
+  for (auto& result : results) start_add(result);
+  size_t created_count = 0;
+  for (const auto& result : results) created_count += wait_for_result(result).value() ? 1 : 0;
+  EXPECT_EQ(created_count, 1);
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_P(EdgeProtocolTest, ReportsExactOutcomeWhenAnyLeaderFailsAtAnyStep) {
+  for (const SectionKind kind : {SectionKind::Index, SectionKind::Forward, SectionKind::Reverse}) {
+    for (Duration delay = 0ms; delay < 16ms; delay += 250us) {
+      PendingResult<bool> result;
+      start_add(result);
+      simulation.run_for(delay);
+      replace_leader(find_owner(kind));
+      ASSERT_TRUE(wait_for_result(result).value());
+      expect_edge_time(edge, time_ms);
+      ASSERT_TRUE(remove_edge(edge).value());
+    }
+  }
+}
+
+TEST_P(EdgeProtocolTest, IgnoresDuplicatesThatArriveAfterLaterWrite) {
+  request_filter = [this](const kv::ReceivedRequest& request) {
+    deliver_later(request, 1s);
+    deliver_later(request, 10s);
+    return true;
+  };
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  EXPECT_FALSE(add_edge(edge, time_ms).value());
+  request_filter = nullptr;
+  EXPECT_TRUE(remove_edge(edge).value());
+  for (const Duration duration : {2s, 10s}) {
+    simulation.run_for(duration);
+    expect_edge_time(edge, std::nullopt);
+  }
+}
+
+TEST_P(EdgeProtocolTest, UndoesExpiredWritesUnprompted) {
+  const WriteStep first_remote_step = GetParam() ? WriteStep::Prepare : WriteStep::Commit;
+  for (const WriteStep lost_step : {first_remote_step, WriteStep::Commit}) {
+    const auto expect_unknown_outcome = [&](const absl::StatusOr<bool>& result) {
+      EXPECT_TRUE(absl::IsUnknown(result.status())) << result.status();
+      request_filter = nullptr;
+      simulation.run_for(5s);
+    };
+    drop_requests(lost_step);
+    expect_unknown_outcome(add_edge(edge, time_ms, "value"));
+    EXPECT_EQ(count_rows(), 0);
+
+    EXPECT_TRUE(add_edge(edge, time_ms, "value").value());
+    drop_requests(lost_step);
+    expect_unknown_outcome(remove_edge(edge));
+    expect_edge_time(edge, time_ms);
+    EXPECT_EQ(get_edge(edge), StoredEdge({time_ms, "value"}));
+    EXPECT_TRUE(remove_edge(edge).value());
+  }
+}
+
+TEST_P(EdgeProtocolTest, CompletesWriteWhenClusterTimeJumpsPastItsExpiry) {
+  for (Duration delay = 0ms; delay < 12ms; delay += 500us) {
+    PendingResult<bool> result;
+    start_add(result);
+    simulation.run_for(delay);
+    network.cluster_time_offset += 1min;
+    ASSERT_TRUE(wait_for_result(result).value());
+    expect_edge_time(edge, time_ms);
+    ASSERT_TRUE(remove_edge(edge).value());
+  }
+}
+
+TEST_P(EdgeProtocolTest, ForwardLinkLearnsOutcomeWithoutConfirmation) {
+  drop_requests(WriteStep::Confirm);
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_P(EdgeProtocolTest, ReadsWaitOnlyForIntentsThatCouldChangeThem) {
+  const ListId list = edge.get_forward_list();
+  EXPECT_TRUE(add_edge(make_edge(1, 3), time_ms + 1).value());
+  drop_requests(WriteStep::Commit);
+  PendingResult<bool> result;
+  start_add(result);
+  simulation.run_for(50ms);
+
+  EXPECT_TRUE(get_edge(make_edge(1, 3)).has_value());
+  EXPECT_EQ(scan_list(list, 10, LinkRange::from_times(time_ms + 1, max_time_ms)).size(), 1);
+  const auto read_page = [&](uint32_t limit) {
+    return call_service<Page>(&GraphService::read_page, PageRequest{list, {}, limit});
+  };
+  EXPECT_TRUE(read_page(1).value().remaining_range.has_value());
+  EXPECT_TRUE(absl::IsUnavailable(read_page(2).status()));
+  EXPECT_TRUE(
+      absl::IsUnavailable(call_service<uint64_t>(&GraphService::get_degree, list).status()));
+  EXPECT_FALSE(call_service<std::optional<EdgeValue>>(&GraphService::get_edge, edge).ok());
+}
+
+TEST_P(EdgeProtocolTest, RefusesWritesForStalledShardWithoutLoggingIntents) {
+  TestShard& reverse = find_owner(SectionKind::Reverse);
+  reverse.is_paused = true;
+  PendingResult<bool> result;
+  start_add(result);
+  simulation.run_for(300ms);
+  const EdgeId other{EdgeType{8}, edge.source, edge.target};
+  while (&find_shard(get_edge_key(other, 0, SectionKind::Index).view()) !=
+         &find_owner(SectionKind::Index)) {
+    merge_with_next(find_owner(SectionKind::Index));
+  }
+  EXPECT_TRUE(absl::IsUnavailable(add_edge(other, time_ms).status()));
+  EXPECT_EQ(get_degree(other.get_forward_list()), 0);
+
+  simulation.run_for(1s);
+  const Duration start = simulation.get_elapsed_time();
+  EXPECT_TRUE(absl::IsUnavailable(add_edge(other, time_ms).status()));
+  EXPECT_LT(simulation.get_elapsed_time() - start, 20ms);
+
+  reverse.is_paused = false;
+  reverse.wake_reads();
+  simulation.run_for(200ms);
+  expect_edge_time(edge, std::nullopt);
+  EXPECT_TRUE(add_edge(other, time_ms).value());
+}
+
+TEST_P(EdgeProtocolTest, IdleShardsDropIntentsAndOutcomes) {
+  const size_t empty_size_bytes = find_owner(SectionKind::Index).machine->save_state().size();
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  simulation.run_for(7s);
+  for (TestShard* shard : list_shards())
+    EXPECT_EQ(shard->machine->save_state().size(), empty_size_bytes);
+}
+
+TEST_P(EdgeProtocolTest, RepairRestoresLostLinksAndRemovesStaleOnes) {
+  const Section reverse(edge.get_reverse_list());
+  const Section forward(edge.get_forward_list());
+  EXPECT_TRUE(add_edge(edge, 5).value());
+  const std::string stale_list(data.find(reverse.get_start_key()).value());
+  EXPECT_TRUE(remove_edge(edge).value());
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+
+  data.put(reverse.get_start_key(), stale_list);
+  repair_edge(5);
+  repair_edge(time_ms);
+  expect_edge_time(edge, time_ms);
+
+  data.put(forward.get_start_key(), {});
+  data.put(forward.get_sibling(SectionKind::Index).get_start_key(), {});
+  repair_edge(time_ms);
+  expect_edge_time(edge, time_ms);
+}
+
+}  // namespace
+}  // namespace hivegraph::graph

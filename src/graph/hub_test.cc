@@ -1,0 +1,195 @@
+#include <set>
+
+#include "graph/testing/graph_fixture.h"
+
+namespace hivegraph::graph {
+namespace {
+
+class HubTest : public GraphFixture, public testing::WithParamInterface<Direction> {
+ protected:
+  static constexpr size_t link_count = 200;
+
+  // Ten links share each time.
+  void SetUp() override {
+    for (uint64_t index = link_count; index > 0; --index)
+      links.push_back({index / 10, VertexId{index}});
+    for (size_t end = link_count; end > 0; end -= 40) {
+      ASSERT_EQ(add_links(std::span(links).subspan(end - 40, 40)), 40);
+      do simulation.run_for(300ms);
+      while (apply_requested_splits());
+    }
+  }
+
+  uint64_t add_links(std::span<const Link> added) {
+    std::vector<BulkEdge> edges;
+    for (const Link link : added) {
+      const EdgeId edge = get_list_edge(hub, link.neighbor);
+      edges.push_back({edge.source, edge.target, link.time_ms});
+    }
+    return call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value();
+  }
+
+  void remove_newest_links(size_t count) {
+    for (; count > 0; --count, links.erase(links.begin())) {
+      ASSERT_TRUE(remove_edge(get_list_edge(hub, links.front().neighbor)).value());
+    }
+  }
+
+  std::vector<SubPartition> locate_hub() {
+    return call_service<std::vector<SubPartition>>(&GraphService::locate_list, hub).value();
+  }
+
+  const ListId hub{test_type, GetParam(), VertexId{1000}};
+  std::vector<Link> links;  // Newest first.
+};
+
+INSTANTIATE_TEST_SUITE_P(Directions, HubTest, testing::Values(Direction::Out, Direction::In));
+
+TEST_P(HubTest, SplitsIntoBoundedSubPartitions) {
+  uint64_t total_count = 0;
+  for (const SubPartition& part : locate_hub()) {
+    EXPECT_LE(part.link_count, small_options.split_link_count);
+    EXPECT_THAT(part.replicas, testing::ElementsAre(part.leader));
+    total_count += part.link_count;
+  }
+  EXPECT_EQ(total_count, link_count);
+  EXPECT_EQ(get_degree(hub), link_count);
+}
+
+TEST_P(HubTest, PagesAcrossSubPartitionsWithAnyLimit) {
+  for (const uint32_t limit : {1, 3, 20, 199, 200, 10'000}) {
+    evict_keys();
+    EXPECT_EQ(scan_list(hub, limit), links);
+  }
+  std::erase_if(links, [](Link link) { return link.time_ms < 3 || link.time_ms > 11; });
+  EXPECT_EQ(scan_list(hub, 7, LinkRange::from_times(3, 11)), links);
+}
+
+TEST_P(HubTest, ChecksNeighborsInOrder) {
+  const std::vector neighbors{VertexId{0}, VertexId{1}, VertexId{201}, VertexId{200}, VertexId{1}};
+  const auto check_result = [](const auto& result) {
+    EXPECT_THAT(std::vector(result.value().begin(), result->end()),
+                testing::ElementsAre(0, 1, 0, 1, 1));
+  };
+  visit_result(check_result, &GraphService::check_edges, hub, neighbors);
+}
+
+TEST_P(HubTest, BulkAddKeepsFirstOfDuplicates) {
+  const std::vector<Link> added{{90, VertexId{500}}, {91, VertexId{500}}, {92, VertexId{1}}};
+  EXPECT_EQ(add_links(added), 1);
+  links.insert(links.begin(), added.front());
+  EXPECT_EQ(scan_list(hub), links);
+}
+
+TEST_P(HubTest, ScanRangesTileListWithSimilarSizes) {
+  for (const uint32_t range_count : {1, 5, 1024}) {
+    const auto ranges =
+        call_service<std::vector<LinkRange>>(&GraphService::get_scan_ranges, hub, range_count)
+            .value();
+    EXPECT_LE(ranges.size(), range_count);
+    std::vector<Link> scanned;
+    for (const LinkRange& range : ranges) {
+      const std::vector<Link> part = scan_list(hub, 100, range);
+      EXPECT_LE(part.size(), link_count / range_count + small_options.max_block_link_count);
+      scanned.insert(scanned.end(), part.begin(), part.end());
+    }
+    EXPECT_EQ(scanned, links);
+  }
+}
+
+TEST_P(HubTest, PageWithPropertiesStopsAtSizeLimitAndContinues) {
+  const auto make_properties = [](Link link) {
+    return std::string(max_properties_size_bytes, static_cast<char>(link.neighbor));
+  };
+  links.resize(70);
+  for (const Link link : links) {
+    ASSERT_FALSE(add_edge(get_list_edge(hub, link.neighbor), 0, make_properties(link)).value());
+  }
+  const auto check_page = [&](const absl::StatusOr<Page>& page) {
+    ASSERT_EQ(page.value().size(), max_page_properties_size_bytes / max_properties_size_bytes);
+    for (size_t index = 0; index < page->size(); ++index) {
+      EXPECT_EQ(page->get_link(index), links[index]);
+      EXPECT_TRUE(page->properties[index] == make_properties(links[index]));
+    }
+    EXPECT_EQ(page->remaining_range, LinkRange{.newest = links[page->size()]});
+  };
+  visit_result(check_page, &GraphService::read_page, PageRequest{hub, {}, 100, true});
+}
+
+TEST_P(HubTest, PagesAcrossEmptyPartsWhichThenMerge) {
+  remove_newest_links(link_count - 3);
+  EXPECT_EQ(scan_list(hub, 2), links);
+  const auto can_merge = [](const TestShard* shard) {
+    return shard->machine->get_merge_limit_bytes(1) > 0;
+  };
+  while (list_shards().size() > 1 && can_merge(list_shards()[0]) && can_merge(list_shards()[1])) {
+    merge_with_next(*list_shards()[0]);
+  }
+  EXPECT_EQ(locate_hub().size(), 1);
+  EXPECT_EQ(scan_list(hub, 2), links);
+}
+
+TEST_P(HubTest, FullSubPartitionsDoNotMerge) {
+  const Key key = Section(hub).get_position_key(links[link_count / 2]);
+  EXPECT_EQ(find_shard(key.view()).machine->get_merge_limit_bytes(mebibyte), 0);
+}
+
+TEST_P(HubTest, SplitPolicyCutsOnlyLargeLists) {
+  const auto choose_split_key = [&](const Key& key) {
+    return find_shard(key.view()).machine->choose_split_key(key.view());
+  };
+  const Key hub_key = Section(hub).get_position_key(links[link_count / 2]);
+  EXPECT_EQ(choose_split_key(hub_key), hub_key.view());
+  ASSERT_TRUE(add_edge(make_edge(2000, 2001), 1).value());
+  const Key small_key = get_edge_key(make_edge(2000, 2001), 1, SectionKind::Forward);
+  EXPECT_EQ(choose_split_key(small_key),
+            Section::from_key(small_key.view()).get_sibling(SectionKind::Index).get_start_key());
+}
+
+TEST_P(HubTest, DegreeCountsNoLinkTwiceWhenPartsMergeDuringRead) {
+  TestShard& first = find_shard(Section(hub).get_start_key());
+  find_shard(first.route.descriptor.range.end).is_paused = true;
+  PendingResult<uint64_t> degree;
+  get_service(0).get_degree(hub, get_deadline(), store_result(degree));
+  simulation.run_for(50ms);
+  merge_with_next(first);
+  EXPECT_EQ(wait_for_result(degree).value(), link_count);
+}
+
+TEST_P(HubTest, ReusesDegreeForLimitedTime) {
+  size_t request_count = 0;
+  request_filter = [&](const kv::ReceivedRequest&) { return ++request_count > 0; };
+  const auto read_degree = [&] {
+    PendingResult<uint64_t> degree;
+    get_service(0).get_degree(hub, get_deadline(), store_result(degree));
+    return wait_for_result(degree).value();
+  };
+  EXPECT_EQ(read_degree(), link_count);
+  request_count = 0;
+  EXPECT_EQ(read_degree(), link_count);
+  EXPECT_EQ(request_count, 0);
+  remove_newest_links(1);
+  simulation.run_for(small_options.degree_reuse_duration);
+  EXPECT_EQ(read_degree(), link_count - 1);
+}
+
+TEST_P(HubTest, ListsEachVertexOnceAlthoughNewestPartIsEmpty) {
+  remove_newest_links(30);
+  for (const Direction direction : {Direction::Out, Direction::In}) {
+    std::multiset<VertexId> listed;
+    for (uint32_t partition_index = 0; partition_index < 3; ++partition_index) {
+      VertexPageRequest request{test_type, direction, 0, 9, partition_index, 3};
+      do {
+        const auto page = call_service<VertexPage>(&GraphService::list_vertices, request).value();
+        listed.insert(page.vertices.begin(), page.vertices.end());
+        request.cursor = page.next_cursor;
+      } while (request.cursor != 0);
+    }
+    std::multiset<VertexId> neighbors;
+    for (const Link link : links) neighbors.insert(link.neighbor);
+    EXPECT_EQ(listed, direction == hub.direction ? std::multiset{hub.vertex} : neighbors);
+  }
+}
+
+}  // namespace
+}  // namespace hivegraph::graph

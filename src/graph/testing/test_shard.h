@@ -1,0 +1,129 @@
+#pragma once
+
+#include <deque>
+#include <list>
+#include <optional>
+#include <string>
+
+#include "graph/testing/test_storage.h"
+#include "kv/protocol.h"
+
+namespace hivegraph::graph {
+
+// The leader of a shard without followers, whose log is a queue that applies every millisecond.
+class TestShard final : public kv::Shard {
+ public:
+  TestShard(TestStorage& storage, Reactor& reactor, rpc::Endpoint& endpoint,
+            kv::Route initial_route, const kv::StateMachineFactory& factory)
+      : route(std::move(initial_route)),
+        storage_(storage),
+        reactor_(reactor),
+        endpoint_(endpoint),
+        timer_(reactor.create_timer([this] { process_queues(); })) {
+    machine = factory(*this);
+  }
+
+  void receive_request(rpc::Address source, std::string_view message) {
+    requests_.push_back({source, std::string(message)});
+    wake_reads();
+  }
+
+  // Drops the requests, and the commands that have not applied.
+  void stop_serving() {
+    machine->stop_serving();
+    requests_.clear();
+    log_.clear();
+    scans_.clear();
+  }
+
+  Reactor& get_reactor() override { return reactor_; }
+  const kv::ShardDescriptor& get_descriptor() const override { return route.descriptor; }
+  kv::ShardData& get_data() override { return storage_.data; }
+  ClusterTime get_shard_time() const override { return shard_time; }
+  raft::Index get_applying_index() const override { return applied_index_ + 1; }
+
+  void propose_command(std::string_view command, const kv::Responder* responder) override {
+    log_.push_back({std::string(command), endpoint_.get_cluster_time()});
+    if (responder != nullptr) log_.back().responder = *responder;
+    wake_reads();
+  }
+  char* allocate_reply(const kv::Responder& responder, size_t size_bytes) override {
+    return kv::allocate_reply(endpoint_, responder, size_bytes);
+  }
+  void send_error(const kv::Responder& responder, const absl::Status& error) override {
+    kv::send_error(endpoint_, responder, error);
+  }
+  void wake_reads() override {
+    if (!timer_->is_scheduled()) timer_->schedule_after(1ms);
+  }
+  void scan_keys(kv::ScanOptions options, Callback<kv::ScanResult> on_scanned) override {
+    scans_.emplace_back(std::move(options), std::move(on_scanned));
+    wake_reads();
+  }
+  void request_split(std::string_view key) override { requested_split_key = key; }
+
+  kv::Route route;
+  ClusterTime shard_time;
+  std::unique_ptr<kv::StateMachine> machine;
+  bool is_paused = false;  // Call wake_reads() after clearing it.
+  std::string requested_split_key;
+
+ private:
+  struct Entry {
+    std::string command;
+    ClusterTime stamp;
+    std::optional<kv::Responder> responder;
+  };
+  struct QueuedRequest {
+    rpc::Address source;
+    std::string message;
+    raft::Index read_index = 0;
+  };
+
+  void process_queues() {
+    if (is_paused) return;
+    for (; !log_.empty(); log_.pop_front(), ++applied_index_) {
+      const auto& [command, stamp, responder] = log_.front();
+      shard_time = std::max(shard_time, stamp);
+      if (machine->apply_command(command, responder ? &*responder : nullptr) != kv::Progress::Done)
+        break;
+    }
+    for (auto& [options, on_scanned] : std::exchange(scans_, {})) on_scanned(run_scan(options));
+    requests_.remove_if([this](QueuedRequest& request) { return execute_request(request); });
+    if (!log_.empty() || !requests_.empty()) wake_reads();
+  }
+
+  bool execute_request(QueuedRequest& queued) {
+    kv::ReceivedRequest received = kv::parse_request(queued.source, queued.message, {});
+    if (received.kind == kv::RequestKind::Write) {
+      machine->receive_write(received.request);
+      return true;
+    }
+    if (queued.read_index == 0) queued.read_index = applied_index_;
+    received.request.read_index = queued.read_index;
+    return machine->execute_read(received.request) == kv::Progress::Done;
+  }
+
+  kv::ScanResult run_scan(const kv::ScanOptions& options) {
+    kv::ScanResult result{.next_key = std::min(options.range.end, route.descriptor.range.end)};
+    for (const auto& [key, value] : storage_.read_rows({options.range.start, result.next_key})) {
+      if (result.rows.size() == options.max_row_count) {
+        result.next_key = key;
+        break;
+      }
+      if (options.key_filter(key)) result.rows.emplace_back(key, "");
+    }
+    return result;
+  }
+
+  TestStorage& storage_;
+  Reactor& reactor_;
+  rpc::Endpoint& endpoint_;
+  std::unique_ptr<Timer> timer_;
+  raft::Index applied_index_ = 1;
+  std::deque<Entry> log_;
+  std::list<QueuedRequest> requests_;
+  std::vector<std::pair<kv::ScanOptions, Callback<kv::ScanResult>>> scans_;
+};
+
+}  // namespace hivegraph::graph
