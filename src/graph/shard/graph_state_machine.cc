@@ -40,7 +40,9 @@ kv::Progress GraphStateMachine::apply_command(std::string_view command,
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  absl::Cord output(encode(SavedState{state_.last_version, state_.intents.save_snapshot()}));
+  const std::string record =
+      encode(SavedState{state_.last_version, state_.intents.save_snapshot()});
+  absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
 }

@@ -97,8 +97,9 @@ void OutcomeTable::save_to(absl::Cord& output) {
   for (auto& [end, generation] : generations_) {
     generation.is_shared = true;
     const Slots& slots = *generation.slots;
-    output.Append(
-        std::string(view_bytes(GenerationHeader{end, generation.outcome_count, slots.size()})));
+    const std::string header(
+        view_bytes(GenerationHeader{end, generation.outcome_count, slots.size()}));
+    output.Append(header);
     output.Append(absl::MakeCordFromExternal(
         {reinterpret_cast<const char*>(slots.data()), slots.size() * sizeof(Slot)},
         [owner = generation.slots] {}));
