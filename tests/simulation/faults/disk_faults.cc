@@ -1,0 +1,66 @@
+#include "base/logging.h"
+#include "simulation/faults/fault.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+// Stops `node` so that its disk can lose data. Returns false if the budget does not allow that.
+bool prepare_disk_loss(FaultContext& context, SimulatedNode& node) {
+  if (context.disk_loss_budget == 0) return false;
+  --context.disk_loss_budget;
+  log_info("the disk of {} loses data", node.get_host());
+  node.crash_process();
+  return true;
+}
+
+Task<> slow_disk(FaultContext& context, SimulatedNode& node) {
+  SimulatedDisk& disk = node.get_machine().disk;
+  disk.set_latency({1ms, draw_choice<Duration>(context.cluster, {20ms, 300ms})});
+  co_await context.wait_for_fault_end();
+  disk.set_latency({100us, 1ms});
+}
+
+Task<> stall_disk(FaultContext& context, SimulatedNode& node) {
+  node.get_machine().disk.set_stalled(true);
+  co_await context.wait_for_fault_end();
+  node.get_machine().disk.set_stalled(false);
+}
+
+Task<> fill_disk(FaultContext& context, SimulatedNode& node) {
+  node.get_machine().disk.set_full(true);
+  co_await context.wait_for_fault_end();
+  node.get_machine().disk.set_full(false);
+}
+
+Task<> wipe_disk(FaultContext& context, SimulatedNode& node) {
+  if (!prepare_disk_loss(context, node)) co_return;
+  node.get_machine().disk.wipe_files();
+  co_await crash_node(context, node);
+}
+
+Task<> restore_old_copy(FaultContext& context, SimulatedNode& node) {
+  const DiskImage image = node.get_machine().disk.copy_image();
+  co_await context.wait_for_fault_end();
+  if (!prepare_disk_loss(context, node)) co_return;
+  node.get_machine().disk.restore_image(image, RestoreLevel::File);
+  co_await crash_node(context, node);
+}
+
+Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
+  if (!prepare_disk_loss(context, node)) co_return;
+  ++context.corrupted_disk_count;
+  node.get_machine().disk.corrupt_file(SimulatedNode::data_directory);
+  co_await crash_node(context, node);
+}
+
+}  // namespace
+
+std::span<const Fault> get_disk_faults() {
+  static constexpr Fault faults[] = {
+      {"slow disk", slow_disk},  {"stalled disk", stall_disk},        {"full disk", fill_disk},
+      {"empty disk", wipe_disk}, {"old disk copy", restore_old_copy}, {"corrupt disk", corrupt_disk},
+  };
+  return faults;
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,61 @@
+#include "simulation/seed_runner.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "base/logging.h"
+#include "simulation/checkers/cluster_checks.h"
+#include "simulation/faults/fault_injector.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+Task<> initialize_cluster(SimulatedCluster& cluster) {
+  Services& services = cluster.draw_node().draw_services();
+  absl::Status status = absl::UnavailableError("");
+  while (absl::IsUnavailable(status) && cluster.get_elapsed_time() < 30s) {
+    co_await cluster.sleep_for({0ms, 500ms});
+    status = co_await await_callback<absl::Status>([&](auto on_done) {
+      services.reactor.post([&, on_done = std::move(on_done)]() mutable {
+        services.administration.initialize_cluster(cluster.get_scenario().replication_factor, std::move(on_done));
+      });
+    });
+  }
+  HIVEGRAPH_CHECK(status.ok(), "the cluster cannot be initialized: {}", status.ToString());
+}
+
+Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+  co_await initialize_cluster(cluster);
+  co_await wait_for_repair(cluster);
+  co_await workload.load_graph();
+  cluster.set_short_timeouts(true);
+  for (uint64_t round_count = 1 + cluster.draw_below(2); round_count > 0; --round_count) {
+    co_await injector.inject_faults(cluster.draw_delay({2s, 10s}));
+    log_info("all faults have ended");
+    co_await workload.generate_load(500ms);
+    co_await wait_for_repair(cluster);
+    log_info("the cluster is repaired");
+  }
+  cluster.set_short_timeouts(false);
+  co_await workload.wait_until_idle();
+  co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
+  co_await check_settled_state(cluster, workload);
+  co_await check_writes_succeed(cluster, workload);
+  check_histories(workload);
+  co_await check_replica_checksums(cluster);
+}
+
+}  // namespace
+
+std::string run_seed(uint64_t seed) {
+  SimulatedCluster cluster(seed);
+  set_log_prefix([&] { return fmt::format("seed {} at {:.6f}: ", seed, cluster.get_elapsed_time() / 1.0s); });
+  const absl::Cleanup remove_prefix = [] { set_log_prefix(nullptr); };
+  Workload workload(cluster);
+  FaultInjector injector(cluster, workload);
+  cluster.run_task(run_phases(cluster, workload, injector));
+  return fmt::format("seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed, fingerprint {:016x}",
+      seed, cluster.list_nodes().size(), cluster.get_elapsed_time() / 1.0s, injector.get_fault_count(),
+      cluster.get_success_count(), cluster.get_failure_count(), cluster.generate_random());
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <optional>
+
+#include "runtime/task.h"
+#include "simulation/simulated_node.h"
+
+namespace hivegraph::simulation {
+
+// A request as its client saw it. Times are those of the scheduler.
+template <typename T>
+struct Outcome {
+  absl::StatusOr<T> result = absl::UnavailableError("no node received the request");
+  Duration start_time{};  // When a node began to execute it.
+  Duration end_time{};
+};
+
+// The nodes of one seed, and the access of clients to them. Client tasks run outside every node, so
+// they survive crashes.
+class SimulatedCluster : public Simulation {
+ public:
+  template <typename T>
+  using Request = std::function<void(Services&, MonotonicTime /*deadline*/,
+                                     Callback<absl::StatusOr<T>> /*on_done*/)>;
+
+  explicit SimulatedCluster(uint64_t seed);
+
+  const Scenario& get_scenario() const { return scenario_; }
+  SimulatedNode& add_node();
+  // These two exclude retired nodes.
+  std::vector<SimulatedNode*> list_nodes();
+  SimulatedNode& draw_node();
+  // Returns null if no machine has the identity `id` any more.
+  SimulatedNode* find_node(NodeId id);
+
+  Task<> sleep_for(DelayRange duration);
+  // Advances the simulation until `task` has finished.
+  void run_task(Task<> task);
+
+  // Runs `request` on a random reactor of a random serving node. The result is Unknown if the node
+  // stops before it answers. Checks that a node answers a request once.
+  template <typename T>
+  Task<Outcome<T>> send_request(Request<T> request, Duration timeout = 5s);
+
+  // For a linearizable read or write. Checks that it does not succeed within
+  // an interval that set_majority_lost() has marked.
+  template <typename T>
+  Task<Outcome<T>> send_data_request(Request<T> request);
+  void set_majority_lost(bool is_lost);
+  // Gives some data requests a timeout that can expire even without a fault.
+  void set_short_timeouts(bool is_enabled) { has_short_timeouts_ = is_enabled; }
+
+  Task<absl::StatusOr<cluster::ClusterStatus>> fetch_status();
+
+  uint64_t get_success_count() const { return success_count_; }
+  uint64_t get_failure_count() const { return failure_count_; }
+  const absl::Status& get_last_error() const { return last_error_; }
+
+ private:
+  Services* draw_serving_reactor();
+  void record_data_outcome(const absl::Status& status, Duration start_time);
+
+  Scenario scenario_;
+  std::deque<SimulatedNode> nodes_;
+  std::optional<Duration> majority_loss_time_;
+  bool has_short_timeouts_ = false;
+  uint64_t success_count_ = 0;
+  uint64_t failure_count_ = 0;
+  absl::Status last_error_;
+};
+
+template <typename T>
+Task<Outcome<T>> SimulatedCluster::send_request(Request<T> request, Duration timeout) {
+  Outcome<T> outcome;
+  co_await await_callback([&](auto resume) {
+    // The client resumes when the node releases this pointer, by answering or by stopping.
+    auto on_released = [this, resume = std::move(resume)](Outcome<T>* released) mutable {
+      released->end_time = get_elapsed_time();
+      schedule_after(10us, std::move(resume));
+    };
+    std::unique_ptr<Outcome<T>, decltype(on_released)> pending(&outcome, std::move(on_released));
+    Services* services = draw_serving_reactor();
+    if (services == nullptr) return;
+    services->reactor.post([&, services, pending = std::move(pending)]() mutable {
+      pending->start_time = get_elapsed_time();
+      pending->result = absl::UnknownError("the node stopped before it answered");
+      request(*services, services->reactor.get_time() + timeout,
+              [pending = std::move(pending)](absl::StatusOr<T> result) mutable {
+                HIVEGRAPH_CHECK(pending != nullptr, "a request was answered twice");
+                pending->result = std::move(result);
+                pending.reset();
+              });
+    });
+  });
+  co_return outcome;
+}
+
+template <typename T>
+Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request) {
+  const Duration timeout = has_short_timeouts_ && draw_boolean(0.3) ? draw_choice<Duration>(*this, {2ms, 100ms, 1s, 1s}) : 5s;
+  Outcome<T> outcome = co_await send_request<T>(std::move(request), timeout);
+  record_data_outcome(outcome.result.status(), outcome.start_time);
+  co_return outcome;
+}
+
+// Returns a completion that passes an error, or else the result of `convert`, to `on_done`.
+template <typename T, typename Convert>
+auto convert_result(Callback<absl::StatusOr<T>> on_done, Convert convert) {
+  return [on_done = std::move(on_done), convert](const auto& result) mutable {
+    on_done(result.ok() ? absl::StatusOr<T>(convert(*result)) : result.status());
+  };
+}
+
+}  // namespace hivegraph::simulation

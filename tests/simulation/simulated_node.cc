@@ -1,0 +1,101 @@
+#include "simulation/simulated_node.h"
+
+#include "base/logging.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+std::string format_peer_address(const std::string& host) { return host + ":7500"; }
+
+}  // namespace
+
+SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario)
+    : machine_(machine), scenario_(scenario) {
+  start_process();
+}
+
+std::string SimulatedNode::get_peer_address() const { return format_peer_address(get_host()); }
+
+cluster::NodeOptions SimulatedNode::make_options() {
+  cluster::NodeOptions options = scenario_.node_options;
+  options.data_directory = data_directory;
+  options.peer_listen_address = options.peer_address = get_peer_address();
+  options.client_address = get_host() + ":7400";
+  options.failure_domain = get_host();
+  for (size_t index = 0; index < scenario_.node_count; ++index) {
+    options.join_addresses.push_back(format_peer_address(get_host_name(index)));
+  }
+  options.open_engine = [this](const std::string& directory) {
+    return open_memory_engine(machine_.disk, directory);
+  };
+  options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
+  options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+  options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
+                                                         graph::get_spread_group};
+  options.initial_names = {"follow"};
+  return options;
+}
+
+void SimulatedNode::start_process() {
+  if (runtime_ || is_retired_) return;
+  const size_t reactor_count = 1 + machine_.scheduler.draw_below(scenario_.max_reactor_count);
+  runtime_ = std::make_unique<SimulatedRuntime>(machine_, reactor_count);
+  runtime_->set_stop_handler([this](const absl::Status& reason) { on_stopped(reason); });
+  graph_node_ = std::make_unique<graph::GraphNode>(reactor_count, scenario_.graph_options);
+  auto node = cluster::open_node(*runtime_, make_options());
+  if (!node.ok()) {
+    HIVEGRAPH_CHECK(absl::IsResourceExhausted(node.status()), "{} cannot start: {}", get_host(),
+                    node.status().ToString());
+    on_stopped(node.status());
+    return;
+  }
+  node_ = *std::move(node);
+  id_ = node_->get_id();
+  log_info("{} started as node {} with {} reactors", get_host(), id_, reactor_count);
+  for (size_t index = 0; index < reactor_count; ++index) {
+    Reactor& reactor = runtime_->get_reactor(index);
+    kv::Router& router = node_->get_router(index);
+    rpc::Endpoint& endpoint = node_->get_endpoint(index);
+    services_.push_back({reactor, router, node_->get_administration(index),
+                         graph_node_->create_service(reactor, router, endpoint),
+                         kv::KeyValueService(reactor, endpoint, router)});
+  }
+}
+
+void SimulatedNode::crash_process(const CrashOptions& options) {
+  machine_.scheduler.cancel_event(restart_event_);
+  if (!runtime_) return;
+  runtime_->crash(options);
+  services_.clear();
+  node_.reset();
+  graph_node_.reset();
+  runtime_.reset();
+}
+
+void SimulatedNode::shut_down_process() {
+  if (node_) node_->shut_down();
+}
+
+void SimulatedNode::set_paused(bool is_paused) {
+  if (!runtime_) return;
+  if (is_paused) {
+    runtime_->pause();
+  } else {
+    runtime_->resume();
+  }
+}
+
+void SimulatedNode::retire_machine() {
+  is_retired_ = true;
+  crash_process();
+}
+
+void SimulatedNode::on_stopped(const absl::Status& reason) {
+  log_info("{} stopped: {}", get_host(), reason.ToString());
+  crash_process();
+  Scheduler& scheduler = machine_.scheduler;
+  restart_event_ =
+      scheduler.schedule_after(scheduler.draw_delay({1ms, 1s}), [this] { start_process(); });
+}
+
+}  // namespace hivegraph::simulation

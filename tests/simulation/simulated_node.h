@@ -1,0 +1,67 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/node.h"
+#include "graph/graph_node.h"
+#include "kv/key_value_service.h"
+#include "simulated_runtime/simulation.h"
+#include "simulation/scenario.h"
+
+namespace hivegraph::simulation {
+
+// What a request can use on the reactor that received it.
+struct Services {
+  Reactor& reactor;
+  kv::Router& router;
+  cluster::Administration& administration;
+  graph::GraphService& graph;
+  kv::KeyValueService key_value;
+};
+
+// A machine that runs every production layer below the server. A supervisor restarts a process
+// that stops by itself.
+class SimulatedNode {
+ public:
+  static constexpr const char* data_directory = "/data";
+  static std::string get_host_name(size_t index) { return fmt::format("node{}", index); }
+
+  SimulatedNode(Machine& machine, const Scenario& scenario);
+  ~SimulatedNode() { crash_process(); }
+
+  Machine& get_machine() { return machine_; }
+  const std::string& get_host() const { return machine_.host; }
+  std::string get_peer_address() const;
+  NodeId get_id() const { return id_; }  // Of the last process.
+  bool is_serving() const { return node_ && node_->is_serving(); }
+  bool is_retired() const { return is_retired_; }
+
+  // These two require a running process.
+  SimulatedRuntime& get_runtime() { return *runtime_; }
+  Services& draw_services() { return draw_element(machine_.scheduler, services_); }
+
+  // Each of these has no effect if the process is already in the resulting state.
+  void start_process();
+  void crash_process(const CrashOptions& options = {});
+  void shut_down_process();
+  void set_paused(bool is_paused);
+  // Stops the process for good.
+  void retire_machine();
+
+ private:
+  cluster::NodeOptions make_options();
+  void on_stopped(const absl::Status& reason);
+
+  Machine& machine_;
+  const Scenario& scenario_;
+  NodeId id_{};
+  bool is_retired_ = false;
+  EventId restart_event_;
+  std::unique_ptr<SimulatedRuntime> runtime_;
+  std::unique_ptr<graph::GraphNode> graph_node_;
+  std::unique_ptr<cluster::Node> node_;
+  std::vector<Services> services_;
+};
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,54 @@
+#include "simulation/workloads/graph_model.h"
+
+#include <array>
+
+#include "simulation/scenario.h"
+
+namespace hivegraph::simulation {
+
+std::string format_list(const graph::ListId& list) {
+  return fmt::format("{} {}", list.direction == graph::Direction::Out ? "OUT" : "IN", list.vertex);
+}
+
+GraphModel::GraphModel(Scheduler& scheduler)
+    : scheduler_(scheduler),
+      time_count_(draw_choice<uint64_t>(scheduler, {3, 1'000'000, 1'000'000})) {
+  const auto draw_vertex = [&] { return graph::VertexId{scheduler.generate_random()}; };
+  const graph::VertexId reverse_hub = draw_vertex();
+  const graph::VertexId forward_hub = draw_vertex();
+  const std::array clique = {reverse_hub, forward_hub, graph::VertexId{}, graph::max_vertex_id};
+  for (const graph::VertexId source : clique) {
+    for (const graph::VertexId target : clique) add_edge(source, target);
+  }
+  for (int count = draw_choice(scheduler, {20, 60, 120}); count > 0; --count) {
+    const graph::VertexId neighbor = draw_vertex();
+    add_edge(neighbor, reverse_hub);
+    add_edge(forward_hub, neighbor);
+  }
+  for (int count = draw_choice(scheduler, {6, 20}); count > 0; --count) {
+    contended_edges_.push_back(&draw_element(scheduler, edges_));
+  }
+}
+
+TrackedEdge& GraphModel::draw_edge() {
+  if (last_edge_ == nullptr || scheduler_.draw_boolean(0.6)) {
+    last_edge_ = scheduler_.draw_boolean(0.7) ? draw_element(scheduler_, contended_edges_)
+                                              : &draw_element(scheduler_, edges_);
+  }
+  return *last_edge_;
+}
+
+const TrackedList& GraphModel::draw_list_of(const TrackedEdge& edge) {
+  return lists_.at(draw_choice(scheduler_, {edge.id.get_forward_list(), edge.id.get_reverse_list()}));
+}
+
+void GraphModel::add_edge(graph::VertexId source, graph::VertexId target) {
+  TrackedEdge& edge = edges_.emplace_back(graph::EdgeId{.source = source, .target = target});
+  for (const auto& [list, neighbor] : {std::pair(edge.id.get_forward_list(), target),
+                                       std::pair(edge.id.get_reverse_list(), source)}) {
+    lists_[list].id = list;
+    lists_[list].edges[neighbor] = &edge;
+  }
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "graph/types.h"
+#include "simulated_runtime/scheduler.h"
+#include "simulation/checkers/linearizability.h"
+
+namespace hivegraph::simulation {
+
+struct TrackedEdge {
+  graph::EdgeId id;
+  History history;  // Of both directions.
+};
+
+struct TrackedList {
+  graph::ListId id;
+  std::map<graph::VertexId, TrackedEdge*> edges;  // By neighbor.
+};
+
+std::string format_list(const graph::ListId& list);
+
+// The fixed set of edges that clients use: those of a reverse hub, a forward hub and a small clique
+// that includes both hubs. No other edge ever exists.
+class GraphModel {
+ public:
+  explicit GraphModel(Scheduler& scheduler);
+
+  std::deque<TrackedEdge>& get_edges() { return edges_; }
+  const std::map<graph::ListId, TrackedList>& get_lists() const { return lists_; }
+
+  // Mostly returns one of a few contended edges, and often the same one as the last call.
+  TrackedEdge& draw_edge();
+  const TrackedList& draw_list_of(const TrackedEdge& edge);
+  // Returns a time anywhere in a list. Some seeds use so few that most links share theirs.
+  uint64_t draw_time() { return 1 + scheduler_.draw_below(time_count_); }
+
+ private:
+  void add_edge(graph::VertexId source, graph::VertexId target);
+
+  Scheduler& scheduler_;
+  uint64_t time_count_;
+  std::deque<TrackedEdge> edges_;
+  std::map<graph::ListId, TrackedList> lists_;
+  std::vector<TrackedEdge*> contended_edges_;
+  TrackedEdge* last_edge_ = nullptr;
+};
+
+}  // namespace hivegraph::simulation

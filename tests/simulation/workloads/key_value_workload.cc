@@ -1,0 +1,71 @@
+#include "simulation/workloads/key_value_workload.h"
+
+#include "simulation/workloads/payload.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+using enum kv::KeyValueOperation;
+
+Operation describe_write(const kv::KeyValueWrite& write, bool is_applied) {
+  Operation operation{.name = "put"};
+  if (write.operation == PutIfAbsent) {
+    operation = {"put if absent", expect_presence(!is_applied)};
+  } else if (write.operation == CompareAndSwap) {
+    operation = {"compare and swap", expect_value(parse_payload(write.expected_value), is_applied)};
+  } else if (write.operation == Delete) {
+    operation = {"delete", expect_presence(is_applied)};
+  }
+  if (is_applied) operation.new_value = parse_payload(write.value);
+  return operation;
+}
+
+}  // namespace
+
+KeyValueWorkload::KeyValueWorkload(SimulatedCluster& cluster) : cluster_(cluster) {
+  constexpr int key_count = 12;
+  for (int index = 0; index < key_count; ++index) keys_.push_back({fmt::format("key{:02}", index)});
+}
+
+Task<> KeyValueWorkload::write_key(TrackedKey& key) {
+  const auto operation = draw_choice(cluster_, {Put, PutIfAbsent, CompareAndSwap, Delete});
+  const uint64_t number = operation == Delete ? absent_value : draw_payload_number(cluster_);
+  const std::string value = format_payload(number);
+  const std::string expected_value = format_payload(key.last_written_value);
+  const kv::KeyValueWrite write{operation, key.name, value, expected_value};
+  const auto outcome = co_await cluster_.send_data_request<bool>(
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.key_value.write_value(write, deadline, std::move(on_done));
+      });
+  key.history.record_outcome(outcome, describe_write(write, outcome.result.value_or(true)));
+  if (outcome.result.value_or(false) && operation != Delete) key.last_written_value = number;
+}
+
+Task<> KeyValueWorkload::read_key(TrackedKey& key) {
+  const auto outcome = co_await cluster_.send_data_request<uint64_t>(
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.key_value.get_value(key.name, deadline,
+                                     convert_result(std::move(on_done), [](const auto& value) {
+                                       return parse_payload(value.value_or(""));
+                                     }));
+      });
+  if (!outcome.result.ok()) co_return;
+  key.history.record_outcome(outcome, {"get", expect_value(*outcome.result)});
+}
+
+Task<> KeyValueWorkload::scan_keys() {
+  const auto outcome = co_await cluster_.send_data_request<kv::KeyValueService::Rows>(
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.key_value.scan_range("", "", keys_.size() + 1, deadline, std::move(on_done));
+      });
+  if (!outcome.result.ok()) co_return;
+  auto row = outcome.result->begin();
+  for (TrackedKey& key : keys_) {
+    const bool is_present = row != outcome.result->end() && row->first == key.name;
+    const uint64_t value = is_present ? parse_payload((row++)->second) : absent_value;
+    key.history.record_outcome(outcome, {"scan", expect_value(value)});
+  }
+  HIVEGRAPH_CHECK(row == outcome.result->end(), "key '{}' is repeated, out of order or unknown", row->first);
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,31 @@
+// Paged scans. A page is recorded in the history of every edge of its list: as present with its
+// time, or as not being in the interval that the page covers. The intervals of a scan tile the
+// list, so linearizable histories imply that it returned each stable edge exactly once.
+#pragma once
+
+#include <optional>
+
+#include "simulation/simulated_cluster.h"
+#include "simulation/workloads/graph_model.h"
+
+namespace hivegraph::simulation {
+
+struct ScanOptions {
+  graph::LinkRange range;
+  uint32_t page_limit = 100;
+  bool with_properties = false;
+  size_t max_request_count = 40;  // A failed page is requested again with the same cursor.
+  Duration max_page_delay{};
+};
+
+// Each page goes to a random node. Returns the number of links if the scan reached its end.
+Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const TrackedList& list,
+                                        ScanOptions options);
+
+// Returns a random sub-partition of `list`, or nullopt if it cannot be located.
+Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster, const TrackedList& list);
+
+// Checks that the ranges for a parallel scan tile the list, and scans one of them.
+Task<> scan_parallel_range(SimulatedCluster& cluster, const TrackedList& list);
+
+}  // namespace hivegraph::simulation

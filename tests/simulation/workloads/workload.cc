@@ -1,0 +1,74 @@
+#include "simulation/workloads/workload.h"
+
+#include "simulation/workloads/edge_workload.h"
+#include "simulation/workloads/scan_workload.h"
+
+namespace hivegraph::simulation {
+
+Task<> Workload::load_graph() {
+  std::vector<TrackedEdge*> edges;
+  for (TrackedEdge& edge : graph_.get_edges()) {
+    if (cluster_.draw_boolean(0.8)) edges.push_back(&edge);
+  }
+  co_await add_edges(cluster_, graph_, std::move(edges));
+}
+
+Task<> Workload::generate_load(Duration duration) {
+  const Duration end_time = cluster_.get_elapsed_time() + duration;
+  while (cluster_.get_elapsed_time() < end_time) {
+    co_await generate_burst(1 + cluster_.draw_below(8));
+    co_await cluster_.sleep_for({0ms, 60ms});
+  }
+}
+
+Task<> Workload::generate_burst(uint64_t operation_count) {
+  for (; operation_count > 0; --operation_count) {
+    ++pending_operation_count_;
+    spawn_task(run_operation(), [this] { --pending_operation_count_; });
+    co_await cluster_.sleep_for({0ms, draw_choice<Duration>(cluster_, {0ms, 2ms})});
+  }
+}
+
+Task<> Workload::wait_until_idle() {
+  while (pending_operation_count_ > 0) co_await cluster_.sleep_for({50ms, 50ms});
+}
+
+Task<> Workload::write_edge(TrackedEdge& edge) {
+  return cluster_.draw_boolean(0.6) ? add_edge(cluster_, graph_, edge) : remove_edge(cluster_, edge);
+}
+
+Task<> Workload::run_operation() {
+  TrackedEdge& edge = graph_.draw_edge();
+  if (cluster_.draw_boolean(0.002)) return churn_list(cluster_, graph_, graph_.draw_list_of(edge));
+  TrackedKey& key = draw_element(cluster_, key_value_.get_keys());
+  const uint64_t percentile = cluster_.draw_below(100);
+  if (percentile < 35) return write_edge(edge);
+  if (percentile < 37) return add_edges(cluster_, graph_, {&edge, &graph_.draw_edge()});
+  if (percentile < 80) return read_edge(edge);
+  if (percentile < 90) return key_value_.write_key(key);
+  if (percentile < 97) return key_value_.read_key(key);
+  return key_value_.scan_keys();
+}
+
+Task<> Workload::read_edge(TrackedEdge& edge) {
+  const TrackedList& list = graph_.draw_list_of(edge);
+  const uint64_t percentile = cluster_.draw_below(100);
+  if (percentile < 20) {
+    co_await get_edge(cluster_, edge);
+  } else if (percentile < 27) {
+    co_await check_edges(cluster_, list);
+  } else if (percentile < 30) {
+    co_await scan_parallel_range(cluster_, list);
+  } else if (percentile < 40) {
+    // A slow scan stays open across splits, merges and restarts.
+    co_await scan_list(cluster_, list,
+                       {.page_limit = draw_choice(cluster_, {3U, 10U, 30U}),
+                        .with_properties = cluster_.draw_boolean(0.2),
+                        .max_page_delay = draw_choice<Duration>(cluster_, {1ms, 300ms})});
+  } else {
+    // Identical first pages are coalesced and relayed.
+    co_await scan_list(cluster_, list, {.max_request_count = 1});
+  }
+}
+
+}  // namespace hivegraph::simulation

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "simulation/workloads/graph_model.h"
+#include "simulation/workloads/key_value_workload.h"
+
+namespace hivegraph::simulation {
+
+// An open-loop mix of all client operations, so that an unresponsive node does not lower the load.
+class Workload {
+ public:
+  explicit Workload(SimulatedCluster& cluster)
+      : cluster_(cluster), graph_(cluster), key_value_(cluster) {}
+
+  GraphModel& get_graph() { return graph_; }
+  KeyValueWorkload& get_key_value() { return key_value_; }
+
+  Task<> load_graph();
+  // Operations can still be in progress afterwards.
+  Task<> generate_load(Duration duration);
+  // Starts `operation_count` operations within a few milliseconds each.
+  Task<> generate_burst(uint64_t operation_count);
+  Task<> wait_until_idle();
+  Task<> write_edge(TrackedEdge& edge);
+
+ private:
+  Task<> run_operation();
+  Task<> read_edge(TrackedEdge& edge);
+
+  SimulatedCluster& cluster_;
+  GraphModel graph_;
+  KeyValueWorkload key_value_;
+  size_t pending_operation_count_ = 0;
+};
+
+}  // namespace hivegraph::simulation
