@@ -187,9 +187,9 @@ class Raft {
   void send_when_durable(Peer destination, Message message);
 
   // raft_election.cc
-  bool is_voter() const;
   bool can_campaign() const;
   bool can_vote_for(Position last_position) const;
+  Position get_vote_threshold() const;
   bool is_quorum(const std::vector<Peer>& peers) const;
   Duration draw_duration(Duration limit);
   void schedule_election(Duration min_delay);
@@ -240,6 +240,7 @@ class Raft {
   void leave_joint_configuration();
   void start_transfer(Peer target);
   void continue_transfer();
+  void on_transfer_deadline(MonotonicTime now);
 
   // raft_recovery.cc
   void answer_report_request(const Message& request);

@@ -12,16 +12,23 @@ void Raft::campaign() {
   start_pre_vote();
 }
 
-bool Raft::is_voter() const {
+bool Raft::can_campaign() const {
   const Member* member = get_configuration().find_member(self_.replica);
-  return member != nullptr && member->role != MemberRole::Learner;
+  return member != nullptr && member->role != MemberRole::Learner &&
+         can_vote_for(log_.get_last_position());
 }
 
-bool Raft::can_campaign() const { return is_voter() && can_vote_for(log_.get_last_position()); }
-
 bool Raft::can_vote_for(Position last_position) const {
-  return !hard_state_.is_quarantined && last_position >= log_.get_last_position() &&
-         last_position >= hard_state_.vote_floor;
+  return !hard_state_.is_quarantined && last_position >= get_vote_threshold();
+}
+
+// A learner is asked to vote if it has not received its promotion. Its log does not restrict that
+// vote: every committed entry in it is also on a majority of the earlier voters. Since it cannot
+// campaign, a learner with the most recent log could otherwise block every candidate.
+Position Raft::get_vote_threshold() const {
+  const Member* member = get_configuration().find_member(self_.replica);
+  if (member != nullptr && member->role == MemberRole::Learner) return hard_state_.vote_floor;
+  return std::max(log_.get_last_position(), hard_state_.vote_floor);
 }
 
 bool Raft::is_quorum(const std::vector<Peer>& peers) const {

@@ -145,11 +145,7 @@ void Raft::on_leader_deadline(MonotonicTime now) {
   for (Follower& follower : leadership_.followers) follower.progress.on_deadline(now);
   if (now >= leadership_.commit_broadcast_deadline) broadcast_commit_index();
   if (read_rounds_.check_timeout(now)) send_read_round_to_all();
-  if (now >= leadership_.transfer_deadline) {
-    leadership_.transfer_deadline =
-        is_transferring_leadership() ? now + transfer_timeout : no_deadline;
-    leadership_.transfer_target = {};
-  }
+  if (now >= leadership_.transfer_deadline) on_transfer_deadline(now);
   if (now >= leadership_.quorum_check_deadline) check_quorum();
 }
 

@@ -158,4 +158,12 @@ void Raft::continue_transfer() {
   send_message(target, {.kind = MessageKind::TimeoutNow, .commit_index = commit_index_});
 }
 
+void Raft::on_transfer_deadline(MonotonicTime now) {
+  leadership_.transfer_deadline = no_deadline;
+  if (Follower* target = find_follower(std::exchange(leadership_.transfer_target, {}))) {
+    target->progress.resynchronize();  // It may have been chosen from outdated progress.
+    leadership_.transfer_deadline = now + transfer_timeout;
+  }
+}
+
 }  // namespace hivegraph::raft

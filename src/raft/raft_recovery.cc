@@ -6,17 +6,15 @@
 
 namespace hivegraph::raft {
 
-// Some candidate must be able to reach the resulting vote floor. The reported position is therefore
-// durable, and never that of a learner.
+// A reported position that a crash then removed would leave a vote floor that no log reaches.
 void Raft::answer_report_request(const Message& request) {
   report_token_ = static_cast<uint32_t>(environment_.generate_random()) | 1U;
   const Position last_position = log_.get_last_position();
-  send_when_durable(
-      request.from,
-      {.kind = MessageKind::Report,
-       .position = std::max(is_voter() ? last_position : Position{}, hard_state_.vote_floor),
-       .sequence = request.sequence,
-       .entries = {make_configuration_entry(last_position, get_configuration())}});
+  send_when_durable(request.from,
+                    {.kind = MessageKind::Report,
+                     .position = get_vote_threshold(),
+                     .sequence = request.sequence,
+                     .entries = {make_configuration_entry(last_position, get_configuration())}});
 }
 
 // With more than three voters a quarantine can end without a report from the leader or candidate.

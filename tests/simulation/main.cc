@@ -68,8 +68,10 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   CLI::App app("Simulates whole clusters under faults and checks their answers.");
   app.option_defaults()->always_capture_default();
   app.add_option("--seed", options.first_seed, "First seed")->check(CLI::NonNegativeNumber);
-  app.add_option("--seed-count", options.seed_count, "Number of consecutive seeds")->check(CLI::PositiveNumber);
-  app.add_option("--jobs", options.job_count, "Number of parallel processes")->check(CLI::PositiveNumber);
+  app.add_option("--seed-count", options.seed_count, "Number of consecutive seeds")
+      ->check(CLI::PositiveNumber);
+  app.add_option("--jobs", options.job_count, "Number of parallel processes")
+      ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Print a summary of each seed");
   app.add_flag("--trace", options.is_tracing, "Print the faults and the nodes' debug logs");
   CLI11_PARSE(app, argument_count, arguments);

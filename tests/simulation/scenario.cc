@@ -18,7 +18,6 @@ kv::StoreOptions draw_store_options(Scheduler& scheduler) {
 graph::GraphOptions draw_graph_options(Scheduler& scheduler) {
   graph::GraphOptions options;
   options.max_block_link_count = draw_choice(scheduler, {4U, 8U, 16U});
-  options.max_unindexed_link_count = draw_choice(scheduler, {4U, 16U, 1024U});
   options.split_link_count = draw_choice(scheduler, {32U, 64U, 1024U});
   options.merge_link_count = options.split_link_count / 4;
   options.hot_reads_per_second = draw_choice(scheduler, {1U, 10U, 1000U});

@@ -16,7 +16,8 @@ Task<> initialize_cluster(SimulatedCluster& cluster) {
     co_await cluster.sleep_for({0ms, 500ms});
     status = co_await await_callback<absl::Status>([&](auto on_done) {
       services.reactor.post([&, on_done = std::move(on_done)]() mutable {
-        services.administration.initialize_cluster(cluster.get_scenario().replication_factor, std::move(on_done));
+        services.administration.initialize_cluster(cluster.get_scenario().replication_factor,
+                                                   std::move(on_done));
       });
     });
   }
@@ -48,14 +49,18 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
 
 std::string run_seed(uint64_t seed) {
   SimulatedCluster cluster(seed);
-  set_log_prefix([&] { return fmt::format("seed {} at {:.6f}: ", seed, cluster.get_elapsed_time() / 1.0s); });
+  set_log_prefix(
+      [&] { return fmt::format("seed {} at {:.6f}: ", seed, cluster.get_elapsed_time() / 1.0s); });
   const absl::Cleanup remove_prefix = [] { set_log_prefix(nullptr); };
   Workload workload(cluster);
   FaultInjector injector(cluster, workload);
   cluster.run_task(run_phases(cluster, workload, injector));
-  return fmt::format("seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed, fingerprint {:016x}",
-      seed, cluster.list_nodes().size(), cluster.get_elapsed_time() / 1.0s, injector.get_fault_count(),
-      cluster.get_success_count(), cluster.get_failure_count(), cluster.generate_random());
+  return fmt::format(
+      "seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed, fingerprint "
+      "{:016x}",
+      seed, cluster.list_nodes().size(), cluster.get_elapsed_time() / 1.0s,
+      injector.get_fault_count(), cluster.get_success_count(), cluster.get_failure_count(),
+      cluster.generate_random());
 }
 
 }  // namespace hivegraph::simulation

@@ -99,7 +99,9 @@ Task<Outcome<T>> SimulatedCluster::send_request(Request<T> request, Duration tim
 
 template <typename T>
 Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request) {
-  const Duration timeout = has_short_timeouts_ && draw_boolean(0.3) ? draw_choice<Duration>(*this, {2ms, 100ms, 1s, 1s}) : 5s;
+  const Duration timeout = has_short_timeouts_ && draw_boolean(0.3)
+                               ? draw_choice<Duration>(*this, {2ms, 100ms, 1s, 1s})
+                               : 5s;
   Outcome<T> outcome = co_await send_request<T>(std::move(request), timeout);
   record_data_outcome(outcome.result.status(), outcome.start_time);
   co_return outcome;

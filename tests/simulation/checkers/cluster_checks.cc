@@ -16,10 +16,12 @@ std::string describe_shard_defect(SimulatedCluster& cluster, const cluster::Shar
   for (const raft::Member& member : route.descriptor.configuration.members) {
     const SimulatedNode* node = cluster.find_node(member.peer.node);
     is_healthy &= node != nullptr && !node->is_retired();
-    members += fmt::format(" {} (role {})", node != nullptr ? node->get_host() : "lost", static_cast<int>(member.role));
+    members += fmt::format(" {} (role {})", node != nullptr ? node->get_host() : "lost",
+                           static_cast<int>(member.role));
   }
   if (is_healthy) return "";
-  return fmt::format("\n  shard {}: available {}, under-replicated {}, members{}", route.descriptor.id, report.is_available, report.is_under_replicated, members);
+  return fmt::format("\n  shard {}: available {}, under-replicated {}, members{}",
+                     route.descriptor.id, report.is_available, report.is_under_replicated, members);
 }
 
 Task<std::string> describe_defects(SimulatedCluster& cluster) {
@@ -58,7 +60,8 @@ Task<> wait_for_repair(SimulatedCluster& cluster) {
   while (true) {
     const std::string defects = co_await describe_defects(cluster);
     if (defects.empty()) co_return;
-    HIVEGRAPH_CHECK(cluster.get_elapsed_time() < deadline, "the cluster is not repaired: {}", defects);
+    HIVEGRAPH_CHECK(cluster.get_elapsed_time() < deadline, "the cluster is not repaired: {}",
+                    defects);
     co_await cluster.sleep_for({500ms, 500ms});
   }
 }
@@ -95,7 +98,8 @@ Task<> check_replica_checksums(SimulatedCluster& cluster) {
       HIVEGRAPH_CHECK(shards.empty(), "the replicas of shard {} differ", shards.front().id);
       co_return;
     }
-    HIVEGRAPH_CHECK(cluster.get_elapsed_time() < deadline, "replicas cannot be compared: {}", outcome.result.status().ToString());
+    HIVEGRAPH_CHECK(cluster.get_elapsed_time() < deadline, "replicas cannot be compared: {}",
+                    outcome.result.status().ToString());
     co_await cluster.sleep_for({1s, 1s});
   }
 }
@@ -103,7 +107,8 @@ Task<> check_replica_checksums(SimulatedCluster& cluster) {
 void check_histories(Workload& workload) {
   for (const TrackedEdge& edge : workload.get_graph().get_edges()) {
     const absl::Status status = edge.history.check_linearizability();
-    HIVEGRAPH_CHECK(status.ok(), "edge {} -> {}: {}", edge.id.source, edge.id.target, status.ToString());
+    HIVEGRAPH_CHECK(status.ok(), "edge {} -> {}: {}", edge.id.source, edge.id.target,
+                    status.ToString());
   }
   for (const TrackedKey& key : workload.get_key_value().get_keys()) {
     const absl::Status status = key.history.check_linearizability();

@@ -107,8 +107,8 @@ std::string format_operation(const Operation& operation) {
     return value ? fmt::format(", {} {}", name, *value) : "";
   };
   const Condition& condition = operation.condition;
-  return fmt::format("[{:.6f}, {:.6f}] {}{}: value {}in [{}, {}]{}{}{}", operation.start_time / 1.0s,
-                     operation.end_time / 1.0s, operation.name,
+  return fmt::format("[{:.6f}, {:.6f}] {}{}: value {}in [{}, {}]{}{}{}",
+                     operation.start_time / 1.0s, operation.end_time / 1.0s, operation.name,
                      operation.is_optional ? " (optional)" : "", condition.is_negated ? "not " : "",
                      condition.min_value, condition.max_value,
                      format_field("properties", operation.expected_properties),
@@ -128,7 +128,8 @@ absl::Status describe_violation(std::vector<Operation> operations, const Operati
       context.insert(0, "\n  " + format_operation(operation));
     }
   }
-  return absl::InternalError(fmt::format("no order explains {}, after:{}", format_operation(violation), context));
+  return absl::InternalError(
+      fmt::format("no order explains {}, after:{}", format_operation(violation), context));
 }
 
 }  // namespace

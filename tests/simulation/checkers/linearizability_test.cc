@@ -27,7 +27,8 @@ bool is_linearizable(const std::vector<Operation>& operations) {
 
 TEST(LinearizabilityTest, ConcurrentReadsSeeEitherValueButNeverRegress) {
   EXPECT_TRUE(is_linearizable({make_write(0s, 9s, 7), make_read(1s, 2s, 0), make_read(3s, 4s, 7)}));
-  EXPECT_FALSE(is_linearizable({make_write(0s, 9s, 7), make_read(1s, 2s, 7), make_read(3s, 4s, 0)}));
+  EXPECT_FALSE(
+      is_linearizable({make_write(0s, 9s, 7), make_read(1s, 2s, 7), make_read(3s, 4s, 0)}));
 }
 
 TEST(LinearizabilityTest, RejectsLostWrite) {
@@ -36,7 +37,8 @@ TEST(LinearizabilityTest, RejectsLostWrite) {
 
 TEST(LinearizabilityTest, TwoCreationsNeedRemovalBetweenThem) {
   EXPECT_FALSE(is_linearizable({make_write(0s, 5s, 7), make_write(0s, 5s, 8)}));
-  EXPECT_TRUE(is_linearizable({make_write(0s, 5s, 7), make_write(0s, 5s, 8), make_write(4s, 9s, 0)}));
+  EXPECT_TRUE(
+      is_linearizable({make_write(0s, 5s, 7), make_write(0s, 5s, 8), make_write(4s, 9s, 0)}));
 }
 
 TEST(LinearizabilityTest, UnacknowledgedWriteTakesEffectInItsIntervalOrNever) {

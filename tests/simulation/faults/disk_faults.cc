@@ -57,8 +57,12 @@ Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
 
 std::span<const Fault> get_disk_faults() {
   static constexpr Fault faults[] = {
-      {"slow disk", slow_disk},  {"stalled disk", stall_disk},        {"full disk", fill_disk},
-      {"empty disk", wipe_disk}, {"old disk copy", restore_old_copy}, {"corrupt disk", corrupt_disk},
+      {"slow disk", slow_disk},
+      {"stalled disk", stall_disk},
+      {"full disk", fill_disk},
+      {"empty disk", wipe_disk},
+      {"old disk copy", restore_old_copy},
+      {"corrupt disk", corrupt_disk},
   };
   return faults;
 }

@@ -8,7 +8,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
     : context_{cluster, workload} {
   const double probability = draw_choice(cluster, {0.1, 0.3, 0.7});
   while (enabled_faults_.empty()) {
-    for (const auto faults : {get_network_faults(), get_process_faults(), get_disk_faults(), get_membership_faults()}) {
+    for (const auto faults :
+         {get_network_faults(), get_process_faults(), get_disk_faults(), get_membership_faults()}) {
       std::ranges::copy_if(faults, std::back_inserter(enabled_faults_),
                            [&](const Fault&) { return cluster.draw_boolean(probability); });
     }
@@ -17,13 +18,17 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
 
 Task<> FaultInjector::inject_faults(Duration duration) {
   SimulatedCluster& cluster = context_.cluster;
-  context_.disk_loss_budget = (cluster.get_scenario().replication_factor / 2) - context_.corrupted_disk_count;
+  context_.disk_loss_budget =
+      (cluster.get_scenario().replication_factor / 2) - context_.corrupted_disk_count;
   const Duration end_time = cluster.get_elapsed_time() + duration;
-  start_task(repeat_faults(enabled_faults_, draw_choice<Duration>(cluster, {500ms, 1500ms, 3s}), end_time));
-  start_task(repeat_faults(get_shard_faults(), draw_choice<Duration>(cluster, {200ms, 1s}), end_time));
+  start_task(repeat_faults(enabled_faults_, draw_choice<Duration>(cluster, {500ms, 1500ms, 3s}),
+                           end_time));
+  start_task(
+      repeat_faults(get_shard_faults(), draw_choice<Duration>(cluster, {200ms, 1s}), end_time));
   while (running_task_count_ > 0) {
     const bool is_loaded = cluster.get_elapsed_time() < end_time + 2s;
-    co_await (is_loaded ? context_.workload.generate_load(100ms) : cluster.sleep_for({100ms, 100ms}));
+    co_await (is_loaded ? context_.workload.generate_load(100ms)
+                        : cluster.sleep_for({100ms, 100ms}));
   }
 }
 
@@ -32,7 +37,8 @@ void FaultInjector::start_task(Task<> task) {
   spawn_task(std::move(task), [this] { --running_task_count_; });
 }
 
-Task<> FaultInjector::repeat_faults(std::span<const Fault> faults, Duration max_interval, Duration end_time) {
+Task<> FaultInjector::repeat_faults(std::span<const Fault> faults, Duration max_interval,
+                                    Duration end_time) {
   SimulatedCluster& cluster = context_.cluster;
   while (cluster.get_elapsed_time() < end_time) {
     start_task(run_fault(draw_element(cluster, faults)));

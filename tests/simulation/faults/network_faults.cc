@@ -29,11 +29,13 @@ Task<> block_links(FaultContext& context, HostPairs links) {
   for (const auto& [source, target] : links) network.set_link_blocked(source, target, false);
 }
 
-Task<> block_node_links(FaultContext& context, SimulatedNode& node, bool is_outbound, bool is_inbound) {
+Task<> block_node_links(FaultContext& context, SimulatedNode& node, bool is_outbound,
+                        bool is_inbound) {
   const auto nodes = context.cluster.list_nodes();
   return block_links(context, select_links(nodes, [&](size_t source, size_t target) {
-    return (is_outbound && nodes[source] == &node) || (is_inbound && nodes[target] == &node);
-  }));
+                       return (is_outbound && nodes[source] == &node) ||
+                              (is_inbound && nodes[target] == &node);
+                     }));
 }
 
 Task<> block_one_direction(FaultContext& context, SimulatedNode& node) {
@@ -74,7 +76,8 @@ Task<> reset_connections(FaultContext& context, SimulatedNode& node) {
 
 Task<> delay_links(FaultContext& context, SimulatedNode& /*node*/) {
   SimulatedCluster& cluster = context.cluster;
-  const HostPairs links = select_links(cluster.list_nodes(), [&](size_t, size_t) { return cluster.draw_boolean(0.4); });
+  const HostPairs links =
+      select_links(cluster.list_nodes(), [&](size_t, size_t) { return cluster.draw_boolean(0.4); });
   const auto set_max_delay = [&](Duration max_delay) {
     for (const auto& [source, target] : links) {
       cluster.get_network().set_link_delay(source, target, {50us, max_delay});

@@ -18,7 +18,8 @@ Task<> pause_node(FaultContext& context, SimulatedNode& node) {
 
 Task<> crash_during_disk_write(FaultContext& context, SimulatedNode& node) {
   if (!node.is_serving()) co_return;
-  node.get_runtime().crash_after_disk_mutations(context.cluster.draw_below(30), draw_crash_options(context.cluster));
+  node.get_runtime().crash_after_disk_mutations(context.cluster.draw_below(30),
+                                                draw_crash_options(context.cluster));
   co_await context.cluster.sleep_for({100ms, 1s});
   co_await crash_node(context, node);  // An idle node must not crash after the faults have ended.
 }
@@ -43,7 +44,8 @@ Task<> shut_down_node(FaultContext& context, SimulatedNode& node) {
 Task<> interrupt_edge_write(FaultContext& context, SimulatedNode& /*node*/) {
   SimulatedCluster& cluster = context.cluster;
   TrackedEdge& edge = context.workload.get_graph().draw_edge();
-  const auto part = co_await draw_sub_partition(cluster, context.workload.get_graph().draw_list_of(edge));
+  const auto part =
+      co_await draw_sub_partition(cluster, context.workload.get_graph().draw_list_of(edge));
   if (!part) co_return;
   spawn_task(context.workload.write_edge(edge));
   spawn_task(context.workload.write_edge(edge));
@@ -86,7 +88,8 @@ Task<> crash_node(FaultContext& context, SimulatedNode& node) {
 Task<> interrupt_node(FaultContext& context, NodeId id) {
   SimulatedNode* node = context.cluster.find_node(id);
   if (node == nullptr) co_return;
-  const auto fault = draw_choice<Fault>(context.cluster, {{"crash", crash_node}, {"pause", pause_node}, {"isolation", isolate_node}});
+  const auto fault = draw_choice<Fault>(
+      context.cluster, {{"crash", crash_node}, {"pause", pause_node}, {"isolation", isolate_node}});
   log_info("{} of {}", fault.name, node->get_host());
   co_await fault.inject(context, *node);
 }

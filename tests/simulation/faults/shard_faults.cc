@@ -1,6 +1,7 @@
 // Forced splits, merges, moves and leader transfers. Any of them may be refused.
 #include "base/logging.h"
 #include "simulation/faults/fault.h"
+#include "simulation/workloads/scan_workload.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -61,12 +62,14 @@ void merge_shard(FaultContext& /*context*/, cluster::Administration& administrat
 void move_replica(FaultContext& context, cluster::Administration& administration,
                   const kv::ShardDescriptor& shard, cluster::StatusCallback on_done) {
   const NodeId source = draw_member(context.cluster, shard);
-  administration.move_replica(shard.id, fmt::format("{}", source), context.cluster.draw_node().get_peer_address(), std::move(on_done));
+  administration.move_replica(shard.id, fmt::format("{}", source),
+                              context.cluster.draw_node().get_peer_address(), std::move(on_done));
 }
 
 void transfer_leader(FaultContext& context, cluster::Administration& administration,
                      const kv::ShardDescriptor& shard, cluster::StatusCallback on_done) {
-  administration.transfer_leader(shard.id, fmt::format("{}", draw_member(context.cluster, shard)), std::move(on_done));
+  administration.transfer_leader(shard.id, fmt::format("{}", draw_member(context.cluster, shard)),
+                                 std::move(on_done));
 }
 
 }  // namespace

@@ -10,13 +10,17 @@ Task<> add_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge)
   const auto outcome = co_await cluster.send_data_request<bool>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         const std::string payload = format_payload(properties);
-        services.graph.add_edge(edge.id, time_ms,
+        services.graph.add_edge(
+            edge.id, time_ms,
             properties == 0 ? std::nullopt : std::optional<std::string_view>(payload), deadline,
             std::move(on_done));
       });
   // After an unknown outcome, either operation can have taken effect.
   if (outcome.result.value_or(true)) {
-    edge.history.record_outcome(outcome, {.name = "add", .condition = expect_presence(false), .new_value = time_ms, .new_properties = properties});
+    edge.history.record_outcome(outcome, {.name = "add",
+                                          .condition = expect_presence(false),
+                                          .new_value = time_ms,
+                                          .new_properties = properties});
   }
   if (!outcome.result.value_or(false)) {
     Operation update{.name = "add", .condition = expect_presence(true)};
@@ -67,7 +71,8 @@ Task<> get_edge(SimulatedCluster& cluster, TrackedEdge& edge) {
   };
   const auto outcome = co_await cluster.send_data_request<Operation>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
-        services.graph.get_edge(edge.id, deadline, convert_result(std::move(on_done), make_operation));
+        services.graph.get_edge(edge.id, deadline,
+                                convert_result(std::move(on_done), make_operation));
       });
   if (outcome.result.ok()) edge.history.record_outcome(outcome, *outcome.result);
 }

@@ -39,7 +39,8 @@ TrackedEdge& GraphModel::draw_edge() {
 }
 
 const TrackedList& GraphModel::draw_list_of(const TrackedEdge& edge) {
-  return lists_.at(draw_choice(scheduler_, {edge.id.get_forward_list(), edge.id.get_reverse_list()}));
+  return lists_.at(
+      draw_choice(scheduler_, {edge.id.get_forward_list(), edge.id.get_reverse_list()}));
 }
 
 void GraphModel::add_edge(graph::VertexId source, graph::VertexId target) {

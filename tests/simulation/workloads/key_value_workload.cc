@@ -65,7 +65,8 @@ Task<> KeyValueWorkload::scan_keys() {
     const uint64_t value = is_present ? parse_payload((row++)->second) : absent_value;
     key.history.record_outcome(outcome, {"scan", expect_value(value)});
   }
-  HIVEGRAPH_CHECK(row == outcome.result->end(), "key '{}' is repeated, out of order or unknown", row->first);
+  HIVEGRAPH_CHECK(row == outcome.result->end(), "key '{}' is repeated, out of order or unknown",
+                  row->first);
 }
 
 }  // namespace hivegraph::simulation

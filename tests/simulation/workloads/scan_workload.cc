@@ -35,30 +35,36 @@ void check_page_shape(const TrackedList& list, const ScanOptions& options, const
     remaining_range.newest = get_predecessor(link);
   }
   const size_t link_count = page.links.size();
-  HIVEGRAPH_CHECK(page.remaining_range ? link_count == options.page_limit : link_count <= options.page_limit,
-                  "list {}: a page has {} links for limit {}", format_list(list.id), link_count, options.page_limit);
+  HIVEGRAPH_CHECK(
+      page.remaining_range ? link_count == options.page_limit : link_count <= options.page_limit,
+      "list {}: a page has {} links for limit {}", format_list(list.id), link_count,
+      options.page_limit);
   HIVEGRAPH_CHECK(page.remaining_range.value_or(remaining_range) == remaining_range,
                   "list {}: the cursor does not follow the last link", format_list(list.id));
 }
 
-void record_page(const TrackedList& list, const ScanOptions& options, const Outcome<PageCopy>& outcome) {
+void record_page(const TrackedList& list, const ScanOptions& options,
+                 const Outcome<PageCopy>& outcome) {
   const PageCopy& page = *outcome.result;
   const std::string_view name = list.id.direction == graph::Direction::Out ? "page OUT" : "page IN";
   for (size_t index = 0; index < page.links.size(); ++index) {
     History& history = list.edges.at(page.links[index].neighbor)->history;
     history.record_outcome(outcome, {name, expect_value(page.links[index].time_ms)});
     if (options.with_properties) {
-      history.record_outcome(outcome, {.name = name, .expected_properties = page.properties.at(index)});
+      history.record_outcome(outcome,
+                             {.name = name, .expected_properties = page.properties.at(index)});
     }
   }
   const Link newest = options.range.newest;
   const Link oldest = page.remaining_range ? page.links.back() : options.range.oldest;
   for (const auto& [neighbor, edge] : list.edges) {
     if (std::ranges::find(page.links, neighbor, &Link::neighbor) != page.links.end()) continue;
-    const uint64_t min_time_ms = std::max<uint64_t>(oldest.time_ms + (neighbor < oldest.neighbor ? 1 : 0), 1);
+    const uint64_t min_time_ms =
+        std::max<uint64_t>(oldest.time_ms + (neighbor < oldest.neighbor ? 1 : 0), 1);
     const uint64_t end_time_ms = newest.time_ms + (neighbor <= newest.neighbor ? 1 : 0);
     if (min_time_ms >= end_time_ms) continue;
-    edge->history.record_outcome(outcome, {name, {min_time_ms, end_time_ms - 1, /*is_negated=*/true}});
+    edge->history.record_outcome(outcome,
+                                 {name, {min_time_ms, end_time_ms - 1, /*is_negated=*/true}});
   }
 }
 
@@ -70,8 +76,9 @@ Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const Tracked
   for (size_t request_count = 0; request_count < options.max_request_count; ++request_count) {
     const auto outcome = co_await cluster.send_data_request<PageCopy>(
         [&](Services& services, MonotonicTime deadline, auto on_done) {
-          services.graph.read_page({list.id, options.range, options.page_limit, options.with_properties},
-                                   deadline, convert_result(std::move(on_done), copy_page));
+          services.graph.read_page(
+              {list.id, options.range, options.page_limit, options.with_properties}, deadline,
+              convert_result(std::move(on_done), copy_page));
         });
     if (outcome.result.ok()) {
       const PageCopy& page = *outcome.result;
@@ -86,11 +93,13 @@ Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const Tracked
   co_return std::nullopt;
 }
 
-Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster, const TrackedList& list) {
+Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster,
+                                                            const TrackedList& list) {
   const auto outcome = co_await cluster.send_request<std::vector<graph::SubPartition>>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.locate_list(list.id, deadline, std::move(on_done));
-      }, /*timeout=*/500ms);
+      },
+      /*timeout=*/500ms);
   if (!outcome.result.ok()) co_return std::nullopt;
   co_return draw_element(cluster, *outcome.result);
 }

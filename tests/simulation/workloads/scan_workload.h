@@ -23,7 +23,8 @@ Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const Tracked
                                         ScanOptions options);
 
 // Returns a random sub-partition of `list`, or nullopt if it cannot be located.
-Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster, const TrackedList& list);
+Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster,
+                                                            const TrackedList& list);
 
 // Checks that the ranges for a parallel scan tile the list, and scans one of them.
 Task<> scan_parallel_range(SimulatedCluster& cluster, const TrackedList& list);

@@ -34,7 +34,8 @@ Task<> Workload::wait_until_idle() {
 }
 
 Task<> Workload::write_edge(TrackedEdge& edge) {
-  return cluster_.draw_boolean(0.6) ? add_edge(cluster_, graph_, edge) : remove_edge(cluster_, edge);
+  return cluster_.draw_boolean(0.6) ? add_edge(cluster_, graph_, edge)
+                                    : remove_edge(cluster_, edge);
 }
 
 Task<> Workload::run_operation() {
