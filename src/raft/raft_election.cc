@@ -126,7 +126,7 @@ void Raft::handle_pre_vote(const Message& request) {
   }
   // While a vote is being synced, the current term's election has not failed yet.
   if (!can_vote_for(request.position) || !is_hard_state_durable()) return;
-  // Simultaneous candidates that granted each other's pre-vote would split the vote.
+  // Of two simultaneous candidates, exactly one must yield.
   if (!election_.pre_votes.empty() && request.position == log_.get_last_position() &&
       request.sequence < election_.tie_breaker) {
     return;

@@ -5,11 +5,10 @@
 namespace hivegraph::simulation {
 namespace {
 
-using graph::Link;
 using graph::LinkRange;
 
 struct PageCopy {
-  std::vector<Link> links;
+  std::vector<graph::Link> links;
   std::vector<uint64_t> properties;
   std::optional<LinkRange> remaining_range;
 };
@@ -21,14 +20,9 @@ PageCopy copy_page(const graph::Page& page) {
   return copy;
 }
 
-Link get_predecessor(Link link) {
-  const auto neighbor = static_cast<uint64_t>(link.neighbor);
-  return {link.time_ms - (neighbor == 0 ? 1 : 0), graph::VertexId{neighbor - 1}};
-}
-
 void check_page_shape(const TrackedList& list, const ScanOptions& options, const PageCopy& page) {
   LinkRange remaining_range = options.range;
-  for (const Link link : page.links) {
+  for (const graph::Link link : page.links) {
     HIVEGRAPH_CHECK(remaining_range.contains(link) && list.edges.contains(link.neighbor),
                     "list {}: neighbor {} at time {} is repeated, out of order or unknown",
                     format_list(list.id), link.neighbor, link.time_ms);
@@ -55,10 +49,11 @@ void record_page(const TrackedList& list, const ScanOptions& options,
                              {.name = name, .expected_properties = page.properties.at(index)});
     }
   }
-  const Link newest = options.range.newest;
-  const Link oldest = page.remaining_range ? page.links.back() : options.range.oldest;
+  const graph::Link newest = options.range.newest;
+  const graph::Link oldest = page.remaining_range ? page.links.back() : options.range.oldest;
   for (const auto& [neighbor, edge] : list.edges) {
-    if (std::ranges::find(page.links, neighbor, &Link::neighbor) != page.links.end()) continue;
+    if (std::ranges::find(page.links, neighbor, &graph::Link::neighbor) != page.links.end())
+      continue;
     const uint64_t min_time_ms =
         std::max<uint64_t>(oldest.time_ms + (neighbor < oldest.neighbor ? 1 : 0), 1);
     const uint64_t end_time_ms = newest.time_ms + (neighbor <= newest.neighbor ? 1 : 0);
@@ -110,7 +105,7 @@ Task<> scan_parallel_range(SimulatedCluster& cluster, const TrackedList& list) {
         services.graph.get_scan_ranges(list.id, /*range_count=*/5, deadline, std::move(on_done));
       });
   if (!outcome.result.ok()) co_return;
-  Link expected_newest = graph::max_link;
+  graph::Link expected_newest = graph::max_link;
   for (const LinkRange& range : *outcome.result) {
     HIVEGRAPH_CHECK(range.newest == expected_newest && !range.empty(),
                     "list {}: scan ranges overlap or have a gap", format_list(list.id));
