@@ -1,6 +1,8 @@
 // Implements test_group.h. The file name keeps it out of the library.
 #include "raft/test_group.h"
 
+#include <ranges>
+
 namespace hivegraph::raft {
 
 TestGroup::TestGroup(int voter_count, int node_count, uint64_t seed)
@@ -18,8 +20,8 @@ TestGroup::TestGroup(int voter_count, int node_count, uint64_t seed)
 }
 
 int TestGroup::find_leader() {
-  for (auto leader = leaders_.rbegin(); leader != leaders_.rend(); ++leader) {
-    const int node = get_node_index(leader->second.node);
+  for (const auto& [term, leader] : std::views::reverse(leaders_)) {
+    const int node = get_node_index(leader.node);
     const Raft* raft = find_raft(node);
     if (raft != nullptr && raft->is_leader()) return node;
   }
