@@ -2,6 +2,7 @@ add_layer(cli DEPENDS
   hivegraph_base
   hivegraph_bulk
   hivegraph_client
+  hivegraph_server
 )
 
 add_executable(hivegraph main.cc)

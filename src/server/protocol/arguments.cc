@@ -1,5 +1,6 @@
 #include "server/protocol/arguments.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
@@ -30,6 +31,17 @@ bool append_digits(uint64_t& value, uint64_t scale, uint64_t digits) {
 std::string quote_argument(std::string_view text) {
   return fmt::format("'{}{}'", absl::CHexEscape(std::string(text.substr(0, max_quoted_size_bytes))),
                      text.size() > max_quoted_size_bytes ? "..." : "");
+}
+
+absl::Status validate_identifier(std::string_view name, std::string_view text) {
+  const auto is_allowed = [](char byte) {
+    return absl::ascii_isalnum(byte) || std::string_view("_-.@").find(byte) != std::string::npos;
+  };
+  if (!text.empty() && text.size() <= 64 && std::ranges::all_of(text, is_allowed)) {
+    return absl::OkStatus();
+  }
+  return absl::InvalidArgumentError(fmt::format(
+      "{} must be 1 to 64 letters, digits or '_-.@', got {}", name, quote_argument(text)));
 }
 
 bool parse_decimal(std::string_view text, uint64_t& value) {

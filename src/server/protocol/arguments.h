@@ -23,6 +23,9 @@ inline bool matches_keyword(std::string_view text, std::string_view keyword) {
           }));
 }
 
+// Accepts 1 to 64 letters, digits and the characters `_-.@`.
+absl::Status validate_identifier(std::string_view name, std::string_view text);
+
 // Accepts decimal digits only. Returns false if there are none or the value exceeds 2^64-1.
 bool parse_decimal(std::string_view text, uint64_t& value);
 

@@ -1,0 +1,246 @@
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/status.h"
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "cli/operator_commands.h"
+#include "cli/report_table.h"
+
+namespace hivegraph::cli {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+constexpr Duration poll_interval = 250ms;
+// The reply to a change comes when it is complete, which can involve copying a shard.
+constexpr auto change_reply_timeout = 10min;
+
+// The options of all subcommands of this file, of which one runs.
+struct AdminOptions {
+  client::ClientOptions connection;
+  bool prints_json = false;
+  bool waits_until_healthy = false;
+  bool lists_hot_lists = false;
+  uint32_t timeout_seconds = 300;
+  uint32_t replica_count = 3;
+  std::string shard;
+  std::string node;
+  std::string target_node;
+  std::string split_key_hex;
+
+  Duration get_timeout() const { return std::chrono::seconds(timeout_seconds); }
+
+  client::ClientOptions get_change_connection() const {
+    client::ClientOptions options = connection;
+    options.reply_timeout = change_reply_timeout;
+    return options;
+  }
+};
+
+absl::Status run_init(const AdminOptions& options) {
+  initialize_cluster(options.get_change_connection(), options.replica_count, options.get_timeout());
+  fmt::print("The cluster is initialized and serving.\n");
+  return absl::OkStatus();
+}
+
+// Returns the first healthy status, or the last one before the timeout.
+Json wait_until_healthy(client::Client& client, Duration timeout) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  for (std::string last_error; std::chrono::steady_clock::now() < deadline;) {
+    try {
+      if (Json status = fetch_report(client, {"ADMIN.STATUS"}); status.at("healthy")) return status;
+    } catch (const client::Error& error) {
+      if (error.get_code() == client::ErrorCode::AccessDenied) throw;
+      if (last_error != error.what()) fmt::print(stderr, "waiting: {}\n", error.what());
+      last_error = error.what();
+    }
+    std::this_thread::sleep_for(poll_interval);
+  }
+  return fetch_report(client, {"ADMIN.STATUS"});
+}
+
+void print_status(const Json& status) {
+  fmt::print("Cluster is {}: {} shards, {} unavailable, {} under-replicated\n\n",
+             status.at("healthy") ? "healthy" : "NOT healthy", status.at("shard_count").dump(),
+             status.at("unavailable_shard_count").dump(),
+             status.at("under_replicated_shard_count").dump());
+  print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
+                                   "replica_count", "leader_count", "size_bytes"});
+  if (!status.contains("hot_lists")) return;
+  fmt::print("\n");
+  print_table(status.at("hot_lists"),
+              {"type", "direction", "vertex", "reads_per_second", "relay_count"});
+}
+
+absl::Status run_status(const AdminOptions& options) {
+  client::Client client(options.connection);
+  Json status = options.waits_until_healthy ? wait_until_healthy(client, options.get_timeout())
+                                            : fetch_report(client, {"ADMIN.STATUS"});
+  if (options.lists_hot_lists) status["hot_lists"] = fetch_report(client, {"ADMIN.HOT"});
+  options.prints_json ? print_json(status) : print_status(status);
+  if (!options.waits_until_healthy || status.at("healthy")) return absl::OkStatus();
+  return absl::DeadlineExceededError(
+      fmt::format("the cluster is not healthy after --timeout {} s", options.timeout_seconds));
+}
+
+absl::Status run_decommission(const AdminOptions& options) {
+  client::Client client(options.get_change_connection());
+  int64_t last_count = 0;
+  while (const int64_t count =
+             client.execute({"ADMIN.DECOMMISSION", options.node}, client::Retry::Always)
+                 .get_integer()) {
+    if (std::exchange(last_count, count) != count) fmt::print(stderr, "{} replicas left\n", count);
+    std::this_thread::sleep_for(poll_interval);
+  }
+  fmt::print("Node {} is decommissioned and can be stopped.\n", options.node);
+  return absl::OkStatus();
+}
+
+absl::Status run_ok_to_stop(const AdminOptions& options) {
+  client::Client client(options.connection);
+  const Json report = fetch_report(client, {"ADMIN.OKTOSTOP", options.node});
+  if (options.prints_json) print_json(report);
+  if (!report.at("ok_to_stop")) {
+    return absl::FailedPreconditionError(fmt::format("these shards have no majority without {}: {}",
+                                                     options.node,
+                                                     report.at("dependent_shards").dump()));
+  }
+  if (!options.prints_json)
+    fmt::print("Every shard keeps its majority without {}.\n", options.node);
+  return absl::OkStatus();
+}
+
+absl::Status run_list(const AdminOptions& options) {
+  client::Client client(options.connection);
+  const Json shards = fetch_report(client, {"ADMIN.SHARDS"});
+  options.prints_json
+      ? print_json(shards)
+      : print_table(shards, {"id", "start", "available", "size_bytes", "leader", "replicas"});
+  return absl::OkStatus();
+}
+
+absl::Status change_shard(const AdminOptions& options, const client::Command& command) {
+  client::Client client(options.get_change_connection());
+  fmt::print("{}\n", client.execute(command, client::Retry::Never).get_string());
+  return absl::OkStatus();
+}
+
+absl::Status run_split(const AdminOptions& options) {
+  const std::string& key_hex = options.split_key_hex;
+  if (key_hex.size() % 2 != 0 || !std::ranges::all_of(key_hex, absl::ascii_isxdigit)) {
+    return absl::InvalidArgumentError(
+        fmt::format("--key must be pairs of hexadecimal digits, got '{}'", key_hex));
+  }
+  return change_shard(options, {"ADMIN.SPLIT", options.shard, absl::HexStringToBytes(key_hex)});
+}
+
+absl::Status run_merge(const AdminOptions& options) {
+  return change_shard(options, {"ADMIN.MERGE", options.shard});
+}
+
+absl::Status run_move(const AdminOptions& options) {
+  return change_shard(options, {"ADMIN.MOVE", options.shard, options.node, options.target_node});
+}
+
+absl::Status run_transfer_leader(const AdminOptions& options) {
+  return change_shard(options, {"ADMIN.TRANSFER", options.shard, options.target_node});
+}
+
+absl::Status run_recover(const AdminOptions& options) {
+  client::Client client(options.get_change_connection());
+  const Json shards = fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"});
+  if (options.prints_json) {
+    print_json(shards);
+  } else if (shards.empty()) {
+    fmt::print("Every shard has a live majority; nothing was changed.\n");
+  } else {
+    print_table(shards, {"id", "start", "end"});
+    fmt::print("Writes to these key ranges may be lost. Run `hivegraph verify --repair` next.\n");
+  }
+  return absl::OkStatus();
+}
+
+// Adds subcommands that share one AdminOptions.
+class AdminCommandBuilder {
+ public:
+  void add_cluster_commands(CLI::App& app) {
+    CLI::App& init = add_action(app, "init", "Create a cluster from started nodes", run_init);
+    init.add_option("--replicas", options_->replica_count, "Replicas of each shard")
+        ->check(CLI::IsMember({1, 3, 5}))
+        ->capture_default_str();
+    CLI::App& status = add_report(app, "status", "Show the cluster's health", run_status);
+    status.add_flag("--wait-healthy", options_->waits_until_healthy,
+                    "Wait until every shard is available and fully replicated");
+    status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently read lists");
+    for (CLI::App* command : {&init, &status}) {
+      command->add_option("--timeout", options_->timeout_seconds, "Seconds to wait at most")
+          ->capture_default_str();
+    }
+  }
+
+  void add_node_commands(CLI::App& group) {
+    for (CLI::App* command :
+         {&add_action(group, "decommission", "Move all replicas off a node and remove it",
+                      run_decommission),
+          &add_report(group, "ok-to-stop",
+                      "Exit 0 if every shard keeps its majority without a node", run_ok_to_stop)}) {
+      command->add_option("node", options_->node, "Address or ID of the node")->required();
+    }
+  }
+
+  void add_shard_commands(CLI::App& group) {
+    add_report(group, "list", "List the shards in key order", run_list);
+    CLI::App& split = add_action(group, "split", "Split a shard in two", run_split);
+    CLI::App& merge = add_action(group, "merge", "Merge a shard with the next one", run_merge);
+    CLI::App& move = add_action(group, "move", "Move a replica to another node", run_move);
+    CLI::App& transfer = add_action(group, "transfer-leader", "Make another replica the leader",
+                                    run_transfer_leader);
+    for (CLI::App* command : {&split, &merge, &move, &transfer}) {
+      command->add_option("shard", options_->shard, "ID from `shard list`")->required();
+    }
+    split.add_option("--key", options_->split_key_hex, "Hexadecimal key (default: the median)");
+    move.add_option("--from", options_->node, "Address or ID of the replica's node")->required();
+    for (CLI::App* command : {&move, &transfer}) {
+      command->add_option("--to", options_->target_node, "Address or ID of a node")->required();
+    }
+    add_report(group, "recover", "Rebuild shards whose majority is gone for good", run_recover)
+        .add_flag("--accept-data-loss")
+        ->description("Confirm that acknowledged writes may be lost")
+        ->disable_flag_override()
+        ->required();
+  }
+
+ private:
+  using Action = absl::Status (*)(const AdminOptions& options);
+
+  CLI::App& add_action(CLI::App& parent, const char* name, const char* description, Action run) {
+    CLI::App& command =
+        add_command(parent, name, description, [run, options = options_] { return run(*options); });
+    add_connection_options(command, options_->connection);
+    return command;
+  }
+
+  CLI::App& add_report(CLI::App& parent, const char* name, const char* description, Action run) {
+    CLI::App& command = add_action(parent, name, description, run);
+    command.add_flag("--json", options_->prints_json, "Print JSON");
+    return command;
+  }
+
+  const std::shared_ptr<AdminOptions> options_ = std::make_shared<AdminOptions>();
+};
+
+}  // namespace
+
+void add_admin_commands(CLI::App& app) {
+  AdminCommandBuilder builder;
+  builder.add_cluster_commands(app);
+  builder.add_node_commands(
+      *app.add_subcommand("node", "Stop or remove nodes safely")->require_subcommand(1));
+  builder.add_shard_commands(
+      *app.add_subcommand("shard", "Inspect and change shards")->require_subcommand(1));
+}
+
+}  // namespace hivegraph::cli

@@ -1,0 +1,242 @@
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/str_split.h>
+#include <fmt/format.h>
+
+#include <csignal>
+#include <map>
+#include <thread>
+
+#include "cli/admin_client.h"
+#include "cli/command.h"
+#include "cli/local_node.h"
+#include "cli/operator_commands.h"
+#include "server/host.h"
+#include "server/memory_budget.h"
+
+namespace hivegraph::cli {
+namespace {
+
+constexpr Duration start_timeout = 120s;
+constexpr Duration stop_timeout = 10s;
+constexpr size_t min_port_spacing = 100;
+constexpr size_t max_default_thread_count = 4;
+constexpr size_t max_default_memory_mib = 8192;
+
+enum class Port : uint8_t { Client, Peer, Http };
+
+struct LocalClusterOptions {
+  std::string directory;
+  size_t node_count = 0;  // Zero selects a default, as for the threads and the memory.
+  size_t base_port = 7400;
+  size_t thread_count = 0;
+  size_t memory_mib = 0;
+  uint32_t replica_count = 0;
+  std::string config_path;
+  bool pins_cpus = false;
+  size_t first_cpu_index = 0;
+
+  size_t get_port(size_t node_index, Port port) const {
+    return base_port + node_index +
+           (static_cast<size_t>(port) * std::max(node_count, min_port_spacing));
+  }
+  std::string get_address(size_t node_index, Port port = Port::Client) const {
+    return fmt::format("127.0.0.1:{}", get_port(node_index, port));
+  }
+  client::ClientOptions get_client_options(size_t node_index) const {
+    return {.addresses = {get_address(node_index)}, .reply_timeout = 120s};
+  }
+};
+
+// Returns false if `is_done` is still false after `timeout`.
+bool wait_until(Duration timeout, const std::function<bool()>& is_done) {
+  const auto deadline = std::chrono::steady_clock::now() + timeout;
+  while (!is_done()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    std::this_thread::sleep_for(25ms);
+  }
+  return true;
+}
+
+absl::Status resolve_options(LocalClusterOptions& options) {
+  const size_t existing_count = list_local_nodes(options.directory).size();
+  if (options.node_count == 0) options.node_count = existing_count == 0 ? 3 : existing_count;
+  if (options.replica_count == 0) options.replica_count = options.node_count >= 3 ? 3 : 1;
+  if (options.node_count < std::max<size_t>(existing_count, options.replica_count)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--nodes must be at least --replicas {} and the {} nodes that {} already has, got {}",
+        options.replica_count, existing_count, options.directory, options.node_count));
+  }
+  if (options.get_port(options.node_count - 1, Port::Http) > UINT16_MAX) {
+    return absl::InvalidArgumentError(fmt::format(
+        "--base-port {} leaves no room for the peer and HTTP ports", options.base_port));
+  }
+  if (options.thread_count == 0) {
+    options.thread_count = std::clamp<size_t>(server::get_usable_cpu_count() / options.node_count,
+                                              1, max_default_thread_count);
+  }
+  if (options.memory_mib == 0) {
+    const size_t half_mib = server::get_usable_memory_bytes() / mebibyte / 2;
+    options.memory_mib =
+        std::clamp(half_mib / options.node_count, server::min_memory_mib, max_default_memory_mib);
+  }
+  const size_t cpu_count = server::list_allowed_cpus().size();
+  const size_t required_count =
+      options.first_cpu_index + (options.node_count * options.thread_count);
+  if (!options.pins_cpus || required_count <= cpu_count) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--pin-cpus needs {} CPUs, but {} are available", required_count, cpu_count));
+}
+
+absl::Status start_node(const LocalClusterOptions& options, size_t index) {
+  std::vector<std::string> arguments = {"--listen=" + options.get_address(index),
+                                        "--peer-listen=" + options.get_address(index, Port::Peer),
+                                        "--http-listen=" + options.get_address(index, Port::Http),
+                                        fmt::format("--failure-domain=node{}", index),
+                                        fmt::format("--threads={}", options.thread_count),
+                                        fmt::format("--memory-mib={}", options.memory_mib)};
+  constexpr size_t max_join_count = 9;
+  for (size_t peer = 0; peer < std::min(options.node_count, max_join_count); ++peer) {
+    arguments.push_back("--join=" + options.get_address(peer, Port::Peer));
+  }
+  if (!options.config_path.empty()) arguments.push_back("--config=" + options.config_path);
+  const std::vector<int> allowed_cpus = server::list_allowed_cpus();
+  std::span<const int> cpus;
+  if (options.pins_cpus) {
+    const size_t offset = options.first_cpu_index + (index * options.thread_count);
+    cpus = std::span(allowed_cpus).subspan(offset, options.thread_count);
+  }
+  return LocalNode(options.directory, index).start_process(arguments, cpus);
+}
+
+using InfoFields = std::map<std::string, std::string>;
+
+// Returns no field while the node does not accept connections.
+InfoFields fetch_info(const LocalClusterOptions& options, size_t node_index) {
+  InfoFields fields;
+  try {
+    client::Client client(options.get_client_options(node_index));
+    const std::string info = client.execute({"INFO"}, client::Retry::Never).get_string();
+    for (const absl::string_view line : absl::StrSplit(info, "\r\n")) {
+      fields.insert(std::pair<std::string, std::string>(absl::StrSplit(line, ':')));
+    }
+  } catch (const client::Error& error) {
+    if (error.get_code() == client::ErrorCode::AccessDenied) throw;
+  }
+  return fields;
+}
+
+// Waits until each node's own process, not another on its port, gives an INFO that `is_ready`.
+absl::Status wait_for_nodes(const LocalClusterOptions& options,
+                            const std::function<bool(InfoFields&)>& is_ready) {
+  for (size_t index = 0; index < options.node_count; ++index) {
+    const LocalNode node(options.directory, index);
+    std::optional<pid_t> pid;
+    const bool is_finished = wait_until(start_timeout, [&] {
+      if (!(pid = node.find_process())) return true;
+      InfoFields info = fetch_info(options, index);
+      return info["process_id"] == std::to_string(*pid) && is_ready(info);
+    });
+    if (is_finished && pid) continue;
+    return absl::UnavailableError(fmt::format("node {} {}; {} ends with: {}", index,
+                                              pid ? "is not ready" : "exited", node.get_log_path(),
+                                              node.read_last_log_line()));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status wait_until_serving(const LocalClusterOptions& options) {
+  bool is_initialized = false;
+  RETURN_IF_ERROR(wait_for_nodes(options, [&](InfoFields& info) {
+    is_initialized |= info["cluster_id"] != "0";
+    return true;
+  }));
+  if (!is_initialized) {
+    initialize_cluster(options.get_client_options(0), options.replica_count, start_timeout);
+  }
+  RETURN_IF_ERROR(wait_for_nodes(options, [](InfoFields& info) { return info["serving"] == "1"; }));
+  client::Client client(options.get_client_options(0));
+  const bool is_available = wait_until(start_timeout, [&] {
+    const auto status = fetch_report(client, {"ADMIN.STATUS"});
+    return status.at("unavailable_shard_count") == 0 &&
+           status.at("nodes").size() >= options.node_count;
+  });
+  return is_available ? absl::OkStatus() : absl::UnavailableError("some shards are unavailable");
+}
+
+absl::Status stop_nodes(const std::vector<LocalNode>& nodes) {
+  const auto is_running = [](const LocalNode& node) { return node.find_process().has_value(); };
+  for (const int signal_number : {SIGTERM, SIGKILL}) {
+    for (const LocalNode& node : nodes) {
+      if (const auto pid = node.find_process()) kill(*pid, signal_number);
+    }
+    if (wait_until(stop_timeout, [&] { return std::ranges::none_of(nodes, is_running); })) {
+      return absl::OkStatus();
+    }
+  }
+  return absl::DeadlineExceededError("a node still runs after SIGKILL");
+}
+
+absl::Status start_missing_nodes(const LocalClusterOptions& options,
+                                 std::vector<LocalNode>& started_nodes) {
+  for (size_t index = 0; index < options.node_count; ++index) {
+    const LocalNode node(options.directory, index);
+    if (node.find_process()) continue;
+    RETURN_IF_ERROR(start_node(options, index));
+    started_nodes.push_back(node);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status start_cluster(LocalClusterOptions options) {
+  RETURN_IF_ERROR(server::lock_directory(options.directory));
+  RETURN_IF_ERROR(resolve_options(options));
+  std::vector<LocalNode> started_nodes;
+  absl::Cleanup stop_after_failure = [&] { stop_nodes(started_nodes).IgnoreError(); };
+  RETURN_IF_ERROR(start_missing_nodes(options, started_nodes));
+  RETURN_IF_ERROR(wait_until_serving(options));
+  std::move(stop_after_failure).Cancel();
+  fmt::print("{} nodes are serving on 127.0.0.1, ports {} to {}.\nDashboard: http://{}/\n",
+             options.node_count, options.base_port, options.base_port + options.node_count - 1,
+             options.get_address(0, Port::Http));
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_local_cluster_commands(CLI::App& app) {
+  const auto options = std::make_shared<LocalClusterOptions>();
+  CLI::App& group =
+      *app.add_subcommand("cluster", "Run a cluster on this machine")->require_subcommand(1);
+  CLI::App& up = add_command(group, "up", "Start the nodes, keeping any existing data",
+                             [options] { return start_cluster(*options); });
+  up.add_option("--dir", options->directory, "Directory of the nodes' data and logs")->required();
+  up.add_option("--nodes", options->node_count, "Number of nodes (default: as before, or 3)")
+      ->check(CLI::Range(1, 1000));
+  up.add_option("--base-port", options->base_port,
+                "First client port; peer ports start 100 above it and HTTP ports 200 above it")
+      ->check(CLI::Range(1, UINT16_MAX))
+      ->capture_default_str();
+  up.add_option("--threads", options->thread_count,
+                "Per node (default: a share of the CPUs, up to 4)")
+      ->check(CLI::Range(1, 256));
+  up.add_option("--memory-mib", options->memory_mib,
+                "Per node (default: a share of half the machine's memory, up to 8192)")
+      ->check(CLI::PositiveNumber);
+  up.add_option("--replicas", options->replica_count, "Of a new cluster (default: 3 if possible)")
+      ->check(CLI::IsMember({1, 3, 5}));
+  up.add_option("--config", options->config_path, "TOML file of tuning options for every node")
+      ->check(CLI::ExistingFile);
+  auto* pin =
+      up.add_flag("--pin-cpus", options->pins_cpus, "Give each node --threads CPUs of its own");
+  up.add_option("--first-cpu", options->first_cpu_index, "Number of available CPUs to skip")
+      ->needs(pin);
+
+  CLI::App& down = add_command(group, "down", "Stop the nodes and keep their data", [options] {
+    return stop_nodes(list_local_nodes(options->directory));
+  });
+  down.add_option("--dir", options->directory, "Directory given to `cluster up`")
+      ->required()
+      ->check(CLI::ExistingDirectory);
+}
+
+}  // namespace hivegraph::cli

@@ -1,0 +1,136 @@
+// The commands behind the operator's subcommands. Reports are JSON in a bulk string.
+#include <nlohmann/json.hpp>
+
+#include "server/commands/commands.h"
+#include "server/monitoring/cluster_json.h"
+#include "server/monitoring/monitor.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+constexpr Duration checksum_timeout = 60s;
+// A report queries every node, so a connection runs few at a time.
+constexpr size_t report_reservation_bytes = mebibyte;
+
+cluster::Administration& get_administration(const Request& request) {
+  return request.get_services().get_administration();
+}
+
+ShardId read_shard_id(ArgumentReader& arguments) {
+  return ShardId{arguments.read_integer("shard_id", 1)};
+}
+
+auto make_report_completion(Request& request, auto describe) {
+  request.reserve_window(report_reservation_bytes);
+  return request.make_completion([describe](ReplyWriter& writer, const auto& result) {
+    writer.write_bulk_string(serialize_json(describe(result)));
+  });
+}
+
+Task<absl::StatusOr<cluster::ReplicaComparison>> compare_shard_replicas(Services& services,
+                                                                        ShardId id) {
+  const auto status = co_await fetch_cluster_status(services);
+  if (!status.ok()) co_return status.status();
+  for (const cluster::ShardReport& report : status->shards) {
+    const kv::ShardDescriptor& shard = report.status.route.descriptor;
+    if (shard.id != id) continue;
+    const auto result = co_await await_callback<absl::StatusOr<kv::ShardStatus>>([&](auto on_done) {
+      kv::send_admin_request(services.node.get_router(services.reactor.get_index()),
+                             shard.range.start, {.operation = kv::AdminOperation::CompareReplicas},
+                             services.reactor.get_time() + checksum_timeout, std::move(on_done));
+    });
+    if (result.ok()) co_return cluster::ReplicaComparison{1, {}};
+    if (absl::IsDataLoss(result.status())) co_return cluster::ReplicaComparison{1, {shard}};
+    co_return result.status();
+  }
+  co_return absl::NotFoundError(fmt::format("shard {} does not exist", format_as(id)));
+}
+
+}  // namespace
+
+void initialize_cluster(Request& request, ArgumentReader& arguments) {
+  const uint32_t replica_count = arguments.read_integer("replicas", 1, UINT32_MAX);
+  if (!arguments.ok()) return;
+  get_administration(request).initialize_cluster(replica_count, request.make_status_completion());
+}
+
+void get_cluster_status(Request& request, ArgumentReader& /*arguments*/) {
+  get_administration(request).get_status(make_report_completion(request, describe_cluster));
+}
+
+void list_shards(Request& request, ArgumentReader& /*arguments*/) {
+  get_administration(request).get_status(
+      make_report_completion(request, [&request](const cluster::ClusterStatus& status) {
+        return describe_shards(request.get_services().get_view(), status);
+      }));
+}
+
+void list_hot_lists(Request& request, ArgumentReader& /*arguments*/) {
+  request.reserve_window(report_reservation_bytes);
+  spawn_task(fetch_cluster_traffic(request.get_services()), [&request](const auto& nodes) {
+    request.complete_with_string(serialize_json(
+        describe_hot_lists(request.get_services().get_view(), merge_hot_lists(nodes))));
+  });
+}
+
+void compare_checksums(Request& request, ArgumentReader& arguments) {
+  const auto on_done =
+      make_report_completion(request, [](const cluster::ReplicaComparison& result) {
+        return Json{{"shard_count", result.shard_count},
+                    {"divergent_shards", describe_ranges(result.divergent_shards)}};
+      });
+  if (arguments.empty()) return get_administration(request).compare_replicas(on_done);
+  const ShardId shard = read_shard_id(arguments);
+  if (arguments.ok()) spawn_task(compare_shard_replicas(request.get_services(), shard), on_done);
+}
+
+void decommission_node(Request& request, ArgumentReader& arguments) {
+  get_administration(request).decommission_node(std::string(arguments.read_string("node")),
+                                                request.make_integer_completion());
+}
+
+void list_dependent_shards(Request& request, ArgumentReader& arguments) {
+  get_administration(request).list_dependent_shards(
+      std::string(arguments.read_string("node")),
+      make_report_completion(request, [](const std::vector<ShardId>& shards) {
+        return Json{{"ok_to_stop", shards.empty()}, {"dependent_shards", shards}};
+      }));
+}
+
+void split_shard(Request& request, ArgumentReader& arguments) {
+  const ShardId shard = read_shard_id(arguments);
+  const std::string key(arguments.empty() ? "" : arguments.read_string("key"));
+  if (!arguments.ok()) return;
+  get_administration(request).split_shard(shard, key, request.make_status_completion());
+}
+
+void merge_shard(Request& request, ArgumentReader& arguments) {
+  const ShardId shard = read_shard_id(arguments);
+  if (!arguments.ok()) return;
+  get_administration(request).merge_shard(shard, request.make_status_completion());
+}
+
+void move_replica(Request& request, ArgumentReader& arguments) {
+  const ShardId shard = read_shard_id(arguments);
+  const std::string source(arguments.read_string("source node"));
+  const std::string target(arguments.read_string("target node"));
+  if (!arguments.ok()) return;
+  get_administration(request).move_replica(shard, source, target, request.make_status_completion());
+}
+
+void transfer_leader(Request& request, ArgumentReader& arguments) {
+  const ShardId shard = read_shard_id(arguments);
+  const std::string target(arguments.read_string("target node"));
+  if (!arguments.ok()) return;
+  get_administration(request).transfer_leader(shard, target, request.make_status_completion());
+}
+
+void recover_shards(Request& request, ArgumentReader& arguments) {
+  if (!arguments.consume_keyword("ACCEPT-DATA-LOSS")) {
+    return arguments.set_error("ADMIN.RECOVER needs the argument ACCEPT-DATA-LOSS");
+  }
+  get_administration(request).recover_shards(make_report_completion(request, describe_ranges));
+}
+
+}  // namespace hivegraph::server

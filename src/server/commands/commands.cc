@@ -1,0 +1,71 @@
+#include "server/commands/commands.h"
+
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+using enum CommandKind;
+
+constexpr CommandSpec commands[] = {
+    {"EDGE.PAGE", 3, 14, Role::Read, Keyed, read_page},
+    {"EDGE.ADD", 3, 9, Role::Write, Keyed, add_edge},
+    {"EDGE.REMOVE", 3, 5, Role::Write, Keyed, remove_edge},
+    {"EDGE.GET", 3, 3, Role::Read, Keyed, get_edge},
+    {"EDGE.EXISTS", 4, max_argument_count, Role::Read, Keyed, check_edges},
+    {"EDGE.HASLINK", 5, 5, Role::Read, Keyed, check_link},
+    {"EDGE.DEGREE", 3, 3, Role::Read, Keyed, get_degree},
+    {"EDGE.CURSORS", 4, 4, Role::Read, Keyed, get_cursors},
+    {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
+    {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
+    {"EDGE.ADDMANY", 2, 2, Role::Write, Bulk, add_many_edges},
+    {"EDGE.REPAIR", 4, 4, Role::Admin, Keyed, repair_edge},
+    {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},
+    {"EDGE.CREATETYPE", 1, 1, Role::Admin, Exclusive, create_type},
+
+    {"KV.GET", 1, 1, Role::Read, Keyed, get_value},
+    {"KV.PUT", 2, 3, Role::Write, Keyed, put_value},
+    {"KV.DELETE", 1, 1, Role::Write, Keyed, delete_value},
+    {"KV.CAS", 3, 3, Role::Write, Keyed, swap_value},
+    {"KV.SCAN", 3, 3, Role::Read, Keyed, scan_values},
+
+    {"HELLO", 0, 6, Role::None, Exclusive, negotiate_protocol},
+    {"AUTH", 1, 2, Role::None, Exclusive, authenticate_session},
+    {"QUIT", 0, 0, Role::None, Local, quit_session},
+    {"PING", 0, 1, Role::Read, Local, answer_ping},
+    {"ECHO", 1, 1, Role::Read, Local, echo_message},
+    {"INFO", 0, 16, Role::Read, Local, get_info},
+    {"COMMAND", 0, 64, Role::Read, Local, describe_commands},
+    {"CLIENT", 1, 16, Role::Read, Local, configure_client},
+    {"SELECT", 1, 1, Role::Read, Local, select_database},
+    {"CONFIG", 1, 16, Role::Read, Local, get_config},
+
+    {"ADMIN.STATUS", 0, 0, Role::Read, Local, get_cluster_status},
+    {"ADMIN.SHARDS", 0, 0, Role::Read, Local, list_shards},
+    {"ADMIN.HOT", 0, 0, Role::Read, Local, list_hot_lists},
+    {"ADMIN.OKTOSTOP", 1, 1, Role::Read, Exclusive, list_dependent_shards},
+    {"ADMIN.CHECKSUM", 0, 1, Role::Read, Local, compare_checksums},
+    {"ADMIN.INIT", 1, 1, Role::Admin, Exclusive, initialize_cluster},
+    {"ADMIN.DECOMMISSION", 1, 1, Role::Admin, Exclusive, decommission_node},
+    {"ADMIN.SPLIT", 1, 2, Role::Admin, Exclusive, split_shard},
+    {"ADMIN.MERGE", 1, 1, Role::Admin, Exclusive, merge_shard},
+    {"ADMIN.MOVE", 3, 3, Role::Admin, Exclusive, move_replica},
+    {"ADMIN.TRANSFER", 2, 2, Role::Admin, Exclusive, transfer_leader},
+    {"ADMIN.RECOVER", 1, 1, Role::Admin, Exclusive, recover_shards},
+};
+
+}  // namespace
+
+const CommandTable& get_command_table() {
+  static const CommandTable table(commands);
+  return table;
+}
+
+bool require_cluster(Request& request) {
+  if (request.get_services().get_view().cluster_id != 0) return true;
+  request.fail(ErrorKind::Unavailable,
+               "this node has not joined a cluster; a new cluster needs `hivegraph init`");
+  return false;
+}
+
+}  // namespace hivegraph::server

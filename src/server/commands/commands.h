@@ -1,0 +1,30 @@
+// The commands of the client protocol. See docs/commands.md.
+#pragma once
+
+#include "server/frontend/request.h"
+
+namespace hivegraph::server {
+
+const CommandTable& get_command_table();
+
+// Fails `request` and returns false if the node is not yet a member of a cluster.
+bool require_cluster(Request& request);
+
+using HandlerFunction = std::remove_pointer_t<CommandHandler>;
+
+// edge_write_commands.cc
+HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge, create_type;
+// edge_read_commands.cc
+HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
+    list_vertices, list_types;
+// key_value_commands.cc
+HandlerFunction get_value, put_value, delete_value, swap_value, scan_values;
+// session_commands.cc
+HandlerFunction negotiate_protocol, authenticate_session, answer_ping, echo_message, quit_session,
+    get_info, describe_commands, configure_client, select_database, get_config;
+// admin_commands.cc
+HandlerFunction initialize_cluster, get_cluster_status, list_shards, list_hot_lists,
+    compare_checksums, decommission_node, list_dependent_shards, split_shard, merge_shard,
+    move_replica, transfer_leader, recover_shards;
+
+}  // namespace hivegraph::server

@@ -1,0 +1,107 @@
+#include "server/commands/edge_arguments.h"
+
+#include <xxhash.h>
+
+#include "server/commands/commands.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+using graph::Direction;
+using graph::VertexId;
+
+// The low two bits are `kind`, which keeps the three resources of a write distinct. The type's name
+// is hashed, because a request is ordered before its type is resolved.
+uint64_t hash_resource(std::string_view type, std::array<VertexId, 2> vertices, uint64_t kind) {
+  const uint64_t seed = XXH3_64bits(type.data(), type.size());
+  return (XXH3_64bits_withSeed(vertices.data(), sizeof(vertices), seed) << 2) | kind;
+}
+
+uint64_t hash_list(const ListName& list) {
+  return hash_resource(list.type, {list.vertex}, static_cast<uint64_t>(list.direction));
+}
+
+uint64_t hash_edge(const EdgeName& edge) {
+  return hash_resource(edge.type, {edge.source, edge.target}, 2);
+}
+
+// The type may have been created through another node, so the view is refreshed once.
+[[gnu::cold]] void handle_unknown_type(Request& request, std::string_view name) {
+  if (!require_cluster(request)) return;
+  if (request.test_and_set_retried()) {
+    return request.fail(ErrorKind::Invalid, "unknown edge type " + quote_argument(name));
+  }
+  request.retain_arguments();
+  request.get_services().get_administration().refresh_view([&request](absl::Status status) {
+    if (status.ok()) return request.run_handler();
+    request.fail(ErrorKind::Unavailable,
+                 "cannot look up the edge type: " + std::string(status.message()));
+  });
+}
+
+std::optional<graph::EdgeId> claim_edge(Request& request, const ArgumentReader& arguments,
+                                        const EdgeName& edge, std::initializer_list<Claim> claims) {
+  if (!arguments.ok() || !request.acquire_claims(claims)) return std::nullopt;
+  request.set_vertex(format_as(edge.source));
+  const auto type = resolve_type(request, arguments, edge.type);
+  if (!type) return std::nullopt;
+  return graph::EdgeId{*type, edge.source, edge.target};
+}
+
+}  // namespace
+
+Direction read_direction(ArgumentReader& arguments) {
+  if (arguments.consume_keyword("OUT")) return Direction::Out;
+  if (!arguments.consume_keyword("IN")) {
+    arguments.set_error("direction must be OUT or IN, got " +
+                        quote_argument(arguments.read_string("direction")));
+  }
+  return Direction::In;
+}
+
+EdgeName read_edge_name(ArgumentReader& arguments) {
+  return {arguments.read_string("type"), VertexId{arguments.read_integer("source")},
+          VertexId{arguments.read_integer("target")}};
+}
+
+ListName read_list_name(ArgumentReader& arguments) {
+  return {arguments.read_string("type"), read_direction(arguments),
+          VertexId{arguments.read_integer("vertex")}};
+}
+
+std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,
+                                            std::string_view name) {
+  if (!arguments.ok()) return std::nullopt;
+  if (const auto index = request.get_services().get_view().find_name(name)) {
+    return graph::EdgeType{*index};
+  }
+  handle_unknown_type(request, name);
+  return std::nullopt;
+}
+
+std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
+                                                  const EdgeName& edge) {
+  return claim_edge(request, arguments, edge,
+                    {{hash_edge(edge), ClaimMode::Exclusive},
+                     {hash_list({edge.type, Direction::Out, edge.source}), ClaimMode::Write},
+                     {hash_list({edge.type, Direction::In, edge.target}), ClaimMode::Write}});
+}
+
+std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
+                                                 const EdgeName& edge) {
+  return claim_edge(request, arguments, edge, {{hash_edge(edge), ClaimMode::Read}});
+}
+
+std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,
+                                                 const ListName& list) {
+  if (!arguments.ok() || !request.acquire_claims({{hash_list(list), ClaimMode::Read}})) {
+    return std::nullopt;
+  }
+  request.set_vertex(format_as(list.vertex));
+  const auto type = resolve_type(request, arguments, list.type);
+  if (!type) return std::nullopt;
+  return graph::ListId{*type, list.direction, list.vertex};
+}
+
+}  // namespace hivegraph::server

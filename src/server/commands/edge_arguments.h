@@ -1,0 +1,38 @@
+// Reads the edge or list that a command names, orders the command, and resolves its type.
+#pragma once
+
+#include <optional>
+
+#include "graph/types.h"
+#include "server/frontend/request.h"
+
+namespace hivegraph::server {
+
+struct EdgeName {
+  std::string_view type;
+  graph::VertexId source{};
+  graph::VertexId target{};
+};
+
+struct ListName {
+  std::string_view type;
+  graph::Direction direction{};
+  graph::VertexId vertex{};
+};
+
+graph::Direction read_direction(ArgumentReader& arguments);
+EdgeName read_edge_name(ArgumentReader& arguments);
+ListName read_list_name(ArgumentReader& arguments);
+
+// Call one of these after reading every argument. On nullopt the handler must return: `arguments`
+// has an error, the request has failed, or the handler will run again.
+std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,
+                                            std::string_view name);
+std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
+                                                  const EdgeName& edge);
+std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
+                                                 const EdgeName& edge);
+std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,
+                                                 const ListName& list);
+
+}  // namespace hivegraph::server

@@ -1,0 +1,227 @@
+#include <absl/container/inlined_vector.h>
+#include <fmt/format.h>
+
+#include "graph/cursor.h"
+#include "server/commands/commands.h"
+#include "server/commands/edge_arguments.h"
+#include "server/monitoring/cluster_json.h"
+#include "server/protocol/page_writer.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+// Starts a scan in a request, and ends it in a reply.
+constexpr std::string_view terminal_cursor = "0";
+constexpr size_t estimated_link_reply_bytes = 40;
+
+struct PageOptions {
+  uint32_t limit = graph::PageRequest().limit;
+  std::string_view cursor = terminal_cursor;
+  uint64_t since_ms = 0;
+  uint64_t until_ms = UINT64_MAX;
+  PageFormat format;
+};
+
+PageOptions read_page_options(ArgumentReader& arguments) {
+  PageOptions options;
+  while (!arguments.empty()) {
+    if (arguments.consume_keyword("LIMIT")) {
+      options.limit = arguments.read_integer("LIMIT", 1, graph::max_page_limit);
+    } else if (arguments.consume_keyword("CURSOR")) {
+      options.cursor = arguments.read_string("CURSOR");
+    } else if (arguments.consume_keyword("SINCE")) {
+      options.since_ms = arguments.read_integer("SINCE");
+    } else if (arguments.consume_keyword("UNTIL")) {
+      options.until_ms = arguments.read_integer("UNTIL");
+    } else if (arguments.consume_keyword("WITHTIMES")) {
+      options.format.with_times = true;
+    } else if (arguments.consume_keyword("WITHPROPS")) {
+      options.format.with_properties = true;
+    } else if (arguments.consume_keyword("PACKED")) {
+      options.format.is_packed = true;
+    } else {
+      arguments.reject_option();
+    }
+  }
+  if (options.format.is_packed && options.format.with_properties) {
+    arguments.set_error("PACKED excludes WITHPROPS");
+  }
+  return options;
+}
+
+// Stored in the request, because it does not fit in a callback without an allocation.
+struct PageContext {
+  graph::ListId list;
+  PageFormat format;
+};
+
+void write_cursor(ReplyWriter& writer, const graph::ListId& list,
+                  const std::optional<graph::LinkRange>& range) {
+  graph::CursorBuffer buffer;
+  writer.write_bulk_string(range ? graph::encode_cursor(list, *range, buffer) : terminal_cursor);
+}
+
+void complete_page(Request& request, const absl::StatusOr<graph::Page>& page) {
+  if (!page.ok()) return request.complete_with_status(page.status());
+  request.complete([&](ReplyWriter& writer) {
+    const auto context = request.get_context<PageContext>();
+    write_cursor(writer, context.list, page->remaining_range);
+    write_page_links(writer, *page, context.format);
+  });
+}
+
+void write_sub_partition(ReplyWriter& writer, const cluster::ClusterView& view,
+                         const graph::SubPartition& partition) {
+  writer.write_array_header(4);
+  writer.write_integer(format_as(partition.shard));
+  writer.write_integer(partition.link_count);
+  writer.write_bulk_string(get_client_address(view, partition.leader));
+  writer.write_array_header(partition.replicas.size());
+  for (const NodeId node : partition.replicas) {
+    writer.write_bulk_string(get_client_address(view, node));
+  }
+}
+
+}  // namespace
+
+void read_page(Request& request, ArgumentReader& arguments) {
+  const ListName name = read_list_name(arguments);
+  const PageOptions options = read_page_options(arguments);
+  request.reserve_window(options.format.with_properties
+                             ? Request::variable_size
+                             : options.limit * estimated_link_reply_bytes);
+  const auto list = claim_list_for_read(request, arguments, name);
+  if (!list) return;
+  auto range = graph::LinkRange::from_times(options.since_ms, options.until_ms);
+  if (options.cursor != terminal_cursor) {
+    const auto remaining = graph::decode_cursor(*list, options.cursor);
+    if (!remaining.ok()) return request.complete_with_status(remaining.status());
+    range = {std::min(range.newest, remaining->newest), std::max(range.oldest, remaining->oldest)};
+  }
+  request.set_context(PageContext{*list, options.format});
+  request.get_services().graph.read_page(
+      {*list, range, options.limit, options.format.with_properties}, request.get_deadline(),
+      [&request](const absl::StatusOr<graph::Page>& page) { complete_page(request, page); });
+}
+
+void get_edge(Request& request, ArgumentReader& arguments) {
+  request.reserve_window(graph::max_properties_size_bytes / 4);
+  const auto edge = claim_edge_for_read(request, arguments, read_edge_name(arguments));
+  if (!edge) return;
+  const auto write_edge = [](ReplyWriter& writer, const std::optional<graph::EdgeValue>& value) {
+    if (!value) return writer.write_null();
+    writer.write_array_header(2);
+    writer.write_integer(value->time_ms);
+    writer.write_bulk_string(value->properties);
+  };
+  request.get_services().graph.get_edge(*edge, request.get_deadline(),
+                                        request.make_completion(write_edge));
+}
+
+void check_edges(Request& request, ArgumentReader& arguments) {
+  const ListName name = read_list_name(arguments);
+  if (arguments.size() > graph::max_exists_neighbor_count) {
+    arguments.set_error(fmt::format("neighbor count must be at most {}, got {}",
+                                    graph::max_exists_neighbor_count, arguments.size()));
+  }
+  absl::InlinedVector<graph::VertexId, 32> neighbors;
+  while (!arguments.empty()) {
+    neighbors.push_back(graph::VertexId{arguments.read_integer("neighbor")});
+  }
+  const auto list = claim_list_for_read(request, arguments, name);
+  if (!list) return;
+  const auto write_flags = [](ReplyWriter& writer, std::span<const uint8_t> flags) {
+    writer.write_array_header(flags.size());
+    for (const uint8_t flag : flags) writer.write_integer(flag);
+  };
+  request.get_services().graph.check_edges(*list, neighbors, request.get_deadline(),
+                                           request.make_completion(write_flags));
+}
+
+void check_link(Request& request, ArgumentReader& arguments) {
+  const ListName name = read_list_name(arguments);
+  const graph::VertexId neighbor{arguments.read_integer("neighbor")};
+  const graph::Link link{arguments.read_integer("time", 0, graph::max_time_ms), neighbor};
+  const auto list = claim_list_for_read(request, arguments, name);
+  if (!list) return;
+  const auto write_count = [](ReplyWriter& writer, const graph::Page& page) {
+    writer.write_integer(page.size());
+  };
+  request.get_services().graph.read_page({.list = *list, .range = {link, link}, .limit = 1},
+                                         request.get_deadline(),
+                                         request.make_completion(write_count));
+}
+
+void get_degree(Request& request, ArgumentReader& arguments) {
+  const auto list = claim_list_for_read(request, arguments, read_list_name(arguments));
+  if (!list) return;
+  request.get_services().graph.get_degree(*list, request.get_deadline(),
+                                          request.make_integer_completion());
+}
+
+void get_cursors(Request& request, ArgumentReader& arguments) {
+  const ListName name = read_list_name(arguments);
+  const uint32_t count = arguments.read_integer("count", 1, graph::max_scan_range_count);
+  request.reserve_window(count * sizeof(graph::CursorBuffer));
+  const auto list = claim_list_for_read(request, arguments, name);
+  if (!list) return;
+  const auto write_cursors = [list](ReplyWriter& writer, std::span<const graph::LinkRange> ranges) {
+    writer.write_array_header(ranges.size());
+    for (const graph::LinkRange& range : ranges) write_cursor(writer, *list, range);
+  };
+  request.get_services().graph.get_scan_ranges(*list, count, request.get_deadline(),
+                                               request.make_completion(write_cursors));
+}
+
+void locate_list(Request& request, ArgumentReader& arguments) {
+  const auto list = claim_list_for_read(request, arguments, read_list_name(arguments));
+  if (!list) return;
+  Services& services = request.get_services();
+  const auto write_partitions = [&services](ReplyWriter& writer, const auto& partitions) {
+    writer.write_array_header(partitions.size());
+    for (const auto& partition : partitions) {
+      write_sub_partition(writer, services.get_view(), partition);
+    }
+  };
+  services.graph.locate_list(*list, request.get_deadline(),
+                             request.make_completion(write_partitions));
+}
+
+void list_vertices(Request& request, ArgumentReader& arguments) {
+  const std::string_view type_name = arguments.read_string("type");
+  graph::VertexPageRequest page_request{.direction = read_direction(arguments),
+                                        .cursor = arguments.read_integer("cursor")};
+  if (arguments.consume_keyword("PARTITION")) {
+    page_request.partition_index = arguments.read_integer("PARTITION index", 0, UINT32_MAX - 1);
+    page_request.partition_count =
+        arguments.read_integer("PARTITION count", page_request.partition_index + 1, UINT32_MAX);
+  }
+  if (!arguments.empty()) arguments.reject_option();
+  const auto type = resolve_type(request, arguments, type_name);
+  if (!type) return;
+  page_request.type = *type;
+  request.reserve_window(page_request.limit * estimated_link_reply_bytes);
+  const auto write_vertices = [](ReplyWriter& writer, const graph::VertexPage& page) {
+    writer.write_array_header(2);
+    writer.write_bulk_decimal(page.next_cursor);
+    char* output = writer.allocate_bulk_string(page.vertices.size() * sizeof(graph::VertexId));
+    for (const graph::VertexId vertex : page.vertices) output = store_value(output, vertex);
+  };
+  request.get_services().graph.list_vertices(page_request, request.get_deadline(),
+                                             request.make_completion(write_vertices));
+}
+
+void list_types(Request& request, ArgumentReader& /*arguments*/) {
+  if (!require_cluster(request)) return;
+  request.get_services().get_administration().refresh_view([&request](absl::Status status) {
+    if (!status.ok()) return request.complete_with_status(status);
+    request.complete([&](ReplyWriter& writer) {
+      const std::vector<std::string>& names = request.get_services().get_view().names;
+      writer.write_array_header(names.size());
+      for (const std::string& name : names) writer.write_bulk_string(name);
+    });
+  });
+}
+
+}  // namespace hivegraph::server

@@ -1,0 +1,129 @@
+#include <fmt/format.h>
+
+#include "server/commands/commands.h"
+#include "server/commands/edge_arguments.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+constexpr uint64_t no_deadline_ms = UINT64_MAX;
+constexpr uint64_t packed_time_now = UINT64_MAX;
+constexpr uint64_t max_time_lead_ms = 24h / 1ms;
+constexpr size_t max_packed_edge_count = 10'000;
+
+uint64_t get_wall_time_ms(const Request& request) {
+  return request.get_services().reactor.get_wall_time().time_since_epoch() / 1ms;
+}
+
+std::string describe_future_time(std::string_view name, uint64_t time_ms) {
+  return fmt::format("{} must be Unix milliseconds at most one day ahead, got {}", name, time_ms);
+}
+
+// Returns the earlier of the request's deadline and the client's. Fails the request if it is past.
+std::optional<MonotonicTime> compute_deadline(Request& request, uint64_t client_deadline_ms) {
+  if (client_deadline_ms > get_wall_time_ms(request) + max_time_lead_ms) {
+    return request.get_deadline();
+  }
+  const Reactor& reactor = request.get_services().reactor;
+  const Duration remaining =
+      WallTime(std::chrono::milliseconds(client_deadline_ms)) - reactor.get_wall_time();
+  if (remaining > 0s) return std::min(request.get_deadline(), reactor.get_time() + remaining);
+  request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", client_deadline_ms));
+  return std::nullopt;
+}
+
+std::vector<graph::BulkEdge> read_packed_edges(ArgumentReader& arguments, uint64_t now_ms) {
+  const std::string_view packed = arguments.read_string("packed");
+  const size_t edge_count = packed.size() / sizeof(graph::BulkEdge);
+  if (packed.size() % sizeof(graph::BulkEdge) != 0 || edge_count > max_packed_edge_count) {
+    arguments.set_error(fmt::format("packed must hold at most {} edges of {} bytes, got {} bytes",
+                                    max_packed_edge_count, sizeof(graph::BulkEdge), packed.size()));
+    return {};
+  }
+  std::vector<graph::BulkEdge> edges(edge_count);
+  ByteReader reader(packed);
+  for (size_t index = 0; index < edge_count && arguments.ok(); ++index) {
+    graph::BulkEdge& edge = edges[index] = reader.read_value<graph::BulkEdge>();
+    if (edge.time_ms == packed_time_now) edge.time_ms = now_ms;
+    if (edge.time_ms > now_ms + max_time_lead_ms) {
+      arguments.set_error(
+          describe_future_time(fmt::format("time of edge {}", index), edge.time_ms));
+    }
+  }
+  return edges;
+}
+
+}  // namespace
+
+void add_edge(Request& request, ArgumentReader& arguments) {
+  const EdgeName name = read_edge_name(arguments);
+  const uint64_t now_ms = get_wall_time_ms(request);
+  uint64_t time_ms = now_ms;
+  uint64_t deadline_ms = no_deadline_ms;
+  std::optional<std::string_view> properties;
+  while (!arguments.empty()) {
+    if (arguments.consume_keyword("TIME")) {
+      time_ms = arguments.read_integer("TIME");
+    } else if (arguments.consume_keyword("PROPS")) {
+      properties = arguments.read_string("PROPS");
+    } else if (arguments.consume_keyword("DEADLINE")) {
+      deadline_ms = arguments.read_integer("DEADLINE");
+    } else {
+      arguments.reject_option();
+    }
+  }
+  if (time_ms > now_ms + max_time_lead_ms)
+    arguments.set_error(describe_future_time("TIME", time_ms));
+  if (properties && properties->size() > graph::max_properties_size_bytes) {
+    arguments.set_error(fmt::format("PROPS must be at most {} bytes, got {}",
+                                    graph::max_properties_size_bytes, properties->size()));
+  }
+  const auto edge = claim_edge_for_write(request, arguments, name);
+  if (!edge) return;
+  if (const auto deadline = compute_deadline(request, deadline_ms)) {
+    request.get_services().graph.add_edge(*edge, time_ms, properties, *deadline,
+                                          request.make_integer_completion());
+  }
+}
+
+void remove_edge(Request& request, ArgumentReader& arguments) {
+  const EdgeName name = read_edge_name(arguments);
+  const uint64_t deadline_ms =
+      arguments.consume_keyword("DEADLINE") ? arguments.read_integer("DEADLINE") : no_deadline_ms;
+  if (!arguments.empty()) arguments.reject_option();
+  const auto edge = claim_edge_for_write(request, arguments, name);
+  if (!edge) return;
+  if (const auto deadline = compute_deadline(request, deadline_ms)) {
+    request.get_services().graph.remove_edge(*edge, *deadline, request.make_integer_completion());
+  }
+}
+
+void add_many_edges(Request& request, ArgumentReader& arguments) {
+  const std::string_view type_name = arguments.read_string("type");
+  const auto edges = read_packed_edges(arguments, get_wall_time_ms(request));
+  const auto type = resolve_type(request, arguments, type_name);
+  if (!type) return;
+  request.get_services().graph.add_edges(*type, edges, request.get_deadline(),
+                                         request.make_integer_completion());
+}
+
+void repair_edge(Request& request, ArgumentReader& arguments) {
+  const EdgeName name = read_edge_name(arguments);
+  const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
+  const auto edge = claim_edge_for_write(request, arguments, name);
+  if (!edge) return;
+  request.get_services().graph.repair_edge(*edge, time_ms, request.get_deadline(),
+                                           request.make_status_completion());
+}
+
+void create_type(Request& request, ArgumentReader& arguments) {
+  const std::string name(arguments.read_string("name"));
+  if (const absl::Status status = validate_identifier("type name", name); !status.ok()) {
+    return request.complete_with_status(status);
+  }
+  if (!require_cluster(request)) return;
+  request.get_services().get_administration().create_name(name, request.make_status_completion());
+}
+
+}  // namespace hivegraph::server

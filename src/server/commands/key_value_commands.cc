@@ -1,0 +1,80 @@
+#include <xxhash.h>
+
+#include "server/commands/commands.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+using enum kv::KeyValueOperation;
+
+// Stands for all keys, and orders scans with writes. It is even, and every key's resource is odd.
+constexpr uint64_t key_space_resource = 0;
+
+uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()) | 1; }
+
+void write_value(Request& request, const kv::KeyValueWrite& write) {
+  if (!require_cluster(request) ||
+      !request.acquire_claims(
+          {{hash_key(write.key), ClaimMode::Exclusive}, {key_space_resource, ClaimMode::Write}})) {
+    return;
+  }
+  const bool is_put = write.operation == Put || write.operation == PutIfAbsent;
+  const auto write_outcome = [is_put](ReplyWriter& writer, bool is_applied) {
+    if (!is_put) return writer.write_integer(is_applied);
+    is_applied ? writer.write_simple_string("OK") : writer.write_null();
+  };
+  request.get_services().key_values.write_value(write, request.get_deadline(),
+                                                request.make_completion(write_outcome));
+}
+
+}  // namespace
+
+void get_value(Request& request, ArgumentReader& arguments) {
+  const std::string_view key = arguments.read_string("key");
+  request.reserve_window(Request::variable_size);
+  if (!require_cluster(request) || !request.acquire_claims({{hash_key(key)}})) return;
+  const auto write_result = [](ReplyWriter& writer, std::optional<std::string_view> value) {
+    value ? writer.write_bulk_string(*value) : writer.write_null();
+  };
+  request.get_services().key_values.get_value(key, request.get_deadline(),
+                                              request.make_completion(write_result));
+}
+
+void put_value(Request& request, ArgumentReader& arguments) {
+  kv::KeyValueWrite write{Put, arguments.read_string("key"), arguments.read_string("value")};
+  if (arguments.consume_keyword("NX")) write.operation = PutIfAbsent;
+  if (!arguments.empty()) return arguments.reject_option();
+  write_value(request, write);
+}
+
+void delete_value(Request& request, ArgumentReader& arguments) {
+  write_value(request, {Delete, arguments.read_string("key")});
+}
+
+void swap_value(Request& request, ArgumentReader& arguments) {
+  kv::KeyValueWrite write{CompareAndSwap, arguments.read_string("key")};
+  write.expected_value = arguments.read_string("expected");
+  write.value = arguments.read_string("value");
+  write_value(request, write);
+}
+
+void scan_values(Request& request, ArgumentReader& arguments) {
+  const std::string_view start = arguments.read_string("start");
+  const std::string_view end = arguments.read_string("end");
+  const size_t limit = arguments.read_integer("limit", 1, kv::max_scan_row_count);
+  request.reserve_window(Request::variable_size);
+  if (!arguments.ok() || !require_cluster(request)) return;
+  if (!request.acquire_claims({{key_space_resource}})) return;
+  const auto write_rows = [](ReplyWriter& writer, const kv::KeyValueService::Rows& rows) {
+    writer.write_array_header(2 * rows.size());
+    for (const auto& [key, value] : rows) {
+      writer.write_bulk_string(key);
+      writer.write_bulk_string(value);
+    }
+  };
+  request.get_services().key_values.scan_range(start, end, limit, request.get_deadline(),
+                                               request.make_completion(write_rows));
+}
+
+}  // namespace hivegraph::server

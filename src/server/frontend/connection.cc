@@ -1,0 +1,372 @@
+#include "server/frontend/connection.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "server/frontend/frontend.h"
+
+namespace hivegraph::server {
+namespace {
+
+// Leaves time to deliver the reply within the promised 5 s.
+constexpr Duration request_timeout = 4900ms;
+constexpr Duration min_read_timeout = 1s;
+constexpr Duration linger_duration = 250ms;
+// How long a connection may hold memory without progress, normally and when memory is scarce.
+constexpr Duration progress_timeout = 30s;
+constexpr Duration scarce_memory_progress_timeout = 1s;
+
+constexpr size_t max_read_size_bytes = 64 * kibibyte;
+// Reading must outpace an overloading client, although iterations are then long.
+constexpr size_t max_backlog_read_size_bytes = 512 * kibibyte;
+constexpr size_t max_write_size_bytes = 256 * kibibyte;
+// An estimate for a request in progress, with its state in the lower layers.
+constexpr size_t request_overhead_bytes = 2 * kibibyte;
+
+constexpr std::string_view refusal_reply = "-OVERLOADED too many requests\r\n";
+
+// A web page can make a browser send an HTTP request whose body holds commands.
+bool is_http_request(Arguments arguments) {
+  return matches_keyword(arguments[0], "POST") || matches_keyword(arguments[0], "HOST:") ||
+         (arguments.size() == 3 && arguments[2].starts_with("HTTP/"));
+}
+
+bool is_ordered(const CommandSpec* command) {
+  return command != nullptr && command->kind != CommandKind::Local;
+}
+
+}  // namespace
+
+Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
+                       MonotonicTime earliest_input_time)
+    : frontend_(frontend),
+      session_(std::move(session)),
+      shedder_(frontend.counters_.backlogged_count),
+      input_(frontend.statistics_.input_memory_bytes),
+      read_end_time_(earliest_input_time),
+      stream_(std::move(stream)) {
+  if (frontend.statistics_.connection_count > frontend.options_.max_connection_count) {
+    reject_input(ErrorKind::Overloaded, "too many connections for --memory-mib");
+  }
+  start_read();
+}
+
+Connection::~Connection() {
+  while (first_request_) first_request_ = std::move(first_request_->next_);
+  adjust_memory(memory_bytes_, 0);
+}
+
+void Connection::start_read() {
+  const size_t capacity_bytes = choose_input_capacity();
+  if (capacity_bytes > std::max(input_.capacity(), max_read_size_bytes / 16) &&
+      frontend_.statistics_.input_memory_bytes > frontend_.options_.memory_bytes) {
+    reject_input(ErrorKind::Overloaded, "no memory for the command");
+  }
+  if (state_ == State::Discarding) input_.consume_bytes(input_.get_unparsed().size());
+  read_start_time_ = frontend_.reactor_.get_time();
+  stream_->read_some(input_.prepare_read(capacity_bytes),
+                     [this](absl::StatusOr<size_t> size_bytes) { handle_read(size_bytes); });
+}
+
+// A read in progress pins its buffer, so the capacity follows the size of recent reads.
+size_t Connection::choose_input_capacity() const {
+  const size_t required_bytes =
+      std::max(std::bit_ceil(input_.get_unparsed().size() + 1), InputBuffer::min_capacity_bytes);
+  if (frontend_.is_input_memory_scarce()) return required_bytes;
+  const size_t max_bytes =
+      shedder_.is_backlogged() ? max_backlog_read_size_bytes : max_read_size_bytes;
+  size_t preferred_bytes = input_.capacity();
+  if (input_.is_full()) preferred_bytes *= 8;
+  if (last_read_size_bytes_ < input_.capacity() / 32) preferred_bytes /= 2;
+  return std::max(required_bytes, std::min(preferred_bytes, max_bytes));
+}
+
+void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
+  if (!size_bytes.ok()) {
+    return set_state(absl::IsOutOfRange(size_bytes.status()) ? State::Finishing : State::Closed);
+  }
+  last_read_size_bytes_ = *size_bytes;
+  input_.commit_read(*size_bytes);
+  if (state_ == State::Reading && !update_input_delay()) {
+    drop_connection("the node was paused while its commands were pending", State::Discarding);
+  }
+  process_input();
+}
+
+// Returns false if the reactor itself was paused for so long that the input is stale.
+bool Connection::update_input_delay() {
+  const MonotonicTime now = frontend_.reactor_.get_time();
+  const MonotonicTime polled_time = frontend_.poll_monitor_.record_completion(read_start_time_);
+  const bool was_idle = polled_time > read_start_time_;
+  const Duration delay = now - (was_idle ? polled_time : read_end_time_);
+  // A backlog can take many reads, so a delay also applies to those that follow without a break.
+  if (was_idle || delay >= input_delay_ || now >= input_delay_expiry_) {
+    input_delay_ = delay;
+    input_delay_expiry_ = now + request_timeout;
+  }
+  read_end_time_ = now;
+  return std::min(delay, now - polled_time) < stale_input_age;
+}
+
+void Connection::resume_input() {
+  if (state_ != State::Resuming) return;
+  state_ = State::Reading;
+  process_input();
+}
+
+void Connection::process_input() {
+  ParsedCommand& command = frontend_.parsed_command_;
+  while (state_ == State::Reading && !session_.has_quit) {
+    const ParseResult result = parse_command(input_.get_unparsed(), command);
+    if (result.outcome == ParseOutcome::Incomplete) break;
+    if (result.outcome == ParseOutcome::Malformed) {
+      reject_input(ErrorKind::Invalid, "Protocol error: " + command.error);
+    } else if (command.arguments.empty() ||
+               dispatch_command(command.arguments, result.consumed_bytes)) {
+      input_.consume_bytes(result.consumed_bytes);
+    } else {
+      state_ = State::Stalled;
+    }
+  }
+  if (session_.has_quit) set_state(State::Finishing);
+  if (state_ != State::Reading && state_ != State::Discarding) return;
+  // With TLS a read ends at a record boundary, although more input may be pending.
+  constexpr size_t tls_record_size_bytes = 16 * kibibyte;
+  if (!input_.is_full() && last_read_size_bytes_ != tls_record_size_bytes) {
+    shedder_.record_no_backlog(read_end_time_);
+  }
+  start_read();
+}
+
+// Returns false if the command must wait.
+bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
+  const CommandSpec* command = frontend_.commands_.find_command(arguments[0]);
+  if (command == nullptr && is_http_request(arguments)) {
+    drop_connection("it sent HTTP to the client port", State::Closed);
+    return true;
+  }
+  const bool is_write = command != nullptr && command->is_write();
+  if (is_write && input_delay_ >= stale_input_age) {
+    drop_connection("its pending writes could not be read for 3 s", State::Discarding);
+    return true;
+  }
+  const Admission admission = decide_admission(command);
+  if (admission == Admission::Wait) return false;
+  shedder_.record_command(is_write);
+  if (admission == Admission::Refuse) {
+    refuse_command();
+  } else {
+    Request& request = append_request(command, size_bytes);
+    request.arguments_ = arguments.subspan(1);
+    execute_request(request, arguments[0]);
+  }
+  return true;
+}
+
+// Wait implies a request or a write in progress, whose completion resumes the input.
+Connection::Admission Connection::decide_admission(const CommandSpec* command) {
+  if (executing_kind_count_ != 0 && (executing_kind_ == CommandKind::Exclusive ||
+                                     (is_ordered(command) && command->kind != executing_kind_))) {
+    return Admission::Wait;
+  }
+  const bool is_refusable = command != nullptr && command->is_refusable();
+  if (is_ordered(command) && !is_refusable && window_bytes_ != 0) return Admission::Wait;
+  if (memory_bytes_ == 0) {
+    return is_refusable && frontend_.is_memory_exhausted() ? Admission::Refuse : Admission::Start;
+  }
+  if (window_bytes_ < window_size_bytes &&
+      memory_bytes_ < frontend_.get_connection_memory_limit()) {
+    return Admission::Start;
+  }
+  // Refusals need memory too, and do not help a client that is slow to read its replies.
+  const bool can_refuse =
+      is_refusable && queued_output_.size() <= 4 && !frontend_.is_memory_exhausted();
+  return can_refuse && shedder_.record_full_window(frontend_.reactor_.get_time())
+             ? Admission::Refuse
+             : Admission::Wait;
+}
+
+void Connection::execute_request(Request& request, std::string_view name) {
+  const CommandSpec* command = request.command_;
+  const size_t argument_count = request.arguments_.size();
+  if (command == nullptr) {
+    request.fail(ErrorKind::Invalid, "unknown command " + quote_argument(name));
+  } else if (session_.role == Role::None && command->required_role != Role::None) {
+    request.fail(ErrorKind::NoAuthentication, "Authentication required.");
+  } else if (session_.role < command->required_role) {
+    request.fail(ErrorKind::NoPermission,
+                 fmt::format("{} needs the role '{}', but the user has '{}'", command->name,
+                             get_role_name(command->required_role), get_role_name(session_.role)));
+  } else if (argument_count < command->min_argument_count ||
+             argument_count > command->max_argument_count) {
+    request.fail(
+        ErrorKind::Invalid,
+        fmt::format("wrong number of arguments for '{}': expected {} to {}, got {}", command->name,
+                    command->min_argument_count, command->max_argument_count, argument_count));
+  } else {
+    request.run_handler();
+  }
+}
+
+void Connection::refuse_command() {
+  if (last_request_ == nullptr) append_request(nullptr, 0).finish();
+  ++last_request_->following_refusal_count_;
+  ++frontend_.statistics_.error_counts[static_cast<size_t>(ErrorKind::Overloaded)];
+  adjust_memory(0, refusal_reply.size());
+}
+
+Request& Connection::append_request(const CommandSpec* command, size_t size_bytes) {
+  std::unique_ptr<Request>& link = last_request_ ? last_request_->next_ : first_request_;
+  link = frontend_.allocate_request();
+  last_request_ = link.get();
+  Request& request = *link;
+  request.connection_ = this;
+  request.command_ = command;
+  request.start_time_ = read_end_time_;
+  request.deadline_ = read_end_time_ - input_delay_ + request_timeout;
+  // A late read is harmless, so a client that is slow to take its replies does not make it fail.
+  if (command != nullptr && !command->is_write()) {
+    request.deadline_ =
+        std::max(request.deadline_, frontend_.reactor_.get_time() + min_read_timeout);
+  }
+  if (is_ordered(command)) {
+    executing_kind_ = command->kind;
+    ++executing_kind_count_;
+  }
+  reserve_window(request, min_reservation_bytes + (size_bytes > kibibyte ? 4 * size_bytes : 0));
+  set_request_memory(request, request_overhead_bytes + size_bytes);
+  return request;
+}
+
+void Connection::reserve_window(Request& request, size_t size_bytes) {
+  if (size_bytes <= request.window_bytes_) return;
+  window_bytes_ += size_bytes - std::exchange(request.window_bytes_, size_bytes);
+}
+
+void Connection::finish_request(Request& request) {
+  if (is_ordered(request.command_)) --executing_kind_count_;
+  window_bytes_ -= request.window_bytes_;
+  const size_t retained_bytes = request.retained_arguments_ ? request.memory_bytes_ : 0;
+  set_request_memory(request, sizeof(Request) + request.reply_.capacity() + retained_bytes);
+  if (&request == first_request_.get() || state_ == State::Stalled) schedule_flush();
+}
+
+void Connection::set_request_memory(Request& request, size_t size_bytes) {
+  adjust_memory(std::exchange(request.memory_bytes_, size_bytes), size_bytes);
+}
+
+void Connection::adjust_memory(size_t previous_size_bytes, size_t size_bytes) {
+  memory_bytes_ += size_bytes - previous_size_bytes;
+  frontend_.statistics_.request_memory_bytes += size_bytes - previous_size_bytes;
+}
+
+void Connection::schedule_flush() {
+  if (!std::exchange(is_flush_scheduled_, true)) frontend_.schedule_flush(*this);
+}
+
+bool Connection::flush_replies() {
+  is_flush_scheduled_ = false;
+  collect_replies();
+  if (state_ == State::Closed) return first_request_ != nullptr;
+  if (active_output_.empty() && !queued_output_.empty()) {
+    active_output_ = std::move(queued_output_.front());
+    queued_output_.erase(queued_output_.begin());
+    write_start_time_ = frontend_.reactor_.get_time();
+    stream_->write_all(active_output_.view(),
+                       [this](absl::Status status) { handle_write(status); });
+  }
+  if (state_ == State::Stalled) {
+    state_ = State::Resuming;
+    frontend_.schedule_resume(*this);
+  }
+  if (first_request_ || !active_output_.empty()) return true;
+  if (state_ == State::Discarding && !linger_timer_) {
+    linger_timer_ = frontend_.reactor_.create_timer([this] { set_state(State::Closed); });
+    linger_timer_->schedule_after(linger_duration);
+  }
+  return state_ != State::Finishing;
+}
+
+void Connection::collect_replies() {
+  while (first_request_ && first_request_->is_complete_) {
+    std::unique_ptr<Request> request = std::move(first_request_);
+    first_request_ = std::move(request->next_);
+    adjust_memory(
+        request->memory_bytes_ + (request->following_refusal_count_ * refusal_reply.size()), 0);
+    if (state_ != State::Closed) append_output(*request);
+    frontend_.release_request(std::move(request));
+  }
+  if (!first_request_) last_request_ = nullptr;
+}
+
+void Connection::append_output(Request& request) {
+  adjust_memory(0,
+                request.reply_.size() + (request.following_refusal_count_ * refusal_reply.size()));
+  if (request.reply_.size() >= max_write_size_bytes / 4) {
+    queued_output_.push_back(std::move(request.reply_));
+  } else {
+    if (queued_output_.empty() ||
+        queued_output_.back().size() + request.reply_.size() > max_write_size_bytes) {
+      size_t ready_bytes = request.reply_.size();
+      for (const Request* next = first_request_.get();
+           next && next->is_complete_ && ready_bytes < max_write_size_bytes;
+           next = next->next_.get()) {
+        ready_bytes += next->reply_.size();
+      }
+      queued_output_.emplace_back().reserve(ready_bytes);
+    }
+    queued_output_.back().append(request.reply_.view());
+  }
+  for (size_t index = 0; index < request.following_refusal_count_; ++index) {
+    queued_output_.back().append(refusal_reply);
+  }
+}
+
+void Connection::handle_write(const absl::Status& status) {
+  adjust_memory(std::exchange(active_output_, {}).size(), 0);
+  if (!status.ok()) return set_state(State::Closed);
+  if (state_ != State::Reading || !queued_output_.empty()) schedule_flush();
+}
+
+void Connection::check_progress() {
+  if (state_ == State::Closed) return;
+  const MonotonicTime now = frontend_.reactor_.get_time();
+  const auto has_timed_out = [now](MonotonicTime start_time, bool is_memory_scarce) {
+    return now - start_time >
+           (is_memory_scarce ? scarce_memory_progress_timeout : progress_timeout);
+  };
+  if (state_ == State::Reading && now - read_start_time_ > linger_duration) {
+    shedder_.record_no_backlog(now);
+  }
+  if (!active_output_.empty() && (state_ != State::Reading || frontend_.is_memory_scarce()) &&
+      has_timed_out(write_start_time_, frontend_.is_memory_scarce())) {
+    drop_connection("it does not read its replies", State::Closed);
+  } else if (state_ == State::Reading &&
+             input_.get_unparsed().size() >= InputBuffer::min_capacity_bytes &&
+             has_timed_out(read_start_time_, frontend_.is_input_memory_scarce())) {
+    drop_connection("it does not finish sending its command", State::Closed);
+  }
+}
+
+void Connection::reject_input(ErrorKind kind, std::string_view message) {
+  if (state_ == State::Discarding) return;
+  append_request(nullptr, 0).fail(kind, message);
+  ++frontend_.statistics_.dropped_connection_count;
+  set_state(State::Discarding);
+}
+
+void Connection::drop_connection(std::string_view reason, State next_state) {
+  ++frontend_.statistics_.dropped_connection_count;
+  if (frontend_.acquire_log_permit()) {
+    log_warning("closing the connection from {}: {}", stream_->get_remote_address(), reason);
+  }
+  set_state(next_state);
+}
+
+void Connection::set_state(State state) {
+  state_ = state;
+  if (state == State::Closed) stream_.reset();
+  schedule_flush();
+}
+
+}  // namespace hivegraph::server

@@ -1,0 +1,132 @@
+#include "server/frontend/frontend.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "server/frontend/connection.h"
+
+namespace hivegraph::server {
+namespace {
+
+constexpr Duration check_interval = 1s;
+constexpr size_t max_log_count_per_check = 5;
+// The pool keeps one request for this much of the memory limit, which is several times its size.
+constexpr size_t memory_bytes_per_pooled_request = 12 * kibibyte;
+
+}  // namespace
+
+Frontend::Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& counters,
+                   const FrontendOptions& options)
+    : reactor_(reactor),
+      commands_(commands),
+      counters_(counters),
+      options_(options),
+      poll_monitor_(reactor),
+      check_timer_(reactor.create_timer([this] { check_connections(); })) {
+  statistics_.command_latencies.resize(commands.get_commands().size());
+  check_timer_->schedule_after(check_interval);
+}
+
+Frontend::~Frontend() = default;
+
+void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& target) {
+  const MonotonicTime polled_time = poll_monitor_.record_completion(MonotonicTime::min());
+  ++target.assigned_connection_count_;
+  if (&target == this) return add_connection(std::move(stream), polled_time);
+  reactor_.get_network().transfer_stream(std::move(stream), target.reactor_,
+                                         [&target, polled_time](std::unique_ptr<Stream> moved) {
+                                           target.add_connection(std::move(moved), polled_time);
+                                         });
+}
+
+void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time) {
+  if (reactor_.get_time() - earliest_input_time >= stale_input_age) {
+    ++statistics_.dropped_connection_count;
+    --assigned_connection_count_;
+    return;
+  }
+  const Session session{.id = ++counters_.accepted_count, .role = options_.initial_role};
+  ++statistics_.connection_count;
+  connections_[session.id] =
+      std::make_unique<Connection>(*this, std::move(stream), session, earliest_input_time);
+}
+
+std::unique_ptr<Request> Frontend::allocate_request() {
+  if (request_pool_.empty()) return std::make_unique<Request>(*this);
+  std::unique_ptr<Request> request = std::move(request_pool_.back());
+  request_pool_.pop_back();
+  return request;
+}
+
+void Frontend::release_request(std::unique_ptr<Request> request) {
+  if (request_pool_.size() * memory_bytes_per_pooled_request >= options_.memory_bytes) return;
+  request->reset();
+  request_pool_.push_back(std::move(request));
+}
+
+void Frontend::finish_request(Request& request) {
+  // Deferred, because the caller can be a lower layer that is not reentrant.
+  const bool was_scheduled = !unblocked_requests_.empty();
+  conflicts_.release_claims(request, unblocked_requests_);
+  if (!was_scheduled && !unblocked_requests_.empty()) {
+    reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
+  }
+  if (request.command_ == nullptr) return;
+  const Duration latency = reactor_.get_time() - request.start_time_;
+  statistics_.command_latencies[commands_.get_index(*request.command_)].record_latency(latency);
+  if (latency >= options_.slow_request_threshold && request.command_->kind == CommandKind::Keyed) {
+    log_slow_request(request, latency);
+  }
+}
+
+void Frontend::log_slow_request(const Request& request, Duration latency) {
+  ++statistics_.slow_request_count;
+  if (!acquire_log_permit()) return;
+  const Session& session = request.get_session();
+  log_warning("slow request: command={}{} duration_ms={} client_id={} client_name={}",
+              request.command_->name,
+              request.vertex_ ? fmt::format(" vertex={}", *request.vertex_) : "", latency / 1ms,
+              session.id, quote_argument(session.name));
+}
+
+bool Frontend::acquire_log_permit() { return ++recent_log_count_ <= max_log_count_per_check; }
+
+void Frontend::run_unblocked_requests() {
+  // NOLINTNEXTLINE(modernize-loop-convert): a handler that completes at once appends to the vector.
+  for (size_t index = 0; index < unblocked_requests_.size(); ++index) {
+    static_cast<Request*>(unblocked_requests_[index])->run_handler();
+  }
+  unblocked_requests_.clear();
+}
+
+void Frontend::schedule_flush(Connection& connection) {
+  if (flush_queue_.empty()) reactor_.defer(Phase::Flush, [this] { flush_connections(); });
+  flush_queue_.push_back(&connection);
+}
+
+void Frontend::schedule_resume(Connection& connection) {
+  // Posted, so that the new requests join the batches of the next iteration.
+  reactor_.post([this, id = connection.get_session().id] {
+    if (const auto entry = connections_.find(id); entry != connections_.end()) {
+      entry->second->resume_input();
+    }
+  });
+}
+
+void Frontend::flush_connections() {
+  for (Connection* connection : flush_queue_) {
+    if (connection->flush_replies()) continue;
+    connections_.erase(connections_.find(connection->get_session().id));
+    --statistics_.connection_count;
+    --assigned_connection_count_;
+  }
+  flush_queue_.clear();
+}
+
+void Frontend::check_connections() {
+  recent_log_count_ = 0;
+  for (const auto& [id, connection] : connections_) connection->check_progress();
+  check_timer_->schedule_after(check_interval);
+}
+
+}  // namespace hivegraph::server

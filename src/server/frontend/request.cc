@@ -1,0 +1,95 @@
+#include "server/frontend/request.h"
+
+#include <fmt/format.h>
+
+#include "server/frontend/connection.h"
+#include "server/frontend/frontend.h"
+
+namespace hivegraph::server {
+namespace {
+
+// Holds a page of the default limit.
+constexpr size_t max_pooled_reply_capacity_bytes = 6 * kibibyte;
+constexpr size_t min_variable_reply_size_bytes = 16 * kibibyte;
+
+}  // namespace
+
+Services& Request::get_services() const { return *frontend_.options_.services; }
+
+Session& Request::get_session() const { return connection_->get_session(); }
+
+void Request::reserve_window(size_t size_bytes) {
+  has_variable_size_ = size_bytes == variable_size;
+  connection_->reserve_window(
+      *this, has_variable_size_ ? get_session().variable_reply_size_bytes : size_bytes);
+}
+
+bool Request::acquire_claims(std::initializer_list<Claim> claims) {
+  constexpr uint64_t golden_ratio = 0x9E3779B97F4A7C15;
+  const uint64_t scope = get_session().id * golden_ratio;
+  if (has_claims() || frontend_.conflicts_.acquire_claims(*this, scope, claims)) return true;
+  retain_arguments();
+  return false;
+}
+
+void Request::retain_arguments() {
+  if (retained_arguments_) return;
+  retained_arguments_ = std::make_unique<RetainedArguments>();
+  auto& [strings, views] = *retained_arguments_;
+  strings = std::vector<std::string>(arguments_.begin(), arguments_.end());
+  views.assign(strings.begin(), strings.end());
+  arguments_ = views;
+}
+
+void Request::run_handler() {
+  if (command_->is_refusable() && frontend_.reactor_.get_time() >= deadline_) [[unlikely]] {
+    return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
+  }
+  ArgumentReader reader(arguments_);
+  command_->handler(*this, reader);
+  if (!reader.ok()) complete_with_status(reader.get_status());
+}
+
+void Request::complete_with_status(const absl::Status& status) {
+  if (status.ok()) return complete([](ReplyWriter& writer) { writer.write_simple_string("OK"); });
+  fail(get_error_kind(status), {status.message().data(), status.message().size()});
+}
+
+void Request::fail(ErrorKind kind, std::string_view message) {
+  write_error(kind, message);
+  finish();
+}
+
+void Request::write_error(ErrorKind kind, std::string_view message) {
+  const auto index = static_cast<size_t>(kind);
+  ++frontend_.statistics_.error_counts[index];
+  ReplyWriter(reply_, get_session().version)
+      .write_error(fmt::format("{} {}", error_prefixes[index], message));
+}
+
+void Request::finish() {
+  if (has_variable_size_) {
+    size_t& estimate = get_session().variable_reply_size_bytes;
+    estimate = std::max({reply_.size(), estimate - (estimate / 8), min_variable_reply_size_bytes});
+  }
+  // Only reads have large replies, so discarding one hides no effect.
+  if (reply_.size() > max_pooled_reply_capacity_bytes && frontend_.is_memory_exhausted() &&
+      command_->is_refusable()) [[unlikely]] {
+    reply_ = {};
+    write_error(ErrorKind::Overloaded, "no memory for the reply");
+  }
+  is_complete_ = true;
+  frontend_.finish_request(*this);
+  connection_->finish_request(*this);
+}
+
+void Request::reset() {
+  if (reply_.capacity() > max_pooled_reply_capacity_bytes) reply_ = {};
+  reply_.clear();
+  retained_arguments_.reset();
+  vertex_.reset();
+  window_bytes_ = memory_bytes_ = following_refusal_count_ = 0;
+  is_complete_ = is_retried_ = has_variable_size_ = false;
+}
+
+}  // namespace hivegraph::server

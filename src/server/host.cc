@@ -1,0 +1,128 @@
+#include "server/host.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <netdb.h>
+#include <sched.h>
+#include <sys/file.h>
+#include <sys/resource.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <thread>
+
+#include "base/types.h"
+
+namespace hivegraph::server {
+namespace {
+
+// A killed process holds its lock until the kernel has released its memory.
+constexpr Duration lock_timeout = 2s;
+constexpr Duration lock_retry_interval = 20ms;
+
+double convert_to_seconds(const timeval& time) { return time.tv_sec + (time.tv_usec * 1e-6); }
+
+uint64_t measure_directory_size(const std::string& directory) {
+  uint64_t total_bytes = 0;
+  std::error_code error;
+  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const uint64_t size_bytes = entry->file_size(error);
+    if (!error) total_bytes += size_bytes;
+  }
+  return total_bytes;
+}
+
+bool is_loopback_address(const addrinfo& address) {
+  if (address.ai_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<sockaddr_in6*>(address.ai_addr)->sin6_addr);
+  }
+  const uint32_t ip = ntohl(reinterpret_cast<sockaddr_in*>(address.ai_addr)->sin_addr.s_addr);
+  return ip >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET;
+}
+
+}  // namespace
+
+ProcessUsage measure_process_usage(const std::string& data_directory) {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  uint64_t virtual_page_count = 0;
+  uint64_t resident_page_count = 0;
+  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
+  std::error_code error;
+  const uint64_t free_bytes = std::filesystem::space(data_directory, error).available;
+  return {.user_cpu_seconds = convert_to_seconds(usage.ru_utime),
+          .system_cpu_seconds = convert_to_seconds(usage.ru_stime),
+          .resident_bytes = resident_page_count * getpagesize(),
+          .used_disk_bytes = measure_directory_size(data_directory),
+          .free_disk_bytes = error ? 0 : free_bytes};
+}
+
+std::string get_host_name() {
+  utsname names{};
+  uname(&names);
+  return names.nodename;
+}
+
+std::vector<int> list_allowed_cpus() {
+  cpu_set_t mask{};
+  sched_getaffinity(0, sizeof(mask), &mask);
+  std::vector<int> cpus;
+  for (int cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &mask)) cpus.push_back(cpu);
+  }
+  return cpus;
+}
+
+size_t get_usable_cpu_count() {
+  size_t count = list_allowed_cpus().size();
+  size_t quota_us = 0;
+  size_t period_us = 0;
+  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us) {
+    count = std::min(count, quota_us / period_us);
+  }
+  return std::max<size_t>(count, 1);
+}
+
+size_t get_usable_memory_bytes() {
+  const size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * getpagesize();
+  size_t limit_bytes = 0;
+  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return physical_bytes;
+  return std::min(physical_bytes, limit_bytes);
+}
+
+absl::StatusOr<bool> is_loopback_host(const std::string& host) {
+  addrinfo* addresses = nullptr;
+  if (const int error = getaddrinfo(host.c_str(), nullptr, nullptr, &addresses)) {
+    return absl::InvalidArgumentError(
+        fmt::format("cannot resolve the host '{}': {}", host, gai_strerror(error)));
+  }
+  bool is_loopback = true;
+  for (const addrinfo* address = addresses; address != nullptr; address = address->ai_next) {
+    is_loopback &= is_loopback_address(*address);
+  }
+  freeaddrinfo(addresses);
+  return is_loopback;
+}
+
+absl::Status lock_directory(const std::string& directory) {
+  const auto make_error = [&](const std::string& reason) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot use the directory {}: {}", directory, reason));
+  };
+  std::error_code error;
+  std::filesystem::create_directories(directory, error);
+  if (error) return make_error(error.message());
+  const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (descriptor < 0) return make_error(std::generic_category().message(errno));
+  for (Duration waited{}; waited < lock_timeout; waited += lock_retry_interval) {
+    if (flock(descriptor, LOCK_EX | LOCK_NB) == 0) return absl::OkStatus();
+    std::this_thread::sleep_for(lock_retry_interval);
+  }
+  close(descriptor);
+  return make_error("it is locked by another process");
+}
+
+}  // namespace hivegraph::server

@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstddef>
+
+namespace hivegraph::server {
+
+inline constexpr size_t min_memory_mib = 128;
+inline constexpr size_t min_memory_mib_per_reactor = 16;
+
+// The division of --memory-mib. Sizes are those of the whole node. What they leave is for the
+// program, thread stacks, idle connections and the allocator's fragmentation.
+struct MemoryBudget {
+  size_t cache_bytes = 0;
+  size_t engine_bytes = 0;
+  size_t raft_log_bytes = 0;
+  size_t transport_bytes = 0;
+  size_t client_bytes = 0;  // Requests and replies. Input buffers normally take half as much again.
+  size_t max_connection_count = 0;
+};
+
+// `memory_mib` must satisfy both minimums above.
+MemoryBudget divide_memory(size_t memory_mib, size_t reactor_count, bool uses_tls);
+
+}  // namespace hivegraph::server

@@ -1,0 +1,111 @@
+#include "server/monitoring/cluster_json.h"
+
+#include <absl/strings/escaping.h>
+
+#include <nlohmann/json.hpp>
+
+namespace hivegraph::server {
+namespace {
+
+template <typename Range>
+Json transform_to_array(const Range& elements, auto describe) {
+  Json array = Json::array();
+  for (const auto& element : elements) array.push_back(describe(element));
+  return array;
+}
+
+Json describe_node(const cluster::NodeStatus& node) {
+  constexpr std::array state_names = {"active", "decommissioning", "removed"};
+  return {{"id", std::to_string(format_as(node.record.id))},
+          {"address", node.record.client_address},
+          {"peer_address", node.record.peer_address},
+          {"http_address", node.record.http_address},
+          {"failure_domain", node.record.failure_domain},
+          {"state", state_names.at(static_cast<size_t>(node.record.state))},
+          {"live", node.is_live},
+          {"reactor_count", node.record.reactor_count},
+          {"replica_count", node.replica_count},
+          {"leader_count", node.leader_count},
+          {"size_bytes", node.size_bytes},
+          {"requests_per_second", node.requests_per_second}};
+}
+
+Json describe_range(const kv::ShardDescriptor& shard) {
+  return {{"id", format_as(shard.id)},
+          {"start", absl::BytesToHexString(shard.range.start)},
+          {"end", absl::BytesToHexString(shard.range.end)}};
+}
+
+}  // namespace
+
+std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
+  const cluster::NodeRecord* record = view.find_node(node);
+  return record ? record->client_address : std::to_string(format_as(node));
+}
+
+Json describe_cluster(const cluster::ClusterStatus& status) {
+  return {{"cluster_id", std::to_string(status.cluster_id)},
+          {"healthy", status.unavailable_shard_count + status.under_replicated_shard_count == 0},
+          {"replication_factor", status.replication_factor},
+          {"shard_count", status.shards.size()},
+          {"unavailable_shard_count", status.unavailable_shard_count},
+          {"under_replicated_shard_count", status.under_replicated_shard_count},
+          {"nodes", transform_to_array(status.nodes, describe_node)}};
+}
+
+Json describe_shards(const cluster::ClusterView& view, const cluster::ClusterStatus& status) {
+  const auto get_member_address = [&](const raft::Member& member) {
+    return get_client_address(view, member.peer.node);
+  };
+  return transform_to_array(status.shards, [&](const cluster::ShardReport& report) {
+    const kv::Route& route = report.status.route;
+    Json shard = describe_range(route.descriptor);
+    shard["epoch"] = route.descriptor.epoch;
+    shard["available"] = report.is_available;
+    shard["under_replicated"] = report.is_under_replicated;
+    shard["changing"] = report.status.is_changing;
+    shard["leader"] = route.leader == NodeId{} ? "" : get_client_address(view, route.leader);
+    shard["replicas"] =
+        transform_to_array(route.descriptor.configuration.members, get_member_address);
+    shard["size_bytes"] = report.status.size_bytes;
+    shard["requests_per_second"] = report.status.requests_per_second;
+    return shard;
+  });
+}
+
+Json describe_ranges(std::span<const kv::ShardDescriptor> shards) {
+  return transform_to_array(shards, describe_range);
+}
+
+Json describe_list(const cluster::ClusterView& view, const graph::ListId& list) {
+  const auto type = static_cast<size_t>(list.type);
+  return {{"type", type < view.names.size() ? view.names[type] : std::to_string(type)},
+          {"direction", list.direction == graph::Direction::Out ? "OUT" : "IN"},
+          {"vertex", std::to_string(format_as(list.vertex))}};
+}
+
+Json describe_hot_lists(const cluster::ClusterView& view, std::span<const graph::HotList> lists) {
+  return transform_to_array(lists, [&](const graph::HotList& hot_list) {
+    Json list = describe_list(view, hot_list.list);
+    list["reads_per_second"] = hot_list.reads_per_second;
+    list["relay_count"] = hot_list.relay_count;
+    return list;
+  });
+}
+
+Json describe_sub_partitions(const cluster::ClusterView& view,
+                             std::span<const graph::SubPartition> partitions) {
+  const auto get_address = [&](NodeId node) { return get_client_address(view, node); };
+  return transform_to_array(partitions, [&](const graph::SubPartition& partition) {
+    return Json{{"shard_id", format_as(partition.shard)},
+                {"edge_count", partition.link_count},
+                {"leader", get_address(partition.leader)},
+                {"replicas", transform_to_array(partition.replicas, get_address)}};
+  });
+}
+
+std::string serialize_json(const Json& value) {
+  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+}  // namespace hivegraph::server

@@ -1,0 +1,174 @@
+#include "server/monitoring/metrics.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "server/commands/commands.h"
+
+namespace hivegraph::server {
+namespace {
+
+// A name that ends in "_total" is a counter, and any other a gauge.
+struct Metric {
+  std::string_view name;
+  uint64_t value;
+  std::string_view help;
+};
+
+std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
+  const FrontendStatistics& frontend = sample.frontend;
+  const kv::StoreStatistics& store = sample.store;
+  const graph::GraphStatistics& graph = sample.graph;
+  return {
+      {"connected_clients", frontend.connection_count, "Open client connections."},
+      {"client_memory_bytes", frontend.request_memory_bytes + frontend.input_memory_bytes,
+       "Memory of client requests, replies and input buffers."},
+      {"dropped_connections_total", frontend.dropped_connection_count,
+       "Client connections closed by the node."},
+      {"slow_requests_total", frontend.slow_request_count, "Requests over --slow-request-ms."},
+      {"replicas", store.replica_count, "Replicas on this node."},
+      {"leaders", store.leader_count, "Shards that this node leads."},
+      {"leaderless_replicas", sample.leaderless_replica_count, "Replicas that know no leader."},
+      {"degraded_shards", sample.degraded_shard_count,
+       "Shards led here with a replica that is down or far behind."},
+      {"raft_log_bytes", store.raft_log_size_bytes, "Memory of Raft entries."},
+      {"elections_total", store.election_count, "Elections won."},
+      {"splits_total", store.split_count, "Shard splits."},
+      {"merges_total", store.merge_count, "Shard merges."},
+      {"installed_snapshots_total", store.installed_snapshot_count, "Snapshots received."},
+      {"checkpoints_total", store.checkpoint_count, "Checkpoints written."},
+      {"shard_refusals_total", store.refused_request_count, "Requests refused by a full shard."},
+      {"cache_bytes", store.cache.used_bytes, "Memory of the cache."},
+      {"cache_dirty_bytes", store.cache.dirty_bytes, "Cached changes that await a checkpoint."},
+      {"cache_hits_total", store.cache.hit_count, "Keys found in the cache."},
+      {"cache_loads_total", store.cache.load_count, "Keys loaded from the storage engine."},
+      {"coalesced_reads_total", graph.coalesced_read_count, "Reads that shared a fetch."},
+      {"relayed_fetches_total", graph.relayed_fetch_count, "Fetches sent through a relay."},
+      {"relay_timeouts_total", graph.relay_timeout_count, "Fetches that a relay did not answer."},
+      {"intent_waits_total", graph.intent_wait_count, "Reads that waited for a write's outcome."},
+      {"aborted_intents_total", graph.aborted_intent_count, "Writes settled as not applied."},
+      {"delayed_writes_total", graph.delayed_write_count,
+       "Writes queued behind another write or a stalled shard."},
+  };
+}
+
+std::vector<Metric> list_node_metrics(const NodeSample& sample) {
+  std::vector<Metric> totals = list_reactor_metrics({});
+  for (const ReactorSample& reactor : sample.reactors) {
+    const std::vector<Metric> metrics = list_reactor_metrics(reactor);
+    for (size_t index = 0; index < totals.size(); ++index) {
+      totals[index].value += metrics[index].value;
+    }
+  }
+  const storage::EngineStatistics& engine = sample.engine;
+  const std::initializer_list<Metric> node_metrics = {
+      {"serving", sample.is_serving, "1 while the node serves."},
+      {"memory_limit_bytes", sample.memory_limit_bytes, "The limit set by --memory-mib."},
+      {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
+      {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},
+      {"engine_disk_bytes", engine.disk_size_bytes, "Size of the storage engine's files."},
+      {"engine_memory_bytes", engine.memory_bytes, "Memory of the storage engine."},
+      {"engine_sorted_runs", engine.sorted_run_count, "Sorted runs that a load may consult."},
+      {"engine_committed_bytes_total", engine.committed_bytes, "Bytes added to the engine."},
+      {"engine_compacted_bytes_total", engine.compacted_bytes, "Bytes written by compactions."},
+  };
+  totals.insert(totals.end(), node_metrics);
+  return totals;
+}
+
+LatencyHistogram sum_latencies(const NodeSample& sample, const CommandSpec& command) {
+  LatencyHistogram total;
+  for (const ReactorSample& reactor : sample.reactors) {
+    total += reactor.frontend.command_latencies[get_command_table().get_index(command)];
+  }
+  return total;
+}
+
+std::string format_header(std::string_view name, std::string_view type, std::string_view help) {
+  return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
+}
+
+std::string format_scalar(std::string_view name, auto value, std::string_view help) {
+  return format_header(name, name.ends_with("_total") ? "counter" : "gauge", help) +
+         fmt::format("{} {}\n", name, value);
+}
+
+std::string format_latencies(const NodeSample& sample) {
+  constexpr std::string_view name = "hivegraph_command_duration_seconds";
+  std::string text = format_header(name, "histogram", "Time from reading a command to its result.");
+  for (const CommandSpec& command : get_command_table().get_commands()) {
+    const LatencyHistogram histogram = sum_latencies(sample, command);
+    if (!command.is_refusable() && histogram.get_total_count() == 0) continue;
+    uint64_t count = 0;
+    for (size_t index = 0; index < histogram.counts.size(); ++index) {
+      count += histogram.counts[index];
+      const std::string bound = index + 1 == histogram.counts.size()
+                                    ? "+Inf"
+                                    : fmt::to_string(LatencyHistogram::get_bound_seconds(index));
+      text += fmt::format("{}_bucket{{command=\"{}\",le=\"{}\"}} {}\n", name, command.name, bound,
+                          count);
+    }
+    text += fmt::format("{0}_sum{{command=\"{1}\"}} {2}\n{0}_count{{command=\"{1}\"}} {3}\n", name,
+                        command.name, histogram.sum_seconds, count);
+  }
+  return text;
+}
+
+std::string format_error_counts(const NodeSample& sample) {
+  constexpr std::string_view name = "hivegraph_errors_total";
+  std::string text = format_header(name, "counter", "Error replies by prefix.");
+  for (size_t index = 0; index < error_prefixes.size(); ++index) {
+    uint64_t count = 0;
+    for (const ReactorSample& reactor : sample.reactors) {
+      count += reactor.frontend.error_counts[index];
+    }
+    text += fmt::format("{}{{prefix=\"{}\"}} {}\n", name, error_prefixes[index], count);
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string format_prometheus_metrics(const NodeSample& sample) {
+  std::string text = format_latencies(sample) + format_error_counts(sample);
+  for (const Metric& metric : list_node_metrics(sample)) {
+    text += format_scalar(fmt::format("hivegraph_{}", metric.name), metric.value, metric.help);
+  }
+  const ProcessUsage& process = sample.process;
+  text += format_scalar("process_cpu_seconds_total",
+                        process.user_cpu_seconds + process.system_cpu_seconds, "CPU time used.");
+  text +=
+      format_scalar("process_resident_memory_bytes", process.resident_bytes, "Resident memory.");
+  return text;
+}
+
+std::string format_info(const NodeSample& sample) {
+  std::string text = "# Server\r\n";
+  const auto add_field = [&text](std::string_view name, const auto& value) {
+    text += fmt::format("{}:{}\r\n", name, value);
+  };
+  add_field("hivegraph_version", HIVEGRAPH_VERSION);
+  // Stock clients read these four to choose a handshake and to see that they may send commands.
+  add_field("redis_version", "7.0.0");
+  add_field("redis_mode", "standalone");
+  add_field("role", "master");
+  add_field("loading", 0);
+  add_field("process_id", getpid());
+  add_field("node_id", format_as(sample.node));
+  add_field("cluster_id", sample.cluster_id);
+  add_field("uptime_in_seconds", sample.uptime / 1s);
+  add_field("reactor_count", sample.reactors.size());
+  text += "\r\n# Stats\r\n";
+  add_field("used_cpu_user", fmt::format("{:.6f}", sample.process.user_cpu_seconds));
+  add_field("used_cpu_sys", fmt::format("{:.6f}", sample.process.system_cpu_seconds));
+  add_field("used_memory_rss", sample.process.resident_bytes);
+  uint64_t command_count = 0;
+  for (const CommandSpec& command : get_command_table().get_commands()) {
+    command_count += sum_latencies(sample, command).get_total_count();
+  }
+  add_field("total_commands_processed", command_count);
+  for (const Metric& metric : list_node_metrics(sample)) add_field(metric.name, metric.value);
+  return text;
+}
+
+}  // namespace hivegraph::server

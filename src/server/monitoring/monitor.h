@@ -1,0 +1,75 @@
+// Gathers statistics from the reactors of this node and from the other nodes.
+#pragma once
+
+#include <vector>
+
+#include "runtime/task.h"
+#include "server/frontend/statistics.h"
+#include "server/host.h"
+#include "server/services.h"
+#include "storage/rocksdb_engine.h"
+
+namespace hivegraph::server {
+
+class Frontend;
+
+struct ReactorSample {
+  FrontendStatistics frontend;
+  kv::StoreStatistics store;
+  graph::GraphStatistics graph;
+  std::vector<graph::HotList> hot_lists;
+  size_t leaderless_replica_count = 0;
+  size_t degraded_shard_count = 0;  // Led here, with a member that is down or far behind.
+};
+
+struct NodeSample {
+  NodeId node{};
+  uint64_t cluster_id = 0;
+  bool is_serving = false;
+  Duration uptime{};
+  size_t memory_limit_bytes = 0;
+  ProcessUsage process;
+  storage::EngineStatistics engine;
+  std::vector<ReactorSample> reactors;
+};
+
+// The data commands that one node has answered since it started.
+struct NodeTraffic {
+  NodeId node{};
+  std::vector<uint64_t> read_latency_counts;  // By bucket of LatencyHistogram.
+  std::vector<uint64_t> write_latency_counts;
+  uint64_t failure_count = 0;  // UNAVAILABLE, OVERLOADED and INDETERMINATE replies.
+  uint64_t resident_memory_bytes = 0;
+  std::vector<graph::HotList> hot_lists;
+};
+
+// One for each node. It is set up before the runtime runs, and then usable on every reactor.
+class Monitor {
+ public:
+  Monitor(Runtime& runtime, const storage::RocksDbEngine& engine, std::string data_directory,
+          size_t memory_limit_bytes);
+
+  // Also answers the other nodes' requests for this node's traffic on that reactor.
+  void add_reactor(Services& services, const Frontend& frontend);
+
+  // `services` must be those of the calling reactor.
+  Task<NodeSample> sample_node(Services& services);
+
+ private:
+  Executor& executor_;
+  const storage::RocksDbEngine& engine_;
+  const std::string data_directory_;
+  const size_t memory_limit_bytes_;
+  const MonotonicTime start_time_;
+  std::vector<std::pair<Services*, const Frontend*>> reactors_;
+};
+
+Task<absl::StatusOr<cluster::ClusterStatus>> fetch_cluster_status(Services& services);
+
+// Returns the traffic of each node that answers within a second.
+Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services);
+
+// Adds up the rates of each list, and returns the hottest lists first.
+std::vector<graph::HotList> merge_hot_lists(std::span<const NodeTraffic> nodes);
+
+}  // namespace hivegraph::server

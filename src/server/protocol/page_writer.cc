@@ -1,0 +1,39 @@
+#include "server/protocol/page_writer.h"
+
+#include "server/protocol/neighbor_formatter.h"
+
+namespace hivegraph::server {
+namespace {
+
+void write_packed_links(ReplyWriter& writer, const graph::Page& page, bool with_times) {
+  char* output = writer.allocate_bulk_string(page.size() * sizeof(uint64_t) * (with_times ? 2 : 1));
+  for (size_t index = 0; index < page.size(); ++index) {
+    const graph::Link link = page.get_link(index);
+    output = store_value(output, link.neighbor);
+    if (with_times) output = store_value(output, link.time_ms);
+  }
+}
+
+void write_link_arrays(ReplyWriter& writer, const graph::Page& page, PageFormat format) {
+  for (size_t index = 0; index < page.size(); ++index) {
+    const graph::Link link = page.get_link(index);
+    writer.write_array_header(1 + format.with_times + format.with_properties);
+    writer.write_bulk_decimal(format_as(link.neighbor));
+    if (format.with_times) writer.write_integer(link.time_ms);
+    if (format.with_properties) writer.write_bulk_string(page.properties[index]);
+  }
+}
+
+}  // namespace
+
+void write_page_links(ReplyWriter& writer, const graph::Page& page, PageFormat format) {
+  if (format.is_packed) return write_packed_links(writer, page, format.with_times);
+  writer.write_array_header(page.size());
+  if (format.with_times || format.with_properties) return write_link_arrays(writer, page, format);
+  ByteBuffer& buffer = writer.get_buffer();
+  const char* end =
+      store_neighbors(buffer.extend(get_max_neighbors_size(page.size())), page.oldest_first_links);
+  buffer.resize(end - buffer.data());
+}
+
+}  // namespace hivegraph::server

@@ -1,0 +1,131 @@
+#include "server/server.h"
+
+#include <deque>
+
+#include "base/logging.h"
+#include "graph/graph_node.h"
+#include "server/commands/commands.h"
+#include "server/frontend/frontend.h"
+#include "server/memory_budget.h"
+#include "server/monitoring/http_routes.h"
+#include "server/monitoring/monitor.h"
+
+namespace hivegraph::server {
+namespace {
+
+// Assembles all layers for one run of a runtime.
+class Server {
+ public:
+  Server(SystemRuntime& runtime, const ServerOptions& options)
+      : runtime_(runtime),
+        options_(options),
+        budget_(divide_memory(options.memory_mib, options.reactor_count, options.uses_tls())),
+        authenticator_(runtime, options.users),
+        graph_(options.reactor_count, options.graph) {}
+
+  absl::Status run() {
+    // Running a stopped runtime joins its threads, which must precede the layers' destruction.
+    if (const absl::Status status = start(); !status.ok()) runtime_.request_stop(status);
+    return runtime_.run();
+  }
+
+ private:
+  absl::Status start() {
+    ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
+    monitor_.emplace(runtime_, *engine_, options_.node.data_directory,
+                     options_.memory_mib * mebibyte);
+    for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
+    RETURN_IF_ERROR(start_listeners());
+    runtime_.set_termination_handler([this] {
+      log_info("shutting down");
+      node_->shut_down();
+    });
+    log_info("hivegraph {} started: node={} listen={} peer={} threads={} memory_mib={}",
+             HIVEGRAPH_VERSION, format_as(node_->get_id()), options_.listen_address,
+             options_.node.peer_address, options_.reactor_count, options_.memory_mib);
+    return absl::OkStatus();
+  }
+
+  cluster::NodeOptions make_node_options() {
+    cluster::NodeOptions node = options_.node;
+    node.initial_names = {"follow", "like", "member"};
+    node.store.key_spaces[graph::key_space_prefix] = graph_.get_state_machine_factory();
+    node.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+    node.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
+                                                        graph::get_spread_group};
+    node.store.cache_size_bytes = budget_.cache_bytes;
+    node.store.raft_log_size_bytes = budget_.raft_log_bytes;
+    // A restart holds the log since the last checkpoint in memory.
+    node.store.checkpoint_log_size_bytes =
+        std::min(node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2);
+    node.open_engine = [this](const std::string& directory) {
+      auto engine = storage::open_rocksdb_engine({directory, budget_.engine_bytes});
+      if (engine.ok()) engine_ = engine->get();
+      return engine;
+    };
+    return node;
+  }
+
+  void add_frontend(size_t reactor_index) {
+    Reactor& reactor = runtime_.get_reactor(reactor_index);
+    kv::Router& router = node_->get_router(reactor_index);
+    rpc::Endpoint& endpoint = node_->get_endpoint(reactor_index);
+    services_.push_back({reactor, *node_, graph_.create_service(reactor, router, endpoint),
+                         kv::KeyValueService(reactor, endpoint, router), authenticator_,
+                         *monitor_});
+    const FrontendOptions options{
+        .services = &services_.back(),
+        .initial_role = authenticator_.is_enabled() ? Role::None : Role::Admin,
+        .memory_bytes = budget_.client_bytes / options_.reactor_count,
+        .max_connection_count = budget_.max_connection_count / options_.reactor_count,
+        .slow_request_threshold = options_.slow_request_threshold};
+    frontends_.emplace_back(reactor, get_command_table(), connection_counters_, options);
+  }
+
+  absl::Status start_listeners() {
+    const auto assign_connection = [this](std::unique_ptr<Stream> stream) {
+      frontends_.front().assign_connection(
+          std::move(stream),
+          *std::ranges::min_element(frontends_, {}, &Frontend::get_assigned_connection_count));
+    };
+    Network& network = runtime_.get_reactor(0).get_network();
+    ASSIGN_OR_RETURN(listener_, network.listen(options_.listen_address, assign_connection));
+    if (options_.http_listen_address.empty()) return absl::OkStatus();
+    Services& services = services_.back();
+    http_server_.emplace(services.reactor, [&services](HttpRequest request) {
+      return route_http_request(services, std::move(request));
+    });
+    return http_server_->listen(options_.http_listen_address);
+  }
+
+  SystemRuntime& runtime_;
+  const ServerOptions& options_;
+  const MemoryBudget budget_;
+  Authenticator authenticator_;
+  graph::GraphNode graph_;
+  const storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.
+  std::unique_ptr<cluster::Node> node_;
+  std::optional<Monitor> monitor_;
+  ConnectionCounters connection_counters_;
+  std::deque<Services> services_;
+  std::deque<Frontend> frontends_;
+  std::unique_ptr<Listener> listener_;
+  std::optional<HttpServer> http_server_;
+};
+
+}  // namespace
+
+absl::Status run_server(ServerOptions options) {
+  RETURN_IF_ERROR(resolve_options(options));
+  RETURN_IF_ERROR(lock_directory(options.node.data_directory));
+  SystemRuntimeOptions runtime_options{.reactor_count = options.reactor_count};
+  if (options.uses_tls()) runtime_options.tls = options.tls;
+  while (true) {
+    ASSIGN_OR_RETURN(const auto runtime, create_system_runtime(runtime_options));
+    const absl::Status status = Server(*runtime, options).run();
+    if (!absl::IsAborted(status)) return status;
+    log_warning("restarting the node: {}", std::string(status.message()));
+  }
+}
+
+}  // namespace hivegraph::server

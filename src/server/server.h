@@ -1,0 +1,10 @@
+#pragma once
+
+#include "server/server_options.h"
+
+namespace hivegraph::server {
+
+// Runs one node until SIGTERM or SIGINT, which yield OK, or until a fatal error.
+absl::Status run_server(ServerOptions options);
+
+}  // namespace hivegraph::server
