@@ -66,6 +66,7 @@ void complete_page(Request& request, const absl::StatusOr<graph::Page>& page) {
   if (!page.ok()) return request.complete_with_status(page.status());
   request.complete([&](ReplyWriter& writer) {
     const auto context = request.get_context<PageContext>();
+    writer.write_array_header(2);
     write_cursor(writer, context.list, page->remaining_range);
     write_page_links(writer, *page, context.format);
   });
