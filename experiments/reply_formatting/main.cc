@@ -1,6 +1,7 @@
 // Compares ways to format vertex IDs as RESP bulk strings. See journal/reply-formatting.md.
 //
 //   clang++-19 -std=c++20 -O2 -DFMT_HEADER_ONLY -Isrc experiments/reply_formatting/main.cc
+//     src/server/protocol/neighbor_formatter.cc
 #include <fmt/format.h>
 #include <immintrin.h>
 
@@ -10,17 +11,17 @@
 #include <span>
 #include <vector>
 
-#include "server/protocol/decimal.h"
+#include "server/protocol/neighbor_formatter.h"
 
 namespace {
 
 using hivegraph::store_bytes;
 using hivegraph::store_value;
-using hivegraph::server::store_bulk_decimal;
-using hivegraph::server::store_line_end;
+using namespace hivegraph::graph;
+using namespace hivegraph::server;
 using namespace hivegraph::server::decimal_internal;
 
-constexpr size_t page_size = 32;
+constexpr size_t page_size = 27;
 constexpr uint64_t top_base = group_base * group_base;
 
 char* store_bulk_string(char* output, std::string_view digits) {
@@ -56,31 +57,48 @@ char* store_with_sse2(char* output, uint64_t value) {
   return store_line_end(output + 16);
 }
 
-template <auto store_id>
-[[gnu::noinline]] char* format_page(char* output, std::span<const uint64_t> ids) {
-  for (const uint64_t id : ids) output = store_id(output, id);
-  return output;
+// Finds the length first, so that the address of the next string does not wait for the digits.
+char* store_with_early_length(char* output, uint64_t value) {
+  if (value < top_base) return store_bulk_decimal(output, value);
+  const uint64_t top = value / top_base;
+  const uint64_t upper = value / group_base;
+  const size_t count =
+      1 + (value >= 10 * top_base) + (value >= 100 * top_base) + (value >= 1000 * top_base);
+  store_value(output, headers[16 + count]);
+  store_value(output + 5, (split_digits(top) | ascii_zeros) >> (64 - (8 * count)));
+  output = store_group(output + 5 + count, upper - (top * group_base));
+  return store_line_end(store_group(output, value - (upper * group_base)));
 }
 
 template <auto store_id>
-void measure_formatter(std::string_view name, std::span<const uint64_t> ids) {
+char* format_page(char* output, LinkSpan links) {
+  output = store_bytes(output, "*27\r\n");
+  for (size_t index = links.size(); index-- > 0;) {
+    output = store_id(output, format_as(links[index].neighbor));
+  }
+  return output;
+}
+
+void measure_formatter(std::string_view name, char* (*format)(char*, LinkSpan), LinkSpan links) {
   std::array<char, 4096> actual;
   std::array<char, 4096> expected;
-  for (const uint64_t id : ids) {
-    if (std::string_view(actual.data(), store_id(actual.data(), id)) !=
-        std::string_view(expected.data(), store_with_to_chars(expected.data(), id))) {
-      throw std::logic_error(fmt::format("{} formats {} incorrectly", name, id));
+  for (size_t offset = 0; offset < links.size(); offset += page_size) {
+    const LinkSpan page = links.slice(offset, offset + page_size);
+    if (std::string_view(actual.data(), format(actual.data(), page)) !=
+        std::string_view(expected.data(),
+                         format_page<store_with_to_chars>(expected.data(), page))) {
+      throw std::logic_error(fmt::format("{} formats page {} incorrectly", name, offset));
     }
   }
   std::vector<double> samples_ns;
   for (int repetition = 0; repetition < 101; ++repetition) {
     const auto start = std::chrono::steady_clock::now();
-    for (size_t offset = 0; offset < ids.size(); offset += page_size) {
-      const char* end = format_page<store_id>(actual.data(), ids.subspan(offset, page_size));
+    for (size_t offset = 0; offset < links.size(); offset += page_size) {
+      const char* end = format(actual.data(), links.slice(offset, offset + page_size));
       asm volatile("" : : "r"(end) : "memory");
     }
     const std::chrono::duration<double, std::nano> time = std::chrono::steady_clock::now() - start;
-    samples_ns.push_back(time.count() / ids.size());
+    samples_ns.push_back(time.count() / links.size());
   }
   std::ranges::sort(samples_ns);
   fmt::print("  {} {:.2f}", name, samples_ns[samples_ns.size() / 2]);
@@ -91,13 +109,18 @@ void measure_formatter(std::string_view name, std::span<const uint64_t> ids) {
 int main() {
   std::mt19937_64 generator(1);
   for (const int bit_count : {63, 41, 24}) {
-    std::vector<uint64_t> ids(1 << 17);
-    for (uint64_t& id : ids) id = generator() >> (64 - bit_count);
+    std::string bytes(2000 * page_size * link_size_bytes, '\0');
+    for (size_t offset = 0; offset < bytes.size(); offset += link_size_bytes) {
+      store_link(&bytes[offset], {.neighbor = VertexId{generator() >> (64 - bit_count)}});
+    }
+    const LinkSpan links(bytes);
     fmt::print("{}-bit IDs, median ns per ID:", bit_count);
-    measure_formatter<store_with_to_chars>("to_chars", ids);
-    measure_formatter<store_with_fmt>("fmt", ids);
-    measure_formatter<store_bulk_decimal>("swar", ids);
-    measure_formatter<store_with_sse2>("sse2", ids);
+    measure_formatter("to_chars", format_page<store_with_to_chars>, links);
+    measure_formatter("fmt", format_page<store_with_fmt>, links);
+    measure_formatter("swar", store_neighbor_array_portably, links);
+    measure_formatter("early_length", format_page<store_with_early_length>, links);
+    measure_formatter("sse2", format_page<store_with_sse2>, links);
+    measure_formatter("dispatched", store_neighbor_array, links);
     fmt::print("\n");
   }
 }

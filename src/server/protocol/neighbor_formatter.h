@@ -1,4 +1,4 @@
-// Formats the neighbors of a page as RESP bulk strings. See journal/reply-formatting.md.
+// Formats the neighbors of a page as a RESP array of bulk strings. See journal/reply-formatting.md.
 #pragma once
 
 #include "graph/types.h"
@@ -6,15 +6,15 @@
 
 namespace hivegraph::server {
 
-// Includes the bytes that a wide store may overwrite after the last string.
-constexpr size_t get_max_neighbors_size(size_t link_count) {
-  return (link_count * max_bulk_decimal_size_bytes) + 64;
+// Includes the header, and the bytes that a vector store may overwrite after the last string.
+constexpr size_t get_max_neighbor_array_size(size_t link_count) {
+  return ((link_count + 1) * max_bulk_decimal_size_bytes) + 64;
 }
 
 // Stores the neighbors from the last link to the first, and returns the end of the output.
-char* store_neighbors(char* output, graph::LinkSpan links);
+char* store_neighbor_array(char* output, graph::LinkSpan links);
 
-// The implementation for processors without AVX-512 VBMI2 and IFMA.
-char* store_neighbors_portably(char* output, graph::LinkSpan links);
+// The implementation for processors without AVX-512 VBMI2.
+char* store_neighbor_array_portably(char* output, graph::LinkSpan links);
 
 }  // namespace hivegraph::server

@@ -31,8 +31,8 @@ void write_page_links(ReplyWriter& writer, const graph::Page& page, PageFormat f
   writer.write_array_header(page.size());
   if (format.with_times || format.with_properties) return write_link_arrays(writer, page, format);
   ByteBuffer& buffer = writer.get_buffer();
-  const char* end =
-      store_neighbors(buffer.extend(get_max_neighbors_size(page.size())), page.oldest_first_links);
+  const char* end = store_neighbor_array(buffer.extend(get_max_neighbor_array_size(page.size())),
+                                         page.oldest_first_links);
   buffer.resize(end - buffer.data());
 }
 
