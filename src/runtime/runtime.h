@@ -19,6 +19,8 @@ class Executor {
   virtual ~Executor() = default;
 
   virtual void submit(Callback<> job) = 0;
+  // The job occupies its thread during `pause`.
+  virtual void submit_with_pause(Duration pause, Callback<> job) = 0;
 
   // Runs `job`, then passes its result to `on_done` on `reactor`.
   template <typename Job, typename Completion>

@@ -1,9 +1,8 @@
 #include "runtime/thread_pool.h"
 
 #include <pthread.h>
+#include <sys/resource.h>
 #include <unistd.h>
-
-#include <tuple>
 
 namespace hivegraph {
 namespace {
@@ -18,15 +17,18 @@ void set_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, max_thread_name_length).c_str());
 }
 
+void set_background_priority() {
+  // On Linux the nice value belongs to a thread.
+  setpriority(PRIO_PROCESS, gettid(),
+              getpriority(PRIO_PROCESS, getpid()) + background_nice_increment);
+}
+
 ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
                        Runtime::JobPriority priority) {
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, name, priority] {
       set_thread_name(name);
-      // On Linux the nice value belongs to the calling thread.
-      if (priority == Runtime::JobPriority::Background) {
-        std::ignore = nice(background_nice_increment);
-      }
+      if (priority == Runtime::JobPriority::Background) set_background_priority();
       while (Callback<> job = wait_for_job()) job();
     });
   }
@@ -38,6 +40,13 @@ void ThreadPool::submit(Callback<> job) {
     jobs_.push_back(std::move(job));
   }
   condition_.notify_one();
+}
+
+void ThreadPool::submit_with_pause(Duration pause, Callback<> job) {
+  submit([pause, job = std::move(job)]() mutable {
+    std::this_thread::sleep_for(pause);
+    job();
+  });
 }
 
 void ThreadPool::request_stop() {

@@ -14,12 +14,16 @@ namespace hivegraph {
 // Truncates `name` to the kernel's limit.
 void set_thread_name(const std::string& name);
 
+// Makes the calling thread yield the processor to the main thread's priority. Idempotent.
+void set_background_priority();
+
 // Its threads start at construction.
 class ThreadPool final : public Executor {
  public:
   ThreadPool(const std::string& name, size_t thread_count, Runtime::JobPriority priority);
 
   void submit(Callback<> job) override;
+  void submit_with_pause(Duration pause, Callback<> job) override;
 
   // No job starts after this call. Thread-safe.
   void request_stop();

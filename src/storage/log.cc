@@ -13,6 +13,7 @@
 #include "storage/log/recovery.h"
 #include "storage/log/segment_directory.h"
 #include "storage/log/segment_pool.h"
+#include "storage/log/sync_pacer.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -23,6 +24,7 @@ constexpr size_t max_retained_buffer_bytes = 2 * mebibyte;
 struct Batch {
   ByteBuffer records;                                // Length-prefixed.
   std::vector<std::vector<Callback<>>> completions;  // By reactor index.
+  size_t record_count = 0;
 };
 
 // The segments that one reactor needs.
@@ -39,7 +41,8 @@ struct Retention {
 
 class SegmentedLog final : public Log {
  public:
-  SegmentedLog(Runtime& runtime, SegmentDirectory directory, const RecoveredLog& log)
+  SegmentedLog(Runtime& runtime, SegmentDirectory directory, const RecoveredLog& log,
+               Duration min_sync_interval)
       : runtime_(runtime),
         directory_(std::move(directory)),
         executor_(runtime.create_executor("log-sync", 1, Runtime::JobPriority::Foreground)),
@@ -48,6 +51,7 @@ class SegmentedLog final : public Log {
         end_position_(log.end_position),
         durable_position_(log.end_position),
         retentions_(runtime.get_reactor_count()),
+        sync_pacer_(min_sync_interval),
         location_(log.end_location),
         frame_buffer_(std::min(max_frame_size_bytes, directory_.get_segment_size())) {
     open_batch_.completions.resize(retentions_.size());
@@ -62,6 +66,8 @@ class SegmentedLog final : public Log {
     const size_t reactor_index = reactor.get_index();
     std::unique_lock lock(mutex_);
     open_batch_.records.append_string(record);
+    ++open_batch_.record_count;
+    last_append_time_ = reactor.get_time();
     if (on_durable) open_batch_.completions[reactor_index].push_back(std::move(on_durable));
     retentions_[reactor_index].appended_position = end_position_ +=
         sizeof(uint32_t) + record.size();
@@ -85,19 +91,20 @@ class SegmentedLog final : public Log {
     is_batch_requested_ = true;
     if (std::exchange(is_writing_, true)) return;
     lock.unlock();
-    submit_batch();
+    submit_batch(0ns);
   }
 
-  void submit_batch() {
-    executor_.submit([this] {
-      close_batch();
-      write_batch();
+  void submit_batch(Duration pause) {
+    executor_.submit_with_pause(pause, [this] {
+      if (close_batch()) write_batch();
     });
   }
 
-  void close_batch() {
+  // Returns false, and stops writing, if no batch is requested.
+  bool close_batch() {
     const std::lock_guard lock(mutex_);
-    is_batch_requested_ = false;
+    is_writing_ = std::exchange(is_batch_requested_, false);
+    if (!is_writing_) return false;
     std::swap(batch_, open_batch_);
     // Positions include the padding, so that their differences approximate disk space.
     end_position_ = boost::alignment::align_up(end_position_.load(), File::alignment_bytes);
@@ -114,6 +121,7 @@ class SegmentedLog final : public Log {
       if (segments.empty()) continue;
       header_.first_segment_number = std::min(header_.first_segment_number, segments[0].number);
     }
+    return true;
   }
 
   void resume_batch() {
@@ -170,9 +178,7 @@ class SegmentedLog final : public Log {
     batch_.records.clear();
     if (batch_.records.capacity() > max_retained_buffer_bytes) batch_.records = {};
 
-    const std::lock_guard lock(mutex_);
-    is_writing_ = is_batch_requested_;
-    if (is_writing_) submit_batch();
+    submit_batch(sync_pacer_.record_sync(last_append_time_, std::exchange(batch_.record_count, 0)));
   }
 
   Runtime& runtime_;
@@ -181,6 +187,7 @@ class SegmentedLog final : public Log {
   SegmentPool segment_pool_;
   std::atomic<LogPosition> end_position_;  // Changed with `mutex_` held.
   std::atomic<LogPosition> durable_position_;
+  std::atomic<MonotonicTime> last_append_time_;
 
   std::mutex mutex_;  // Guards the next four members.
   Batch open_batch_;
@@ -190,6 +197,7 @@ class SegmentedLog final : public Log {
 
   // Only jobs of `executor_` use the remaining members.
   Batch batch_;
+  SyncPacer sync_pacer_;
   FrameHeader header_;
   FrameLocation location_;
   std::unique_ptr<File> file_;
@@ -207,7 +215,8 @@ absl::StatusOr<std::unique_ptr<Log>> open_log(Runtime& runtime, const LogOptions
   if (log.newest_segment_number == log.end_location.segment_number) {
     RETURN_IF_ERROR(directory.create_segment(++log.newest_segment_number));
   }
-  return std::make_unique<SegmentedLog>(runtime, std::move(directory), log);
+  return std::make_unique<SegmentedLog>(runtime, std::move(directory), log,
+                                        options.min_sync_interval);
 }
 
 }  // namespace hivegraph::storage

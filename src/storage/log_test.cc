@@ -82,6 +82,24 @@ TEST_F(LogTest, RemovesSegmentsThatNoReactorNeeds) {
   EXPECT_EQ(log_->get_end_position(), end_position);
 }
 
+TEST_F(LogTest, LimitsSyncRateOfConcurrentAppendsOnly) {
+  machine_.disk.set_latency({100us, 100us});
+  for (int index = 0; index < 1000; ++index) {
+    bool is_durable = false;
+    log_->append(runtime_->get_reactor(0), "sequential", [&] { is_durable = true; });
+    ASSERT_TRUE(simulation_.run_until([&] { return is_durable; }));
+  }
+  EXPECT_LT(simulation_.get_elapsed_time(), 200ms);
+
+  const LogPosition start_position = log_->get_durable_position();
+  for (int index = 0; index < 10'000; ++index) {
+    log_->append(runtime_->get_reactor(0), "concurrent", nullptr);
+    simulation_.run_for(100us);
+  }
+  const size_t sync_count = (log_->get_durable_position() - start_position) / File::alignment_bytes;
+  EXPECT_NEAR(sync_count, 1000, 200);
+}
+
 TEST_F(LogTest, RecyclesSegmentsWithoutNewDiskSpace) {
   append_blocks(0, 20);
   machine_.disk.set_full(true);

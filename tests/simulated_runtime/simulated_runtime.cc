@@ -13,9 +13,11 @@ class SimulatedExecutor final : public Executor {
   SimulatedExecutor(Process& process, size_t thread_count)
       : process_(process), idle_thread_count_(thread_count) {}
 
-  void submit(Callback<> job) override {
+  void submit(Callback<> job) override { submit_with_pause(0ns, std::move(job)); }
+
+  void submit_with_pause(Duration pause, Callback<> job) override {
     if (process_.events.is_stopped) return;
-    jobs_.push_back(std::move(job));
+    jobs_.emplace_back(pause, std::move(job));
     start_next_job();
   }
 
@@ -31,7 +33,8 @@ class SimulatedExecutor final : public Executor {
   void start_next_job() {
     if (idle_thread_count_ == 0 || jobs_.empty()) return;
     --idle_thread_count_;
-    schedule_job(draw_half_latency(), std::move(jobs_.front()));
+    auto& [pause, job] = jobs_.front();
+    schedule_job(pause + draw_half_latency(), std::move(job));
     jobs_.pop_front();
   }
 
@@ -59,7 +62,7 @@ class SimulatedExecutor final : public Executor {
 
   Process& process_;
   size_t idle_thread_count_;
-  std::deque<Callback<>> jobs_;
+  std::deque<std::pair<Duration, Callback<>>> jobs_;
 };
 
 SimulatedRuntime::SimulatedRuntime(Machine& machine, size_t reactor_count) : process_{machine} {

@@ -1,5 +1,7 @@
 #include <benchmark/benchmark.h>
 
+#include <sys/resource.h>
+
 #include <random>
 
 #include "simulated_runtime/simulation.h"
@@ -25,25 +27,29 @@ class DiscardingBatch final : public BatchWriter {
   std::string last_value_;
 };
 
-struct FilledCache {
-  FilledCache() {
+struct CacheFixture {
+  Cache& fill_cache() {
     for (size_t index = 0; index < key_count; ++index) {
       cache.put(BenchmarkKey(index).view(), std::string(get_value_size(index), 'v'));
     }
     cache.begin_checkpoint();
     cache.finish_checkpoint();
+    return cache;
   }
+
+  size_t capacity_bytes;
 
   simulation::Simulation simulation{1};
   simulation::SimulatedRuntime runtime{simulation.add_machine("node")};
   std::unique_ptr<Engine> engine = *open_memory_engine(runtime.get_file_system(), "engine");
   Executor& executor = runtime.create_executor("load", 1, Runtime::JobPriority::Foreground);
-  Cache cache{runtime, runtime.get_reactor(0), *engine, executor, 2048 * mebibyte, [] {}};
+  Cache cache{runtime, runtime.get_reactor(0), *engine, executor, capacity_bytes, [] {}};
 };
 
 Cache& get_filled_cache() {
-  static FilledCache filled;
-  return filled.cache;
+  static CacheFixture fixture{2048 * mebibyte};
+  static Cache& cache = fixture.fill_cache();
+  return cache;
 }
 
 // Visits uniformly random keys in groups, which are prefetched if the argument is nonzero.
@@ -88,6 +94,38 @@ void find_and_append(benchmark::State& state) {
   });
 }
 BENCHMARK(find_and_append)->ArgName("prefetch")->DenseRange(0, 1)->Iterations(key_count);
+
+// Grows random values from empty, as an import does, which fragments the heap. An evicted value
+// returns at its previous size. Run it alone: it reports the process's peak resident memory.
+void grow_with_eviction(benchmark::State& state) {
+  CacheFixture fixture{256 * mebibyte};
+  Cache& cache = fixture.cache;
+  std::minstd_rand random;
+  std::vector<uint8_t> link_counts(key_count);
+  const std::string links(14 * UINT8_MAX, 'l');
+  std::vector<Duration> maintenance_durations;
+  while (state.KeepRunningBatch(256)) {
+    for (int count = 0; count < 256; ++count) {
+      const size_t index = random() % key_count;
+      cache.put(BenchmarkKey(index).view(), {links.data(), size_t{14} * ++link_counts[index]});
+    }
+    const auto start_time = std::chrono::steady_clock::now();
+    if (cache.get_statistics().dirty_bytes > fixture.capacity_bytes / 4) {
+      if (cache.get_statistics().checkpoint_bytes > 0) cache.finish_checkpoint();
+      cache.begin_checkpoint();
+    }
+    fixture.simulation.run_for(100us);
+    maintenance_durations.push_back(std::chrono::steady_clock::now() - start_time);
+  }
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  state.counters["resident_mib"] = usage.ru_maxrss / 1024.0;
+  std::ranges::sort(maintenance_durations);
+  state.counters["maintenance_p999_us"] =
+      maintenance_durations[maintenance_durations.size() * 999 / 1000] / 1us;
+  state.counters["maintenance_max_us"] = maintenance_durations.back() / 1us;
+}
+BENCHMARK(grow_with_eviction)->Iterations(12 * key_count);
 
 }  // namespace
 }  // namespace hivegraph::storage

@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t appends_per_second = 6000;
 constexpr size_t record_size_bytes = 3400;
-constexpr size_t append_count = 10 * appends_per_second;
+constexpr size_t append_count = 5 * appends_per_second;
 constexpr size_t retained_bytes = 16 * mebibyte;
 
 // Appends 20 MB/s in an open loop. The CPU column is the whole process's time for each append.
@@ -20,7 +20,9 @@ void append_records(benchmark::State& state) {
   const TemporaryDirectory directory;
   const auto runtime = create_system_runtime({.reactor_count = 1}).value();
   const auto log =
-      open_log(*runtime, {directory.path}, [](auto) { return absl::OkStatus(); }).value();
+      open_log(*runtime, {.directory = directory.path, .min_sync_interval = state.range(0) * 1us},
+               [](auto) { return absl::OkStatus(); })
+          .value();
   Reactor& reactor = runtime->get_reactor(0);
   const std::string record(record_size_bytes, 'r');
   std::vector<Duration> latencies;
@@ -49,7 +51,11 @@ void append_records(benchmark::State& state) {
   state.counters["max_us"] = latencies.back() / 1us;
   state.counters["sync_count"] = synced_positions.size();
 }
-BENCHMARK(append_records)->Iterations(append_count)->MeasureProcessCPUTime();
+BENCHMARK(append_records)
+    ->ArgName("interval_us")
+    ->ArgsProduct({{0, 500, 1000, 2000}})
+    ->Iterations(append_count)
+    ->MeasureProcessCPUTime();
 
 }  // namespace
 }  // namespace hivegraph::storage

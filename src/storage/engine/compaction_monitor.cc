@@ -1,8 +1,6 @@
 #include "storage/engine/compaction_monitor.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
+#include "runtime/thread_pool.h"
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
@@ -50,7 +48,7 @@ void CompactionMonitor::OnExternalFileIngested(
 
 void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
                                           const rocksdb::CompactionJobInfo& /*job*/) {
-  setpriority(PRIO_PROCESS, gettid(), 10);
+  set_background_priority();
 }
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
