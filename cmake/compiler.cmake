@@ -16,6 +16,8 @@ endif()
 
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-omit-frame-pointer)
 add_compile_definitions(HIVEGRAPH_VERSION="${PROJECT_VERSION}")
+# Debian builds Abseil with GCC, which mangles constrained templates as Clang did up to 17.
+add_compile_options(-fclang-abi-compat=17)
 add_link_options(-fuse-ld=lld-19)
 if(HIVEGRAPH_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${HIVEGRAPH_SANITIZERS} -fno-sanitize-recover=all)

@@ -1,1 +1,2 @@
-add_layer(kv DEPENDS hivegraph_raft hivegraph_rpc hivegraph_storage)
+add_layer(kv DEPENDS hivegraph_raft hivegraph_rpc hivegraph_storage
+  TEST_DEPENDS hivegraph_simulated_runtime)

@@ -110,6 +110,12 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
                                                            const storage::LogOptions& log_options,
                                                            StoreOptions options) {
   ASSIGN_OR_RETURN(RecoveredState recovered, read_checkpoints(engine));
+  if (!recovered.replicas.empty()) {
+    const auto files = runtime.get_file_system().list_directory(log_options.directory);
+    if (files.ok() ? files->empty() : absl::IsNotFound(files.status())) {
+      return absl::DataLossError(fmt::format("the log in {} is missing", log_options.directory));
+    }
+  }
   const auto replay = [&](std::string_view record) { return replay_log_record(record, recovered); };
   ASSIGN_OR_RETURN(auto log, storage::open_log(runtime, log_options, replay));
   return std::make_unique<RecoveredNodeStore>(runtime, engine, std::move(log), std::move(options),

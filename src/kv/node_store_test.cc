@@ -1,0 +1,227 @@
+#include "kv/node_store.h"
+
+#include <gtest/gtest.h>
+
+#include "kv/key_value_service.h"
+#include "rpc/transport.h"
+#include "simulated_runtime/memory_engine.h"
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr size_t node_count = 5;
+
+NodeId get_node_id(size_t index) { return NodeId{index + 1}; }
+std::string get_host(size_t index) { return fmt::format("host{}", index); }
+
+struct TestNode {
+  TestNode(simulation::Machine& machine, size_t index, const StoreOptions& options)
+      : runtime(machine, /*reactor_count=*/2),
+        engine(*simulation::open_memory_engine(machine.disk, "/engine")),
+        node_store(*open_node_store(runtime, *engine, {"/log", 64 * kibibyte}, options)),
+        transport(*rpc::create_transport(runtime, {.node = get_node_id(index),
+                                                   .cluster_id = 1,
+                                                   .listen_address = get_host(index) + ":1"})) {
+    for (size_t peer = 0; peer < node_count; ++peer) {
+      transport->set_peer_address(get_node_id(peer), get_host(peer) + ":1");
+    }
+    transport->get_endpoint(0).observe_cluster_time(node_store->get_recovered_time());
+    EXPECT_TRUE(node_store->create_stores(transport->get_endpoints(), /*is_copy=*/false).ok());
+    node_store->get_store(0).start();
+    node_store->get_store(1).start();
+    service.emplace(runtime.get_reactor(0), transport->get_endpoint(0), get_store().get_router());
+  }
+  ~TestNode() { runtime.crash(); }
+
+  Store& get_store() const { return node_store->get_store(0); }
+
+  simulation::SimulatedRuntime runtime;
+  std::unique_ptr<storage::Engine> engine;
+  std::unique_ptr<NodeStore> node_store;
+  std::unique_ptr<rpc::Transport> transport;
+  std::optional<KeyValueService> service;
+};
+
+// One shard on nodes 0 to 2, led by node 0. Requests come from node 4, which is never stopped.
+class NodeStoreTest : public testing::Test {
+ protected:
+  void start_cluster() {
+    options_.key_spaces[user_key_prefix] = create_key_value_state_machine;
+    ShardDescriptor descriptor{ShardId{1}, get_key_space_range(user_key_prefix), 1};
+    descriptor.configuration = {.version = 1, .last_replica_id = ReplicaId{3}};
+    for (uint32_t index = 0; index < 3; ++index) {
+      descriptor.configuration.members.push_back({{ReplicaId{index + 1}, get_node_id(index)}});
+    }
+    for (size_t index = 0; index < node_count; ++index) {
+      machines_[index] = &simulation_.add_machine(get_host(index));
+      start_node(index);
+      nodes_[index]->get_store().create_initial_replicas({descriptor}, [] {});
+    }
+  }
+
+  void start_node(size_t index) {
+    nodes_[index] = std::make_unique<TestNode>(*machines_[index], index, options_);
+  }
+  void restart_servers() {
+    for (size_t index = 0; index + 1 < node_count; ++index) nodes_[index].reset();
+    for (size_t index = 0; index + 1 < node_count; ++index) start_node(index);
+  }
+
+  template <typename Result>
+  absl::StatusOr<Result> wait_for_result(const auto& start) {
+    std::optional<absl::StatusOr<Result>> result;
+    TestNode& client = *nodes_.back();
+    client.runtime.get_reactor(0).post([&] {
+      start(client, client.runtime.get_reactor(0).get_time() + 5s,
+            [&](absl::StatusOr<Result> value) { result = std::move(value); });
+    });
+    EXPECT_TRUE(simulation_.run_until([&] { return result.has_value(); }));
+    return result.value_or(absl::InternalError("no result"));
+  }
+
+  absl::StatusOr<bool> write_value(const KeyValueWrite& write) {
+    return wait_for_result<bool>([&](TestNode& client, MonotonicTime deadline, auto on_done) {
+      client.service->write_value(write, deadline, on_done);
+    });
+  }
+
+  void put_rows(size_t row_count) {
+    for (size_t index = 0; index < row_count; ++index) {
+      const std::string key = fmt::format("{:c}{}", 'a' + static_cast<int>(index % 26), index);
+      expected_rows_[key] = fmt::format("{:100}", ++write_count_);
+      ASSERT_EQ(write_value({.key = key, .value = expected_rows_[key]}).status(), absl::OkStatus());
+    }
+  }
+
+  void expect_all_rows() {
+    const auto rows = wait_for_result<KeyValueService::Rows>(
+        [&](TestNode& client, MonotonicTime deadline, auto on_done) {
+          client.service->scan_range("", "", max_scan_row_count, deadline, on_done);
+        });
+    ASSERT_EQ(rows.status(), absl::OkStatus());
+    EXPECT_EQ(*rows, KeyValueService::Rows(expected_rows_.begin(), expected_rows_.end()));
+  }
+
+  absl::Status run_admin(const AdminRequest& request, std::string_view key = "k") {
+    simulation_.run_for(100ms);
+    return wait_for_result<ShardStatus>([&](TestNode& client, MonotonicTime deadline,
+                                            auto on_done) {
+             send_admin_request(client.get_store().get_router(), key, request, deadline, on_done);
+           })
+        .status();
+  }
+  void expect_admin_success(const AdminRequest& request, std::string_view key = "k") {
+    EXPECT_EQ(run_admin(request, key), absl::OkStatus());
+  }
+
+  StoreStatistics get_statistics(size_t index) {
+    return nodes_[index]->get_store().get_statistics();
+  }
+
+  simulation::Simulation simulation_{/*seed=*/1};
+  StoreOptions options_;
+  std::array<simulation::Machine*, node_count> machines_{};
+  std::array<std::unique_ptr<TestNode>, node_count> nodes_;
+  std::map<std::string, std::string> expected_rows_;
+  size_t write_count_ = 0;
+};
+
+TEST_F(NodeStoreTest, EvaluatesWriteConditions) {
+  using enum KeyValueOperation;
+  start_cluster();
+  EXPECT_FALSE(write_value({Delete, "key"}).value());
+  EXPECT_FALSE(write_value({CompareAndSwap, "key", "new", ""}).value());
+  EXPECT_TRUE(write_value({PutIfAbsent, "key", ""}).value());
+  EXPECT_FALSE(write_value({PutIfAbsent, "key", "other"}).value());
+  EXPECT_TRUE(write_value({CompareAndSwap, "key", "new", ""}).value());
+  EXPECT_TRUE(write_value({Delete, "key"}).value());
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {
+  start_cluster();
+  put_rows(30);
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "kt"}, "km");
+  put_rows(40);
+  expect_admin_success({.operation = AdminOperation::Merge});
+  put_rows(20);
+  restart_servers();
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  EXPECT_EQ(get_statistics(1).replica_count, 2U);
+}
+
+TEST_F(NodeStoreTest, SplitsOversizedShard) {
+  options_.split_size_bytes = 8 * kibibyte;
+  start_cluster();
+  put_rows(300);
+  simulation_.run_for(20s);
+  EXPECT_GE(get_statistics(0).replica_count, 4U);
+  EXPECT_LE(get_statistics(0).replica_count, 10U);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
+  start_cluster();
+  put_rows(50);
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(2), get_node_id(3), get_node_id(4)}});
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_statistics(0).replica_count + get_statistics(1).replica_count, 0U);
+}
+
+TEST_F(NodeStoreTest, CatchesUpBySnapshotAfterMissingSplit) {
+  options_.raft_log_size_bytes = 4 * kibibyte;
+  start_cluster();
+  put_rows(10);
+  nodes_[2].reset();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  put_rows(200);
+  start_node(2);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
+  nodes_[0].reset();
+  put_rows(30);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, RefusesMergeWhileReplicaIsDown) {
+  start_cluster();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  put_rows(30);
+  nodes_[2]->runtime.pause();
+  EXPECT_TRUE(absl::IsFailedPrecondition(run_admin({.operation = AdminOperation::Merge})));
+  put_rows(30);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, RefusesWritesWithoutMajorityAndRecovers) {
+  start_cluster();
+  put_rows(5);
+  nodes_[1].reset();
+  nodes_[2].reset();
+  simulation_.run_for(100ms);
+  EXPECT_TRUE(absl::IsUnavailable(write_value({.key = "refused"}).status()));
+  start_node(2);
+  simulation_.run_for(2s);
+  put_rows(5);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, ServesFromSurvivorAfterForcedRecovery) {
+  start_cluster();
+  put_rows(20);
+  simulation_.run_for(100ms);
+  nodes_[0].reset();
+  nodes_[1].reset();
+  nodes_[2]->get_store().force_single_voter(ShardId{1}, [](const absl::Status&) {});
+  put_rows(5);
+  expect_all_rows();
+}
+
+}  // namespace
+}  // namespace hivegraph::kv
