@@ -15,6 +15,7 @@ void write_packed_links(ReplyWriter& writer, const graph::Page& page, bool with_
 }
 
 void write_link_arrays(ReplyWriter& writer, const graph::Page& page, PageFormat format) {
+  writer.write_array_header(page.size());
   for (size_t index = 0; index < page.size(); ++index) {
     const graph::Link link = page.get_link(index);
     writer.write_array_header(1 + format.with_times + format.with_properties);
@@ -28,7 +29,6 @@ void write_link_arrays(ReplyWriter& writer, const graph::Page& page, PageFormat 
 
 void write_page_links(ReplyWriter& writer, const graph::Page& page, PageFormat format) {
   if (format.is_packed) return write_packed_links(writer, page, format.with_times);
-  writer.write_array_header(page.size());
   if (format.with_times || format.with_properties) return write_link_arrays(writer, page, format);
   ByteBuffer& buffer = writer.get_buffer();
   const char* end = store_neighbor_array(buffer.extend(get_max_neighbor_array_size(page.size())),
