@@ -127,9 +127,8 @@ void run_benchmark(const Options& options) {
   std::vector<Node> nodes(options.node_count);
   for (uint64_t id = 0; Node & node : nodes) {
     node.runtime = create_system_runtime({.reactor_count = options.reactor_count}).value();
-    TransportOptions settings{.node = NodeId{++id},
-                              .cluster_id = 1,
-                              .listen_address = "127.0.0.1:0"};
+    TransportOptions settings{
+        .node = NodeId{++id}, .cluster_id = 1, .listen_address = "127.0.0.1:0"};
     node.transport = create_transport(*node.runtime, std::move(settings)).value();
   }
   std::deque<Worker> workers;

@@ -77,7 +77,9 @@ void PeerManager::identify_peer(const std::string& address,
 }
 
 void PeerManager::set_peer_address(NodeId node, std::string address) {
-  get_peer(node).configured_address = std::move(address);
+  Peer& peer = get_peer(node);
+  peer.configured_address = std::move(address);
+  if (is_needed(peer)) connect_peer(peer);
 }
 
 void PeerManager::forget_peer(NodeId node) {

@@ -8,6 +8,8 @@ namespace {
 // A request to this reactor and its response complete within one iteration, while a longer chain
 // of local messages cannot starve the sockets.
 constexpr size_t max_early_delivery_count = 4;
+constexpr size_t cache_line_size_bytes = 64;
+constexpr size_t prefetch_distance_bytes = 1536;
 constexpr Duration reconnect_demand_interval = 1s;
 // A message sent this long before an idle session was closed cannot have been lost.
 constexpr Duration max_unconfirmed_send_age = 20s;
@@ -17,6 +19,10 @@ constexpr Duration refusal_report_delay = 50ms;
 bool requires_membership(MessageType type) {
   const auto value = static_cast<uint8_t>(type);
   return (value >= 16 && value <= 47) || (value >= 96 && value <= 127);
+}
+
+size_t get_max_backlog_size(const LocalNode& local) {
+  return local.get_options().max_send_queue_size_bytes + max_frame_body_size_bytes;
 }
 
 absl::Status validate_payload_size(std::string_view payload) {
@@ -219,15 +225,37 @@ void ReactorEndpoint::post_local_batch(size_t reactor_index) {
 
   ReactorEndpoint& target = *siblings_[reactor_index];
   if (&target == this) ++posted_own_batch_count_;
+  const size_t backlog_size_bytes = target.backlog_size_bytes_ += batch.size();
+  has_seen_backlog_ |= backlog_size_bytes > get_max_backlog_size(local_);
   target.reactor_.post([this, &target, batch = std::move(batch)] {
     if (&target == this) --posted_own_batch_count_;
+    target.backlog_size_bytes_ -= batch.size();
     target.dispatch_local_batch(batch.view());
   });
 }
 
+absl::Status ReactorEndpoint::check_sibling_backlogs() {
+  for (const auto& sibling : siblings_) {
+    if (const size_t size_bytes = sibling->backlog_size_bytes_;
+        size_bytes > get_max_backlog_size(local_)) {
+      return absl::UnavailableError(
+          fmt::format("local reactor {} has {} undelivered bytes", sibling->index_, size_bytes));
+    }
+  }
+  has_seen_backlog_ = false;
+  return absl::OkStatus();
+}
+
 void ReactorEndpoint::dispatch_local_batch(std::string_view batch) {
   uint64_t open_session_id = 0;
+  size_t prefetch_offset = 0;
   for (ByteReader reader(batch); !reader.empty();) {
+    // The batch is in another core's cache, and each header locates the next one.
+    const size_t offset = batch.size() - reader.get_remaining().size();
+    const size_t prefetch_end = std::min(offset + prefetch_distance_bytes, batch.size());
+    for (; prefetch_offset < prefetch_end; prefetch_offset += cache_line_size_bytes) {
+      __builtin_prefetch(batch.data() + prefetch_offset);
+    }
     const auto origin = reader.read_value<Origin>();
     const Message message = read_message(reader);
     if (origin.session_id != 0 && origin.session_id != open_session_id) {
@@ -263,6 +291,7 @@ void ReactorEndpoint::adopt_link(Link link) {
 
 absl::Status ReactorEndpoint::receive_frame(Origin origin, const Frame& frame) {
   RETURN_IF_ERROR(local_.observe_stamp(reactor_, frame.stamp));
+  if (has_seen_backlog_) RETURN_IF_ERROR(check_sibling_backlogs());
   received_size_bytes_.add_value(sizeof(FrameHeader) + frame.body.size());
   origin.is_member =
       frame.stamp.cluster_id != 0 && frame.stamp.cluster_id == local_.get_cluster_id();

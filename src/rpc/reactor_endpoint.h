@@ -90,6 +90,7 @@ class ReactorEndpoint final : public Endpoint {
   void deliver_early();
   void post_local_batch(size_t reactor_index);
   void dispatch_local_batch(std::string_view batch);
+  absl::Status check_sibling_backlogs();
 
   absl::Status receive_frame(Origin origin, const Frame& frame);
   void dispatch_message(const Origin& origin, const Message& message);
@@ -115,6 +116,7 @@ class ReactorEndpoint final : public Endpoint {
   bool has_messages_to_forward_ = false;
   size_t early_delivery_count_ = 0;  // In this iteration.
   size_t posted_own_batch_count_ = 0;
+  bool has_seen_backlog_ = false;
 
   std::array<Callback<Address, std::string_view>, message_type_count> message_handlers_;
   std::array<Callback<Address, std::string_view, CallResponder>, message_type_count> call_handlers_;
@@ -126,6 +128,9 @@ class ReactorEndpoint final : public Endpoint {
   SharedCounter sent_batch_count_;
   SharedCounter sent_size_bytes_;
   SharedCounter received_size_bytes_;
+
+  // The size of the batches that siblings have posted and this reactor has not yet dispatched.
+  alignas(64) std::atomic<size_t> backlog_size_bytes_ = 0;
 };
 
 }  // namespace hivegraph::rpc

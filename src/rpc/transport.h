@@ -57,7 +57,8 @@ struct TransportOptions {
   Callback<NodeId /*peer*/> on_store_old;
   Callback<NodeId /*peer*/> on_store_confirmed;
 
-  // A connection that still has more unsent bytes when a message is added is reset.
+  // A connection that still has more unsent bytes when a message is added is reset, as is one that
+  // receives while another local reactor has more undelivered bytes.
   size_t max_send_queue_size_bytes = 32 * mebibyte;
 };
 

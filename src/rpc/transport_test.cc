@@ -14,6 +14,7 @@ namespace {
 
 using simulation::SimulatedRuntime;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr MessageType member_type{16};
@@ -349,6 +350,22 @@ TEST_P(TransportTest, IdentificationDistinguishesRefusals) {
   EXPECT_TRUE(absl::IsFailedPrecondition(identify_peer(third.get_address()).status()));
   EXPECT_TRUE(absl::IsUnavailable(identify_peer("node2:1").status()));
   EXPECT_FALSE(call_second_node("echo").ok());
+}
+
+TEST_P(TransportTest, RefusesOtherProtocolsAndVersions) {
+  std::string greeting;
+  std::unique_ptr<Stream> connection;
+  const auto send_greeting = [&](std::unique_ptr<Stream> stream) {
+    connection = std::move(stream);
+    connection->write_all(greeting, [](const absl::Status&) {});
+  };
+  const auto listener =
+      second.runtime->get_reactor(0).get_network().listen("node2:1", send_greeting);
+
+  greeting = std::string(100, 'x');
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("not use the peer protocol"));
+  greeting = std::string("HIVEGRAPH\r\n\0\x09", 13) + std::string(100, '\0');
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("must be 1, got 9"));
 }
 
 TEST_P(TransportTest, MemberMessagesFlowOnlyAfterJoining) {

@@ -4,6 +4,8 @@
 #include <openssl/x509v3.h>
 #include <sys/resource.h>
 
+#include <functional>
+
 #include "runtime/network.h"
 #include "runtime/system_runtime.h"
 #include "runtime/task.h"
@@ -113,6 +115,29 @@ TEST_F(SystemNetworkTest, TransfersMoreThanSocketBuffers) {
   expect_large_transfer();
 }
 
+TEST_F(SystemNetworkTest, ReadableSocketDoesNotStarveFlushPhase) {
+  start_server();
+  char byte = 0;
+  int read_count = 0;
+  int flush_count = 0;
+  std::function<void()> read_byte = [&] {
+    server_stream->read_some({&byte, 1}, [&](const absl::StatusOr<size_t>& size_bytes) {
+      if (!size_bytes.ok()) return runtime->request_stop(absl::OkStatus());
+      EXPECT_EQ(flush_count, read_count++);
+      runtime->get_reactor(0).defer(Phase::Flush, [&] { ++flush_count; });
+      read_byte();
+    });
+  };
+  const auto accept_stream = [&](std::unique_ptr<Stream> stream) {
+    server_stream = std::move(stream);
+    read_byte();
+  };
+  listener = get_network().listen("127.0.0.1:0", accept_stream).value();
+  address = listener->get_local_address();
+  EXPECT_EQ(send_content(std::string(1000, 'x')), absl::OkStatus());
+  EXPECT_EQ(read_count, 1000);
+}
+
 TEST_F(SystemNetworkTest, TransfersOverTls) {
   start_server(create_tls_options("IP:127.0.0.1"));
   expect_large_transfer();
@@ -167,6 +192,9 @@ TEST_F(SystemNetworkTest, ListenNamesUnusableAddress) {
 }
 
 TEST_F(SystemNetworkTest, AcceptsAfterDescriptorsWereExhausted) {
+#if __has_feature(undefined_behavior_sanitizer)
+  GTEST_SKIP() << "the sanitizer's check of virtual calls needs free descriptors";
+#endif
   start_server();
   const std::string content = "text";
   start_client(content);
