@@ -1,0 +1,69 @@
+#include "bench/check/write_sequences.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <stdexcept>
+
+#include "base/bytes.h"
+
+namespace hivegraph::bench {
+namespace {
+
+constexpr size_t sequence_count =
+    WriteSequences::first_add_sequence + WriteSequences::add_sequence_count;
+// Covers the random variation of a short run.
+constexpr uint64_t reserve_margin_per_client = 500;
+
+// An upper bound of the fraction of any workload's operations that take a value from `sequence`.
+double get_max_share(size_t sequence) {
+  if (sequence == WriteSequences::new_account_sequence) return 1;
+  return sequence == WriteSequences::removal_sequence ? 0.032 : 0.01;
+}
+
+}  // namespace
+
+// A record is the run ID, then each sequence's initial value and reserved end.
+WriteSequences::WriteSequences(Store& store, const GraphOptions& graph, ClientIdentity client)
+    : store_(store),
+      graph_(graph),
+      client_(client),
+      initial_(sequence_count),
+      next_(sequence_count) {
+  for (uint64_t index = 0; const auto record = store.read_value(get_key(index)); ++index) {
+    ByteReader reader(*record);
+    const bool is_same_run = reader.read_value<uint64_t>() == client.run_id;
+    for (uint64_t& value : initial_) {
+      const auto initial_value = reader.read_value<uint64_t>();
+      const auto reserved_end = reader.read_value<uint64_t>();
+      value = std::max(value, is_same_run ? initial_value : reserved_end);
+    }
+    if (!reader.ok() || !reader.empty()) {
+      throw std::runtime_error(fmt::format("key '{}' holds no driver state", get_key(index)));
+    }
+  }
+  for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
+    initial_[sequence] = (initial_[sequence] + client.count - 1) / client.count * client.count;
+    next_[sequence] = get_first_value(sequence);
+  }
+  reserved_ = initial_;
+}
+
+void WriteSequences::reserve_values(double operation_count) {
+  const uint64_t margin = operation_count > 0 ? reserve_margin_per_client * client_.count : 0;
+  ByteBuffer record;
+  record.append_value(client_.run_id);
+  for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
+    reserved_[sequence] =
+        next_[sequence] + margin + static_cast<uint64_t>(get_max_share(sequence) * operation_count);
+    record.append_value(initial_[sequence]);
+    record.append_value(reserved_[sequence]);
+  }
+  store_.write_value(get_key(client_.index), std::string(record.view()));
+}
+
+std::string WriteSequences::get_key(uint64_t client_index) const {
+  return fmt::format("bench:v1:{}:{}:{}", graph_.seed, graph_.scale, client_index);
+}
+
+}  // namespace hivegraph::bench

@@ -1,0 +1,81 @@
+#include "bench/driver/run_result.h"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+namespace hivegraph::bench {
+namespace {
+
+constexpr size_t max_violation_count = 10;
+
+std::span<const Histogram> get_scheduled_classes(const RunResult& result) {
+  return std::span(result.classes).first(static_cast<size_t>(OperationClass::Probe));
+}
+
+}  // namespace
+
+TimelineSecond& RunResult::get_second(size_t index) {
+  if (index >= timeline.size()) timeline.resize(index + 1);
+  return timeline[index];
+}
+
+void RunResult::record_verdict(Verdict verdict) {
+  checked_count += verdict.is_checked;
+  if (verdict.violation.empty()) return;
+  ++wrong_count;
+  if (violations.size() < max_violation_count) violations.push_back(std::move(verdict.violation));
+}
+
+void RunResult::merge_from(const RunResult& other) {
+  offered_rate += other.offered_rate;
+  duration_seconds = std::max(duration_seconds, other.duration_seconds);
+  is_aborted |= other.is_aborted;
+  for (size_t index = 0; index < classes.size(); ++index) {
+    classes[index].merge_from(other.classes[index]);
+  }
+  for (size_t index = 0; index < other.timeline.size(); ++index) {
+    TimelineSecond& second = get_second(index);
+    second.reads.merge_from(other.timeline[index].reads);
+    second.writes.merge_from(other.timeline[index].writes);
+    second.completed_count += other.timeline[index].completed_count;
+  }
+  page_count += other.page_count;
+  link_count += other.link_count;
+  checked_page_count += other.checked_page_count;
+  checked_count += other.checked_count;
+  wrong_count += other.wrong_count;
+  violations.insert(violations.end(), other.violations.begin(), other.violations.end());
+  violations.resize(std::min(violations.size(), max_violation_count));
+  for (const auto& [prefix, count] : other.error_counts) error_counts[prefix] += count;
+  driver_cpu_seconds += other.driver_cpu_seconds;
+  // Every client observes the same servers.
+  server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
+  steal_percent = std::max(steal_percent, other.steal_percent);
+}
+
+Histogram RunResult::merge_classes() const {
+  Histogram merged;
+  for (const Histogram& histogram : get_scheduled_classes(*this)) merged.merge_from(histogram);
+  return merged;
+}
+
+double RunResult::get_worst_p99_ms() const {
+  double worst_ms = 0;
+  for (const Histogram& histogram : get_scheduled_classes(*this)) {
+    worst_ms = std::max(worst_ms, histogram.get_percentile_ms(99));
+  }
+  return worst_ms;
+}
+
+double RunResult::get_throughput() const {
+  uint64_t completed_count = 0;
+  for (const TimelineSecond& second : timeline) completed_count += second.completed_count;
+  return duration_seconds > 0 ? completed_count / duration_seconds : 0;
+}
+
+bool RunResult::meets_latency_target() const {
+  return !is_aborted && get_throughput() > 0 && get_worst_p99_ms() < latency_target_ms;
+}
+
+}  // namespace hivegraph::bench

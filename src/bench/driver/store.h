@@ -1,0 +1,66 @@
+// The interface between the load driver and the store under test.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/types.h"
+#include "bench/driver/operation.h"
+#include "runtime/system_runtime.h"
+
+namespace hivegraph::bench {
+
+// The connections of one driver thread, which open in the background.
+class StoreSession {
+ public:
+  virtual ~StoreSession() = default;
+
+  // Whether every connection has opened or failed once.
+  virtual bool is_ready() const = 0;
+  // Queues `operation`, which stays valid until it completes. It may complete during this call.
+  virtual void submit_operation(Operation& operation) = 0;
+  // Sends the queued operations.
+  virtual void flush_operations() = 0;
+};
+
+struct SessionContext {
+  Reactor& reactor;
+  // This thread's interval of the driver's connections.
+  size_t first_connection_index;
+  size_t connection_count;
+  size_t max_pipeline_depth;
+  std::function<void(Operation&, const Outcome&)> on_completed;
+};
+
+// Stores edges in bulk. Blocks, and throws on failure. Not thread-safe.
+class EdgeSink {
+ public:
+  static constexpr size_t max_batch_size = 10'000;
+
+  virtual ~EdgeSink() = default;
+
+  virtual void write_edges(std::string_view type, std::span<const Edge> edges) = 0;
+};
+
+// Functions throw on failure.
+class Store {
+ public:
+  virtual ~Store() = default;
+
+  virtual std::unique_ptr<StoreSession> open_session(SessionContext context) = 0;
+  virtual std::unique_ptr<EdgeSink> open_sink() = 0;
+
+  // Small values, in which the driver keeps its state between runs.
+  virtual std::optional<std::string> read_value(const std::string& key) = 0;
+  virtual void write_value(const std::string& key, const std::string& value) = 0;
+
+  // The CPU time of all server processes, if every one reports it.
+  virtual std::optional<double> read_cpu_seconds() = 0;
+
+  virtual std::optional<TlsOptions> get_tls_options() const { return std::nullopt; }
+};
+
+}  // namespace hivegraph::bench

@@ -1,0 +1,237 @@
+#include "bench/stores/hivegraph_store.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <charconv>
+#include <cstdlib>
+#include <future>
+#include <utility>
+
+#include "bench/model/graph_model.h"
+#include "bench/stores/resp_connection.h"
+
+namespace hivegraph::bench {
+namespace {
+
+using client::ReplyType;
+using client::RespReader;
+using client::RespToken;
+
+class HivegraphSession final : public StoreSession {
+ public:
+  HivegraphSession(SessionContext context, const client::ClientOptions& options, bool is_packed)
+      : context_(std::move(context)), is_packed_(is_packed) {
+    for (size_t offset = 0; offset < context_.connection_count; ++offset) {
+      const size_t index = (context_.first_connection_index + offset) % options.addresses.size();
+      connections_.push_back(
+          std::make_unique<RespConnection>(context_.reactor, options.addresses[index], options,
+                                           std::bind_front(&HivegraphSession::handle_reply, this)));
+    }
+  }
+
+  bool is_ready() const override {
+    return std::ranges::all_of(connections_, &RespConnection::has_finished_first_attempt);
+  }
+
+  void submit_operation(Operation& operation) override {
+    RespConnection* const connection = select_connection();
+    if (connection == nullptr) {
+      return context_.on_completed(operation, {.error = "DISCONNECTED no connection is open"});
+    }
+    const Edge& edge = operation.edge;
+    switch (operation.kind) {
+      case OperationKind::Page:
+        return queue_page(operation, *connection);
+      case OperationKind::Add:
+        return connection->queue_command(
+            &operation, {"EDGE.ADD", workload_edge_type, DecimalText(edge.source),
+                         DecimalText(edge.target), "TIME", DecimalText(edge.time_ms)});
+      case OperationKind::Remove:
+        return connection->queue_command(
+            &operation, {"EDGE.REMOVE", workload_edge_type, DecimalText(edge.source),
+                         DecimalText(edge.target)});
+      case OperationKind::Raw:
+        return connection->queue_command(
+            &operation, Arguments(operation.raw_command.begin(), operation.raw_command.end()));
+    }
+  }
+
+  void flush_operations() override {
+    const size_t size = connections_.size();
+    for (size_t age = std::min(std::exchange(unflushed_count_, 0), size); age > 0; --age) {
+      connections_[(next_index_ + size - age) % size]->flush_commands();
+    }
+  }
+
+ private:
+  using Arguments = absl::InlinedVector<std::string_view, 10>;
+
+  RespConnection* select_connection() {
+    for (size_t attempt = 0; attempt < connections_.size(); ++attempt) {
+      RespConnection& connection = *connections_[next_index_];
+      if (++next_index_ == connections_.size()) next_index_ = 0;
+      ++unflushed_count_;
+      if (connection.is_open() && connection.get_pending_count() < context_.max_pipeline_depth) {
+        return &connection;
+      }
+    }
+    return nullptr;
+  }
+
+  void queue_page(Operation& operation, RespConnection& connection) const {
+    const DecimalText vertex(operation.list.vertex);
+    const std::string_view direction = operation.list.direction == Direction::Out ? "OUT" : "IN";
+    Arguments arguments = {"EDGE.PAGE", workload_edge_type, direction, vertex, "LIMIT", limit_};
+    if (!operation.cursor.empty()) arguments.insert(arguments.end(), {"CURSOR", operation.cursor});
+    if (is_packed_) arguments.emplace_back("PACKED");
+    connection.queue_command(&operation, arguments);
+  }
+
+  void handle_reply(Operation* operation, std::string_view reply) {
+    RespReader reader(reply);
+    RespToken token;
+    reader.read_token(token);
+    Outcome outcome{.integer = token.integer, .raw_reply = reply};
+    if (token.type == ReplyType::Error) {
+      outcome.error = token.text;
+    } else if (operation->kind == OperationKind::Page) {
+      outcome.is_malformed = token.type != ReplyType::Array || token.integer != 2 ||
+                             !decode_page(reader, operation->needs_neighbors, outcome);
+    } else if (operation->kind != OperationKind::Raw) {
+      outcome.is_malformed = token.type != ReplyType::Integer;
+    }
+    context_.on_completed(*operation, outcome);
+  }
+
+  bool decode_page(RespReader& reader, bool needs_neighbors, Outcome& outcome) {
+    RespToken cursor;
+    RespToken links;
+    reader.read_token(cursor);
+    reader.read_token(links);
+    if (cursor.type != ReplyType::String || links.text.size() % sizeof(uint64_t) != 0 ||
+        links.type != (is_packed_ ? ReplyType::String : ReplyType::Array)) {
+      return false;
+    }
+    outcome.cursor = cursor.text;
+    outcome.is_last_page = cursor.text == client::initial_cursor;
+    outcome.integer = is_packed_ ? links.text.size() / sizeof(uint64_t) : links.integer;
+    if (!needs_neighbors) return true;
+    neighbors_.resize(outcome.integer);
+    outcome.neighbors = neighbors_;
+    if (is_packed_) {
+      store_bytes(reinterpret_cast<char*>(neighbors_.data()), links.text);
+      return true;
+    }
+    return std::ranges::all_of(neighbors_, [&](uint64_t& neighbor) {
+      RespToken token;
+      reader.read_token(token);
+      const auto parsed = std::from_chars(token.text.begin(), token.text.end(), neighbor);
+      return parsed.ec == std::errc() && parsed.ptr == token.text.end();
+    });
+  }
+
+  SessionContext context_;
+  bool is_packed_;
+  DecimalText limit_{page_limit};
+  std::vector<std::unique_ptr<RespConnection>> connections_;
+  size_t next_index_ = 0;
+  size_t unflushed_count_ = 0;  // Of the connections that precede next_index_.
+  std::vector<uint64_t> neighbors_;
+};
+
+class HivegraphSink final : public EdgeSink {
+ public:
+  explicit HivegraphSink(client::ClientOptions options) : client_(std::move(options)) {}
+
+  void write_edges(std::string_view type, std::span<const Edge> edges) override {
+    std::string packed(reinterpret_cast<const char*>(edges.data()), edges.size_bytes());
+    client_.execute({"EDGE.ADDMANY", std::string(type), std::move(packed)}, client::Retry::Always);
+  }
+
+ private:
+  client::Client client_;
+};
+
+class HivegraphStore final : public Store {
+ public:
+  HivegraphStore(client::ClientOptions options, bool is_packed)
+      : options_(std::move(options)), is_packed_(is_packed), client_(options_) {}
+
+  std::unique_ptr<StoreSession> open_session(SessionContext context) override {
+    return std::make_unique<HivegraphSession>(std::move(context), options_, is_packed_);
+  }
+
+  std::unique_ptr<EdgeSink> open_sink() override {
+    return std::make_unique<HivegraphSink>(rotate_addresses(options_, sink_count_++));
+  }
+
+  std::optional<std::string> read_value(const std::string& key) override {
+    const client::Reply reply = client_.execute({"KV.GET", key}, client::Retry::Always);
+    if (reply.type == ReplyType::Null) return std::nullopt;
+    return reply.get_string();
+  }
+
+  void write_value(const std::string& key, const std::string& value) override {
+    client_.execute({"KV.PUT", key, value}, client::Retry::Always);
+  }
+
+  std::optional<double> read_cpu_seconds() override {
+    return sum_info_fields(options_, {"used_cpu_user", "used_cpu_sys"});
+  }
+
+  std::optional<TlsOptions> get_tls_options() const override {
+    const client::TlsOptions& tls = options_.tls;
+    if (!tls.enabled && tls.ca_file.empty() && tls.certificate_file.empty()) return std::nullopt;
+    return TlsOptions{tls.certificate_file, tls.key_file, tls.ca_file};
+  }
+
+ private:
+  client::ClientOptions options_;
+  bool is_packed_;
+  client::Client client_;
+  size_t sink_count_ = 0;
+};
+
+}  // namespace
+
+std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options, bool is_packed) {
+  return std::make_unique<HivegraphStore>(std::move(options), is_packed);
+}
+
+client::ClientOptions rotate_addresses(client::ClientOptions options, size_t index) {
+  std::vector<std::string>& addresses = options.addresses;
+  std::ranges::rotate(addresses, addresses.begin() + index % addresses.size());
+  return options;
+}
+
+std::optional<double> sum_info_fields(const client::ClientOptions& options,
+                                      std::initializer_list<std::string_view> names) {
+  const auto read_info = [&](const std::string& address) {
+    client::ClientOptions node_options = options;
+    node_options.addresses = {address};
+    return client::Client(node_options).execute({"INFO"}, client::Retry::Never).get_string();
+  };
+  std::vector<std::future<std::string>> replies;
+  replies.reserve(options.addresses.size());
+  for (const std::string& address : options.addresses) {
+    replies.push_back(std::async(std::launch::async, read_info, address));
+  }
+  double sum = 0;
+  try {
+    for (std::future<std::string>& reply : replies) {
+      const std::string info = reply.get();
+      for (const std::string_view name : names) {
+        const std::string prefix = fmt::format("\n{}:", name);
+        const size_t index = info.find(prefix);
+        if (index == std::string::npos) return std::nullopt;
+        sum += std::strtod(&info[index + prefix.size()], nullptr);
+      }
+    }
+  } catch (const client::Error&) {
+    return std::nullopt;
+  }
+  return sum;
+}
+
+}  // namespace hivegraph::bench

@@ -1,0 +1,22 @@
+// The load driver's adapter for a Hivegraph cluster.
+#pragma once
+
+#include <memory>
+
+#include "bench/driver/store.h"
+#include "hivegraph/client.h"
+
+namespace hivegraph::bench {
+
+// Connections are spread evenly over the addresses, and operations over the open connections,
+// without routing. Server CPU time covers those addresses. `is_packed` requests PACKED pages.
+std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options, bool is_packed = false);
+
+// Returns options whose client starts at the address with `index`, modulo their count.
+client::ClientOptions rotate_addresses(client::ClientOptions options, size_t index);
+
+// Returns the sum of INFO fields over all addresses, or nothing if a node does not answer.
+std::optional<double> sum_info_fields(const client::ClientOptions& options,
+                                      std::initializer_list<std::string_view> names);
+
+}  // namespace hivegraph::bench
