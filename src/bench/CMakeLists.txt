@@ -1,1 +1,1 @@
-add_layer(bench DEPENDS hivegraph_base hivegraph_client)
+add_layer(bench DEPENDS hivegraph_base hivegraph_bulk hivegraph_client hivegraph_runtime)

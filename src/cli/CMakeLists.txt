@@ -1,5 +1,6 @@
 add_layer(cli DEPENDS
   hivegraph_base
+  hivegraph_bench
   hivegraph_bulk
   hivegraph_client
   hivegraph_server

@@ -4,6 +4,8 @@
 #include <cstdlib>
 #include <exception>
 
+#include "bench/stores/hivegraph_store.h"
+#include "cli/benchmark_commands.h"
 #include "cli/command.h"
 #include "cli/data_commands.h"
 
@@ -21,6 +23,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_data_commands(app);
 
   // Benchmark subcommands.
+  add_benchmark_commands(app, bench::open_hivegraph_store);
 
   CLI11_PARSE(app, argument_count, arguments);
   return EXIT_SUCCESS;

@@ -27,10 +27,11 @@ enum class WriteEvent : uint8_t { AddSent, AddAcknowledged, RemovalSent, Removal
 // Thread-safe.
 class AddHistory {
  public:
-  // Tracks the lists of one vertex in `tracking_interval`, and those of `hot_vertices`.
-  AddHistory(uint64_t tracking_interval, std::vector<uint64_t> hot_vertices)
-      : tracking_interval_(tracking_interval), hot_vertices_(std::move(hot_vertices)) {}
+  // Tracks the lists of one vertex in `tracking_interval`.
+  explicit AddHistory(uint64_t tracking_interval) : tracking_interval_(tracking_interval) {}
 
+  // Tracks one more vertex. Call it before the first run.
+  void track_vertex(uint64_t vertex) { hot_vertices_.push_back(vertex); }
   bool is_tracked(uint64_t vertex) const;
 
   // Updates the tracked lists of `edge`, which has the time of its add. An event that says Sent

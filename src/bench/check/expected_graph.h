@@ -1,9 +1,6 @@
 // Everything that the driver knows about the graph in the store.
 #pragma once
 
-#include <utility>
-#include <vector>
-
 #include "bench/check/add_history.h"
 #include "bench/check/write_planner.h"
 
@@ -12,16 +9,14 @@ namespace hivegraph::bench {
 // Shared by the driver's threads, and kept across the runs of one process.
 struct ExpectedGraph {
   ExpectedGraph(const GraphModel& model, Store& store, ClientIdentity client,
-                uint64_t tracking_interval, std::vector<uint64_t> hot_vertices = {})
-      : model(model),
-        planner(model, store, client),
-        history(tracking_interval, std::move(hot_vertices)) {}
+                uint64_t tracking_interval)
+      : model(model), planner(model, store, client), history(tracking_interval) {}
 
   const GraphModel& model;
   WritePlanner planner;
   AddHistory history;
-  // The edges of the extra accounts are being loaded, so a read need not return them yet.
-  bool is_loading_extra_edges = false;
+  // A read sent before this time need not return the edges of the extra accounts.
+  std::atomic<Clock::time_point> extra_edges_loaded_time = Clock::time_point::min();
 };
 
 }  // namespace hivegraph::bench

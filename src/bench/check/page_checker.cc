@@ -104,8 +104,9 @@ std::string PageChecker::check_history(const ObservedPage& page,
 std::string PageChecker::check_generated_links(const ObservedPage& page, Link after,
                                                std::span<const uint64_t> neighbors) const {
   const uint64_t first_extra_number = graph_.model.get_regular_follow_count();
-  const Presence extra_presence =
-      graph_.is_loading_extra_edges ? Presence::Optional : Presence::Required;
+  const Presence extra_presence = page.send_time < graph_.extra_edges_loaded_time.load()
+                                      ? Presence::Optional
+                                      : Presence::Required;
   LinkIterator iterator(graph_.model, page.list, after);
   while (!neighbors.empty() || page.is_last) {
     const std::optional<NumberedLink> expected = iterator.read_link();

@@ -70,10 +70,7 @@ bool WritePlanner::could_be_added(const Edge& edge) const {
 std::optional<WritePlanner::Removal> WritePlanner::choose_removal() {
   const uint64_t value = sequences_.take_value(removal_sequence);
   if (get_removal_index(value) >= acknowledgment_times_.size()) return std::nullopt;
-  uint64_t offset = removal_order_.map_value(value);
-  const EdgeSet* edge_set = model_.get_edge_sets().data();
-  for (; offset >= edge_set->get_edge_count(); ++edge_set) offset -= edge_set->get_edge_count();
-  return Removal{.edge = edge_set->get_edge(offset), .value = value};
+  return Removal{.edge = model_.get_edge(removal_order_.map_value(value)), .value = value};
 }
 
 void WritePlanner::acknowledge_removal(uint64_t value, Clock::time_point time) {

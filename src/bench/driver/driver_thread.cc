@@ -74,22 +74,26 @@ void DriverThread::fill_pipelines() {
   if (now >= state_.end_time.load()) stage_ = Stage::Draining;
   for (size_t count = get_outstanding_count();
        stage_ == Stage::Running && count < connection_count_ * options_.pipeline_depth; ++count) {
-    submit_operation(now, now);
+    if (submit_operation(now, now)) continue;
+    if (get_outstanding_count() == 0) stage_ = Stage::Draining;
+    break;
   }
   session_->flush_operations();
   is_fill_deferred_ = false;
 }
 
-void DriverThread::submit_operation(Clock::time_point scheduled_time, Clock::time_point now) {
+bool DriverThread::submit_operation(Clock::time_point scheduled_time, Clock::time_point now) {
   Operation& operation = acquire_operation(scheduled_time, now);
   if (!source_.create_operation(operation)) {
     free_operations_.push_back(&operation);
-    stage_ = Stage::Draining;
-  } else if (get_outstanding_count() > max_outstanding_count) {
+    return false;
+  }
+  if (get_outstanding_count() > max_outstanding_count) {
     complete_operation(operation, {.error = "BACKLOG too many operations are outstanding"});
   } else {
     session_->submit_operation(operation);
   }
+  return true;
 }
 
 void DriverThread::submit_probes(Clock::time_point now) {
@@ -128,7 +132,8 @@ Operation& DriverThread::acquire_operation(Clock::time_point scheduled_time,
 
 void DriverThread::complete_operation(Operation& operation, const Outcome& outcome) {
   record_outcome(operation, outcome);
-  Verdict verdict = outcome.is_malformed ? Verdict{true, "a reply has the wrong shape"} : source_.complete_operation(operation, outcome);
+  Verdict verdict = outcome.is_malformed ? Verdict{true, "a reply has the wrong shape"}
+                                         : source_.complete_operation(operation, outcome);
   result_.checked_page_count += verdict.is_checked && operation.kind == OperationKind::Page;
   result_.record_verdict(std::move(verdict));
   free_operations_.push_back(&operation);

@@ -38,7 +38,7 @@ class DriverThread {
   void handle_tick();
   void submit_due_operations(Clock::time_point now);
   void fill_pipelines();
-  void submit_operation(Clock::time_point scheduled_time, Clock::time_point now);
+  bool submit_operation(Clock::time_point scheduled_time, Clock::time_point now);
   void submit_probes(Clock::time_point now);
   void advance_schedule();
   Operation& acquire_operation(Clock::time_point scheduled_time, Clock::time_point now);

@@ -56,14 +56,14 @@ struct OperationFields {
 };
 
 struct Operation : OperationFields {
-  std::string cursor;       // Of a Page; empty for a first page.
+  std::string cursor;           // Of a Page; empty for a first page.
   client::Command raw_command;  // Of a Raw operation. Only Hivegraph executes these.
 };
 
 // Valid only during the call that receives it.
 struct Outcome {
-  std::string_view error;  // Empty on success.
-  int64_t integer = 0;     // A write's 0 or 1, or a page's link count.
+  std::string_view error;     // Empty on success.
+  int64_t integer = 0;        // A write's 0 or 1, or a page's link count.
   bool is_malformed = false;  // A wrong answer, whatever the operation.
   bool is_last_page = false;
   std::string_view cursor;              // If `needs_cursor` and not `is_last_page`.
@@ -81,7 +81,8 @@ class OperationSource {
  public:
   virtual ~OperationSource() = default;
 
-  // Fills the next operation, whose times are set. Returns false if there are no more.
+  // Fills the next operation, whose times are set. Returns false if there is none; a closed
+  // loop then ends once no operation is outstanding.
   virtual bool create_operation(Operation& operation) = 0;
   // Called once for every operation, failed ones included.
   virtual Verdict complete_operation(const Operation& operation, const Outcome& outcome) = 0;

@@ -74,6 +74,15 @@ double RunResult::get_throughput() const {
   return duration_seconds > 0 ? completed_count / duration_seconds : 0;
 }
 
+std::optional<double> RunResult::get_server_cpu_us_per_operation() const {
+  if (!server_cpu_seconds || get_throughput() == 0) return std::nullopt;
+  return 1e6 * *server_cpu_seconds / (get_throughput() * duration_seconds);
+}
+
+double RunResult::get_links_per_page() const {
+  return page_count > 0 ? static_cast<double>(link_count) / page_count : 0;
+}
+
 bool RunResult::meets_latency_target() const {
   return !is_aborted && get_throughput() > 0 && get_worst_p99_ms() < latency_target_ms;
 }

@@ -56,6 +56,8 @@ struct RunResult {
   double get_worst_p99_ms() const;
   // Successful operations per second, not counting those that completed after the run's end.
   double get_throughput() const;
+  std::optional<double> get_server_cpu_us_per_operation() const;
+  double get_links_per_page() const;
 
   bool meets_latency_target() const;
 };

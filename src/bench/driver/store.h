@@ -38,8 +38,6 @@ struct SessionContext {
 // Stores edges in bulk. Blocks, and throws on failure. Not thread-safe.
 class EdgeSink {
  public:
-  static constexpr size_t max_batch_size = 10'000;
-
   virtual ~EdgeSink() = default;
 
   virtual void write_edges(std::string_view type, std::span<const Edge> edges) = 0;

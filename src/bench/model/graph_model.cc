@@ -80,6 +80,19 @@ ListId GraphModel::get_extra_following_list() const {
   return {Direction::Out, ids_.get_id(extra_following_index)};
 }
 
+ListId GraphModel::get_main_hub_list() const {
+  return options_.hub_follower_count > 0 ? get_extra_hub_list()
+                                         : ListId{Direction::In, ids_.get_id(0)};
+}
+
+Edge GraphModel::get_edge(uint64_t edge_number) const {
+  const EdgeSet* edge_set = edge_sets_.data();
+  for (; edge_number >= edge_set->get_edge_count(); ++edge_set) {
+    edge_number -= edge_set->get_edge_count();
+  }
+  return edge_set->get_edge(edge_number);
+}
+
 std::span<const EdgeSet> GraphModel::get_extra_edge_sets() const {
   return get_edge_sets().subspan(regular_edge_set_count);
 }

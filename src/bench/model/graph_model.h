@@ -41,12 +41,15 @@ class GraphModel {
   uint64_t get_account_count() const { return account_count_; }
   ListId get_extra_hub_list() const;
   ListId get_extra_following_list() const;
+  // The extra hub if there is one, and otherwise the largest regular hub.
+  ListId get_main_hub_list() const;
 
   std::span<const EdgeSet> get_edge_sets() const { return edge_sets_; }
   // The last elements of get_edge_sets(): those of the extra accounts.
   std::span<const EdgeSet> get_extra_edge_sets() const;
   // Edge numbers below this belong to the `follow` edges between regular accounts.
   uint64_t get_regular_follow_count() const;
+  Edge get_edge(uint64_t edge_number) const;
 
   // Returns the time of a generated `follow` edge.
   std::optional<uint64_t> find_edge_time(const Edge& edge) const;

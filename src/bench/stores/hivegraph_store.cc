@@ -6,10 +6,12 @@
 #include <charconv>
 #include <cstdlib>
 #include <future>
+#include <map>
 #include <utility>
 
 #include "bench/model/graph_model.h"
 #include "bench/stores/resp_connection.h"
+#include "hivegraph/bulk_writer.h"
 
 namespace hivegraph::bench {
 namespace {
@@ -145,12 +147,15 @@ class HivegraphSink final : public EdgeSink {
   explicit HivegraphSink(client::ClientOptions options) : client_(std::move(options)) {}
 
   void write_edges(std::string_view type, std::span<const Edge> edges) override {
-    std::string packed(reinterpret_cast<const char*>(edges.data()), edges.size_bytes());
-    client_.execute({"EDGE.ADDMANY", std::string(type), std::move(packed)}, client::Retry::Always);
+    client::BulkWriter& writer =
+        writers_.try_emplace(std::string(type), client_, std::string(type)).first->second;
+    for (const Edge& edge : edges) writer.add_edge(edge.source, edge.target, edge.time_ms);
+    writer.flush();
   }
 
  private:
   client::Client client_;
+  std::map<std::string, client::BulkWriter> writers_;
 };
 
 class HivegraphStore final : public Store {

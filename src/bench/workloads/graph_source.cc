@@ -89,9 +89,9 @@ Verdict GraphSource::complete_write(const Operation& operation, const Outcome& o
   const Edge& edge = operation.edge;
   const bool is_add = operation.kind == OperationKind::Add;
   if (outcome.integer != 1) {
-    return {true, fmt::format("{} of edge {} -> {} returned {}, expected 1",
-                              is_add ? "add" : "removal", edge.source, edge.target,
-                              outcome.integer)};
+    return {true,
+            fmt::format("{} of edge {} -> {} returned {}, expected 1", is_add ? "add" : "removal",
+                        edge.source, edge.target, outcome.integer)};
   }
   if (is_generated(edge)) {
     graph_.planner.acknowledge_removal(operation.tag, Clock::now());

@@ -9,7 +9,7 @@
 namespace hivegraph::bench {
 
 struct SourceOptions {
-  uint64_t seed = 0;  // Differs between threads and clients.
+  uint64_t seed = 0;          // Differs between threads and clients.
   uint64_t hot_key_seed = 0;  // The same in all of them.
   // About two pages in this many are checked. With 1, all are, whatever that costs.
   uint64_t check_interval = 16;

@@ -46,8 +46,8 @@ bool StandardSource::create_operation(Operation& operation) {
 ListId StandardSource::draw_list(const Population& population, Direction direction, Access access,
                                  const Operation& operation) {
   const uint64_t quarter = 2 * static_cast<uint64_t>(access) + static_cast<uint64_t>(direction);
-  const uint64_t rotation = hash_integer(get_epoch(operation), hot_key_seed_) / 2 +
-                            quarter * population.order.size() / 4;
+  const uint64_t rotation =
+      hash_integer(get_epoch(operation), hot_key_seed_) / 2 + quarter * population.order.size() / 4;
   const uint64_t offset =
       population.order.map_value(population.ranks.draw_rank(get_random()) + rotation);
   return {direction, get_graph().model.get_ids().get_id(population.first_index + offset)};

@@ -1,0 +1,106 @@
+#include <fmt/format.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+
+#include "bench/report.h"
+
+namespace hivegraph::bench {
+
+using Json = nlohmann::json;
+
+// nlohmann::json finds these conversions by argument-dependent lookup.
+static void to_json(Json& json, const Histogram& histogram) {
+  json = {{"count", histogram.get_total_count()},
+          {"failure_count", histogram.get_failure_count()},
+          {"p50_ms", histogram.get_percentile_ms(50)},
+          {"p90_ms", histogram.get_percentile_ms(90)},
+          {"p99_ms", histogram.get_percentile_ms(99)},
+          {"p999_ms", histogram.get_percentile_ms(99.9)},
+          {"max_ms", histogram.get_percentile_ms(100)},
+          {"buckets_us", histogram.get_buckets()}};
+}
+
+static void from_json(const Json& json, Histogram& histogram) {
+  histogram.record_failures(json.at("failure_count"));
+  for (const auto& [latency_us, count] : json.at("buckets_us").get<Histogram::Buckets>()) {
+    histogram.record_latency(latency_us, count);
+  }
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimelineSecond, reads, writes, completed_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, name, offered_rate, duration_seconds, is_aborted,
+                                   timeline, page_count, link_count, checked_page_count,
+                                   checked_count, wrong_count, violations, error_counts,
+                                   driver_cpu_seconds, steal_percent)
+
+namespace {
+
+Json encode_run(const RunResult& run) {
+  Json json = run;
+  json["classes"] = Json::object();
+  for (size_t index = 0; index < run.classes.size(); ++index) {
+    if (run.classes[index].get_total_count() == 0) continue;
+    json["classes"][operation_class_names[index]] = run.classes[index];
+  }
+  json["throughput"] = run.get_throughput();
+  json["worst_p99_ms"] = run.get_worst_p99_ms();
+  json["meets_latency_target"] = run.meets_latency_target();
+  json["links_per_page"] = run.get_links_per_page();
+  if (const auto cpu_us = run.get_server_cpu_us_per_operation()) {
+    json["server_cpu_seconds"] = *run.server_cpu_seconds;
+    json["server_cpu_us_per_operation"] = *cpu_us;
+  }
+  return json;
+}
+
+RunResult decode_run(const Json& json) {
+  auto run = json.get<RunResult>();
+  for (size_t index = 0; index < run.classes.size(); ++index) {
+    run.classes[index] = json.at("classes").value(operation_class_names[index], Histogram());
+  }
+  if (json.contains("server_cpu_seconds")) {
+    run.server_cpu_seconds = json["server_cpu_seconds"].get<double>();
+  }
+  return run;
+}
+
+void merge_report(const Json& json, Report& report) {
+  const Json& runs = json.at("runs");
+  if (report.runs.empty()) {
+    report.workload = json.at("workload");
+    for (const Json& run : runs) report.runs.push_back(decode_run(run));
+    return;
+  }
+  if (json.at("workload") != report.workload || runs.size() != report.runs.size()) {
+    throw std::runtime_error("its workload or run count differs from the first file's");
+  }
+  for (size_t index = 0; index < runs.size(); ++index) {
+    report.runs[index].merge_from(decode_run(runs[index]));
+  }
+}
+
+}  // namespace
+
+std::string format_json(const Report& report) {
+  Json json = {{"workload", report.workload},
+               {"metrics", report.metrics},
+               {"wrong_count", report.get_wrong_count()}};
+  for (const RunResult& run : report.runs) json["runs"].push_back(encode_run(run));
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace) + '\n';
+}
+
+Report merge_report_files(std::span<const std::string> paths) {
+  Report report;
+  for (const std::string& path : paths) {
+    try {
+      merge_report(Json::parse(std::ifstream(path)), report);
+    } catch (const std::exception& error) {
+      throw std::runtime_error(fmt::format("cannot merge '{}': {}", path, error.what()));
+    }
+  }
+  return report;
+}
+
+}  // namespace hivegraph::bench
