@@ -6,6 +6,7 @@
 #include "cluster/cluster_view.h"
 #include "cluster/node_options.h"
 #include "kv/node_store.h"
+#include "rpc/transport.h"
 #include "runtime/runtime.h"
 
 namespace hivegraph::cluster {
@@ -29,6 +30,9 @@ class Node {
   // Whether the node is a member of a cluster, has started its replicas and is not shutting down.
   // Thread-safe. Requests may be routed as soon as the view has a cluster ID.
   virtual bool is_serving() const = 0;
+
+  // Thread-safe.
+  virtual rpc::TransportStatistics get_transport_statistics() const = 0;
 
   // Hands over every leadership, then stops the runtime with an OK status. Thread-safe.
   virtual void shut_down() = 0;

@@ -15,7 +15,8 @@ namespace hivegraph::cluster {
 // How the shards of one key space are laid out. Both functions are optional and must be pure.
 struct KeySpacePolicy {
   // Returns the `shard_count` - 1 ascending keys at which `init` divides the key space. Without it
-  // the key space starts as one shard. Shards never merge across these keys.
+  // the key space starts as one shard. Shards never merge across these keys. With it, the bytes
+  // after the prefix must be a hash, because a shard's share of the range is taken as its weight.
   std::function<std::vector<std::string>(size_t shard_count)> get_initial_split_keys;
   // Shards with the same nonempty result are spread evenly over the nodes, separately from others.
   std::function<std::string(const KeyRange& range)> get_spread_group;
@@ -53,6 +54,8 @@ struct NodeOptions {
   Duration placement_interval = 500ms;
   // How long a difference in load must last before leaders move because of it.
   Duration load_balance_duration = 60s;
+  // How long a shard's range must be unchanged before the shard merges.
+  Duration merge_delay = 20s;
   // If false, replicas move only for repair and on request, and shards merge only on request.
   bool is_balancing_enabled = true;
 };

@@ -22,6 +22,8 @@ struct NodeRecord {
   std::string failure_domain;
   uint32_t reactor_count = 1;
   NodeState state = NodeState::Active;
+  NodeId predecessor{};      // The previous identity of its data directory, if known.
+  bool is_replaced = false;  // It was removed by a new identity and not by an operator.
 
   bool operator==(const NodeRecord&) const = default;
 };

@@ -98,7 +98,10 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
       statuses.push_back(leader->get_admin_handler().get_status());
     } else if (replica->is_initialized() && !replica->is_suspended()) {
       statuses.push_back({replica->get_route(), replica->get_size_bytes()});
+    } else {
+      continue;
     }
+    statuses.back().last_position = replica->get_raft().get_last_position();
   }
   return statuses;
 }

@@ -21,6 +21,7 @@ struct ShardStatus {
   bool is_changing = false;           // A split, merge, move or leader transfer is in progress.
   std::vector<NodeId> lagging_nodes;  // Members that are down or far behind.
   raft::Index freeze_index = 0;       // Of the last Freeze entry.
+  raft::Position last_position;       // Of the log. Set by Store::list_replicas, on any replica.
 };
 
 enum class AdminOperation : uint8_t {

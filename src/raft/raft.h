@@ -113,6 +113,7 @@ class Raft {
   const Entry& get_entry(Index index) const { return log_.get_entry(index); }
   Index get_base_index() const { return log_.get_base().index; }
   Index get_last_index() const { return log_.get_last_index(); }
+  Position get_last_position() const { return log_.get_last_position(); }
   Index get_commit_index() const { return commit_index_; }
   // Memory of the retained entries, with overhead.
   size_t get_log_size_bytes() const { return log_.get_size_bytes(); }

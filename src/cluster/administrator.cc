@@ -1,0 +1,258 @@
+#include "cluster/administrator.h"
+
+#include <fmt/format.h>
+
+#include "base/logging.h"
+#include "cluster/containers.h"
+#include "cluster/initializer.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr PeerMethod<kv::ShardDescriptor, std::monostate> force_method{
+    message_types::force_single_voter, 30s};
+constexpr Duration poll_interval = 50ms;
+constexpr Duration availability_timeout = 30s;
+constexpr Duration full_replication_timeout = 3s;
+constexpr size_t concurrent_comparison_count = 4;
+constexpr int max_comparison_attempt_count = 50;
+constexpr Duration comparison_retry_interval = 200ms;
+
+absl::StatusOr<size_t> find_shard_index(const ClusterStatus& status, ShardId shard) {
+  for (size_t index = 0; index < status.shards.size(); ++index) {
+    if (status.shards[index].status.route.descriptor.id == shard) return index;
+  }
+  return absl::NotFoundError(fmt::format("no shard has the ID {}", shard));
+}
+
+// Returns the node with the most recent log among the reported replicas, or zero if there is none.
+NodeId choose_survivor(const ReplicaReports& reports, ShardId shard) {
+  std::pair<raft::Position, NodeId> best;
+  for (const auto& [node, report] : reports) {
+    for (const kv::ShardStatus& replica : report.replicas) {
+      if (replica.route.descriptor.id == shard)
+        best = std::max(best, {replica.last_position, node});
+    }
+  }
+  return best.second;
+}
+
+absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& shard,
+                           const NodeRecord& source, const NodeRecord& target) {
+  if (!contains(list_voters(shard), source.id)) {
+    return absl::InvalidArgumentError(
+        fmt::format("source node {} has no replica of shard {}", source.client_address, shard.id));
+  }
+  if (contains(list_voters(shard), target.id)) {
+    return absl::InvalidArgumentError(fmt::format(
+        "target node {} already has a replica of shard {}", target.client_address, shard.id));
+  }
+  if (target.state != NodeState::Active) {
+    return absl::InvalidArgumentError(
+        fmt::format("target node {} is being decommissioned", target.client_address));
+  }
+  for (const NodeId voter : replace_voter(shard, source.id, {})) {
+    const NodeRecord* other = view.find_node(voter);
+    if (other && other->failure_domain == target.failure_domain) {
+      return absl::InvalidArgumentError(
+          fmt::format("shard {} already has a replica in failure domain '{}'", shard.id,
+                      target.failure_domain));
+    }
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+Administrator::Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
+                             Discovery& discovery, StatusCollector& collector)
+    : context_(context),
+      cache_(cache),
+      client_(client),
+      discovery_(discovery),
+      collector_(collector) {
+  context.set_handler(force_method, [this](NodeId, kv::ShardDescriptor shard) {
+    return force_single_voter(std::move(shard));
+  });
+}
+
+StatusTask Administrator::initialize_cluster(uint32_t replication_factor) {
+  if (replication_factor != 1 && replication_factor != 3 && replication_factor != 5) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("the replica count must be 1, 3 or 5, got {}", replication_factor));
+  }
+  CO_RETURN_IF_ERROR(co_await create_cluster(context_, discovery_, replication_factor));
+  co_return co_await wait_until_available();
+}
+
+StatusTask Administrator::wait_until_available() {
+  const MonotonicTime start_time = context_.reactor.get_time();
+  while (context_.reactor.get_time() < start_time + availability_timeout) {
+    co_await sleep_for(context_.reactor, poll_interval);
+    if (!is_member()) continue;
+    const ClusterStatus status = co_await collector_.collect_status();
+    if (status.unavailable_shard_count == 0 &&
+        (status.under_replicated_shard_count == 0 ||
+         context_.reactor.get_time() > start_time + full_replication_timeout)) {
+      co_return absl::OkStatus();
+    }
+  }
+  co_return absl::DeadlineExceededError("the cluster was created, but not all of its shards serve");
+}
+
+ResultTask<ClusterStatus> Administrator::get_status() {
+  co_return co_await collector_.collect_status();
+}
+
+ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
+  CO_RETURN_IF_ERROR(co_await client_.refresh_cache());
+  CO_ASSIGN_OR_RETURN(const NodeId id, cache_.get_view()->resolve_node(node));
+  MetadataUpdate update{.node_state = std::pair(id, NodeState::Decommissioning)};
+  if (cache_.get_view()->find_node(id)->state == NodeState::Active) {
+    CO_RETURN_IF_ERROR(co_await client_.send_update(update));
+  }
+  const ClusterStatus status = co_await collector_.collect_status();
+  for (const NodeStatus& member : status.nodes) {
+    if (member.record.id == id && member.replica_count > 0) co_return member.replica_count;
+  }
+  update.node_state->second = NodeState::Removed;
+  CO_RETURN_IF_ERROR(co_await client_.send_update(update));
+  co_return 0;
+}
+
+ResultTask<std::vector<ShardId>> Administrator::list_dependent_shards(std::string node) {
+  const ClusterStatus status = co_await collector_.collect_status();
+  CO_ASSIGN_OR_RETURN(const NodeId id, cache_.get_view()->resolve_node(node));
+  co_return find_dependent_shards(status, id);
+}
+
+ResultTask<kv::ShardDescriptor> Administrator::find_shard(ShardId shard) {
+  const ClusterStatus status = co_await collector_.collect_status();
+  CO_ASSIGN_OR_RETURN(const size_t index, find_shard_index(status, shard));
+  co_return status.shards[index].status.route.descriptor;
+}
+
+StatusTask Administrator::split_shard(ShardId shard, std::string split_key) {
+  CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor descriptor, co_await find_shard(shard));
+  if (!split_key.empty() && !descriptor.range.contains(split_key)) {
+    co_return absl::InvalidArgumentError(
+        fmt::format("the split key is outside the range of shard {}", shard));
+  }
+  co_return co_await split_at_key(context_, descriptor, std::move(split_key));
+}
+
+StatusTask Administrator::merge_shard(ShardId shard) {
+  const ClusterStatus status = co_await collector_.collect_status();
+  CO_ASSIGN_OR_RETURN(const size_t index, find_shard_index(status, shard));
+  const kv::ShardDescriptor& left = status.shards[index].status.route.descriptor;
+  if (index + 1 == status.shards.size() ||
+      status.shards[index + 1].status.route.descriptor.lane != left.lane) {
+    co_return absl::FailedPreconditionError(fmt::format(
+        "shard {} ends at a boundary that `init` created; only the results of splits merge",
+        shard));
+  }
+  co_return co_await align_and_merge(context_, left,
+                                     status.shards[index + 1].status.route.descriptor);
+}
+
+StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
+                                       std::string target_node) {
+  CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor descriptor, co_await find_shard(shard));
+  const std::shared_ptr<const ClusterView> view = cache_.get_view();
+  CO_ASSIGN_OR_RETURN(const NodeId source, view->resolve_node(source_node));
+  CO_ASSIGN_OR_RETURN(const NodeId target, view->resolve_node(target_node));
+  CO_RETURN_IF_ERROR(
+      validate_move(*view, descriptor, *view->find_node(source), *view->find_node(target)));
+  co_return co_await change_voters(context_, descriptor, replace_voter(descriptor, source, target));
+}
+
+StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node) {
+  CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor descriptor, co_await find_shard(shard));
+  CO_ASSIGN_OR_RETURN(const NodeId target, cache_.get_view()->resolve_node(target_node));
+  co_return co_await transfer_leadership(context_, descriptor, target);
+}
+
+ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
+  const ReplicaReports reports = co_await collector_.collect_reports();
+  const ClusterStatus status = collector_.create_status(reports);
+  std::vector<kv::ShardDescriptor> recovered_shards;
+  std::vector<ShardId> lost_shards;
+  for (const ShardReport& report : status.shards) {
+    const kv::ShardDescriptor& shard = report.status.route.descriptor;
+    if (has_majority(shard, [&](NodeId node) { return reports.contains(node); })) continue;
+    const NodeId survivor = choose_survivor(reports, shard.id);
+    if (survivor == NodeId{}) {
+      lost_shards.push_back(shard.id);
+      continue;
+    }
+    log_warning("recovering shard {} from its replica on node {}", shard.id, survivor);
+    CO_RETURN_IF_ERROR((co_await context_.call_peer(survivor, force_method, shard)).status());
+    recovered_shards.push_back(shard);
+  }
+  if (!lost_shards.empty()) {
+    co_return absl::DataLossError(
+        fmt::format("recovered {} shards, but no live node has a replica of shards {}",
+                    recovered_shards.size(), fmt::join(lost_shards, ", ")));
+  }
+  // The metadata shard can have lost changes that this node has.
+  CO_RETURN_IF_ERROR(co_await client_.send_update(cache_.get_metadata().export_update()));
+  co_return recovered_shards;
+}
+
+ResultTask<std::monostate> Administrator::force_single_voter(kv::ShardDescriptor shard) {
+  const size_t index = get_reactor_index(shard.lane, context_.runtime.get_reactor_count());
+  co_await switch_to(context_.runtime.get_reactor(index));
+  const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
+    context_.stores.get_store(index).force_single_voter(shard.id, std::move(on_done));
+  });
+  co_await switch_to(context_.reactor);
+  CO_RETURN_IF_ERROR(status);
+  co_return std::monostate();
+}
+
+// Follows the key range and not one shard, which can split or merge meanwhile.
+ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
+  ReplicaComparison comparison;
+  for (int attempt_count = 1; range.start < range.end; ++attempt_count) {
+    CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
+                        co_await describe_shard(context_, range.start));
+    const absl::Status status = co_await compare_checksums(context_, shard.route.descriptor);
+    if (absl::IsFailedPrecondition(status) && shard.lagging_nodes.empty() &&
+        attempt_count < max_comparison_attempt_count) {
+      co_await sleep_for(context_.reactor, comparison_retry_interval);
+      continue;
+    }
+    if (!absl::IsDataLoss(status)) CO_RETURN_IF_ERROR(status);
+    if (!status.ok()) comparison.divergent_shards.push_back(shard.route.descriptor);
+    ++comparison.shard_count;
+    range.start = shard.route.descriptor.range.end;
+  }
+  co_return comparison;
+}
+
+ResultTask<ReplicaComparison> Administrator::compare_replicas() {
+  const ClusterStatus status = co_await collector_.collect_status();
+  ReplicaComparison total;
+  std::vector<KeyRange> ranges;
+  for (const ShardReport& shard : status.shards) {
+    ranges.push_back(shard.status.route.descriptor.range);
+    if (ranges.size() < concurrent_comparison_count && &shard != &status.shards.back()) continue;
+    const auto comparisons = co_await run_concurrently<absl::StatusOr<ReplicaComparison>>(
+        std::exchange(ranges, {}), [this](const KeyRange& range) { return compare_range(range); });
+    for (const absl::StatusOr<ReplicaComparison>& comparison : comparisons) {
+      CO_RETURN_IF_ERROR(comparison.status());
+      total.shard_count += comparison->shard_count;
+      std::ranges::copy(comparison->divergent_shards, std::back_inserter(total.divergent_shards));
+    }
+  }
+  co_return total;
+}
+
+StatusTask Administrator::create_name(std::string name) {
+  return client_.send_update({.name = std::move(name)});
+}
+
+StatusTask Administrator::refresh_view() { return client_.refresh_cache(); }
+
+}  // namespace hivegraph::cluster

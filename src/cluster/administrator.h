@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "cluster/administration.h"
+#include "cluster/discovery.h"
+#include "cluster/metadata_client.h"
+#include "cluster/status_collector.h"
+
+namespace hivegraph::cluster {
+
+// Carries out the operations of Administration, which documents them, on the first reactor.
+class Administrator {
+ public:
+  Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
+                Discovery& discovery, StatusCollector& collector);
+
+  StatusTask initialize_cluster(uint32_t replication_factor);
+  ResultTask<ClusterStatus> get_status();
+  ResultTask<uint64_t> decommission_node(std::string node);
+  ResultTask<std::vector<ShardId>> list_dependent_shards(std::string node);
+  StatusTask split_shard(ShardId shard, std::string split_key);
+  StatusTask merge_shard(ShardId shard);
+  StatusTask move_replica(ShardId shard, std::string source_node, std::string target_node);
+  StatusTask transfer_leader(ShardId shard, std::string target_node);
+  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards();
+  ResultTask<ReplicaComparison> compare_replicas();
+  StatusTask create_name(std::string name);
+  StatusTask refresh_view();
+
+  bool is_member() const { return cache_.is_member(); }
+
+ private:
+  StatusTask wait_until_available();
+  ResultTask<kv::ShardDescriptor> find_shard(ShardId shard);
+  ResultTask<std::monostate> force_single_voter(kv::ShardDescriptor shard);
+  ResultTask<ReplicaComparison> compare_range(KeyRange range);
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  MetadataClient& client_;
+  Discovery& discovery_;
+  StatusCollector& collector_;
+};
+
+// Returns the interface for callers on `reactor`. `administrator` runs on `control_reactor`.
+std::unique_ptr<Administration> create_administration_proxy(Administrator& administrator,
+                                                            Reactor& control_reactor,
+                                                            Reactor& reactor);
+
+}  // namespace hivegraph::cluster

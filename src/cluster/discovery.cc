@@ -1,0 +1,146 @@
+#include "cluster/discovery.h"
+
+#include "base/logging.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr PeerMethod<DiscoveryRequest, DiscoveryResponse> discover_method{message_types::discover,
+                                                                          3s};
+constexpr std::string_view proposal_file_name = "proposal";
+constexpr Duration contact_interval = 100ms;
+constexpr size_t contacts_per_interval = 3;
+constexpr size_t max_known_address_count = 65'536;
+
+// Returns how long to leave an address alone after contacting it.
+Duration get_contact_delay(const absl::Status& result) {
+  if (result.ok()) return 1s;
+  return absl::IsUnavailable(result) ? 0s : 5s;
+}
+
+}  // namespace
+
+Discovery::Discovery(NodeContext& context, MetadataCache& cache, Gossip& gossip)
+    : context_(context),
+      cache_(cache),
+      gossip_(gossip),
+      known_addresses_(context.options.join_addresses.begin(),
+                       context.options.join_addresses.end()) {
+  context.set_handler(discover_method, [this](NodeId source, DiscoveryRequest request) {
+    return serve_discovery(source, std::move(request));
+  });
+  context.set_handler(propose_method, [this](NodeId, ClusterProposal proposal) {
+    return accept_proposal(std::move(proposal));
+  });
+}
+
+absl::Status Discovery::load_proposal() {
+  ASSIGN_OR_RETURN(proposal_, context_.load_record<ClusterProposal>(proposal_file_name));
+  return absl::OkStatus();
+}
+
+Task<> Discovery::find_cluster() {
+  log_info("waiting for `init` or for a member of a cluster at a join address");
+  co_await await_callback([this](auto on_found) {
+    on_found_ = std::move(on_found);
+    spawn_task(contact_join_addresses());
+  });
+}
+
+Task<> Discovery::contact_join_addresses() {
+  const std::vector<std::string>& addresses = context_.options.join_addresses;
+  for (size_t count = 0; on_found_ && !addresses.empty();) {
+    const std::string& address = addresses[count++ % addresses.size()];
+    if (busy_addresses_.insert(address).second) {
+      spawn_task(contact_address(address), [this, &address](const auto& response) {
+        const absl::Status& result = response.status();
+        if (!result.ok() && !absl::IsUnavailable(result)) {
+          log_warning("cannot join through {}: {}", address, result.ToString());
+        }
+        run_after(context_.reactor, get_contact_delay(result),
+                  [this, &address] { busy_addresses_.erase(address); });
+      });
+    }
+    if (count % contacts_per_interval == 0) co_await sleep_for(context_.reactor, contact_interval);
+  }
+}
+
+ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, uint64_t token) {
+  const auto identity =
+      co_await await_callback<absl::StatusOr<rpc::PeerIdentity>>([&](auto on_identified) {
+        context_.transport.identify_peer(address, context_.reactor, std::move(on_identified));
+      });
+  CO_RETURN_IF_ERROR(identity.status());
+  const DiscoveryRequest request{context_.self.peer_address, cache_.get_view()->cluster_id, token};
+  auto response = co_await context_.call_peer(identity->node, discover_method, request);
+  if (response.ok()) co_await join_cluster(identity->node, response->cluster_id);
+  co_return response;
+}
+
+StatusTask Discovery::announce_cluster(NodeId node, rpc::ClusterId cluster_id) {
+  const DiscoveryRequest request{context_.self.peer_address, cluster_id};
+  co_return (co_await context_.call_peer(node, discover_method, request)).status();
+}
+
+ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, DiscoveryRequest request) {
+  co_await join_cluster(source, request.cluster_id);
+  DiscoveryResponse response{
+      .node = context_.self,
+      .cluster_id = cache_.is_member() ? cache_.get_view()->cluster_id : chosen_cluster_id_};
+  if (response.cluster_id != 0) co_return response;
+  if (known_addresses_.size() < max_known_address_count)
+    known_addresses_.insert(request.peer_address);
+  if (request.token != 0) {
+    token_ = request.token;
+    response.known_addresses.assign(known_addresses_.begin(), known_addresses_.end());
+    response.accepted_proposal = proposal_;
+  }
+  co_return response;
+}
+
+ResultTask<bool> Discovery::accept_proposal(ClusterProposal proposal) {
+  if (cache_.is_member() || chosen_cluster_id_ != 0 || proposal.token != token_) co_return false;
+  proposal_ = std::move(proposal);
+  CO_RETURN_IF_ERROR(co_await context_.save_record(proposal_file_name, proposal_));
+  co_return true;
+}
+
+bool Discovery::has_proposal_for(rpc::ClusterId cluster_id) const {
+  return proposal_.metadata.settings && proposal_.metadata.settings->cluster_id == cluster_id;
+}
+
+Task<> Discovery::join_cluster(NodeId member, rpc::ClusterId cluster_id) {
+  if (!on_found_ || is_joining_ || cluster_id == 0) co_return;
+  if (chosen_cluster_id_ != 0 && chosen_cluster_id_ != cluster_id) co_return;
+  chosen_cluster_id_ = cluster_id;
+  if (has_proposal_for(cluster_id)) {
+    Metadata initial_metadata;
+    const absl::Status status = initial_metadata.apply_update(proposal_.metadata, 0);
+    HIVEGRAPH_CHECK(status.ok(), "invalid initial metadata: {}", status.ToString());
+    cache_.apply_changes(initial_metadata.list_all_changes());
+  } else {
+    is_joining_ = true;
+    const absl::Status status = co_await gossip_.pull_changes(member);
+    is_joining_ = false;
+    if (!status.ok()) co_return;
+  }
+  known_addresses_.clear();
+  std::exchange(on_found_, nullptr)();
+}
+
+std::vector<kv::ShardDescriptor> Discovery::list_initial_shards() const {
+  std::vector<kv::ShardDescriptor> descriptors;
+  if (!has_proposal_for(cache_.get_view()->cluster_id)) return descriptors;
+  for (const kv::Route& route : proposal_.metadata.routes) descriptors.push_back(route.descriptor);
+  return descriptors;
+}
+
+StatusTask Discovery::discard_proposal() {
+  if (std::exchange(proposal_, {}).number == 0) co_return absl::OkStatus();
+  co_return co_await run_job(context_.file_executor, context_.reactor, [this] {
+    return context_.runtime.get_file_system().remove_path(
+        context_.directory.get_path(proposal_file_name));
+  });
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,79 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "cluster/gossip.h"
+#include "cluster/message_types.h"
+
+namespace hivegraph::cluster {
+
+struct DiscoveryRequest {
+  std::string peer_address;  // The sender's, as is the cluster ID.
+  rpc::ClusterId cluster_id = 0;
+  // If nonzero, the receiver accepts a proposal only with this token from now on.
+  uint64_t token = 0;
+};
+
+// The initial metadata of a cluster that `init` is about to create.
+struct ClusterProposal {
+  uint64_t token = 0;
+  uint64_t number = 0;  // Exceeds that of every proposal that its sender found. Zero means none.
+  MetadataUpdate metadata;
+};
+
+struct DiscoveryResponse {
+  NodeRecord node;
+  rpc::ClusterId cluster_id = 0;
+  // These two are set only for a request with a token.
+  std::vector<std::string> known_addresses;
+  ClusterProposal accepted_proposal;
+};
+
+inline constexpr PeerMethod<ClusterProposal, bool> propose_method{message_types::propose_cluster,
+                                                                  10s};
+
+// Finds a cluster for a node that has none, and is the acceptor of the protocol in initializer.h.
+class Discovery {
+ public:
+  Discovery(NodeContext& context, MetadataCache& cache, Gossip& gossip);
+
+  // Reads the accepted proposal. Blocks.
+  absl::Status load_proposal();
+
+  // Contacts the join addresses until one is a member of a cluster or a member contacts this node.
+  // On return the cache holds that cluster's metadata.
+  Task<> find_cluster();
+
+  // Returns the shards of the cluster's accepted proposal, until discard_proposal().
+  std::vector<kv::ShardDescriptor> list_initial_shards() const;
+  StatusTask discard_proposal();
+
+  // Exchanges addresses and cluster IDs. If exactly one side is a member, the other joins.
+  ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0);
+  // Tells `node` that the proposal for `cluster_id` has been chosen.
+  StatusTask announce_cluster(NodeId node, rpc::ClusterId cluster_id);
+
+ private:
+  ResultTask<DiscoveryResponse> serve_discovery(NodeId source, DiscoveryRequest request);
+  ResultTask<bool> accept_proposal(ClusterProposal proposal);
+  Task<> contact_join_addresses();
+  Task<> join_cluster(NodeId member, rpc::ClusterId cluster_id);
+  bool has_proposal_for(rpc::ClusterId cluster_id) const;
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  Gossip& gossip_;
+  absl::btree_set<std::string> known_addresses_;
+  absl::btree_set<std::string> busy_addresses_;  // Join addresses that were contacted just now.
+  uint64_t token_ = 0;  // Not persisted: after a restart, no earlier token is valid.
+  ClusterProposal proposal_;
+  rpc::ClusterId chosen_cluster_id_ = 0;  // The cache can hold part of its metadata.
+  bool is_joining_ = false;
+  Callback<> on_found_;
+};
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,86 @@
+#include "cluster/membership_keeper.h"
+
+#include "base/logging.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr Duration check_interval = 1s;
+
+}  // namespace
+
+MembershipKeeper::MembershipKeeper(NodeContext& context, MetadataCache& cache,
+                                   MetadataClient& client, StatusCollector& collector)
+    : context_(context),
+      cache_(cache),
+      client_(client),
+      collector_(collector),
+      has_retired_stores_(context.directory.has_retired_stores()) {
+  cache.add_listener([this](bool /*has_view_changed*/) { update_serving_state(); });
+}
+
+void MembershipKeeper::update_serving_state() {
+  const NodeRecord* record = cache_.get_view()->find_node(context_.self.id);
+  context_.is_serving =
+      context_.phase == NodePhase::Running && record && record->state != NodeState::Removed;
+}
+
+Task<> MembershipKeeper::maintain_membership() {
+  while (true) {
+    co_await register_node();
+    co_await leave_if_replaced();
+    co_await release_removed_nodes();
+    co_await sleep_for(context_.reactor, check_interval);
+  }
+}
+
+Task<> MembershipKeeper::register_node() {
+  MetadataUpdate update{.nodes = {context_.self}};
+  if (const NodeRecord* record = cache_.get_view()->find_node(context_.self.id)) {
+    update.nodes.front().state = record->state;
+    if (record->state == NodeState::Removed || *record == update.nodes.front()) co_return;
+  }
+  const absl::Status status = co_await client_.send_update(std::move(update));
+  if (!status.ok()) log_warning("cannot register with the metadata shard: {}", status.ToString());
+}
+
+// A replaced identity runs again if its data directory is restored, or if a new node took its
+// address while it was down. Its replicas can still be needed for a majority.
+Task<> MembershipKeeper::leave_if_replaced() {
+  const NodeRecord* record = cache_.get_view()->find_node(context_.self.id);
+  if (!record || !record->is_replaced) co_return;
+  const ClusterStatus status = co_await collector_.collect_status();
+  if (find_dependent_shards(status, context_.self.id).empty()) {
+    context_.runtime.request_stop(absl::DataLossError("a newer identity has replaced this store"));
+  }
+}
+
+// A removed node's log position and a retired store are kept while a shard counts on such a node.
+Task<> MembershipKeeper::release_removed_nodes() {
+  const MetadataVersion version = cache_.get_metadata().get_version();
+  if (!context_.is_serving || std::exchange(released_version_, version) == version) co_return;
+  absl::btree_set<NodeId> removed_nodes;
+  for (const NodeRecord& node : cache_.get_view()->nodes) {
+    if (node.state == NodeState::Removed && !forgotten_nodes_.contains(node.id)) {
+      removed_nodes.insert(node.id);
+    }
+  }
+  if (removed_nodes.empty()) co_return;
+
+  bool has_removed_voter = false;
+  for (const kv::Route& route : cache_.get_metadata().get_routes().list_routes()) {
+    for (const NodeId voter : list_voters(route.descriptor)) {
+      has_removed_voter |= removed_nodes.erase(voter) > 0;
+    }
+  }
+  for (const NodeId node : removed_nodes) context_.transport.forget_peer(node);
+  forgotten_nodes_.merge(removed_nodes);
+  if (has_removed_voter || !std::exchange(has_retired_stores_, false)) co_return;
+  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor, [this] {
+    return context_.directory.remove_retired_stores();
+  });
+  if (!status.ok()) log_warning("cannot remove a retired store: {}", status.ToString());
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include "cluster/metadata_client.h"
+#include "cluster/status_collector.h"
+
+namespace hivegraph::cluster {
+
+// Keeps a member's record in the metadata current, and acts on the removal of nodes.
+class MembershipKeeper {
+ public:
+  MembershipKeeper(NodeContext& context, MetadataCache& cache, MetadataClient& client,
+                   StatusCollector& collector);
+
+  Task<> maintain_membership();
+  // Derives NodeContext::is_serving.
+  void update_serving_state();
+
+ private:
+  Task<> register_node();
+  Task<> leave_if_replaced();
+  Task<> release_removed_nodes();
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  MetadataClient& client_;
+  StatusCollector& collector_;
+  bool has_retired_stores_;
+  MetadataVersion released_version_ = 0;  // As of the last release_removed_nodes().
+  absl::btree_set<NodeId> forgotten_nodes_;
+};
+
+}  // namespace hivegraph::cluster

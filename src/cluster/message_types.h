@@ -1,0 +1,18 @@
+// The peer messages of this layer. All are exchanged between the first reactors of two nodes.
+#pragma once
+
+#include "rpc/message_type.h"
+
+namespace hivegraph::cluster::message_types {
+
+inline constexpr rpc::MessageType discover{48};
+inline constexpr rpc::MessageType propose_cluster{49};
+inline constexpr rpc::MessageType pull_changes{50};
+inline constexpr rpc::MessageType announce_version{51};
+inline constexpr rpc::MessageType report_replicas{52};
+inline constexpr rpc::MessageType force_single_voter{53};
+inline constexpr rpc::MessageType report_load{54};
+inline constexpr rpc::MessageType reserve_capacity{55};
+inline constexpr rpc::MessageType release_capacity{56};
+
+}  // namespace hivegraph::cluster::message_types

@@ -1,0 +1,157 @@
+#include "cluster/metadata.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "cluster/containers.h"
+
+namespace hivegraph::cluster {
+
+absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersion min_version) {
+  if (settings_.cluster_id == 0 && !update.settings) {
+    return absl::NotFoundError("the metadata is empty");
+  }
+  if (update.node_state) RETURN_IF_ERROR(validate_removal(update.node_state->first));
+  if (update.settings || update.name) {
+    ASSIGN_OR_RETURN(ClusterSettings settings, merge_settings(update));
+    if (settings_.cluster_id == 0 || settings.names != settings_.names) {
+      append_change({.settings = std::move(settings)}, min_version);
+    }
+  }
+  for (const NodeRecord& node : update.nodes) merge_node(node, min_version);
+  if (update.node_state) {
+    NodeRecord node = *find_node(update.node_state->first);
+    node.state = update.node_state->second;
+    merge_node(std::move(node), min_version);
+  }
+  for (const kv::Route& route : update.routes) {
+    if (routes_.update_route(route)) append_change({.route = route}, min_version);
+  }
+  return absl::OkStatus();
+}
+
+absl::Status Metadata::validate_removal(NodeId id) const {
+  const NodeRecord* removed_node = find_node(id);
+  if (!removed_node) return absl::InvalidArgumentError(fmt::format("node {} is unknown", id));
+  if (removed_node->state != NodeState::Active) return absl::OkStatus();
+  absl::btree_set<std::string> domains;
+  for (const NodeRecord& node : list_nodes()) {
+    if (node.id != id && node.state == NodeState::Active) domains.insert(node.failure_domain);
+  }
+  if (domains.size() >= settings_.replication_factor) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("without node {}, {} failure domains would remain for {} replicas",
+                  removed_node->client_address, domains.size(), settings_.replication_factor));
+}
+
+absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& update) const {
+  ClusterSettings merged = settings_.cluster_id == 0 ? *update.settings : settings_;
+  std::vector<std::string> names;
+  if (update.settings) names = update.settings->names;
+  if (update.name) names.push_back(*update.name);
+  for (const std::string& name : names) {
+    if (contains(merged.names, name)) continue;
+    if (merged.names.size() >= max_name_count) {
+      return absl::FailedPreconditionError(
+          fmt::format("cannot create '{}': the limit is {} names", name, max_name_count));
+    }
+    merged.names.push_back(name);
+  }
+  return merged;
+}
+
+void Metadata::merge_node(NodeRecord node, MetadataVersion min_version) {
+  if (const NodeRecord* known = find_node(node.id)) {
+    node.state = std::max(node.state, known->state);
+    if (known->state == NodeState::Removed || node == *known) return;
+  } else if (node.state != NodeState::Removed) {
+    // The changes replace entries of node_versions_ and insert none.
+    for (const auto& [id, version] : node_versions_) {
+      const NodeRecord& other = *changes_.at(version)->node;
+      if (other.state == NodeState::Removed) continue;
+      if (other.peer_address != node.peer_address && id != node.predecessor) continue;
+      NodeRecord replaced = other;
+      replaced.state = NodeState::Removed;
+      replaced.is_replaced = true;
+      append_change({.node = std::move(replaced)}, min_version);
+    }
+  }
+  append_change({.node = std::move(node)}, min_version);
+}
+
+void Metadata::append_change(MetadataChange change, MetadataVersion min_version) {
+  change.version = std::max(version_ + 1, min_version);
+  apply_change(std::make_shared<const MetadataChange>(std::move(change)));
+}
+
+bool Metadata::apply_change(std::shared_ptr<const MetadataChange> change) {
+  if (change->version <= version_) return false;
+  version_ = change->version;
+  const auto supersede = [this](MetadataVersion& record_version) {
+    changes_.erase(std::exchange(record_version, version_));
+  };
+  if (change->settings) {
+    settings_ = *change->settings;
+    supersede(settings_version_);
+  }
+  if (change->node) supersede(node_versions_[change->node->id]);
+  if (change->route) {
+    routes_.update_route(*change->route);
+    supersede(route_versions_[{change->route->descriptor.id, change->route->descriptor.epoch}]);
+  }
+  changes_.emplace(version_, std::move(change));
+  if (route_versions_.size() > max_route_count_) drop_superseded_routes();
+  return true;
+}
+
+// A route from before a split stays until both halves are known, so that no key lacks a route.
+void Metadata::drop_superseded_routes() {
+  auto superseded = std::exchange(route_versions_, {});
+  for (const kv::Route& route : routes_.list_routes()) {
+    route_versions_.insert(superseded.extract({route.descriptor.id, route.descriptor.epoch}));
+  }
+  for (const auto& [shard, version] : superseded) changes_.erase(version);
+  max_route_count_ = route_versions_.size() * 3 / 2;
+}
+
+MetadataUpdate Metadata::export_update() const {
+  return {.settings = settings_, .nodes = list_nodes(), .routes = routes_.list_routes()};
+}
+
+ChangePage Metadata::list_changes(MetadataVersion after_version, size_t max_change_count) const {
+  ChangePage page;
+  auto change = changes_.upper_bound(after_version);
+  for (; change != changes_.end() && page.changes.size() < max_change_count; ++change) {
+    page.changes.push_back(change->second);
+  }
+  page.has_more = change != changes_.end();
+  return page;
+}
+
+bool Metadata::includes_descriptor(const kv::ShardDescriptor& descriptor) const {
+  const kv::Route* known = routes_.find_route(descriptor.range.start);
+  return known && std::pair(known->descriptor.epoch, known->descriptor.configuration.version) >=
+                      std::pair(descriptor.epoch, descriptor.configuration.version);
+}
+
+const NodeRecord* Metadata::find_node(NodeId id) const {
+  const auto version = node_versions_.find(id);
+  return version == node_versions_.end() ? nullptr : &*changes_.at(version->second)->node;
+}
+
+std::vector<NodeRecord> Metadata::list_nodes() const {
+  std::vector<NodeRecord> nodes;
+  nodes.reserve(node_versions_.size());
+  for (const auto& [id, version] : node_versions_) nodes.push_back(*changes_.at(version)->node);
+  return nodes;
+}
+
+ClusterView Metadata::create_view() const {
+  return {.cluster_id = settings_.cluster_id,
+          .replication_factor = settings_.replication_factor,
+          .nodes = list_nodes(),
+          .names = settings_.names};
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,91 @@
+#include "cluster/metadata_cache.h"
+
+#include "base/logging.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr std::string_view metadata_file_name = "metadata";
+constexpr Duration min_save_interval = 250ms;
+
+}  // namespace
+
+MetadataCache::MetadataCache(NodeContext& context)
+    : context_(context),
+      views_(context.runtime.get_reactor_count(), std::make_shared<const ClusterView>()) {}
+
+absl::Status MetadataCache::load_copy() {
+  ASSIGN_OR_RETURN(const auto page, context_.load_record<ChangePage>(metadata_file_name));
+  if (page.changes.empty()) return absl::OkStatus();
+  apply_changes(page);
+  publish_membership();
+  std::ranges::fill(views_, views_.front());
+  return absl::OkStatus();
+}
+
+StatusTask MetadataCache::become_member() {
+  CO_RETURN_IF_ERROR(co_await save_copy());
+  publish_membership();
+  co_return absl::OkStatus();
+}
+
+void MetadataCache::publish_membership() {
+  is_member_ = true;
+  context_.transport.set_cluster_id(metadata_.get_settings().cluster_id);
+  publish_routes(metadata_.get_routes().list_routes());
+  publish_view();
+}
+
+void MetadataCache::apply_changes(const ChangePage& page) {
+  std::vector<kv::Route> routes;
+  bool has_view_changed = false;
+  for (const auto& change : page.changes) {
+    if (!metadata_.apply_change(change)) continue;
+    if (change->route) routes.push_back(*change->route);
+    has_view_changed |= change->node || change->settings;
+    if (change->node && change->node->id != context_.self.id) {
+      context_.transport.set_peer_address(change->node->id, change->node->peer_address);
+    }
+  }
+  if (!is_member_ || (routes.empty() && !has_view_changed)) return;
+  publish_routes(std::move(routes));
+  if (has_view_changed) publish_view();
+  if (!is_saving_) spawn_task(save_changes());
+  for (Callback<bool>& listener : listeners_) listener(has_view_changed);
+}
+
+void MetadataCache::publish_view() {
+  views_.front() = std::make_shared<const ClusterView>(metadata_.create_view());
+  for (size_t index = 1; index < views_.size(); ++index) {
+    context_.runtime.get_reactor(index).post(
+        [this, index, view = views_.front()] { views_[index] = view; });
+  }
+}
+
+void MetadataCache::publish_routes(std::vector<kv::Route> routes) {
+  const auto shared_routes = std::make_shared<const std::vector<kv::Route>>(std::move(routes));
+  for (size_t index = 0; index < views_.size(); ++index) {
+    context_.runtime.get_reactor(index).post([this, index, shared_routes] {
+      kv::Router& router = context_.stores.get_store(index).get_router();
+      for (const kv::Route& route : *shared_routes) router.update_route(route);
+    });
+  }
+}
+
+StatusTask MetadataCache::save_copy() {
+  return context_.save_record(metadata_file_name, metadata_.list_all_changes());
+}
+
+Task<> MetadataCache::save_changes() {
+  is_saving_ = true;
+  MetadataVersion saved_version = 0;
+  while (saved_version != metadata_.get_version()) {
+    saved_version = metadata_.get_version();
+    const absl::Status status = co_await save_copy();
+    if (!status.ok()) log_warning("cannot save the metadata: {}", status.ToString());
+    co_await sleep_for(context_.reactor, min_save_interval);
+  }
+  is_saving_ = false;
+}
+
+}  // namespace hivegraph::cluster

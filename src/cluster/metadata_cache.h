@@ -1,0 +1,48 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "cluster/metadata.h"
+#include "cluster/node_context.h"
+
+namespace hivegraph::cluster {
+
+// A node's copy of the metadata. Once the node is a member, each change is persisted and passed to
+// the transport and to every reactor's view and router.
+class MetadataCache {
+ public:
+  explicit MetadataCache(NodeContext& context);
+
+  // Reads the persisted copy, which exists if the node is a member. Blocks.
+  absl::Status load_copy();
+  // Makes the node a member of the cluster whose changes it has applied.
+  StatusTask become_member();
+  bool is_member() const { return is_member_; }
+
+  void apply_changes(const ChangePage& page);
+  // `listener` runs after changes have been applied, and learns whether the view changed.
+  void add_listener(Callback<bool> listener) { listeners_.push_back(std::move(listener)); }
+  StatusTask save_copy();
+
+  const Metadata& get_metadata() const { return metadata_; }
+  // Call it on the reactor with that index.
+  const std::shared_ptr<const ClusterView>& get_view(size_t reactor_index = 0) const {
+    return views_[reactor_index];
+  }
+
+ private:
+  void publish_membership();
+  void publish_view();
+  void publish_routes(std::vector<kv::Route> routes);
+  Task<> save_changes();
+
+  NodeContext& context_;
+  Metadata metadata_;
+  std::vector<std::shared_ptr<const ClusterView>> views_;
+  std::vector<Callback<bool>> listeners_;
+  bool is_member_ = false;
+  bool is_saving_ = false;
+};
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <string>
+#include <vector>
+
+#include "cluster/metadata_cache.h"
+
+namespace hivegraph::cluster {
+
+// Reads and writes the metadata shard for a member node.
+class MetadataClient {
+ public:
+  // Also publishes each new descriptor of the shards that the node leads.
+  MetadataClient(NodeContext& context, MetadataCache& cache);
+
+  // On success the cache includes the update.
+  StatusTask send_update(MetadataUpdate update);
+  // On success the cache includes every update that completed before the call.
+  StatusTask refresh_cache();
+
+ private:
+  ResultTask<std::string> send_request(kv::RequestKind kind, std::string payload,
+                                       MonotonicTime deadline);
+  ResultTask<std::string> route_request(kv::RequestKind kind, std::string payload,
+                                        MonotonicTime deadline);
+  StatusTask read_changes(MonotonicTime deadline);
+  Task<> run_refreshes();
+  void enqueue_route(const kv::Route& route);
+  Task<> publish_routes();
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  std::vector<Callback<absl::Status>> refresh_waiters_;  // They wait for the next read.
+  bool is_refreshing_ = false;
+  absl::btree_map<ShardId, kv::Route> unpublished_routes_;
+  bool is_publishing_ = false;
+};
+
+}  // namespace hivegraph::cluster

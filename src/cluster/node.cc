@@ -1,0 +1,242 @@
+#include "cluster/node.h"
+
+#include <absl/container/btree_set.h>
+
+#include <numeric>
+
+#include "base/logging.h"
+#include "cluster/administrator.h"
+#include "cluster/containers.h"
+#include "cluster/local_store.h"
+#include "cluster/membership_keeper.h"
+#include "cluster/metadata_state_machine.h"
+#include "cluster/recovering_runtime.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr Duration confirmation_poll_interval = 5ms;
+
+// The parts of this layer, in the order of their dependencies.
+struct Components {
+  NodeContext context;
+  MetadataCache cache{context};
+  MetadataClient client{context, cache};
+  Gossip gossip{context, cache};
+  Discovery discovery{context, cache, gossip};
+  StatusCollector collector{context, cache, gossip};
+  MembershipKeeper keeper{context, cache, client, collector};
+  Administrator administrator{context, cache, client, discovery, collector};
+  ProgressRecorder recorder{context};
+};
+
+class ClusterNode final : public Node {
+ public:
+  ClusterNode(Runtime& runtime, NodeOptions options)
+      : options_(std::move(options)),
+        directory_(runtime.get_file_system(), options_.data_directory),
+        runtime_(runtime, directory_),
+        reactor_(runtime.get_reactor(0)) {
+    options_.store.key_spaces[metadata_key_prefix] = create_metadata_state_machine;
+  }
+
+  ~ClusterNode() override {
+    components_.reset();
+    store_.stores.reset();  // Before the transport.
+  }
+
+  absl::Status open() {
+    ASSIGN_OR_RETURN(store_, open_local_store(runtime_, directory_, options_));
+    if (directory_.is_copy())
+      log_warning("the store is a copy; its replicas must catch up to vote");
+    RETURN_IF_ERROR(create_transport());
+    RETURN_IF_ERROR(
+        store_.stores->create_stores(transport_->get_endpoints(), directory_.is_copy()));
+    create_components();
+    const absl::Status status = load_membership();
+    if (absl::IsDataLoss(status)) {
+      reactor_.post([this, status] { runtime_.request_stop(status); });
+      return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(status);
+    RETURN_IF_ERROR(directory_.replace_marker());
+    reactor_.post([this] { spawn_task(start()); });
+    return absl::OkStatus();
+  }
+
+  NodeId get_id() const override { return directory_.get_node_id(); }
+  kv::Store& get_store(size_t reactor_index) override {
+    return store_.stores->get_store(reactor_index);
+  }
+  rpc::Endpoint& get_endpoint(size_t reactor_index) override {
+    return transport_->get_endpoint(reactor_index);
+  }
+  rpc::TransportStatistics get_transport_statistics() const override {
+    return transport_->get_statistics();
+  }
+  Administration& get_administration(size_t reactor_index) override {
+    return *proxies_[reactor_index];
+  }
+  const ClusterView& get_view(size_t reactor_index) const override {
+    return *components_->cache.get_view(reactor_index);
+  }
+  bool is_serving() const override { return components_->context.is_serving; }
+  void shut_down() override {
+    reactor_.post([this] { spawn_task(drain_and_stop()); });
+  }
+
+ private:
+  absl::Status create_transport() {
+    storage::Log& log = store_.stores->get_log();
+    rpc::TransportOptions options{
+        .node = get_id(),
+        .listen_address = options_.peer_listen_address,
+        .advertised_address = options_.peer_address,
+        .peer_secret = options_.peer_secret,
+        .get_log_progress =
+            [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
+        .peer_records = store_.progress.peers,
+        .on_store_old =
+            [this](NodeId peer) {
+              runtime_.request_stop(absl::DataLossError(
+                  fmt::format("node {} has seen a later log position of this store", peer)));
+            },
+        .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); }};
+    const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
+    unconfirmed_peers_.insert(peers.begin(), peers.end());
+    ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));
+    const ClusterTime cluster_time = estimate_cluster_time(
+        store_.progress, store_.stores->get_recovered_time(), reactor_.get_wall_time());
+    for (rpc::Endpoint* endpoint : transport_->get_endpoints()) {
+      endpoint->observe_cluster_time(cluster_time);
+    }
+    return absl::OkStatus();
+  }
+
+  void create_components() {
+    const NodeRecord self{.id = get_id(),
+                          .peer_address = transport_->get_advertised_address(),
+                          .client_address = options_.client_address,
+                          .http_address = options_.http_address,
+                          .failure_domain = options_.failure_domain,
+                          .reactor_count = static_cast<uint32_t>(runtime_.get_reactor_count()),
+                          .predecessor = directory_.get_predecessor()};
+    Executor& executor = runtime_.create_executor("metadata", 1, Runtime::JobPriority::Foreground);
+    // NOLINTNEXTLINE(modernize-make-unique): a NodeContext cannot be moved.
+    components_.reset(new Components{{options_, runtime_, reactor_, executor, directory_,
+                                      *transport_, get_endpoint(0), *store_.stores, self}});
+    for (size_t index = 0; index < runtime_.get_reactor_count(); ++index) {
+      proxies_.push_back(create_administration_proxy(components_->administrator, reactor_,
+                                                     runtime_.get_reactor(index)));
+    }
+  }
+
+  absl::Status load_membership() {
+    if (store_.stores->get_log().get_durable_position() < store_.progress.log_position) {
+      return absl::DataLossError("the log ends before a position that was durable");
+    }
+    RETURN_IF_ERROR(components_->discovery.load_proposal());
+    RETURN_IF_ERROR(components_->cache.load_copy());
+    if (!components_->cache.is_member() && directory_.is_copy()) {
+      return absl::DataLossError("the store was copied before it joined a cluster");
+    }
+    return absl::OkStatus();
+  }
+
+  Task<> start() {
+    log_info("starting node {} at peer address {}", get_id(), transport_->get_advertised_address());
+    if (!components_->cache.is_member()) {
+      co_await components_->discovery.find_cluster();
+      const absl::Status status = co_await components_->cache.become_member();
+      if (!status.ok()) co_return runtime_.request_stop(status);
+      log_info("joined cluster {}", get_view(0).cluster_id);
+    }
+    components_->gossip.start([this](const NodeRecord& peer) { invite_replacement(peer); });
+    co_await wait_for_confirmations();
+    co_await start_stores();
+    advance_phase(NodePhase::Running);
+    spawn_task(components_->recorder.save_periodically());
+    spawn_task(components_->keeper.maintain_membership());
+  }
+
+  // A node that others join through need not list them, and so cannot find them after losing its
+  // disk.
+  void invite_replacement(const NodeRecord& peer) {
+    if (!contains(options_.join_addresses, peer.peer_address)) return;
+    spawn_and_ignore_result(components_->discovery.contact_address(peer.peer_address));
+  }
+
+  // Gives the peers the chance to prove the store old before its replicas vote.
+  Task<> wait_for_confirmations() {
+    const MonotonicTime deadline = reactor_.get_time() + options_.startup_peer_timeout;
+    const absl::btree_set<NodeId> peers = unconfirmed_peers_;
+    for (const NodeId peer : peers) get_endpoint(0).watch_peer(peer);
+    while (!unconfirmed_peers_.empty() && reactor_.get_time() < deadline) {
+      co_await sleep_for(reactor_, confirmation_poll_interval);
+    }
+    for (const NodeId peer : peers) get_endpoint(0).unwatch_peer(peer);
+  }
+
+  Task<> start_stores() {
+    const auto shards = components_->discovery.list_initial_shards();
+    co_await run_on_all_stores([&shards](kv::Store& store, Callback<> on_done) {
+      store.start();
+      if (shards.empty()) return on_done();
+      store.create_initial_replicas(shards, std::move(on_done));
+    });
+    spawn_and_ignore_result(components_->discovery.discard_proposal());
+  }
+
+  Task<> drain_and_stop() {
+    const NodePhase previous_phase = components_->context.phase;
+    if (previous_phase == NodePhase::Draining) co_return;
+    advance_phase(NodePhase::Draining);
+    if (previous_phase == NodePhase::Running) {
+      co_await run_on_all_stores(&kv::Store::drain_leaders);
+      co_await components_->recorder.save_if_changed();
+      (co_await components_->cache.save_copy()).IgnoreError();
+    }
+    runtime_.request_stop(absl::OkStatus());
+  }
+
+  void advance_phase(NodePhase phase) {
+    components_->context.phase = std::max(components_->context.phase, phase);
+    components_->keeper.update_serving_state();
+  }
+
+  using StoreOperation = std::function<void(kv::Store&, Callback<>)>;
+
+  Task<> run_on_all_stores(StoreOperation operation) {
+    std::vector<size_t> indexes(runtime_.get_reactor_count());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    co_await run_concurrently<std::monostate>(
+        indexes, [&](size_t index) { return run_on_store(index, operation); });
+  }
+
+  Task<std::monostate> run_on_store(size_t index, StoreOperation operation) {
+    co_await switch_to(runtime_.get_reactor(index));
+    co_await await_callback([&](auto on_done) { operation(get_store(index), std::move(on_done)); });
+    co_await switch_to(reactor_);
+    co_return std::monostate();
+  }
+
+  NodeOptions options_;
+  DataDirectory directory_;
+  RecoveringRuntime runtime_;
+  Reactor& reactor_;
+  LocalStore store_;
+  absl::btree_set<NodeId> unconfirmed_peers_;
+  std::unique_ptr<rpc::Transport> transport_;
+  std::unique_ptr<Components> components_;
+  std::vector<std::unique_ptr<Administration>> proxies_;
+};
+
+}  // namespace
+
+absl::StatusOr<std::unique_ptr<Node>> open_node(Runtime& runtime, NodeOptions options) {
+  auto node = std::make_unique<ClusterNode>(runtime, std::move(options));
+  RETURN_IF_ERROR(node->open());
+  return node;
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,25 @@
+#include "cluster/node_context.h"
+
+#include <iterator>
+
+namespace hivegraph::cluster {
+
+Task<std::vector<kv::ShardStatus>> NodeContext::list_local_replicas() {
+  std::vector<kv::ShardStatus> replicas;
+  // The descending order ends on the calling reactor.
+  for (size_t index = runtime.get_reactor_count(); index-- > 0;) {
+    co_await switch_to(runtime.get_reactor(index));
+    std::ranges::move(stores.get_store(index).list_replicas(), std::back_inserter(replicas));
+  }
+  co_return replicas;
+}
+
+ResultTask<std::string> NodeContext::send_call(NodeId node, rpc::MessageType type,
+                                               std::string request, Duration timeout) {
+  co_return co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
+    endpoint.call({.node = node}, type, request, timeout, rpc::Channel::Default,
+                  std::move(on_response));
+  });
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,39 @@
+#pragma once
+
+#include "cluster/data_directory.h"
+#include "runtime/runtime.h"
+
+namespace hivegraph::cluster {
+
+// Turns a stop for DataLoss into a restart with an empty store, and forwards everything else.
+class RecoveringRuntime final : public Runtime {
+ public:
+  RecoveringRuntime(Runtime& runtime, const DataDirectory& directory)
+      : runtime_(runtime), directory_(directory) {}
+
+  size_t get_reactor_count() const override { return runtime_.get_reactor_count(); }
+  Reactor& get_reactor(size_t index) override { return runtime_.get_reactor(index); }
+  FileSystem& get_file_system() override { return runtime_.get_file_system(); }
+  Executor& create_executor(const std::string& name, size_t thread_count,
+                            JobPriority priority) override {
+    return runtime_.create_executor(name, thread_count, priority);
+  }
+  void generate_secure_random(std::span<char> output) override {
+    runtime_.generate_secure_random(output);
+  }
+
+  // Blocks even on a reactor, which must not run another callback on the invalid store.
+  void request_stop(absl::Status reason) override {
+    if (absl::IsDataLoss(reason) &&
+        directory_.invalidate_store(std::string(reason.message())).ok()) {
+      reason = absl::AbortedError(reason.message());
+    }
+    runtime_.request_stop(std::move(reason));
+  }
+
+ private:
+  Runtime& runtime_;
+  const DataDirectory& directory_;
+};
+
+}  // namespace hivegraph::cluster

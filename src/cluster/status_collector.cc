@@ -1,0 +1,171 @@
+#include "cluster/status_collector.h"
+
+#include <absl/container/btree_set.h>
+
+#include "cluster/containers.h"
+#include "cluster/gossip.h"
+#include "cluster/message_types.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr PeerMethod<std::monostate, ReplicaReport> report_method{message_types::report_replicas,
+                                                                  1s};
+// Longer than a shard is without a leader during a split or a leader transfer.
+constexpr Duration confirmation_delay = 100ms;
+
+// `leader_status` is null if no node claims to lead the shard.
+ShardReport assess_shard(const kv::Route& route, const kv::ShardStatus* leader_status,
+                         const ReplicaReports& reports, uint32_t replication_factor) {
+  ShardReport shard{.status = {.route = route}};
+  const bool has_leader = leader_status && leader_status->route.term >= route.term &&
+                          leader_status->route.descriptor.epoch == route.descriptor.epoch;
+  if (has_leader) shard.status = *leader_status;
+  const auto is_healthy = [&](NodeId node) {
+    return reports.contains(node) && !contains(shard.status.lagging_nodes, node);
+  };
+  const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
+  shard.is_available = has_leader && has_majority(descriptor, is_healthy);
+  shard.is_under_replicated =
+      std::ranges::count_if(list_voters(descriptor), is_healthy) < replication_factor;
+  if (!shard.is_available) shard.status.route.leader = {};
+  return shard;
+}
+
+std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
+                                        const std::vector<ShardReport>& shards,
+                                        const ReplicaReports& reports) {
+  absl::btree_map<NodeId, NodeStatus> totals;
+  for (const ShardReport& shard : shards) {
+    for (const raft::Member& member : shard.status.route.descriptor.configuration.members) {
+      NodeStatus& node = totals[member.peer.node];
+      ++node.replica_count;
+      node.size_bytes += shard.status.size_bytes;
+    }
+    NodeStatus& leader = totals[shard.status.route.leader];
+    ++leader.leader_count;
+    leader.requests_per_second += shard.status.requests_per_second;
+  }
+  std::vector<NodeStatus> nodes;
+  for (const NodeRecord& record : view.nodes) {
+    if (record.state == NodeState::Removed) continue;
+    NodeStatus& node = nodes.emplace_back(totals[record.id]);
+    node.record = record;
+    node.is_live = reports.contains(record.id);
+  }
+  std::ranges::sort(nodes, {}, [](const NodeStatus& node) { return node.record.client_address; });
+  return nodes;
+}
+
+}  // namespace
+
+ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::Route>& directory,
+                                const ReplicaReports& reports) {
+  kv::RouteTable routes;
+  for (const kv::Route& route : directory) routes.update_route(route);
+  absl::btree_map<ShardId, const kv::ShardStatus*> leaders;
+  for (const auto& [node, report] : reports) {
+    for (const kv::ShardStatus& replica : report.replicas) {
+      routes.update_route(replica.route);
+      if (replica.route.leader != node) continue;
+      const kv::ShardStatus*& leader = leaders[replica.route.descriptor.id];
+      if (!leader || replica.route.term > leader->route.term) leader = &replica;
+    }
+  }
+
+  ClusterStatus status{.cluster_id = view.cluster_id,
+                       .replication_factor = view.replication_factor};
+  for (const kv::Route& route : routes.list_routes()) {
+    const ShardReport& shard = status.shards.emplace_back(
+        assess_shard(route, leaders[route.descriptor.id], reports, view.replication_factor));
+    status.unavailable_shard_count += shard.is_available ? 0 : 1;
+    status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
+  }
+  status.nodes = summarize_nodes(view, status.shards, reports);
+  return status;
+}
+
+std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {
+  absl::btree_set<NodeId> remaining_nodes;
+  for (const NodeStatus& other : status.nodes) {
+    if (other.is_live && other.record.id != node) remaining_nodes.insert(other.record.id);
+  }
+  std::vector<ShardId> dependent_shards;
+  for (const ShardReport& shard : status.shards) {
+    const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
+    const auto is_healthy = [&](NodeId voter) {
+      return remaining_nodes.contains(voter) && !contains(shard.status.lagging_nodes, voter);
+    };
+    if (contains(list_voters(descriptor), node) &&
+        !(shard.is_available && has_majority(descriptor, is_healthy))) {
+      dependent_shards.push_back(descriptor.id);
+    }
+  }
+  return dependent_shards;
+}
+
+StatusCollector::StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip)
+    : context_(context), cache_(cache), gossip_(gossip) {
+  context.set_handler(report_method, [this](NodeId, std::monostate) { return create_report(); });
+}
+
+ResultTask<ReplicaReport> StatusCollector::create_report() {
+  if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
+  std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  std::erase_if(replicas, [this](const kv::ShardStatus& replica) {
+    const NodeId leader = replica.route.leader;
+    return leader != NodeId{} && leader != context_.self.id &&
+           !context_.endpoint.is_peer_down(leader);
+  });
+  co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas)};
+}
+
+Task<ReplicaReports> StatusCollector::query_known_nodes() {
+  absl::btree_set<NodeId> node_set;
+  for (const NodeRecord& node : cache_.get_view()->nodes) {
+    if (node.state != NodeState::Removed) node_set.insert(node.id);
+  }
+  // A removed node can still run and hold replicas.
+  for (const kv::Route& route : cache_.get_metadata().get_routes().list_routes()) {
+    for (const NodeId voter : list_voters(route.descriptor)) node_set.insert(voter);
+  }
+  const std::vector<NodeId> nodes(node_set.begin(), node_set.end());
+  auto responses = co_await run_concurrently<absl::StatusOr<ReplicaReport>>(
+      nodes, [this](NodeId node) { return context_.call_peer(node, report_method, {}); });
+  ReplicaReports reports;
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (responses[index].ok()) reports.emplace(nodes[index], *std::move(responses[index]));
+  }
+  co_return reports;
+}
+
+Task<ReplicaReports> StatusCollector::collect_reports() {
+  const std::shared_ptr<const ClusterView> queried_view = cache_.get_view();
+  ReplicaReports reports = co_await query_known_nodes();
+  const auto newest = std::ranges::max_element(
+      reports, {}, [](const auto& report) { return report.second.metadata_version; });
+  if (newest != reports.end() &&
+      newest->second.metadata_version > cache_.get_metadata().get_version()) {
+    (co_await gossip_.pull_changes(newest->first)).IgnoreError();
+  }
+  if (cache_.get_view() != queried_view) reports = co_await query_known_nodes();
+  co_return reports;
+}
+
+ClusterStatus StatusCollector::create_status(const ReplicaReports& reports) const {
+  return summarize_reports(*cache_.get_view(), cache_.get_metadata().get_routes().list_routes(),
+                           reports);
+}
+
+Task<ClusterStatus> StatusCollector::collect_status() {
+  ClusterStatus status = create_status(co_await collect_reports());
+  if (status.unavailable_shard_count > 0 &&
+      std::ranges::all_of(status.nodes, &NodeStatus::is_live)) {
+    co_await sleep_for(context_.reactor, confirmation_delay);
+    status = create_status(co_await collect_reports());
+  }
+  co_return status;
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <vector>
+
+#include "cluster/administration.h"
+#include "cluster/metadata_cache.h"
+
+namespace hivegraph::cluster {
+
+struct ReplicaReport {
+  MetadataVersion metadata_version = 0;
+  // The replicas that lead, and those that know of no reachable leader.
+  std::vector<kv::ShardStatus> replicas;
+};
+
+using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.
+
+ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::Route>& directory,
+                                const ReplicaReports& reports);
+
+// Returns the shards with a voter on `node` that have no live, up-to-date majority without it.
+std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node);
+
+class Gossip;
+
+// Asks every node for the state of its replicas, and answers such requests.
+class StatusCollector {
+ public:
+  StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip);
+
+  Task<ReplicaReports> collect_reports();
+  ClusterStatus create_status(const ReplicaReports& reports) const;
+  Task<ClusterStatus> collect_status();
+
+ private:
+  ResultTask<ReplicaReport> create_report();
+  Task<ReplicaReports> query_known_nodes();
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  Gossip& gossip_;
+};
+
+}  // namespace hivegraph::cluster
