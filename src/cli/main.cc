@@ -8,6 +8,7 @@
 #include "cli/benchmark_commands.h"
 #include "cli/command.h"
 #include "cli/data_commands.h"
+#include "cli/operator_commands.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -18,6 +19,9 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
 
   // Operator subcommands.
+  add_server_commands(app);
+  add_local_cluster_commands(app);
+  add_admin_commands(app);
 
   // Data subcommands.
   add_data_commands(app);

@@ -101,7 +101,8 @@ class ClusterNode final : public Node {
               runtime_.request_stop(absl::DataLossError(
                   fmt::format("node {} has seen a later log position of this store", peer)));
             },
-        .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); }};
+        .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
+        .max_send_queue_size_bytes = options_.max_send_queue_size_bytes};
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
     unconfirmed_peers_.insert(peers.begin(), peers.end());
     ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));

@@ -37,6 +37,7 @@ struct NodeOptions {
   std::vector<std::string> join_addresses;  // Peer addresses. May include `peer_address`.
   std::string failure_domain;
   std::string peer_secret;
+  size_t max_send_queue_size_bytes = 32 * mebibyte;  // For each peer connection.
 
   kv::StoreOptions store;   // The node adds the metadata key space.
   storage::LogOptions log;  // The node sets the directory.
