@@ -3,9 +3,9 @@
 #include <boost/asio/connect.hpp>
 #include <boost/asio/ip/tcp.hpp>
 
-#include <charconv>
 #include <list>
 
+#include "base/address.h"
 #include "base/logging.h"
 #include "runtime/socket_stream.h"
 
@@ -19,26 +19,6 @@ constexpr size_t max_accepts_per_iteration = 64;
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_tls_handshake_count = 1024;
 constexpr Duration tls_handshake_timeout = 10s;
-
-struct HostAndPort {
-  std::string host;
-  uint16_t port = 0;
-};
-
-absl::StatusOr<HostAndPort> parse_address(const std::string& address) {
-  const size_t colon_index = address.rfind(':');
-  if (colon_index != std::string::npos) {
-    HostAndPort result{.host = address.substr(0, colon_index)};
-    if (result.host.starts_with('[') && result.host.ends_with(']')) {
-      result.host = result.host.substr(1, result.host.size() - 2);
-    }
-    const char* end = address.data() + address.size();
-    const auto parsed = std::from_chars(address.data() + colon_index + 1, end, result.port);
-    if (!result.host.empty() && parsed.ec == std::errc() && parsed.ptr == end) return result;
-  }
-  return absl::InvalidArgumentError(
-      fmt::format("address must be HOST:PORT with PORT in [0, 65535], got '{}'", address));
-}
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
   const std::string host = endpoint.address().to_string();
