@@ -35,6 +35,7 @@ both nodes start a session at once, that of the smaller node ID prevails.
 
 An idle node used 0.64% of a core with 10 watched peers and 1.02% with 20
 (`rpc_benchmark --nodes 21 --outstanding 0 --duration-ms 4000`, one run each, AMD EPYC guest).
+Those nodes tick in phase, which saves wake-ups, so separate processes may use more.
 
 ## Nodes that are not yet members
 
