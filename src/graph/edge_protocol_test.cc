@@ -13,6 +13,8 @@ class EdgeProtocolTest : public GraphFixture, public testing::WithParamInterface
     split_shard(Section(edge.get_reverse_list()).get_start_key());
     split_shard(Section({edge.type, Direction::In, edge.source}).get_start_key());
     if (GetParam()) split_shard(Section(edge.get_forward_list()).get_start_key());
+    // Otherwise the notifications of these splits would turn the first request into a retry.
+    simulation.run_for(10ms);
   }
 
   TestShard& find_owner(SectionKind kind) {
@@ -141,7 +143,7 @@ TEST_P(EdgeProtocolTest, ForwardLinkLearnsOutcomeWithoutConfirmation) {
 TEST_P(EdgeProtocolTest, ReadsWaitOnlyForIntentsThatCouldChangeThem) {
   const ListId list = edge.get_forward_list();
   EXPECT_TRUE(add_edge(make_edge(1, 3), time_ms + 1).value());
-  drop_requests(WriteStep::Commit);
+  find_owner(SectionKind::Reverse).is_paused = true;
   PendingResult<bool> result;
   start_add(result);
   simulation.run_for(50ms);

@@ -64,14 +64,14 @@ TEST_F(HotListTest, CoalescesAndRelaysWithoutStaleReads) {
   EXPECT_EQ(hot_lists[0].list, hot_list);
   EXPECT_NEAR(hot_lists[0].reads_per_second, 5000, 1000);
 
-  read_count = 0;
+  const size_t warmup_read_count = read_count;
   size_t leader_read_count = 0;
   request_filter = [&](const kv::ReceivedRequest& request) {
     if (request.kind == kv::RequestKind::Read) ++leader_read_count;
     return true;
   };
   run_load(1s);
-  EXPECT_LT(leader_read_count, read_count / 10);
+  EXPECT_LT(leader_read_count, (read_count - warmup_read_count) / 10);
   EXPECT_GT(sum_counter(&GraphStatistics::relayed_fetch_count), 0);
   EXPECT_EQ(sum_counter(&GraphStatistics::relay_timeout_count), 0);
 }

@@ -22,7 +22,8 @@ class RandomizedRun : public TestCluster {
       histories_[make_edge(index / vertex_count, index % vertex_count)];
     }
     request_filter = [this](const kv::ReceivedRequest& request) {
-      if (!simulation.draw_boolean(0.05)) return true;
+      // At most once a step, because each loss makes the routers resend many requests.
+      if (!simulation.draw_boolean(0.05) || !std::exchange(may_lose_request_, false)) return true;
       // As after a lost connection: the router resends, and the first attempt arrives much later.
       resend_requests(find_shard(request.request.key));
       deliver_later(request, simulation.draw_delay({2ms, 400ms}));
@@ -31,6 +32,7 @@ class RandomizedRun : public TestCluster {
   }
 
   void run_step() {
+    may_lose_request_ = true;
     const EdgeId edge = draw_edge();
     if (!histories_[edge].is_writing) start_write(edge, simulation.draw_boolean(0.6));
     start_page_read(edge.get_forward_list());
@@ -179,6 +181,7 @@ class RandomizedRun : public TestCluster {
   }
 
   std::map<EdgeId, EdgeHistory> histories_;
+  bool may_lose_request_ = false;
 };
 
 // `--gtest_random_seed=N` selects other seeds.

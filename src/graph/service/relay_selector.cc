@@ -10,7 +10,8 @@ namespace {
 
 constexpr Duration choice_lifetime = 1s;
 constexpr Duration node_list_lifetime = 10s;
-constexpr Duration avoidance_duration = 3s;
+constexpr Duration suspension_duration = 500ms;
+constexpr Duration avoidance_duration = 10s;
 constexpr size_t max_choice_count = 1024;
 
 }  // namespace
@@ -30,7 +31,9 @@ std::optional<rpc::Address> RelaySelector::choose_relay(const ListId& list) {
   const auto entry = choices_.find(list);
   if (entry == choices_.end() || entry->second.relay_count == 0) return std::nullopt;
   Choice& choice = entry->second;
-  if (const MonotonicTime now = context_.reactor.get_time(); choice.expiry <= now) {
+  const MonotonicTime now = context_.reactor.get_time();
+  if (now < suspended_until_) return std::nullopt;
+  if (choice.expiry <= now) {
     choice.relay = compute_relay(list, choice.relay_count);
     choice.expiry = now + choice_lifetime;
   }
@@ -39,6 +42,7 @@ std::optional<rpc::Address> RelaySelector::choose_relay(const ListId& list) {
 
 void RelaySelector::report_failure(NodeId node) {
   avoided_until_[node] = context_.reactor.get_time() + avoidance_duration;
+  suspended_until_ = context_.reactor.get_time() + suspension_duration;
   choices_.clear();
 }
 

@@ -23,7 +23,7 @@ class RelaySelector {
   // Returns nullopt if the fetch should go to the leader.
   std::optional<rpc::Address> choose_relay(const ListId& list);
 
-  // Avoids `node` for a while.
+  // Avoids `node` for 10 s, and all relays for 500 ms so that no read waits for two timeouts.
   void report_failure(NodeId node);
 
  private:
@@ -40,6 +40,7 @@ class RelaySelector {
   absl::flat_hash_map<ListId, Choice> choices_;
   absl::btree_set<NodeId> nodes_;
   MonotonicTime nodes_expiry_;
+  MonotonicTime suspended_until_;
   absl::btree_map<NodeId, MonotonicTime> avoided_until_;
 };
 
