@@ -1,0 +1,99 @@
+"""Divides a machine's CPUs between the servers and the driver, and starts a Hivegraph cluster."""
+
+import subprocess
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+HOST = "127.0.0.1"
+REPLICA_COUNT = 3
+
+
+@dataclass(frozen=True)
+class Layout:
+    node_count: int
+    server_cpus: list[int]
+    driver_cpus: list[int]
+
+    @property
+    def cores_per_node(self) -> int:
+        return max(1, len(self.server_cpus) // self.node_count)
+
+
+@dataclass(frozen=True)
+class Deployment:
+    """A running store. `driver_command` takes the subcommands `generate` and `bench`."""
+
+    driver_command: list[object]
+    ports: Sequence[int]
+    directory: Path
+
+    @property
+    def addresses(self) -> str:
+        return ",".join(f"{HOST}:{port}" for port in self.ports)
+
+
+def parse_cpu_list(text: str) -> list[int]:
+    """Parses a list such as 0-7,16."""
+    cpus: set[int] = set()
+    for interval in text.split(","):
+        first, _, last = interval.partition("-")
+        cpus.update(range(int(first), int(last or first) + 1))
+    if not cpus:
+        raise ValueError(text)
+    return sorted(cpus)
+
+
+def plan_layout(cpus: list[int], node_count: int | None, cores_per_node: int | None) -> Layout:
+    """Defaults to 6 nodes of 3 cores, or to as much of that as leaves the driver a quarter."""
+    server_budget = len(cpus) * 3 // 4
+    if server_budget < REPLICA_COUNT and not (node_count or cores_per_node):
+        return Layout(REPLICA_COUNT, cpus, cpus)
+    node_count = node_count or (6 if server_budget >= 6 * (cores_per_node or 1) else REPLICA_COUNT)
+    core_count = node_count * (cores_per_node or min(3, max(1, server_budget // node_count)))
+    if core_count >= len(cpus):
+        raise SystemExit(
+            f"{core_count} server cores and a driver need more than the {len(cpus)} CPUs of --cpus"
+        )
+    return Layout(node_count, cpus[:core_count], cpus[core_count:])
+
+
+def build_pinned_command(cpus: Sequence[int], *arguments: object) -> list[str]:
+    return ["taskset", "--cpu-list", ",".join(map(str, cpus)), *map(str, arguments)]
+
+
+def run_pinned(cpus: Sequence[int], *arguments: object) -> str:
+    """Returns the standard output of a command, and exits if the command fails."""
+    command = build_pinned_command(cpus, *arguments)
+    result = subprocess.run(command, stdout=subprocess.PIPE, text=True, check=False)
+    if result.returncode != 0:
+        raise SystemExit(f"{result.stdout}{' '.join(command)} exited with {result.returncode}")
+    return result.stdout
+
+
+@contextmanager
+def start_hivegraph(
+    binary: Path,
+    layout: Layout,
+    directory: Path,
+    base_port: int,
+    cluster_arguments: Sequence[object] = (),
+    keeps_running: bool = False,
+) -> Iterator[Deployment]:
+    arguments = [
+        f"--dir={directory}",
+        f"--nodes={layout.node_count}",
+        f"--threads={layout.cores_per_node}",
+        f"--base-port={base_port}",
+        *cluster_arguments,
+    ]
+    if layout.server_cpus != layout.driver_cpus:
+        arguments.append("--pin-cpus")
+    try:
+        run_pinned(layout.server_cpus, binary, "cluster", "up", *arguments)
+        yield Deployment([binary], range(base_port, base_port + layout.node_count), directory)
+    finally:
+        if not keeps_running:
+            run_pinned(layout.driver_cpus, binary, "cluster", "down", f"--dir={directory}")

@@ -1,0 +1,106 @@
+"""Loads the generated graph into a running store and runs the standard workload on it."""
+
+import argparse
+import json
+import os
+import shutil
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from deployment import (
+    BUILD_DIRECTORY,
+    REPLICA_COUNT,
+    Deployment,
+    Layout,
+    parse_cpu_list,
+    run_pinned,
+)
+
+
+@dataclass(frozen=True)
+class LoadResult:
+    edges_per_second: float
+    bytes_per_edge: float  # Per replica, with logs.
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    add = parser.add_argument
+    add("--scale", type=float, default=1.0, help="1 is 40M edges (default)")
+    add("--seed", type=int, default=1, help="selects the graph")
+    add("--hub-followers", type=int, default=0, help="followers of one extra hub")
+    add("--duration", type=float, default=20, help="seconds of the final run (default 20)")
+    add(
+        "--cpus",
+        type=parse_cpu_list,
+        default=sorted(os.sched_getaffinity(0)),
+        help="such as 0-15; the servers get the first ones and the driver the rest",
+    )
+    add("--nodes", type=int, help="default: 6, or 3 on a small machine")
+    add("--cores-per-node", type=int, help="default: 3, or fewer on a small machine")
+    add("--base-port", type=int, default=7700, help="first of 300 ports (default 7700)")
+    add("--binary", type=Path, default=BUILD_DIRECTORY / "hivegraph")
+    add("--data-parent", type=Path, default=BUILD_DIRECTORY, help="holds the data directory")
+    add("bench_arguments", nargs="*", help="after --: more arguments for `hivegraph bench`")
+    return parser
+
+
+@contextmanager
+def create_data_directory(parent: Path, is_kept: bool = False) -> Iterator[Path]:
+    directory = Path(tempfile.mkdtemp(prefix="benchmark-", dir=parent.resolve()))
+    try:
+        yield directory
+    finally:
+        if not is_kept:
+            shutil.rmtree(directory)
+
+
+def run_driver(
+    options: argparse.Namespace, layout: Layout, deployment: Deployment, *arguments: object
+) -> str:
+    return run_pinned(
+        layout.driver_cpus,
+        *deployment.driver_command,
+        *arguments,
+        f"--address={deployment.addresses}",
+        f"--scale={options.scale}",
+        f"--seed={options.seed}",
+        f"--hub-followers={options.hub_followers}",
+    )
+
+
+def measure_disk_bytes(directory: Path, *du_options: str) -> int:
+    # du exits non-zero, but still prints the total, if a compaction deletes a file meanwhile.
+    command = ["du", "--summarize", "--block-size=1", *du_options, str(directory)]
+    return int(subprocess.run(command, capture_output=True, check=False).stdout.split()[0])
+
+
+def load_graph(options: argparse.Namespace, layout: Layout, deployment: Deployment) -> LoadResult:
+    summary = json.loads(run_driver(options, layout, deployment, "generate", "--load", "--json"))
+    copy_count = summary["edge_count"] * REPLICA_COUNT
+    total_bytes = measure_disk_bytes(deployment.directory)
+    table_bytes = total_bytes - measure_disk_bytes(deployment.directory, "--exclude=*.sst")
+    result = LoadResult(summary["edge_count"] / summary["seconds"], total_bytes / copy_count)
+    print(f"Load: {summary['edge_count']} edges at {result.edges_per_second:.0f} edges/s")
+    print(
+        f"Disk right after the load: {result.bytes_per_edge:.1f} bytes per edge per replica with"
+        f" logs, {max(0, table_bytes) / copy_count:.1f} in sorted tables",
+        flush=True,
+    )
+    return result
+
+
+def run_workload(
+    options: argparse.Namespace, layout: Layout, deployment: Deployment, *arguments: object
+) -> Any:
+    """Prints the driver's report, and returns it as decoded JSON."""
+    report_path = deployment.directory / "report.json"
+    arguments += (f"--duration={options.duration}", f"--output={report_path}")
+    text = run_driver(options, layout, deployment, "bench", *options.bench_arguments, *arguments)
+    print(text, end="", flush=True)
+    return json.loads(report_path.read_text())
