@@ -94,8 +94,9 @@ size_t get_usable_memory_bytes() {
 }
 
 absl::StatusOr<bool> is_loopback_host(const std::string& host) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* addresses = nullptr;
-  if (const int error = getaddrinfo(host.c_str(), nullptr, nullptr, &addresses)) {
+  if (const int error = getaddrinfo(host.c_str(), nullptr, &hints, &addresses)) {
     return absl::InvalidArgumentError(
         fmt::format("cannot resolve the host '{}': {}", host, gai_strerror(error)));
   }

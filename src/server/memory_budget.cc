@@ -21,7 +21,7 @@ MemoryBudget divide_memory(size_t memory_mib, size_t reactor_count, bool uses_tl
       (total_bytes / 100 * 80) - program_bytes - (reactor_count * reactor_overhead_bytes);
   const auto get_share = [&](size_t percent) { return usable_bytes / 100 * percent; };
   MemoryBudget budget{
-      .engine_bytes = get_share(15),
+      .engine_bytes = std::max(get_share(15), 16 * mebibyte),
       .raft_log_bytes = std::min(get_share(10), 1024 * mebibyte),
       .transport_bytes = std::min(get_share(5), 256 * mebibyte),
       .client_bytes = std::min(get_share(10), reactor_count * max_client_bytes_per_reactor),

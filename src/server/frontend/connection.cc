@@ -20,6 +20,8 @@ constexpr size_t max_read_size_bytes = 64 * kibibyte;
 // Reading must outpace an overloading client, although iterations are then long.
 constexpr size_t max_backlog_read_size_bytes = 512 * kibibyte;
 constexpr size_t max_write_size_bytes = 256 * kibibyte;
+// The share of the window that any request takes, which permits 1,024 at a time.
+constexpr size_t min_reservation_bytes = 4 * kibibyte;
 // An estimate for a request in progress, with its state in the lower layers.
 constexpr size_t request_overhead_bytes = 2 * kibibyte;
 
@@ -174,7 +176,7 @@ Connection::Admission Connection::decide_admission(const CommandSpec* command) {
   if (memory_bytes_ == 0) {
     return is_refusable && frontend_.is_memory_exhausted() ? Admission::Refuse : Admission::Start;
   }
-  if (window_bytes_ < window_size_bytes &&
+  if (window_bytes_ < frontend_.get_window_size() &&
       memory_bytes_ < frontend_.get_connection_memory_limit()) {
     return Admission::Start;
   }

@@ -15,10 +15,6 @@ namespace hivegraph::server {
 // its window or its share of memory is full, it does not read.
 class Connection {
  public:
-  // Bounds the reservations of the requests in progress. The smallest permits 1,024 requests.
-  static constexpr size_t window_size_bytes = 4 * mebibyte;
-  static constexpr size_t min_reservation_bytes = 4 * kibibyte;
-
   // No input can have arrived before `earliest_input_time`.
   Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
              MonotonicTime earliest_input_time);

@@ -52,6 +52,7 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earl
 }
 
 std::unique_ptr<Request> Frontend::allocate_request() {
+  ++executing_request_count_;
   if (request_pool_.empty()) return std::make_unique<Request>(*this);
   std::unique_ptr<Request> request = std::move(request_pool_.back());
   request_pool_.pop_back();
@@ -65,6 +66,7 @@ void Frontend::release_request(std::unique_ptr<Request> request) {
 }
 
 void Frontend::finish_request(Request& request) {
+  --executing_request_count_;
   // Deferred, because the caller can be a lower layer that is not reentrant.
   const bool was_scheduled = !unblocked_requests_.empty();
   conflicts_.release_claims(request, unblocked_requests_);

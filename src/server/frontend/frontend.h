@@ -66,6 +66,11 @@ class Frontend {
   bool is_input_memory_scarce() const {
     return statistics_.input_memory_bytes >= options_.memory_bytes / 2;
   }
+  // Bounds the reservations of a connection's requests in progress. It shrinks while the reactor
+  // has many, which keeps its iterations short enough for Raft and liveness messages.
+  size_t get_window_size() const {
+    return executing_request_count_ < 4096 ? 4 * mebibyte : 128 * kibibyte;
+  }
   size_t get_connection_memory_limit() const {
     if (!is_memory_scarce()) return options_.memory_bytes / 2;
     return is_memory_exhausted() ? 0 : 64 * kibibyte;
@@ -90,6 +95,7 @@ class Frontend {
   std::vector<Connection*> flush_queue_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Connection>> connections_;  // By session ID.
   std::atomic<size_t> assigned_connection_count_ = 0;
+  size_t executing_request_count_ = 0;
   size_t recent_log_count_ = 0;
   std::unique_ptr<Timer> check_timer_;
 };

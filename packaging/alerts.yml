@@ -1,0 +1,41 @@
+# Example Prometheus alert rules. They assume that the job `hivegraph` scrapes every node.
+groups:
+  - name: hivegraph
+    rules:
+      - alert: HivegraphNodeDown
+        expr: up{job="hivegraph"} == 0 or hivegraph_serving == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not serve"}
+      - alert: HivegraphRequestsFailing
+        expr: sum(rate(hivegraph_errors_total{prefix=~"UNAVAILABLE|INDETERMINATE"}[1m])) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "Requests fail; `hivegraph status` shows unavailable shards"}
+      - alert: HivegraphShardsDegraded
+        expr: sum(hivegraph_degraded_shards) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} shards lack a replica and have not been repaired"}
+      - alert: HivegraphOverloaded
+        expr: rate(hivegraph_errors_total{prefix="OVERLOADED"}[1m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses requests"}
+      - alert: HivegraphLatencyHigh
+        expr: >
+          histogram_quantile(0.99, sum by (command, le) (rate(
+          hivegraph_command_duration_seconds_bucket{command=~"EDGE.(PAGE|ADD|REMOVE)"}[5m]))) > 0.02
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of {{ $labels.command }} exceeds 20 ms"}
+      - alert: HivegraphMemoryOverLimit
+        expr: process_resident_memory_bytes > hivegraph_memory_limit_bytes
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} exceeds --memory-mib"}
+      - alert: HivegraphDiskNearlyFull
+        expr: hivegraph_free_disk_bytes < 0.25 * hivegraph_used_disk_bytes + 2^30
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has little room for compactions"}

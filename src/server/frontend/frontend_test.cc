@@ -1,0 +1,288 @@
+#include "server/frontend/frontend.h"
+
+#include <fmt/format.h>
+#include <gmock/gmock.h>
+
+#include <deque>
+
+#include "base/logging.h"
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+struct StartedRequest {
+  std::string label;
+  Request* request;
+};
+
+// Handlers are plain functions, so they cannot reach the fixture.
+std::deque<StartedRequest> started_requests;
+
+// Takes a resource and a label, and leaves the request for the test to complete.
+template <ClaimMode mode>
+void start_request(Request& request, ArgumentReader& arguments) {
+  if (!request.acquire_claims({{arguments.read_integer("resource"), mode}})) return;
+  started_requests.push_back({std::string(arguments.read_string("label")), &request});
+}
+
+void send_large_reply(Request& request, ArgumentReader& /*arguments*/) {
+  request.complete_with_string(std::string(100'000, 'x'));
+}
+
+constexpr CommandSpec test_commands[] = {
+    {"READ", 2, 2, Role::Read, CommandKind::Keyed, start_request<ClaimMode::Read>},
+    {"WRITE", 2, 2, Role::Write, CommandKind::Keyed, start_request<ClaimMode::Exclusive>},
+    {"BULK", 2, 2, Role::Write, CommandKind::Bulk, start_request<ClaimMode::Write>},
+    {"LARGE", 0, 0, Role::Read, CommandKind::Keyed, send_large_reply},
+    {"ADMIN", 0, 0, Role::Admin, CommandKind::Exclusive, send_large_reply},
+};
+constexpr size_t memory_bytes = 32 * mebibyte;
+constexpr size_t window_request_count = 1024;
+
+// Replaces "{}" in `format` with the index of each repetition.
+std::string repeat_command(std::string_view format, size_t count) {
+  std::string commands;
+  for (size_t index = 0; index < count; ++index)
+    commands += fmt::format(fmt::runtime(format), index);
+  return commands;
+}
+
+struct TestClient {
+  void send_bytes(std::string bytes) {
+    stream->write_all(sent.emplace_back(std::move(bytes)), [](absl::Status) {});
+  }
+
+  void start_reading() {
+    stream->read_some(buffer, [this](absl::StatusOr<size_t> size_bytes) {
+      is_closed = !size_bytes.ok();
+      if (is_closed) return;
+      received.append(buffer.data(), *size_bytes);
+      start_reading();
+    });
+  }
+
+  size_t count_replies(char marker) const { return std::ranges::count(received, marker); }
+
+  std::vector<char> buffer = std::vector<char>(mebibyte);
+  std::deque<std::string> sent;
+  std::string received;
+  bool is_closed = false;
+  std::unique_ptr<Stream> stream;
+};
+
+class FrontendTest : public testing::Test {
+ protected:
+  FrontendTest() {
+    set_log_level(LogLevel::Error);
+    started_requests.clear();
+    listener_ = *server_.get_reactor(0).get_network().listen("server:1", [this](auto stream) {
+      frontend_.assign_connection(std::move(stream), frontend_);
+    });
+  }
+
+  ~FrontendTest() override { server_.crash(); }
+
+  TestClient& connect_client(bool is_reading = true) {
+    TestClient& client = clients_.emplace_back();
+    client_runtime_.get_reactor(0).get_network().connect(
+        "server:1", 1s, [&](auto stream) { client.stream = *std::move(stream); });
+    EXPECT_TRUE(simulation_.run_until([&] { return client.stream != nullptr; }));
+    if (is_reading) client.start_reading();
+    return client;
+  }
+
+  void send_commands(TestClient& client, std::string commands) {
+    client.send_bytes(std::move(commands));
+    simulation_.run_for(10ms);
+  }
+
+  static std::vector<std::string> get_started_labels() {
+    std::vector<std::string> labels(started_requests.size());
+    std::ranges::transform(started_requests, labels.begin(), &StartedRequest::label);
+    return labels;
+  }
+
+  // Replies to each started request that has `label` with that label.
+  void complete_requests(std::string_view label) {
+    std::erase_if(started_requests, [&](const StartedRequest& started) {
+      if (started.label != label) return false;
+      started.request->complete([&](ReplyWriter& writer) { writer.write_simple_string(label); });
+      return true;
+    });
+    simulation_.run_for(50ms);
+  }
+
+  // Serves pipelines that take 2 s each, and returns the number of refused commands.
+  size_t serve_long_pipelines(size_t client_count, std::string_view command_format) {
+    constexpr size_t command_count = 40 * window_request_count;
+    for (size_t index = 0; index < client_count; ++index) {
+      send_commands(connect_client(), repeat_command(command_format, command_count));
+    }
+    while (!started_requests.empty()) complete_requests("a");
+    size_t refused_count = 0;
+    for (const TestClient& client : clients_) {
+      EXPECT_EQ(client.count_replies('\n'), command_count);
+      refused_count += client.count_replies('-');
+    }
+    EXPECT_EQ(frontend_.get_statistics().request_memory_bytes, 0);
+    return refused_count;
+  }
+
+  simulation::Simulation simulation_{1};
+  simulation::SimulatedRuntime server_{simulation_.add_machine("server")};
+  simulation::SimulatedRuntime client_runtime_{simulation_.add_machine("client")};
+  CommandTable commands_{test_commands};
+  ConnectionCounters counters_;
+  Frontend frontend_{
+      server_.get_reactor(0),
+      commands_,
+      counters_,
+      {.initial_role = Role::Write, .memory_bytes = memory_bytes, .max_connection_count = 8}};
+  std::unique_ptr<Listener> listener_;
+  std::deque<TestClient> clients_;
+};
+
+TEST_F(FrontendTest, StartsIndependentCommandsBehindABlockedOneAndRepliesInOrder) {
+  TestClient& client = connect_client();
+  send_commands(client, "WRITE 1 a\nREAD 1 b\nread 2 c\nREAD 1 d\nWRITE 1 e\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("a", "c"));
+  complete_requests("c");
+  EXPECT_EQ(client.received, "");
+  complete_requests("a");
+  EXPECT_THAT(get_started_labels(), ElementsAre("b", "d"));
+  complete_requests("d");
+  complete_requests("b");
+  complete_requests("e");
+  EXPECT_EQ(client.received, "+a\r\n+b\r\n+c\r\n+d\r\n+e\r\n");
+}
+
+TEST_F(FrontendTest, DoesNotOrderCommandsOfDifferentConnections) {
+  send_commands(connect_client(), "WRITE 1 a\n");
+  send_commands(connect_client(), "WRITE 1 b\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("a", "b"));
+}
+
+TEST_F(FrontendTest, OrdersBulkCommandsWithKeyedOnes) {
+  send_commands(connect_client(), "READ 1 a\nBULK 2 b\nBULK 3 b\nREAD 4 c\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("a"));
+  complete_requests("a");
+  EXPECT_THAT(get_started_labels(), ElementsAre("b", "b"));
+  complete_requests("b");
+  EXPECT_THAT(get_started_labels(), ElementsAre("c"));
+}
+
+TEST_F(FrontendTest, KeepsTheConnectionAfterInvalidCommands) {
+  TestClient& client = connect_client();
+  send_commands(client, "NOPE\nREAD 1\nADMIN\n");
+  EXPECT_THAT(client.received,
+              testing::MatchesRegex("-ERR unknown command.*-ERR wrong number.*-NOPERM.*"));
+  EXPECT_FALSE(client.is_closed);
+}
+
+TEST_F(FrontendTest, AnswersEarlierCommandsBeforeClosingOnMalformedInput) {
+  TestClient& client = connect_client();
+  send_commands(client, "WRITE 1 a\n*x\r\nWRITE 2 b\n");
+  complete_requests("a");
+  simulation_.run_for(1s);
+  EXPECT_THAT(client.received, StartsWith("+a\r\n-ERR Protocol error"));
+  EXPECT_TRUE(client.is_closed);
+  EXPECT_TRUE(started_requests.empty());
+}
+
+TEST_F(FrontendTest, FreesAVanishedClientAfterItsRequestsComplete) {
+  TestClient& client = connect_client();
+  send_commands(client, "WRITE 1 a\nWRITE 1 b\n");
+  client.stream.reset();
+  complete_requests("a");
+  complete_requests("b");
+  EXPECT_EQ(frontend_.get_assigned_connection_count(), 0);
+  EXPECT_EQ(frontend_.get_statistics().request_memory_bytes, 0);
+}
+
+TEST_F(FrontendTest, RefusesConnectionsBeyondTheLimit) {
+  for (int index = 0; index < 9; ++index) connect_client();
+  simulation_.run_for(1s);
+  EXPECT_EQ(std::ranges::count_if(clients_, &TestClient::is_closed), 1);
+  EXPECT_THAT(clients_.back().received, StartsWith("-OVERLOADED too many connections"));
+}
+
+TEST_F(FrontendTest, ClosesOnlyTheConnectionsWithPendingInputAfterALongPause) {
+  TestClient& idle = connect_client();
+  TestClient& active = connect_client();
+  simulation_.run_for(1s);
+  server_.pause();
+  TestClient& unaccepted = connect_client();
+  send_commands(active, "WRITE 1 stale\n");
+  send_commands(unaccepted, "WRITE 2 stale\n");
+  simulation_.run_for(3s);
+  server_.resume();
+  simulation_.run_for(20ms);
+  send_commands(idle, "WRITE 3 fresh\n");
+  simulation_.run_for(1s);
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+  EXPECT_TRUE(active.is_closed);
+  EXPECT_TRUE(unaccepted.is_closed);
+}
+
+TEST_F(FrontendTest, CountsAShortPauseTowardTheDeadlineOfTheWholeBacklog) {
+  TestClient& client = connect_client();
+  simulation_.run_for(1s);
+  server_.pause();
+  const MonotonicTime send_time = server_.get_reactor(0).get_time();
+  send_commands(client, repeat_command("WRITE {} a\n", 1000));
+  simulation_.run_for(2s);
+  server_.resume();
+  simulation_.run_for(100ms);
+  ASSERT_EQ(started_requests.size(), 1000);
+  EXPECT_LE(started_requests.back().request->get_deadline(), send_time + 5s);
+}
+
+TEST_F(FrontendTest, DoesNotStartABlockedWriteAfterItsDeadline) {
+  TestClient& client = connect_client();
+  send_commands(client, "WRITE 1 a\nWRITE 1 b\n");
+  simulation_.run_for(5s);
+  complete_requests("a");
+  EXPECT_THAT(client.received, HasSubstr("-UNAVAILABLE"));
+  EXPECT_TRUE(started_requests.empty());
+}
+
+TEST_F(FrontendTest, BoundsTheMemoryOfASlowReaderAndLaterDeliversEveryReply) {
+  TestClient& client = connect_client(/*is_reading=*/false);
+  send_commands(client, repeat_command("LARGE\n", 1000));
+  simulation_.run_for(10s);
+  EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes / 4 * 3);
+  client.start_reading();
+  simulation_.run_for(2s);
+  EXPECT_EQ(client.count_replies('$'), 1000);
+}
+
+TEST_F(FrontendTest, DropsClientsThatDoNotReadWhenMemoryIsScarce) {
+  for (int index = 0; index < 4; ++index) {
+    send_commands(connect_client(/*is_reading=*/false), repeat_command("LARGE\n", 1000));
+  }
+  EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes);
+  simulation_.run_for(3s);
+  EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes / 4 * 3);
+}
+
+TEST_F(FrontendTest, RefusesNothingOfOneLongPipeline) {
+  EXPECT_EQ(serve_long_pipelines(1, "READ {} a\n"), 0);
+}
+
+TEST_F(FrontendTest, RefusesNothingOfBulkLoads) {
+  EXPECT_EQ(serve_long_pipelines(5, "WRITE {} a\n"), 0);
+}
+
+TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
+  EXPECT_GT(serve_long_pipelines(5, "READ {} a\n"), 5 * 10 * window_request_count);
+  simulation_.run_for(2s);
+  EXPECT_EQ(counters_.backlogged_count, 0);
+}
+
+}  // namespace
+}  // namespace hivegraph::server

@@ -1,0 +1,116 @@
+"""The subcommands server, init, cluster, status, node and shard."""
+
+import json
+from contextlib import ExitStack
+
+import pytest
+import redis
+from harness import HOST, reserve_port, run_hivegraph, run_program, scan_list, wait_until
+
+
+@pytest.fixture
+def base_port():
+    """A port with which all nine ports of a local cluster of three nodes are free."""
+    offsets = [group + index for group in (0, 100, 200) for index in range(3)]
+    with ExitStack() as reservations:
+        ports = set()
+        while True:
+            ports.add(reservations.enter_context(reserve_port()))
+            candidate = max(ports) - max(offsets)
+            if all(candidate + offset in ports for offset in offsets):
+                yield candidate
+                return
+
+
+def test_local_cluster_keeps_its_data_and_detects_a_port_conflict(tmp_path, base_port):
+    up = ("cluster", "up", "--base-port", base_port, "--threads", 1, "--memory-mib", 256, "--dir")
+    directory = tmp_path / "cluster"
+    try:
+        run_hivegraph(*up, directory)
+        assert redis.Redis(HOST, base_port + 2).execute_command("EDGE.ADD", "follow", 1, 2) == 1
+        run_hivegraph(*up, directory)
+        assert "in use" in run_hivegraph(*up, tmp_path / "other", check=False).stderr
+        run_hivegraph("cluster", "down", "--dir", directory)
+        with pytest.raises(redis.ConnectionError):
+            redis.Redis(HOST, base_port).ping()
+        run_hivegraph(*up, directory)
+        assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
+    finally:
+        run_hivegraph("cluster", "down", "--dir", directory)
+
+
+def test_init_names_the_failure_domains_and_runs_once(start_cluster):
+    cluster = start_cluster(2, initialize=False)
+    result = cluster.run("init", "--timeout", 2, check=False)
+    assert result.returncode != 0
+    assert "node0" in result.stderr
+    cluster.add_node().start()
+    cluster.initialize()
+    assert "already" in cluster.run("init", check=False).stderr
+
+
+def test_second_server_cannot_open_the_data_directory(shared_cluster):
+    result = run_program(*shared_cluster.nodes[0].build_command(), check=False)
+    assert result.returncode == 1
+    assert "locked by another process" in result.stderr
+
+
+@pytest.mark.parametrize(
+    ("line", "expected_text"),
+    [("thread = 2", "unknown key 'thread'"), ("threads = 0", "--threads"), ("threads = ", "")],
+)
+def test_configuration_error_names_the_line(tmp_path, line, expected_text):
+    path = tmp_path / "node.toml"
+    path.write_text(f"split-size-mib = 8\n{line}\n")
+    error = run_hivegraph("server", "--config", path, check=False).stderr
+    assert f"{path}:2: " in error
+    assert expected_text in error
+
+
+def test_command_line_overrides_the_configuration_file(start_cluster, tmp_path):
+    path = tmp_path / "node.toml"
+    path.write_text('threads = 7\nadvertise-host = "localhost"\nbalancing = false\n')
+    cluster = start_cluster(1, replica_count=1, server_arguments=["--config", path])
+    [node] = cluster.run_json("status")["nodes"]
+    assert node["reactor_count"] == cluster.thread_count
+    assert node["address"].startswith("localhost:")
+
+
+def test_stopping_one_node_makes_the_others_necessary(cluster):
+    first, _, last = cluster.nodes
+    cluster.wait_until_healthy()
+    cluster.run("node", "ok-to-stop", last.address)
+    assert last.stop() == 0
+    wait_until(lambda: cluster.run_json("status")["unavailable_shard_count"] == 0, "shards serve")
+    assert "NOT healthy" in cluster.run("status").stdout
+    assert cluster.run("status", "--wait-healthy", "--timeout", 1, check=False).returncode == 1
+    assert cluster.run("node", "ok-to-stop", first.address, check=False).returncode == 1
+
+
+def test_manual_shard_changes_and_decommission_keep_the_data(start_cluster):
+    cluster = start_cluster(4, server_arguments=["--balancing=false"])
+    execute = cluster.connect().execute_command
+    for key in "abcd":
+        execute("KV.PUT", key, key)
+
+    def list_key_value_shards():
+        shards = cluster.run_json("shard", "list")
+        return [shard for shard in shards if shard["start"].startswith(b"k".hex())]
+
+    [shard] = list_key_value_shards()
+    cluster.run("shard", "split", shard["id"], "--key", b"kc".hex())
+    cluster.wait_until_healthy()
+    assert len(list_key_value_shards()) == 2
+    [spare] = {node.address for node in cluster.nodes} - set(shard["replicas"])
+    cluster.run("shard", "move", shard["id"], "--from", shard["replicas"][1], "--to", spare)
+    cluster.run("shard", "transfer-leader", shard["id"], "--to", spare)
+    wait_until(lambda: list_key_value_shards()[0]["leader"] == spare, "the leader has moved")
+    cluster.run("shard", "merge", shard["id"])
+    assert len(list_key_value_shards()) == 1
+    assert json.loads(execute("ADMIN.CHECKSUM", shard["id"]))["divergent_shards"] == []
+
+    cluster.run("node", "decommission", cluster.nodes[3].address)
+    cluster.nodes[3].kill()
+    cluster.wait_until_healthy()
+    assert cluster.run_json("shard", "recover", "--accept-data-loss") == []
+    assert b"".join(execute("KV.SCAN", "", "", 10)) == b"aabbccdd"
