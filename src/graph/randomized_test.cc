@@ -34,7 +34,8 @@ class RandomizedRun : public TestCluster {
   void run_step() {
     may_lose_request_ = true;
     const EdgeId edge = draw_edge();
-    if (!histories_[edge].is_writing) start_write(edge, simulation.draw_boolean(0.6));
+    const Duration timeout = simulation.draw_delay({1ms, 500ms});
+    if (!histories_[edge].is_writing) start_write(edge, simulation.draw_boolean(0.6), timeout);
     start_page_read(edge.get_forward_list());
     start_page_read(draw_edge().get_reverse_list());
     start_edge_read(draw_edge());
@@ -48,7 +49,7 @@ class RandomizedRun : public TestCluster {
     simulation.run_for(10s);
     for (auto& [edge, history] : histories_) {
       ASSERT_FALSE(history.is_writing);
-      start_write(edge, /*is_add=*/false);
+      start_write(edge, /*is_add=*/false, /*timeout=*/1s);
     }
     simulation.run_for(1s);
   }
@@ -108,7 +109,7 @@ class RandomizedRun : public TestCluster {
     ++checked_count;
   }
 
-  void start_write(const EdgeId& edge, bool is_add) {
+  void start_write(const EdgeId& edge, bool is_add, Duration timeout) {
     EdgeHistory& history = histories_[edge];
     const EdgeTime before = history.states.back();
     const uint64_t time_ms = before.value_or(draw_time());
@@ -124,7 +125,7 @@ class RandomizedRun : public TestCluster {
         finish_write(history, before);
       }
     };
-    const MonotonicTime deadline = get_deadline(simulation.draw_delay({1ms, 500ms}));
+    const MonotonicTime deadline = get_deadline(timeout);
     if (is_add) {
       draw_service().add_edge(edge, time_ms, std::string(time_ms, 'p'), deadline, on_done);
     } else {
