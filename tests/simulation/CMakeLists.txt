@@ -1,0 +1,8 @@
+add_layer(simulation DEPENDS hivegraph_graph hivegraph_cluster hivegraph_simulated_runtime)
+
+add_executable(hivegraph_simulate main.cc)
+target_link_libraries(hivegraph_simulate hivegraph_simulation)
+set_target_properties(hivegraph_simulate PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+
+add_test(NAME simulation_replay_test
+  COMMAND bash ${CMAKE_CURRENT_SOURCE_DIR}/check_replay.sh $<TARGET_FILE:hivegraph_simulate>)
