@@ -86,8 +86,8 @@ ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
   addresses = discover_addresses(control_client_);
   if (connection_count == 0) {
     const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
-    connection_count = std::min(addresses.size() * reactor_count * connections_per_reactor,
-                                max_default_connection_count);
+    connection_count = std::clamp(addresses.size() * reactor_count * connections_per_reactor,
+                                  size_t{1}, max_default_connection_count);
   }
   while (clients_.size() < connection_count) {
     clients_.emplace_back(worker_options);

@@ -12,6 +12,7 @@
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/write.hpp>
 
+#include "base/address.h"
 #include "client/resp.h"
 
 namespace hivegraph::client {
@@ -22,22 +23,10 @@ using asio::ip::tcp;
 using boost::system::error_code;
 using Clock = std::chrono::steady_clock;
 
-struct HostAndPort {
-  std::string host;
-  std::string port;
-};
-
-HostAndPort split_address(const std::string& address) {
-  const size_t colon_index = address.rfind(':');
-  std::string host = address.substr(0, colon_index);
-  std::string port = colon_index == std::string::npos ? "" : address.substr(colon_index + 1);
-  if (host.empty() || port.empty() || port.size() > 5 ||
-      port.find_first_not_of("0123456789") != std::string::npos || std::stoi(port) > 65535) {
-    throw Error(ErrorCode::InvalidRequest,
-                fmt::format("address must be HOST:PORT, got '{}'", address));
-  }
-  if (host.starts_with('[') && host.ends_with(']')) host = host.substr(1, host.size() - 2);
-  return {std::move(host), std::move(port)};
+HostAndPort split_address_or_throw(const std::string& address) {
+  if (const auto result = split_address(address)) return *result;
+  throw Error(ErrorCode::InvalidRequest,
+              fmt::format("address must be HOST:PORT, got '{}'", address));
 }
 
 asio::ssl::context create_tls_context(const TlsOptions& options) {
@@ -69,7 +58,7 @@ class AsioConnection final : public Connection {
  public:
   AsioConnection(std::string address, const ClientOptions& options) : address_(std::move(address)) {
     const Clock::time_point deadline = Clock::now() + options.connect_timeout;
-    const HostAndPort endpoint = split_address(address_);
+    const HostAndPort endpoint = split_address_or_throw(address_);
     const TlsOptions& tls = options.tls;
     if (tls.enabled || !tls.ca_file.empty() || !tls.certificate_file.empty()) {
       tls_context_ = create_tls_context(tls);
@@ -136,7 +125,8 @@ class AsioConnection final : public Connection {
   }
 
   void connect_socket(const HostAndPort& endpoint, Clock::time_point deadline) {
-    const auto endpoints = tcp::resolver(context_).resolve(endpoint.host, endpoint.port, error_);
+    const auto endpoints =
+        tcp::resolver(context_).resolve(endpoint.host, std::to_string(endpoint.port), error_);
     throw_if_failed();
     asio::async_connect(socket_, endpoints, start_operation());
     wait_for_operation(deadline);
