@@ -11,7 +11,7 @@ namespace hivegraph::storage {
 namespace {
 
 // The entries that one maintenance step may free, beyond a share for each new allocation.
-constexpr size_t base_maintenance_entry_count = 512;
+constexpr size_t base_maintenance_entry_count = 256;
 constexpr Duration maintenance_interval = 200us;
 
 uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
@@ -24,7 +24,8 @@ Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_
       capacity_bytes_(capacity_bytes),
       max_pending_load_count_(std::clamp<size_t>(capacity_bytes / (32 * kibibyte), 256, 4096)),
       on_loaded_(std::move(on_loaded)),
-      table_(capacity_bytes),
+      heap_(capacity_bytes),
+      table_(heap_, capacity_bytes),
       eviction_policy_(table_, dirty_tracker_, capacity_bytes),
       loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
               [this](const LoadBatch& batch) { install_values(batch); }),
@@ -75,7 +76,7 @@ void Cache::put(std::string_view key, std::string_view value) {
   const uint64_t hash = hash_key(key);
   CacheSlot* slot = table_.find_slot(key, hash);
   if (slot == nullptr) {
-    slot = &table_.insert_entry(hash, allocate_cache_entry(key, 0, generation_));
+    slot = &table_.insert_entry(hash, heap_.allocate_entry(key, 0, generation_));
     ++allocation_count_;
   } else if (slot->is_loading) {
     slot->is_loading = false;
@@ -117,7 +118,7 @@ void Cache::start_load(std::string_view key, uint64_t hash, CacheSlot* stale_slo
   if (statistics_.pending_load_count >= max_pending_load_count_) return;
   ++statistics_.pending_load_count;
   ++statistics_.load_count;
-  CacheEntryPointer placeholder = allocate_cache_entry(key, 0, generation_);
+  CacheEntryPointer placeholder = heap_.allocate_entry(key, 0, generation_);
   placeholder->sequence = loader_.add_key(key);
   if (stale_slot != nullptr) table_.erase_entry(table_.get_partition_index(hash), *stale_slot);
   table_.insert_entry(hash, std::move(placeholder)).is_loading = true;
@@ -132,7 +133,7 @@ void Cache::install_values(const LoadBatch& batch) {
     CacheSlot* slot = table_.find_slot(key, hash);
     // A write supersedes a load, even if the key has since been evicted and is loading again.
     if (slot == nullptr || !slot->is_loading || slot->get_entry().sequence != batch.id) continue;
-    CacheEntryPointer entry = allocate_cache_entry(key, value.size(), slot->get_entry().generation);
+    CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), slot->get_entry().generation);
     store_bytes(entry->get_mutable_value().data(), value);
     table_.replace_entry(*slot, std::move(entry));
     slot->is_loading = false;
@@ -151,6 +152,7 @@ std::span<char> Cache::resize_value(CacheSlot& slot, size_t size_bytes, std::str
   };
   statistics_.net_written_bytes += get_stored_size(size_bytes) - get_stored_size(entry.value_size);
 
+  EvictionPolicy::record_write(slot);
   const bool is_clean = dirty_tracker_.is_clean(entry);
   if ((is_clean || dirty_tracker_.is_dirty(entry)) &&
       CacheEntry::get_allocation_size(entry.key_size, size_bytes) == entry.get_allocation_size()) {
@@ -162,7 +164,7 @@ std::span<char> Cache::resize_value(CacheSlot& slot, size_t size_bytes, std::str
     if (!is_clean) return entry.get_mutable_value();
     dirty_tracker_.mark_dirty(entry);
   } else {
-    CacheEntryPointer copy = allocate_cache_entry(entry.get_key(), size_bytes, generation_);
+    CacheEntryPointer copy = heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
     store_bytes(copy->get_mutable_value().data(), prefix);
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
     dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry());
@@ -177,12 +179,15 @@ void Cache::update_memory_statistics() {
   statistics_.checkpoint_bytes = dirty_tracker_.get_frozen_bytes();
   statistics_.used_bytes = table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
                            statistics_.dirty_bytes + statistics_.checkpoint_bytes +
-                           dirty_tracker_.get_garbage_bytes() + eviction_policy_.get_used_bytes();
+                           dirty_tracker_.get_garbage_bytes() + eviction_policy_.get_used_bytes() +
+                           heap_.get_unused_bytes();
   if (get_excess_bytes() > 0) request_maintenance();
 }
 
 size_t Cache::get_excess_bytes() const {
-  const size_t needed_bytes = statistics_.used_bytes - dirty_tracker_.get_garbage_bytes();
+  // Maintenance removes garbage and fragmentation without evicting anything.
+  const size_t needed_bytes = statistics_.used_bytes - dirty_tracker_.get_garbage_bytes() -
+                              heap_.get_unused_bytes() + heap_.get_expected_unused_bytes();
   if (needed_bytes <= capacity_bytes_) return 0;
   // When dirty values fill the cache, a sweep for the last clean ones would only waste time.
   const size_t clean_bytes = table_.get_entry_bytes() - dirty_tracker_.get_pinned_entry_bytes();
@@ -192,6 +197,7 @@ size_t Cache::get_excess_bytes() const {
 
 void Cache::request_maintenance() {
   if (std::exchange(is_maintenance_deferred_, true)) return;
+  allocation_count_ = 0;
   // In this phase, the operations that `on_loaded_` woke have been retried.
   reactor_.defer(Phase::Flush, [this] {
     run_maintenance();
@@ -207,16 +213,37 @@ void Cache::run_maintenance() {
     eviction_policy_.advance_round();
   }
 
-  const size_t max_entry_count =
-      base_maintenance_entry_count + (4 * std::exchange(allocation_count_, 0));
+  const size_t max_entry_count = base_maintenance_entry_count + (2 * allocation_count_);
   const bool has_garbage = dirty_tracker_.free_garbage(max_entry_count);
   update_memory_statistics();
   const bool has_progressed = eviction_policy_.evict_entries(get_excess_bytes(), max_entry_count);
+  const bool is_fragmented = compact_heap(max_entry_count);
   update_memory_statistics();
   const bool can_evict = get_excess_bytes() > 0 && (has_progressed || !has_pending_loads);
-  if ((has_garbage || can_evict) && !maintenance_timer_->is_scheduled()) {
+  if ((has_garbage || can_evict || is_fragmented) && !maintenance_timer_->is_scheduled()) {
     maintenance_timer_->schedule_after(maintenance_interval);
   }
+}
+
+bool Cache::compact_heap(size_t max_entry_count) {
+  for (size_t entry_count = 0; entry_count < max_entry_count;) {
+    const std::vector<const CacheEntry*> cells = heap_.begin_evacuation();
+    if (cells.empty()) return false;
+    entry_count += cells.size();
+    for (const CacheEntry* cell : cells) table_.prefetch_slot(hash_key(cell->get_key()));
+    for (const CacheEntry* cell : cells) {
+      CacheSlot* slot = table_.find_slot(cell->get_key(), hash_key(cell->get_key()));
+      if (slot == nullptr || &slot->get_entry() != cell) continue;
+      CacheEntryPointer copy =
+          heap_.allocate_entry(cell->get_key(), cell->value_size, cell->generation);
+      copy->sequence = cell->sequence;
+      store_bytes(copy->get_mutable_value().data(), cell->get_value());
+      CacheEntryPointer previous_entry = table_.replace_entry(*slot, std::move(copy));
+      if (!slot->is_loading)
+        dirty_tracker_.move_entry(std::move(previous_entry), slot->get_entry());
+    }
+  }
+  return true;
 }
 
 }  // namespace hivegraph::storage

@@ -86,6 +86,8 @@ class Cache {
   size_t get_excess_bytes() const;
   void request_maintenance();
   void run_maintenance();
+  // Moves about `max_entry_count` entries. Returns true if there may be more to move.
+  bool compact_heap(size_t max_entry_count);
 
   Reactor& reactor_;
   size_t capacity_bytes_;
@@ -94,6 +96,7 @@ class Cache {
   CacheGeneration generation_ = 0;
   CacheStatistics statistics_;
 
+  EntryHeap heap_;
   CacheTable table_;
   DirtyTracker dirty_tracker_;
   EvictionPolicy eviction_policy_;
@@ -101,9 +104,8 @@ class Cache {
 
   std::unique_ptr<Timer> maintenance_timer_;
   bool is_maintenance_deferred_ = false;
-  // Both count from the last maintenance.
-  bool has_installed_values_ = false;
-  size_t allocation_count_ = 0;
+  bool has_installed_values_ = false;  // Since the last maintenance.
+  size_t allocation_count_ = 0;        // Since maintenance was requested.
 };
 
 }  // namespace hivegraph::storage

@@ -159,6 +159,30 @@ TEST_F(CacheTest, CountsNetGrowthOfKeysAndValues) {
   EXPECT_EQ(get_statistics().net_written_bytes, 0);
 }
 
+TEST_F(CacheTest, CompactsMemoryWhileValuesGrowDuringCheckpoints) {
+  constexpr size_t key_count = 3000;
+  constexpr size_t capacity_bytes = 2 * EntryHeap::min_slab_capacity_bytes;
+  create_cache(capacity_bytes);
+  Rows model;
+  for (size_t value_size = 400; value_size < 8000; value_size += value_size / 8) {
+    const DirtySet& dirty_set = cache_->begin_checkpoint();
+    const Rows checkpoint_model = model;
+    while (get_statistics().dirty_bytes < mebibyte) {
+      const std::string key = make_key(simulation_.draw_below(key_count));
+      ASSERT_EQ(load_value(key), model[key]);
+      cache_->put(key, model[key] = key + std::string(value_size, 'v'));
+      simulation_.run_for(100us);
+      ASSERT_LT(get_statistics().used_bytes, capacity_bytes * 5 / 4) << "value_size " << value_size;
+    }
+    commit_checkpoint(dirty_set);
+    ASSERT_TRUE(scan_engine() == checkpoint_model) << "value_size " << value_size;
+  }
+  for (const auto& [key, value] : model) cache_->put(key, "small");
+  commit_checkpoint(cache_->begin_checkpoint());
+  simulation_.run_for(1s);
+  EXPECT_LT(get_statistics().used_bytes, mebibyte);
+}
+
 TEST_F(CacheTest, StopsNodeWhenLoadFails) {
   create_cache(mebibyte);
   ASSERT_TRUE(machine_.disk.corrupt_file("engine"));

@@ -4,6 +4,7 @@
 #include <xxhash.h>
 
 #include <array>
+#include <ctime>
 #include <filesystem>
 
 #include "base/bytes.h"
@@ -26,6 +27,16 @@ class BenchmarkKey {
 
 // Between 100 and 400 bytes.
 inline size_t get_value_size(uint64_t index) { return 100 + (index * 7919 % 301); }
+
+inline double get_cpu_us(clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return (time.tv_sec * 1e6) + (time.tv_nsec / 1e3);
+}
+
+inline double get_other_threads_cpu_us() {
+  return get_cpu_us(CLOCK_PROCESS_CPUTIME_ID) - get_cpu_us();
+}
 
 inline void check_ok(const absl::Status& status) {
   HIVEGRAPH_CHECK(status.ok(), "{}", status.ToString());

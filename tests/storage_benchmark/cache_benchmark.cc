@@ -103,27 +103,26 @@ void grow_with_eviction(benchmark::State& state) {
   std::minstd_rand random;
   std::vector<uint8_t> link_counts(key_count);
   const std::string links(14 * UINT8_MAX, 'l');
-  std::vector<Duration> maintenance_durations;
+  std::vector<double> maintenance_us;
   while (state.KeepRunningBatch(256)) {
     for (int count = 0; count < 256; ++count) {
       const size_t index = random() % key_count;
       cache.put(BenchmarkKey(index).view(), {links.data(), size_t{14} * ++link_counts[index]});
     }
-    const auto start_time = std::chrono::steady_clock::now();
+    const double start_us = get_cpu_us();
     if (cache.get_statistics().dirty_bytes > fixture.capacity_bytes / 4) {
       if (cache.get_statistics().checkpoint_bytes > 0) cache.finish_checkpoint();
       cache.begin_checkpoint();
     }
     fixture.simulation.run_for(100us);
-    maintenance_durations.push_back(std::chrono::steady_clock::now() - start_time);
+    maintenance_us.push_back(get_cpu_us() - start_us);
   }
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   state.counters["resident_mib"] = usage.ru_maxrss / 1024.0;
-  std::ranges::sort(maintenance_durations);
-  state.counters["maintenance_p999_us"] =
-      maintenance_durations[maintenance_durations.size() * 999 / 1000] / 1us;
-  state.counters["maintenance_max_us"] = maintenance_durations.back() / 1us;
+  std::ranges::sort(maintenance_us);
+  state.counters["maintenance_p999_us"] = maintenance_us[maintenance_us.size() * 999 / 1000];
+  state.counters["maintenance_max_us"] = maintenance_us.back();
 }
 BENCHMARK(grow_with_eviction)->Iterations(12 * key_count);
 

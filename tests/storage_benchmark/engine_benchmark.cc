@@ -2,7 +2,6 @@
 #include <benchmark/benchmark.h>
 
 #include <cstdlib>
-#include <ctime>
 #include <random>
 #include <thread>
 
@@ -16,12 +15,6 @@ constexpr size_t key_count = 3'000'000;
 constexpr size_t keys_per_batch = 200'000;
 constexpr size_t reads_per_batch = 8000;
 constexpr Duration batch_interval = 400ms;
-
-double get_cpu_us(clockid_t clock = CLOCK_THREAD_CPUTIME_ID) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return (time.tv_sec * 1e6) + (time.tv_nsec / 1e3);
-}
 
 // Writes one in every `mean_gap` keys.
 void commit_batch(Engine& engine, std::span<const BenchmarkKey> keys, size_t mean_gap,
@@ -74,8 +67,7 @@ void commit_checkpoints(benchmark::State& state) {
   }
   const EngineStatistics statistics = engine->get_statistics();
   state.counters["write_us"] = write_us / state.iterations();
-  state.counters["compaction_us"] =
-      (get_cpu_us(CLOCK_PROCESS_CPUTIME_ID) - get_cpu_us()) / state.iterations();
+  state.counters["compaction_us"] = get_other_threads_cpu_us() / state.iterations();
   state.counters["read_us"] = read_us / state.iterations() * keys_per_batch / reads_per_batch;
   state.counters["rewrite_ratio"] =
       static_cast<double>(statistics.compacted_bytes) / statistics.committed_bytes;

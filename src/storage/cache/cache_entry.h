@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
-#include <memory>
 #include <span>
 #include <string_view>
 
@@ -46,14 +45,5 @@ struct CacheEntry {
     }
   }
 };
-
-struct CacheEntryDeleter {
-  void operator()(CacheEntry* entry) const;
-};
-using CacheEntryPointer = std::unique_ptr<CacheEntry, CacheEntryDeleter>;
-
-// The value is uninitialized.
-CacheEntryPointer allocate_cache_entry(std::string_view key, size_t value_size,
-                                       CacheGeneration generation);
 
 }  // namespace hivegraph::storage

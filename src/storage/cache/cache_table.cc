@@ -17,8 +17,9 @@ static_assert(sizeof(CacheSlot) == 12 && sizeof(CacheEntry) == 16);
 
 }  // namespace
 
-CacheTable::CacheTable(size_t capacity_bytes)
-    : partitions_(std::bit_ceil(
+CacheTable::CacheTable(EntryHeap& heap, size_t capacity_bytes)
+    : heap_(heap),
+      partitions_(std::bit_ceil(
           std::max(min_partition_count, capacity_bytes / capacity_bytes_per_partition))),
       partition_mask_(partitions_.size() - 1) {
   for (Partition& partition : partitions_) resize_partition(partition);
@@ -97,7 +98,7 @@ void CacheTable::attach_entry(CacheSlot& slot, CacheEntryPointer entry) {
 }
 
 CacheEntryPointer CacheTable::detach_entry(CacheSlot& slot) {
-  CacheEntryPointer entry(&slot.get_entry());
+  CacheEntryPointer entry(&slot.get_entry(), {&heap_});
   entry_bytes_ -= entry->get_allocation_size();
   slot.address = 0;
   return entry;

@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "storage/cache/cache_entry.h"
+#include "storage/cache/entry_heap.h"
 
 namespace hivegraph::storage {
 
@@ -29,7 +29,7 @@ struct [[gnu::packed]] alignas(4) CacheSlot {
 // invalidates all pointers to slots.
 class CacheTable {
  public:
-  explicit CacheTable(size_t capacity_bytes);
+  CacheTable(EntryHeap& heap, size_t capacity_bytes);
   CacheTable(const CacheTable&) = delete;
   ~CacheTable();
 
@@ -94,6 +94,7 @@ class CacheTable {
   void attach_entry(CacheSlot& slot, CacheEntryPointer entry);
   CacheEntryPointer detach_entry(CacheSlot& slot);
 
+  EntryHeap& heap_;
   std::vector<Partition> partitions_;
   size_t partition_mask_;
   size_t entry_bytes_ = 0;

@@ -82,9 +82,19 @@ void DirtyTracker::replace_entry(CacheEntryPointer previous_entry, CacheEntry& e
     return;
   }
   mark_dirty(entry);
+  if (!is_clean(*previous_entry)) retain_frozen_entry(std::move(previous_entry));
+}
+
+void DirtyTracker::move_entry(CacheEntryPointer previous_entry, CacheEntry& entry) {
   if (is_clean(*previous_entry)) return;
-  replaced_frozen_bytes_ += previous_entry->get_allocation_size();
-  replaced_entries_.push_back(std::move(previous_entry));
+  if (is_dirty(*previous_entry)) return replace_entry(std::move(previous_entry), entry);
+  frozen_.entry_bytes_ += entry.get_allocation_size();
+  retain_frozen_entry(std::move(previous_entry));
+}
+
+void DirtyTracker::retain_frozen_entry(CacheEntryPointer entry) {
+  replaced_frozen_bytes_ += entry->get_allocation_size();
+  replaced_entries_.push_back(std::move(entry));
 }
 
 void DirtyTracker::add_ordered_key(std::string_view key) {

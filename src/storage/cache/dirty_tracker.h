@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "storage/cache/cache_entry.h"
+#include "storage/cache/entry_heap.h"
 #include "storage/engine.h"
 
 namespace hivegraph::storage {
@@ -39,6 +39,8 @@ class DirtyTracker {
   void mark_dirty(CacheEntry& entry);
   // Makes `entry` dirty, and frees its predecessor as soon as no checkpoint needs it.
   void replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry);
+  // Like replace_entry(), but `entry` is a copy that keeps the state of its predecessor.
+  void move_entry(CacheEntryPointer previous_entry, CacheEntry& entry);
 
   void add_ordered_key(std::string_view key);
   // Returns the first `limit` ordered keys of `range`, dirty or frozen.
@@ -59,6 +61,8 @@ class DirtyTracker {
   }
 
  private:
+  void retain_frozen_entry(CacheEntryPointer entry);
+
   uint64_t first_frozen_sequence_ = 1;
   uint64_t first_dirty_sequence_ = 1;
   bool is_checkpoint_running_ = false;

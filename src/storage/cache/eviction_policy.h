@@ -22,6 +22,8 @@ class EvictionPolicy {
     slot.access_round = round_;
   }
   void record_load(CacheSlot& slot, uint64_t hash);
+  // The probation queue counts sizes as loaded, so it must not hold a value that has grown.
+  static void record_write(CacheSlot& slot) { slot.is_probationary = false; }
 
   // A value is not evicted in the round of its last access, nor in the next few.
   void advance_round() { ++round_; }

@@ -15,6 +15,7 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr size_t memory_bytes_per_open_file = 128 * kibibyte;
+constexpr size_t min_pinning_memory_bytes = 48 * mebibyte;
 
 class WarningLogger final : public rocksdb::Logger {
  public:
@@ -40,6 +41,11 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t memory_bytes) {
   options.cache_index_and_filter_blocks = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;
+  if (memory_bytes >= min_pinning_memory_bytes) {
+    // Both shorten the filter probe that a read makes in every run.
+    options.pin_l0_filter_and_index_blocks_in_cache = true;
+    options.metadata_block_size = 16 * kibibyte;
+  }
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.optimize_filters_for_memory = true;
   options.block_size = 8 * kibibyte;
@@ -94,6 +100,7 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = 256 * kibibyte;
 
+  options.write_buffer_size = 128 * mebibyte;  // Only limits the size of files with pinned blocks.
   options.compression = rocksdb::kNoCompression;
   options.optimize_filters_for_hits = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes)));

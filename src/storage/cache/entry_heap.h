@@ -1,0 +1,88 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/functional/function_ref.h>
+
+#include <array>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/types.h"
+#include "storage/cache/cache_entry.h"
+
+namespace hivegraph::storage {
+
+class EntryHeap;
+
+struct CacheEntryDeleter {
+  EntryHeap* heap = nullptr;
+
+  void operator()(CacheEntry* entry) const;
+};
+using CacheEntryPointer = std::unique_ptr<CacheEntry, CacheEntryDeleter>;
+
+// A compacting slab allocator in huge pages. As values grow, they leave the smaller size classes
+// sparse, which a general allocator cannot repair because it cannot move objects. Large entries,
+// and those that exceed the capacity, come from the general allocator.
+class EntryHeap {
+ public:
+  // A smaller heap has no slabs, because one for each size class would waste too much of it.
+  static constexpr size_t min_slab_capacity_bytes = 4 * mebibyte;
+
+  explicit EntryHeap(size_t capacity_bytes);
+  EntryHeap(const EntryHeap&) = delete;
+  ~EntryHeap();
+
+  // The value is uninitialized.
+  CacheEntryPointer allocate_entry(std::string_view key, size_t value_size,
+                                   CacheGeneration generation);
+  void free_entry(CacheEntry* entry);
+
+  // If too much memory is unused, stops allocating from one slab and returns its cells, including
+  // free ones, which have empty keys. The caller must replace the entries with copies.
+  std::vector<const CacheEntry*> begin_evacuation();
+
+  // Resident memory that holds no entry, and the amount of it that evacuation aims for.
+  size_t get_unused_bytes() const { return (slabs_.size() * slab_size_bytes) - allocated_bytes_; }
+  size_t get_expected_unused_bytes() const { return region_.size() / 16; }
+
+ private:
+  static constexpr size_t slab_size_bytes = 32 * kibibyte;
+  static constexpr size_t max_cell_size_bytes = 4 * kibibyte;
+
+  struct Slab {
+    CacheEntry* first_free_cell = nullptr;  // Linked through CacheEntry::sequence.
+    uint16_t cell_size_bytes = 0;
+    uint16_t initialized_bytes = 0;
+    uint16_t free_bytes = 0;
+    bool is_closed = false;  // Free, or being evacuated.
+  };
+
+  struct SizeClass {
+    absl::btree_set<uint32_t> open_slab_indexes;  // Of the slabs with a free cell.
+    size_t free_bytes = 0;
+  };
+
+  SizeClass& get_size_class(size_t cell_size_bytes) {
+    return size_classes_[(cell_size_bytes / sizeof(CacheEntry)) - 1];
+  }
+
+  // Returns null if no slab can hold the cell.
+  void* allocate_cell(size_t size_bytes);
+  bool open_slab(size_t cell_size_bytes);
+  void close_slab(uint32_t slab_index);
+  void release_slab(uint32_t slab_index);
+  std::optional<uint32_t> choose_slab_to_evacuate() const;
+
+  std::span<char> mapping_;
+  std::span<char> region_;   // The part of the mapping that is aligned to huge pages.
+  std::vector<Slab> slabs_;  // Ends with a slab that is in use.
+  absl::btree_set<uint32_t> free_slab_indexes_;
+  std::array<SizeClass, max_cell_size_bytes / sizeof(CacheEntry)> size_classes_;
+  size_t allocated_bytes_ = 0;
+  size_t evacuating_slab_count_ = 0;
+  size_t resident_bytes_ = 0;
+};
+
+}  // namespace hivegraph::storage
