@@ -55,6 +55,8 @@ class Server {
                                                         graph::get_spread_group};
     node.store.cache_size_bytes = budget_.cache_bytes;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
+    // Exceeding it resets the connection, so it must hold the largest message.
+    node.max_send_queue_size_bytes = std::max(budget_.transport_bytes, rpc::max_message_size_bytes);
     // A restart holds the log since the last checkpoint in memory.
     node.store.checkpoint_log_size_bytes =
         std::min(node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2);
@@ -80,6 +82,7 @@ class Server {
         .max_connection_count = budget_.max_connection_count / options_.reactor_count,
         .slow_request_threshold = options_.slow_request_threshold};
     frontends_.emplace_back(reactor, get_command_table(), connection_counters_, options);
+    monitor_->add_reactor(services_.back(), frontends_.back());
   }
 
   absl::Status start_listeners() {

@@ -61,11 +61,18 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
     }
   }
   const storage::EngineStatistics& engine = sample.engine;
+  const rpc::TransportStatistics& transport = sample.transport;
   const std::initializer_list<Metric> node_metrics = {
       {"serving", sample.is_serving, "1 while the node serves."},
       {"memory_limit_bytes", sample.memory_limit_bytes, "The limit set by --memory-mib."},
       {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},
+      {"connected_peers", transport.connected_peer_count, "Nodes with an open connection."},
+      {"peer_failures_total", transport.peer_down_count, "Times that a peer became unreachable."},
+      {"peer_sent_messages_total", transport.sent_message_count, "Messages sent to peers."},
+      {"peer_sent_batches_total", transport.sent_batch_count, "Batches that carried them."},
+      {"peer_sent_bytes_total", transport.sent_size_bytes, "Bytes sent to peers."},
+      {"peer_received_bytes_total", transport.received_size_bytes, "Bytes received from peers."},
       {"engine_disk_bytes", engine.disk_size_bytes, "Size of the storage engine's files."},
       {"engine_memory_bytes", engine.memory_bytes, "Memory of the storage engine."},
       {"engine_sorted_runs", engine.sorted_run_count, "Sorted runs that a load may consult."},

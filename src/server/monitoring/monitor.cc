@@ -97,7 +97,8 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .is_serving = services.node.is_serving(),
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
-                    .engine = engine_.get_statistics()};
+                    .engine = engine_.get_statistics(),
+                    .transport = services.node.get_transport_statistics()};
   for (const auto& [reactor_services, frontend] : reactors_) {
     Reactor& reactor = reactor_services->reactor;
     co_await await_callback([&reactor](auto resume) { reactor.post(std::move(resume)); });

@@ -30,6 +30,7 @@ struct NodeSample {
   size_t memory_limit_bytes = 0;
   ProcessUsage process;
   storage::EngineStatistics engine;
+  rpc::TransportStatistics transport;
   std::vector<ReactorSample> reactors;
 };
 
