@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <bitset>
+#include <ranges>
+#include <set>
 #include <string>
 #include <tuple>
 
@@ -15,44 +17,21 @@ bool is_write(const Operation& operation) {
   return operation.new_value || operation.new_properties;
 }
 
-// Sweeps over time and keeps every state that some order of the operations so far produces.
-class Search {
- public:
-  void start_operation(const Operation& operation) {
-    const size_t slot = find_slot(nullptr);
-    if (slot == slots_.size()) slots_.emplace_back();
-    slots_[slot] = &operation;
-    reads_.set(slot, !is_write(operation));
-    optional_writes_.set(slot, is_write(operation) && operation.is_optional);
-  }
+struct State {
+  uint64_t value = absent_value;
+  uint64_t properties = 0;
+  SlotSet applied;  // Among the operations in progress.
+};
 
-  // Returns false if no order includes `operation` by now.
-  bool finish_operation(const Operation& operation) {
-    const size_t slot = find_slot(&operation);
-    std::vector<State> survivors;
-    for (State state : expand_states(slot)) {
-      if (!state.applied[slot] && !operation.is_optional) continue;
-      state.applied.reset(slot);
-      insert_state(survivors, state);
-    }
-    slots_[slot] = nullptr;
-    states_ = std::move(survivors);
-    return !states_.empty();
-  }
-
- private:
-  struct State {
-    uint64_t value = absent_value;
-    uint64_t properties = 0;
-    SlotSet applied;  // Among the operations in progress.
-  };
-
-  size_t find_slot(const Operation* operation) const {
-    return std::ranges::find(slots_, operation) - slots_.begin();
-  }
+// The operations that are in progress when one of them ends.
+struct Step {
+  size_t ending_slot = 0;
+  std::vector<const Operation*> slots;  // Null marks a free slot.
+  SlotSet reads;
+  SlotSet optional_writes;
 
   bool can_apply(const State& state, size_t slot) const {
-    const Operation* operation = slots_[slot];
+    const Operation* operation = slots[slot];
     if (operation == nullptr || state.applied[slot]) return false;
     const auto [min_value, max_value, is_negated] = operation->condition;
     return (min_value <= state.value && state.value <= max_value) != is_negated &&
@@ -60,47 +39,105 @@ class Search {
   }
 
   // A state with more reads and fewer optional writes applied allows every future of the other.
-  // Discarding the other keeps the search from growing exponentially with unacknowledged writes.
   bool subsumes_state(const State& state, const State& other) const {
     return state.value == other.value && state.properties == other.properties &&
-           (state.applied & ~other.applied & ~reads_).none() &&
-           (other.applied & ~state.applied & ~optional_writes_).none();
+           (state.applied & ~other.applied & ~reads).none() &&
+           (other.applied & ~state.applied & ~optional_writes).none();
   }
-
-  bool insert_state(std::vector<State>& states, const State& state) const {
-    if (std::ranges::any_of(states, [&](const State& old) { return subsumes_state(old, state); })) {
-      return false;
-    }
-    std::erase_if(states, [&](const State& old) { return subsumes_state(state, old); });
-    states.push_back(state);
-    return true;
-  }
-
-  std::vector<State> expand_states(size_t finished_slot) {
-    std::vector<State> states;
-    std::vector<State> queue = std::exchange(states_, {});
-    for (size_t index = 0; index < queue.size(); ++index) {
-      State state = queue[index];
-      for (size_t slot = 0; slot < slots_.size(); ++slot) {
-        if (reads_[slot] && can_apply(state, slot)) state.applied.set(slot);
-      }
-      // Writes that can follow the finished operation are tried when a later one finishes.
-      if (!insert_state(states, state) || state.applied[finished_slot]) continue;
-      for (size_t slot = 0; slot < slots_.size(); ++slot) {
-        if (!can_apply(state, slot)) continue;
-        queue.push_back({slots_[slot]->new_value.value_or(state.value),
-                         slots_[slot]->new_properties.value_or(state.properties),
-                         SlotSet(state.applied).set(slot)});
-      }
-    }
-    return states;
-  }
-
-  std::vector<const Operation*> slots_;  // The operations in progress; null marks a free slot.
-  SlotSet reads_;
-  SlotSet optional_writes_;
-  std::vector<State> states_ = std::vector<State>(1);
 };
+
+std::vector<Step> list_steps(const std::vector<Operation>& operations) {
+  std::vector<std::tuple<Duration, bool /*is_end*/, const Operation*>> events;
+  for (const Operation& operation : operations) {
+    events.emplace_back(operation.start_time, false, &operation);
+    events.emplace_back(operation.end_time, true, &operation);
+  }
+  std::ranges::sort(events);
+  std::vector<Step> steps;
+  Step step;
+  for (const auto& [time, is_end, operation] : events) {
+    const size_t slot =
+        std::ranges::find(step.slots, is_end ? operation : nullptr) - step.slots.begin();
+    if (is_end) steps.emplace_back(step).ending_slot = slot;
+    if (slot == step.slots.size()) step.slots.emplace_back();
+    step.slots[slot] = is_end ? nullptr : operation;
+    step.reads.set(slot, !is_write(*operation));
+    step.optional_writes.set(slot, is_write(*operation) && operation->is_optional);
+  }
+  return steps;
+}
+
+// Properties that no read returned are interchangeable, and an optional update to them is useless.
+std::vector<Operation> merge_unread_properties(std::vector<Operation> operations) {
+  constexpr uint64_t unread_properties = std::numeric_limits<uint64_t>::max();
+  std::set<std::optional<uint64_t>> read_properties = {std::nullopt};
+  for (const Operation& operation : operations)
+    read_properties.insert(operation.expected_properties);
+  for (Operation& operation : operations) {
+    if (!read_properties.contains(operation.new_properties))
+      operation.new_properties = unread_properties;
+  }
+  std::erase_if(operations, [&](const Operation& operation) {
+    return operation.is_optional && !operation.new_value &&
+           operation.new_properties.value_or(unread_properties) == unread_properties;
+  });
+  return operations;
+}
+
+// Returns the slots of the writes that can come next, the most probable first. Of writes with equal
+// effects, it is enough to try the one that ends first.
+std::vector<size_t> list_next_writes(const Step& step, const State& state) {
+  std::vector<size_t> slots;
+  for (size_t slot = 0; slot < step.slots.size(); ++slot) {
+    if (step.can_apply(state, slot)) slots.push_back(slot);
+  }
+  std::ranges::sort(slots, {}, [&](size_t slot) {
+    return std::pair(step.slots[slot]->is_optional, step.slots[slot]->end_time);
+  });
+  const auto get_effect = [&](size_t slot) {
+    const Operation& write = *step.slots[slot];
+    return std::tie(write.condition, write.new_value, write.new_properties, write.is_optional);
+  };
+  std::vector<size_t> distinct_slots;
+  for (const size_t slot : slots) {
+    if (std::ranges::count(distinct_slots, get_effect(slot), get_effect) == 0)
+      distinct_slots.push_back(slot);
+  }
+  return distinct_slots;
+}
+
+// A depth-first search for an order of the operations. It applies a read as early and a write as
+// late as possible. Returns the index of the first step that no order passes.
+size_t search_order(const std::vector<Step>& steps) {
+  std::vector<std::vector<State>> visited_states(steps.size());
+  std::vector<std::pair<size_t, State>> stack(1);
+  size_t passed_count = 0;
+  while (!stack.empty() && passed_count < steps.size()) {
+    auto [index, state] = stack.back();
+    stack.pop_back();
+    const Step& step = steps[index];
+    for (size_t slot = 0; slot < step.slots.size(); ++slot) {
+      if (step.reads[slot] && step.can_apply(state, slot)) state.applied.set(slot);
+    }
+    const auto is_better = [&](const State& other) { return step.subsumes_state(other, state); };
+    if (std::ranges::any_of(visited_states[index], is_better)) continue;
+    visited_states[index].push_back(state);
+
+    if (!state.applied[step.ending_slot]) {
+      for (const size_t slot : list_next_writes(step, state) | std::views::reverse) {
+        const Operation& write = *step.slots[slot];
+        stack.emplace_back(index, State{write.new_value.value_or(state.value),
+                                        write.new_properties.value_or(state.properties),
+                                        SlotSet(state.applied).set(slot)});
+      }
+      if (!step.optional_writes[step.ending_slot]) continue;
+    }
+    state.applied.reset(step.ending_slot);
+    stack.emplace_back(index + 1, state);
+    passed_count = std::max(passed_count, index + 1);
+  }
+  return passed_count;
+}
 
 std::string format_operation(const Operation& operation) {
   const auto format_field = [](std::string_view name, std::optional<uint64_t> value) {
@@ -135,21 +172,11 @@ absl::Status describe_violation(std::vector<Operation> operations, const Operati
 }  // namespace
 
 absl::Status History::check_linearizability() const {
-  std::vector<std::tuple<Duration, bool /*is_end*/, const Operation*>> events;
-  for (const Operation& operation : operations_) {
-    events.emplace_back(operation.start_time, false, &operation);
-    events.emplace_back(operation.end_time, true, &operation);
-  }
-  std::ranges::sort(events);
-  Search search;
-  for (const auto& [time, is_end, operation] : events) {
-    if (!is_end) {
-      search.start_operation(*operation);
-    } else if (!search.finish_operation(*operation)) {
-      return describe_violation(operations_, *operation);
-    }
-  }
-  return absl::OkStatus();
+  const std::vector<Operation> operations = merge_unread_properties(operations_);
+  const std::vector<Step> steps = list_steps(operations);
+  const size_t index = search_order(steps);
+  if (index == steps.size()) return absl::OkStatus();
+  return describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]);
 }
 
 }  // namespace hivegraph::simulation

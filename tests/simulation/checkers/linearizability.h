@@ -22,6 +22,8 @@ struct Condition {
   uint64_t min_value = 0;
   uint64_t max_value = std::numeric_limits<uint64_t>::max();
   bool is_negated = false;
+
+  bool operator==(const Condition&) const = default;
 };
 
 constexpr Condition expect_value(uint64_t value, bool is_equal = true) {

@@ -34,8 +34,9 @@ void check_page_shape(const TrackedList& list, const ScanOptions& options, const
       "list {}: a page has {} links for limit {}", format_list(list.id), link_count,
       options.page_limit);
   const LinkRange cursor = page.remaining_range.value_or(remaining_range);
-  HIVEGRAPH_CHECK(cursor.newest <= remaining_range.newest && cursor.oldest == remaining_range.oldest,
-                  "list {}: the cursor repeats a link or changes the scan's bound", format_list(list.id));
+  HIVEGRAPH_CHECK(
+      cursor.newest <= remaining_range.newest && cursor.oldest == remaining_range.oldest,
+      "list {}: the cursor repeats a link or changes the scan's bound", format_list(list.id));
 }
 
 void record_page(const TrackedList& list, const ScanOptions& options,
@@ -51,7 +52,8 @@ void record_page(const TrackedList& list, const ScanOptions& options,
     }
   }
   const graph::Link newest = options.range.newest;
-  const graph::Link oldest = page.remaining_range ? get_successor(page.remaining_range->newest) : options.range.oldest;
+  const graph::Link oldest =
+      page.remaining_range ? get_successor(page.remaining_range->newest) : options.range.oldest;
   for (const auto& [neighbor, edge] : list.edges) {
     if (std::ranges::find(page.links, neighbor, &graph::Link::neighbor) != page.links.end())
       continue;
