@@ -11,6 +11,7 @@ namespace hivegraph::simulation {
 namespace {
 
 constexpr size_t max_concurrent_operation_count = 256;
+constexpr size_t max_state_count = 20000;  // For each step.
 using SlotSet = std::bitset<max_concurrent_operation_count>;
 
 bool is_write(const Operation& operation) {
@@ -106,9 +107,14 @@ std::vector<size_t> list_next_writes(const Step& step, const State& state) {
   return distinct_slots;
 }
 
+struct SearchResult {
+  size_t passed_step_count = 0;
+  bool is_conclusive = false;
+};
+
 // A depth-first search for an order of the operations. It applies a read as early and a write as
-// late as possible. Returns the index of the first step that no order passes.
-size_t search_order(const std::vector<Step>& steps) {
+// late as possible.
+SearchResult search_order(const std::vector<Step>& steps) {
   std::vector<std::vector<State>> visited_states(steps.size());
   std::vector<std::pair<size_t, State>> stack(1);
   size_t passed_count = 0;
@@ -122,6 +128,7 @@ size_t search_order(const std::vector<Step>& steps) {
     const auto is_better = [&](const State& other) { return step.subsumes_state(other, state); };
     if (std::ranges::any_of(visited_states[index], is_better)) continue;
     visited_states[index].push_back(state);
+    if (visited_states[index].size() > max_state_count) return {passed_count, false};
 
     if (!state.applied[step.ending_slot]) {
       for (const size_t slot : list_next_writes(step, state) | std::views::reverse) {
@@ -136,7 +143,7 @@ size_t search_order(const std::vector<Step>& steps) {
     stack.emplace_back(index + 1, state);
     passed_count = std::max(passed_count, index + 1);
   }
-  return passed_count;
+  return {passed_count, true};
 }
 
 std::string format_operation(const Operation& operation) {
@@ -153,7 +160,7 @@ std::string format_operation(const Operation& operation) {
                      format_field("new properties", operation.new_properties));
 }
 
-absl::Status describe_violation(std::vector<Operation> operations, const Operation& violation) {
+std::string describe_violation(std::vector<Operation> operations, const Operation& violation) {
   constexpr size_t listed_count = 8;  // Of reads, and of writes.
   std::ranges::sort(operations, std::greater(), &Operation::start_time);
   std::string context;
@@ -165,8 +172,7 @@ absl::Status describe_violation(std::vector<Operation> operations, const Operati
       context.insert(0, "\n  " + format_operation(operation));
     }
   }
-  return absl::InternalError(
-      fmt::format("no order explains {}, after:{}", format_operation(violation), context));
+  return fmt::format("no order explains {}, after:{}", format_operation(violation), context);
 }
 
 }  // namespace
@@ -174,9 +180,9 @@ absl::Status describe_violation(std::vector<Operation> operations, const Operati
 absl::Status History::check_linearizability() const {
   const std::vector<Operation> operations = merge_unread_properties(operations_);
   const std::vector<Step> steps = list_steps(operations);
-  const size_t index = search_order(steps);
+  const auto [index, is_conclusive] = search_order(steps);
   if (index == steps.size()) return absl::OkStatus();
-  return describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]);
+  return absl::InternalError((is_conclusive ? "" : "within the search limit, ") + describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]));
 }
 
 }  // namespace hivegraph::simulation
