@@ -10,6 +10,7 @@
 #include "cluster/local_store.h"
 #include "cluster/membership_keeper.h"
 #include "cluster/metadata_state_machine.h"
+#include "cluster/placement/placement_driver.h"
 #include "cluster/recovering_runtime.h"
 
 namespace hivegraph::cluster {
@@ -28,6 +29,7 @@ struct Components {
   MembershipKeeper keeper{context, cache, client, collector};
   Administrator administrator{context, cache, client, discovery, collector};
   ProgressRecorder recorder{context};
+  PlacementDriver placement{context, cache};
 };
 
 class ClusterNode final : public Node {
@@ -158,6 +160,7 @@ class ClusterNode final : public Node {
     advance_phase(NodePhase::Running);
     spawn_task(components_->recorder.save_periodically());
     spawn_task(components_->keeper.maintain_membership());
+    spawn_task(components_->placement.run_rounds());
   }
 
   // A node that others join through need not list them, and so cannot find them after losing its

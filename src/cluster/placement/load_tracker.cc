@@ -1,0 +1,121 @@
+#include "cluster/placement/load_tracker.h"
+
+#include <xxhash.h>
+
+#include "cluster/containers.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr int max_incoming_replica_count = 4;
+// How long the outcome of a completed action can take to reach the local replica.
+constexpr Duration propagation_timeout = 1s;
+
+}  // namespace
+
+LoadTracker::LoadTracker(NodeContext& context) : context_(context) {
+  context.set_handler(report_load_method,
+                      [this](NodeId, uint64_t fingerprint) { return report_load(fingerprint); });
+  context.set_handler(reserve_method, std::bind_front(&LoadTracker::reserve_capacity, this));
+  context.set_handler(release_method, std::bind_front(&LoadTracker::release_capacity, this));
+}
+
+Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
+  std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  absl::erase_if(grants_, [this](const auto& entry) {
+    return entry.second.expiry_time < context_.reactor.get_time() ||
+           context_.endpoint.is_peer_down(entry.second.owner);
+  });
+  load_ = {.reactor_count = context_.self.reactor_count};
+  fingerprint_.reset();
+  has_measured_ = true;
+  auto previous_factors = std::exchange(load_factors_, {});
+  for (const kv::ShardStatus& replica : replicas) {
+    const ShardId shard = replica.route.descriptor.id;
+    if (replica.route.leader == context_.self.id || grants_.contains(shard)) {
+      load_factors_.insert(previous_factors.extract(shard));
+    }
+    add_replica(replica);
+  }
+  for (const auto& [shard, grant] : grants_) {
+    load_.add_role(grant.reservation.weight, grant.reservation.role);
+  }
+  load_.peers.erase(context_.self.id);
+  for (const NodeId peer : load_.peers) load_.is_disturbed |= context_.endpoint.is_peer_down(peer);
+  co_return replicas;
+}
+
+void LoadTracker::add_replica(const kv::ShardStatus& replica) {
+  const kv::ShardDescriptor& shard = replica.route.descriptor;
+  const std::vector<NodeId> voters = list_voters(shard);
+  const NodeId self = context_.self.id;
+  if (!contains(voters, self)) return;
+  ShardWeight weight = compute_shard_weight(shard, context_.options.key_space_policies);
+  if (const auto filter = load_factors_.find(shard.id); filter != load_factors_.end()) {
+    weight.load_factor = filter->second.get_factor();
+  }
+  const bool is_reserved = grants_.contains(shard.id);
+  load_.add_role(weight, {.is_voter = !is_reserved,
+                          .is_leader = !is_reserved && replica.route.leader == self,
+                          .is_first_voter = voters.front() == self});
+  load_.get_group(weight).requests_per_second += static_cast<uint64_t>(replica.requests_per_second);
+  load_.size_bytes += replica.size_bytes;
+  load_.peers.insert(voters.begin(), voters.end());
+  load_.is_disturbed |= weight.is_hashed && weight.load_factor > 1;
+}
+
+int LoadTracker::update_load_factor(ShardId shard, double ratio) {
+  LoadFactorFilter& filter = load_factors_.try_emplace(shard).first->second;
+  filter.add_sample(ratio, context_.reactor.get_time(), context_.options.load_balance_duration);
+  return filter.get_factor();
+}
+
+ResultTask<LoadReport> LoadTracker::report_load(uint64_t known_fingerprint) {
+  if (context_.phase != NodePhase::Running || !has_measured_) {
+    co_return absl::UnavailableError("the node is starting or stopping");
+  }
+  if (!fingerprint_) {
+    const std::string bytes = encode(load_);
+    fingerprint_ = XXH64(bytes.data(), bytes.size(), 0);
+  }
+  LoadReport report{.fingerprint = *fingerprint_};
+  if (report.fingerprint != known_fingerprint) report.load = load_;
+  co_return report;
+}
+
+absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
+  if (!reservation.needs_snapshot) return absl::OkStatus();
+  const auto incoming_count = std::ranges::count_if(
+      grants_, [](const auto& entry) { return entry.second.reservation.needs_snapshot; });
+  if (context_.is_serving && incoming_count < max_incoming_replica_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError("the node cannot receive another replica now");
+}
+
+ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation reservation) {
+  grants_.erase(reservation.shard);
+  CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
+  co_await measure_load();
+  CO_RETURN_IF_ERROR(check_capacity(reservation));
+  const GroupLoad load = load_.get_group(reservation.weight);
+  const ShardId shard = reservation.shard;
+  grants_[shard] = {std::move(reservation), owner,
+                    context_.reactor.get_time() + replica_change_timeout};
+  spawn_and_ignore_result(measure_load());
+  co_return load;
+}
+
+ResultTask<std::monostate> LoadTracker::release_capacity(NodeId owner, ReservationRelease release) {
+  const auto grant = grants_.find(release.shard);
+  if (grant == grants_.end() || grant->second.owner != owner) co_return std::monostate();
+  if (release.has_succeeded) {
+    grant->second.reservation.needs_snapshot = false;
+    grant->second.expiry_time = context_.reactor.get_time() + propagation_timeout;
+  } else {
+    grants_.erase(grant);
+    co_await measure_load();
+  }
+  co_return std::monostate();
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "cluster/message_types.h"
+#include "cluster/node_context.h"
+#include "cluster/placement/node_load.h"
+
+namespace hivegraph::cluster {
+
+struct LoadReport {
+  uint64_t fingerprint = 0;
+  std::optional<NodeLoad> load;  // Omitted if the request carried the same fingerprint.
+};
+
+// Announces the role that the receiver will have in a shard once an action has completed.
+struct Reservation {
+  ShardId shard{};
+  ShardWeight weight;
+  ReplicaRole role;
+  bool needs_snapshot = false;
+};
+
+struct ReservationRelease {
+  ShardId shard{};
+  bool has_succeeded = false;
+};
+
+inline constexpr PeerMethod<uint64_t, LoadReport> report_load_method{message_types::report_load,
+                                                                     1s};
+// Yields the load of the shard's group without this reservation, or ResourceExhausted.
+inline constexpr PeerMethod<Reservation, GroupLoad> reserve_method{message_types::reserve_capacity,
+                                                                   1s};
+inline constexpr PeerMethod<ReservationRelease, std::monostate> release_method{
+    message_types::release_capacity, 1s};
+
+// Reports the local node's load and grants its capacity. The load includes the actions in progress,
+// so leaders that decide concurrently do not all correct the same imbalance.
+class LoadTracker {
+ public:
+  explicit LoadTracker(NodeContext& context);
+
+  // Recomputes the reported load, and returns the local replicas.
+  Task<std::vector<kv::ShardStatus>> measure_load();
+
+  // Passes a sample to the filter of a shard that this node leads, and returns the load factor.
+  int update_load_factor(ShardId shard, double ratio);
+
+ private:
+  struct Grant {
+    Reservation reservation;
+    NodeId owner{};
+    MonotonicTime expiry_time;
+  };
+
+  ResultTask<LoadReport> report_load(uint64_t known_fingerprint);
+  ResultTask<GroupLoad> reserve_capacity(NodeId owner, Reservation reservation);
+  ResultTask<std::monostate> release_capacity(NodeId owner, ReservationRelease release);
+  absl::Status check_capacity(const Reservation& reservation) const;
+  void add_replica(const kv::ShardStatus& replica);
+
+  NodeContext& context_;
+  NodeLoad load_;
+  bool has_measured_ = false;
+  std::optional<uint64_t> fingerprint_;
+  absl::btree_map<ShardId, Grant> grants_;
+  absl::btree_map<ShardId, LoadFactorFilter> load_factors_;
+};
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <optional>
+
+#include "cluster/metadata_cache.h"
+#include "cluster/placement/policy.h"
+
+namespace hivegraph::cluster {
+
+// The health and load of the nodes that the local node's placement decisions involve. Their number
+// grows only with the logarithm of the cluster size.
+class Neighborhood {
+ public:
+  Neighborhood(NodeContext& context, MetadataCache& cache) : context_(context), cache_(cache) {}
+
+  // Queries `voters` and the candidate targets, which include random nodes if `is_widened`.
+  Task<absl::btree_map<NodeId, PlacementNode>> query_nodes(absl::btree_set<NodeId> voters,
+                                                           bool is_widened);
+
+ private:
+  struct Neighbor {
+    uint64_t fingerprint = 0;
+    NodeLoad load;
+    std::optional<MonotonicTime> first_failure_time;
+  };
+
+  absl::btree_set<NodeId> choose_candidates(bool is_widened);
+  PlacementNode describe_node(NodeId id, const Neighbor& neighbor) const;
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  absl::btree_map<NodeId, Neighbor> neighbors_;
+};
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,148 @@
+#include "cluster/placement/placement_driver.h"
+
+#include "base/logging.h"
+#include "cluster/placement/action_executor.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr size_t max_concurrent_action_count = 6;
+constexpr size_t max_concurrent_merge_count = 4;
+constexpr Duration action_retry_delay = 1s;
+// A round takes microseconds for each replica, so this bounds an idle node's processor use.
+constexpr Duration idle_interval_per_replica = 2ms;
+constexpr int busy_rounds_per_interval = 10;
+// Below this rate a shard is too small a part of a reactor's capacity to count as hot.
+constexpr double min_hot_requests_per_second = 5000;
+
+// Returns the ratio of the shard's request rate to that of its group, for equal weights.
+double compute_load_ratio(const PlacementShard& shard, PlacementInput& input) {
+  if (shard.status.requests_per_second < min_hot_requests_per_second) return 1;
+  double total_rate = 0;
+  double total_weight = 0;
+  for (auto& [id, node] : input.nodes) {
+    const GroupLoad& group = node.load.get_group(shard.weight);
+    total_rate += group.requests_per_second;
+    total_weight += get_mean_weight(group.replicas) * group.replicas.size();
+  }
+  const double share = shard.weight.replica_weight * input.replication_factor;
+  if (total_rate * share == 0) return 1;
+  return shard.status.requests_per_second * total_weight / (total_rate * share);
+}
+
+}  // namespace
+
+PlacementDriver::PlacementDriver(NodeContext& context, MetadataCache& cache)
+    : context_(context), cache_(cache), tracker_(context), neighborhood_(context, cache) {}
+
+Task<> PlacementDriver::run_rounds() {
+  while (context_.phase == NodePhase::Running) {
+    const Duration delay = co_await run_round();
+    co_await sleep_for(context_.reactor, delay);
+  }
+}
+
+Task<Duration> PlacementDriver::run_round() {
+  changed_shards_.clear();
+  std::vector<kv::ShardStatus> shards = co_await tracker_.measure_load();
+  const Duration interval =
+      std::max(context_.options.placement_interval, idle_interval_per_replica * std::ssize(shards));
+  std::erase_if(shards,
+                [this](const auto& shard) { return shard.route.leader != context_.self.id; });
+  update_histories(shards);
+
+  absl::btree_set<NodeId> voters;
+  for (const kv::ShardStatus& shard : shards) {
+    for (const NodeId voter : list_voters(shard.route.descriptor)) voters.insert(voter);
+  }
+  if (!voters.empty()) voters.insert(context_.self.id);  // A leader can have left its shard.
+  auto nodes = co_await neighborhood_.query_nodes(std::move(voters), needs_more_candidates_);
+  PlacementInput input = create_input(std::move(shards), std::move(nodes));
+  const PlacementPlan plan = plan_placement(input);
+  needs_more_candidates_ = plan.needs_more_candidates;
+  for (const PlacementAction& action : plan.actions) {
+    const PlacementShard& shard = input.shards[action.shard_index];
+    spawn_task(
+        track_operation(shard.status.route.descriptor.id, execute_action(context_, action, shard)));
+  }
+  if (input.is_balancing_enabled) start_merges(input);
+  const bool is_idle = busy_shards_.empty() && changed_shards_.empty();
+  co_return is_idle ? interval : interval / busy_rounds_per_interval;
+}
+
+void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_shards) {
+  auto previous_histories = std::exchange(histories_, {});
+  const MonotonicTime now = context_.reactor.get_time();
+  for (const kv::ShardStatus& shard : led_shards) {
+    const kv::ShardDescriptor& descriptor = shard.route.descriptor;
+    histories_.insert(previous_histories.extract(descriptor.id));
+    ShardHistory& history = histories_[descriptor.id];
+    if (history.range_end == descriptor.range.end) continue;
+    // A shard that has just absorbed one neighbor need not wait to absorb the next.
+    const bool has_merged = !history.range_end.empty() && descriptor.range.end > history.range_end;
+    history.next_merge_time = has_merged ? now : now + context_.options.merge_delay;
+    history.range_end = descriptor.range.end;
+  }
+}
+
+PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_shards,
+                                             absl::btree_map<NodeId, PlacementNode> nodes) {
+  const ClusterView& view = *cache_.get_view();
+  PlacementInput input{.self = context_.self.id,
+                       .replication_factor = view.replication_factor,
+                       .cluster_reactor_count = 0,
+                       .is_balancing_enabled = context_.options.is_balancing_enabled,
+                       .max_action_count = max_concurrent_action_count - busy_shards_.size(),
+                       .nodes = std::move(nodes)};
+  for (const NodeRecord& node : view.nodes) {
+    if (node.state == NodeState::Active) input.cluster_reactor_count += node.reactor_count;
+  }
+  for (kv::ShardStatus& status : led_shards) {
+    const ShardId id = status.route.descriptor.id;
+    if (status.is_changing || status.route.descriptor.configuration.is_joint() ||
+        busy_shards_.contains(id) || changed_shards_.contains(id) ||
+        histories_[id].next_action_time > context_.reactor.get_time()) {
+      continue;
+    }
+    PlacementShard& shard = input.shards.emplace_back(std::move(status));
+    const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
+    shard.weight = compute_shard_weight(descriptor, context_.options.key_space_policies);
+    shard.weight.load_factor = tracker_.update_load_factor(id, compute_load_ratio(shard, input));
+    shard.is_published = cache_.get_metadata().includes_descriptor(descriptor);
+  }
+  return input;
+}
+
+void PlacementDriver::start_merges(const PlacementInput& input) {
+  const MonotonicTime now = context_.reactor.get_time();
+  for (const PlacementShard& shard : input.shards) {
+    if (busy_shards_.size() >= max_concurrent_merge_count) return;
+    const kv::ShardDescriptor& left = shard.status.route.descriptor;
+    ShardHistory& history = histories_[left.id];
+    if (history.next_merge_time > now || busy_shards_.contains(left.id)) continue;
+    const kv::Route* right = cache_.get_metadata().get_routes().find_route(left.range.end);
+    if (!right ||
+        !is_merge_candidate(
+            shard, compute_shard_weight(right->descriptor, context_.options.key_space_policies),
+            input.cluster_reactor_count)) {
+      continue;
+    }
+    // The jitter separates the attempts of adjacent shards, which exclude each other.
+    const auto percentage = static_cast<int64_t>(10 + context_.reactor.generate_random() % 50);
+    history.next_merge_time = now + context_.options.merge_delay * percentage / 100;
+    spawn_task(track_operation(left.id, try_merge(context_, shard.status)));
+  }
+}
+
+Task<> PlacementDriver::track_operation(ShardId shard, StatusTask operation) {
+  busy_shards_.insert(shard);
+  const absl::Status status = co_await operation;
+  busy_shards_.erase(shard);
+  changed_shards_.insert(shard);
+  if (status.ok() || absl::IsResourceExhausted(status)) co_return;
+  log_debug("cannot change shard {}: {}", shard, status.ToString());
+  histories_[shard].next_action_time = context_.reactor.get_time() + action_retry_delay;
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/metadata_cache.h"
+#include "cluster/placement/load_tracker.h"
+#include "cluster/placement/neighborhood.h"
+#include "cluster/placement/policy.h"
+
+namespace hivegraph::cluster {
+
+// Periodically applies the placement policy to the shards that the local node leads.
+class PlacementDriver {
+ public:
+  PlacementDriver(NodeContext& context, MetadataCache& cache);
+
+  Task<> run_rounds();
+
+ private:
+  struct ShardHistory {
+    std::string range_end;
+    MonotonicTime next_action_time;
+    MonotonicTime next_merge_time;
+  };
+
+  // Returns the delay before the next round.
+  Task<Duration> run_round();
+  void update_histories(const std::vector<kv::ShardStatus>& led_shards);
+  PlacementInput create_input(std::vector<kv::ShardStatus> led_shards,
+                              absl::btree_map<NodeId, PlacementNode> nodes);
+  void start_merges(const PlacementInput& input);
+  Task<> track_operation(ShardId shard, StatusTask operation);
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  LoadTracker tracker_;
+  Neighborhood neighborhood_;
+  absl::btree_map<ShardId, ShardHistory> histories_;
+  absl::btree_set<ShardId> busy_shards_;
+  // Their operation ended after this round listed them, so their status is outdated.
+  absl::btree_set<ShardId> changed_shards_;
+  bool needs_more_candidates_ = false;
+};
+
+}  // namespace hivegraph::cluster

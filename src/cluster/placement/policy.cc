@@ -1,0 +1,240 @@
+#include "cluster/placement/policy.h"
+
+#include <cmath>
+#include <numeric>
+#include <optional>
+#include <tuple>
+
+#include "cluster/containers.h"
+#include "cluster/initial_layout.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+// Beyond this many peers, only a node with much less than its share gains further ones.
+constexpr size_t max_peer_count = 16;
+constexpr double first_voter_tolerance = 0.02;
+// Gains that differ by less than the reciprocal of this are equal, so that other criteria decide.
+constexpr double gain_resolution = 8;
+
+// A reactor needs more than one hashed shard for their leaders to be spread evenly.
+bool is_too_wide(double share, size_t cluster_reactor_count) {
+  return share * cluster_reactor_count * initial_shards_per_reactor > 1.05;
+}
+
+class Planner {
+ public:
+  explicit Planner(PlacementInput& input) : input_(input), pending_indexes_(input.shards.size()) {
+    for (const PlacementShard& shard : input.shards) {
+      lagging_nodes_.insert(shard.status.lagging_nodes.begin(), shard.status.lagging_nodes.end());
+    }
+    // Heavy shards reach balance in fewer moves, and moving idle ones disturbs fewer requests.
+    std::iota(pending_indexes_.begin(), pending_indexes_.end(), 0);
+    std::ranges::sort(pending_indexes_, {}, [&](size_t index) {
+      const PlacementShard& shard = input.shards[index];
+      return std::tuple(-shard.weight.replica_weight, shard.status.requests_per_second, index);
+    });
+  }
+
+  PlacementPlan create_plan() && {
+    apply_rule(&Planner::plan_repair);
+    if (input_.is_balancing_enabled) apply_rule(&Planner::plan_split);
+    apply_rule(&Planner::plan_leader_transfer);
+    if (input_.is_balancing_enabled) apply_rule(&Planner::plan_replica_move);
+    return std::move(plan_);
+  }
+
+ private:
+  using Voters = std::vector<NodeId>;
+  using Decision = std::optional<PlacementAction>;
+
+  void apply_rule(Decision (Planner::*rule)(const PlacementShard&, const Voters&)) {
+    std::erase_if(pending_indexes_, [&](size_t index) {
+      if (plan_.actions.size() >= input_.max_action_count) return false;
+      const PlacementShard& shard = input_.shards[index];
+      Decision action = (this->*rule)(shard, list_voters(shard.status.route.descriptor));
+      if (!action) return false;
+      action->shard_index = index;
+      plan_.actions.push_back(*action);
+      const ReplicaRole role{.is_voter = !action->is_leader_transfer(),
+                             .is_leader = action->is_leader_transfer()};
+      if (action->source != NodeId{})
+        get_node(action->source).load.add_role(shard.weight, role, -1);
+      if (action->target != NodeId{}) get_node(action->target).load.add_role(shard.weight, role);
+      return true;
+    });
+  }
+
+  Decision plan_repair(const PlacementShard& shard, const Voters& voters) {
+    Voters sources = voters;
+    std::ranges::sort(sources, std::greater(), [&](NodeId voter) {
+      return std::tuple(get_node(voter).health, voter != input_.self, voter);
+    });
+    if (voters.size() > input_.replication_factor) {
+      return PlacementAction{.kind = ActionKind::RepairReplica, .source = sources.front()};
+    }
+    std::erase_if(sources, [&](NodeId voter) {
+      return get_node(voter).health < NodeHealth::Leaving && !shares_domain(voters, voter, voter);
+    });
+    if (voters.size() < input_.replication_factor) sources.emplace_back();
+    for (const NodeId source : sources) {
+      if (const NodeId target = choose_repair_target(shard, voters, source); target != NodeId{}) {
+        return PlacementAction{
+            .kind = ActionKind::RepairReplica, .source = source, .target = target};
+      }
+    }
+    plan_.needs_more_candidates |= !sources.empty();
+    return std::nullopt;
+  }
+
+  NodeId choose_repair_target(const PlacementShard& shard, const Voters& voters, NodeId source) {
+    std::optional<std::tuple<bool, double, size_t, uint64_t, NodeId>> best;
+    for (auto& [target, node] : input_.nodes) {
+      if (!can_replace(voters, source, target)) continue;
+      const size_t new_peer_count = count_new_peers(voters, source, node);
+      const std::tuple cost(
+          exceeds_peer_limit(node, new_peer_count),
+          get_lane_weight(node.load.get_group(shard.weight).replicas, shard.weight.lane),
+          new_peer_count, node.load.size_bytes, target);
+      if (!best || cost < *best) best = cost;
+    }
+    return best ? std::get<NodeId>(*best) : NodeId{};
+  }
+
+  Decision plan_split(const PlacementShard& shard, const Voters& /*voters*/) {
+    if (!shard.weight.is_hashed || !shard.status.lagging_nodes.empty() ||
+        !is_too_wide(shard.weight.replica_weight, input_.cluster_reactor_count)) {
+      return std::nullopt;
+    }
+    return PlacementAction{.kind = ActionKind::Split};
+  }
+
+  Decision plan_leader_transfer(const PlacementShard& shard, const Voters& voters) {
+    if (prefers_first_voter(shard, voters)) {
+      if (voters.front() == input_.self || lagging_nodes_.contains(voters.front()))
+        return std::nullopt;
+      return PlacementAction{
+          .kind = ActionKind::RestoreLeader, .source = input_.self, .target = voters.front()};
+    }
+    Decision best;
+    double best_gain = 0;
+    for (const NodeId target : voters) {
+      if (get_node(target).health != NodeHealth::Healthy || lagging_nodes_.contains(target))
+        continue;
+      const double gain =
+          compute_gain(get_group(input_.self, shard).leaders, get_group(target, shard).leaders,
+                       shard.weight.lane, shard.weight.get_leader_weight());
+      if (gain <= best_gain) continue;
+      best_gain = gain;
+      best = {.kind = ActionKind::BalanceLeader, .source = input_.self, .target = target};
+    }
+    return best;
+  }
+
+  // Transfers with a positive gain can stop short of the exact balance of the initial layout. The
+  // result depends only on the voters' loads, so the next leader reaches the same one.
+  bool prefers_first_voter(const PlacementShard& shard, const Voters& voters) {
+    if (!shard.weight.is_hashed) return false;
+    const auto get_weight = [&](NodeId voter) {
+      return get_lane_weight(get_group(voter, shard).first_voters, shard.weight.lane);
+    };
+    const double expected_weight = get_weight(voters.front());
+    return std::ranges::all_of(voters, [&](NodeId voter) {
+      const PlacementNode& node = get_node(voter);
+      return node.health == NodeHealth::Healthy && !node.load.is_disturbed &&
+             std::abs(get_weight(voter) - expected_weight) <=
+                 first_voter_tolerance * expected_weight;
+    });
+  }
+
+  Decision plan_replica_move(const PlacementShard& shard, const Voters& voters) {
+    const auto is_healthy = [&](NodeId voter) {
+      return get_node(voter).health == NodeHealth::Healthy;
+    };
+    if (!shard.is_published || !shard.status.lagging_nodes.empty() ||
+        !std::ranges::all_of(voters, is_healthy)) {
+      return std::nullopt;
+    }
+    Decision best;
+    std::tuple<double, size_t, bool, uint64_t> best_cost;
+    for (const NodeId source : voters) {
+      const ReactorWeights& source_load = get_group(source, shard).replicas;
+      for (auto& [target, node] : input_.nodes) {
+        const ReactorWeights& target_load = node.load.get_group(shard.weight).replicas;
+        const double gain =
+            compute_gain(source_load, target_load, shard.weight.lane, shard.weight.replica_weight);
+        if (gain == 0 || lagging_nodes_.contains(target) || !can_replace(voters, source, target)) {
+          continue;
+        }
+        const size_t new_peer_count = count_new_peers(voters, source, node);
+        if (exceeds_peer_limit(node, new_peer_count) &&
+            2 * get_mean_weight(target_load) > get_mean_weight(source_load)) {
+          continue;
+        }
+        const std::tuple cost(-std::round(gain * gain_resolution), new_peer_count,
+                              source == input_.self, node.load.size_bytes);
+        if (best && cost >= best_cost) continue;
+        best_cost = cost;
+        best = {.kind = ActionKind::BalanceReplica, .source = source, .target = target};
+      }
+    }
+    return best;
+  }
+
+  // Whether `target` is in the failure domain of a voter other than `source`.
+  bool shares_domain(const Voters& voters, NodeId source, NodeId target) {
+    return std::ranges::any_of(voters, [&](NodeId voter) {
+      return voter != source && get_node(voter).failure_domain == get_node(target).failure_domain;
+    });
+  }
+
+  bool can_replace(const Voters& voters, NodeId source, NodeId target) {
+    return get_node(target).health == NodeHealth::Healthy && !contains(voters, target) &&
+           !shares_domain(voters, source, target);
+  }
+
+  static size_t count_new_peers(const Voters& voters, NodeId source, const PlacementNode& target) {
+    return std::ranges::count_if(voters, [&](NodeId voter) {
+      return voter != source && !target.load.peers.contains(voter);
+    });
+  }
+
+  static bool exceeds_peer_limit(const PlacementNode& node, size_t new_peer_count) {
+    return new_peer_count > 0 && node.load.peers.size() + new_peer_count > max_peer_count;
+  }
+
+  PlacementNode& get_node(NodeId id) { return input_.nodes.at(id); }
+  GroupLoad& get_group(NodeId id, const PlacementShard& shard) {
+    return get_node(id).load.get_group(shard.weight);
+  }
+
+  PlacementInput& input_;
+  std::vector<size_t> pending_indexes_;  // Of the shards without an action.
+  absl::btree_set<NodeId> lagging_nodes_;
+  PlacementPlan plan_;
+};
+
+}  // namespace
+
+PlacementPlan plan_placement(PlacementInput& input) { return Planner(input).create_plan(); }
+
+bool is_merge_candidate(const PlacementShard& left, const ShardWeight& right_weight,
+                        size_t cluster_reactor_count) {
+  const auto get_share = [](const ShardWeight& weight) {
+    return weight.is_hashed ? weight.replica_weight : 0;
+  };
+  return left.weight.lane == right_weight.lane && left.is_published &&
+         left.status.lagging_nodes.empty() &&
+         left.status.size_bytes < left.status.merge_limit_bytes &&
+         !is_too_wide(get_share(left.weight) + get_share(right_weight), cluster_reactor_count);
+}
+
+bool should_merge(const kv::ShardStatus& left, const kv::ShardStatus& right) {
+  return !right.is_changing && right.lagging_nodes.empty() &&
+         left.route.descriptor.range.end == right.route.descriptor.range.start &&
+         left.size_bytes + right.size_bytes <
+             std::min(left.merge_limit_bytes, right.merge_limit_bytes);
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,1 @@
+add_layer(cluster_scenarios DEPENDS hivegraph_cluster hivegraph_simulated_runtime)

@@ -1,0 +1,124 @@
+#include "cluster/cluster_fixture.h"
+#include "cluster/record_file.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using simulation::RestoreLevel;
+using testing::ElementsAre;
+
+class DiskTest : public ClusterFixture {
+ protected:
+  void SetUp() override {
+    create_cluster(3);
+    put_all_keys("old");
+    simulation_.run_for(2s);
+    original_id_ = nodes_[2].node->get_id();
+  }
+
+  simulation::SimulatedDisk& get_disk() { return nodes_[2].machine.disk; }
+
+  // Checks that node 2 gets a new identity with complete replicas, long before the dead-node
+  // timeout.
+  void expect_replacement(const std::string& expected_value) {
+    ASSERT_TRUE(simulation_.run_until(
+        [&] { return nodes_[2].node->get_id() != original_id_ && nodes_[2].node->is_serving(); },
+        10s));
+    ASSERT_TRUE(wait_until_healthy(10s));
+    EXPECT_EQ(get_status().nodes.size(), 3);
+    const auto comparison =
+        administer<absl::StatusOr<ReplicaComparison>>(0, &Administration::compare_replicas);
+    ASSERT_EQ(comparison.status(), absl::OkStatus());
+    EXPECT_EQ(comparison->shard_count, get_status().shards.size());
+    EXPECT_TRUE(comparison->divergent_shards.empty());
+    simulation_.run_for(3s);
+    EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("store"));
+    crash_node(0);
+    expect_all_keys(expected_value, 2);
+  }
+
+  NodeId original_id_{};
+};
+
+TEST_F(DiskTest, TwoOfThreeNodesResumeAfterAnOutage) {
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {1, 2}) start_node(index);
+  expect_all_keys("old", 2);
+  EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
+}
+
+TEST_F(DiskTest, EmptyStoreReplacesThePreviousIdentity) {
+  crash_node(2);
+  get_disk().wipe_files();
+  start_node(2);
+  expect_replacement("old");
+}
+
+TEST_F(DiskTest, CurrentCopyKeepsItsIdentity) {
+  crash_node(2);
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  start_node(2);
+  simulation_.run_for(2s);
+  crash_node(0);
+  expect_all_keys("old", 2);
+  EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
+}
+
+TEST_F(DiskTest, RestartedPeersDetectABlockLevelRollback) {
+  const auto image = get_disk().copy_image();
+  put_all_keys("new");
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  get_disk().restore_image(image, RestoreLevel::Block);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  expect_replacement("new");
+}
+
+TEST_F(DiskTest, OldCopyFormsNoMajorityWithALaggingReplica) {
+  crash_node(1);
+  const auto image = get_disk().copy_image();
+  put_all_keys("new");
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 2}) crash_node(index);
+  get_disk().restore_image(image, RestoreLevel::File);
+  for (const size_t index : {1, 2}) start_node(index);
+
+  simulation_.run_for(10s);
+  const ClusterStatus status = get_status(1);
+  EXPECT_EQ(status.unavailable_shard_count, status.shards.size());
+  start_node(0);
+  expect_replacement("new");
+}
+
+TEST_F(DiskTest, RefusesAnUnknownFormatVersionAndKeepsTheStore) {
+  crash_node(2);
+  ASSERT_EQ(write_record_file(get_disk(), "/data/store/identity", "", 99), absl::OkStatus());
+  EXPECT_THAT(try_start_node(2).ToString(), testing::HasSubstr("format version 99"));
+  EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("store"));
+}
+
+class DamagedFileTest : public DiskTest, public testing::WithParamInterface<std::string> {};
+
+TEST_P(DamagedFileTest, CorruptStoreReplacesThePreviousIdentity) {
+  crash_node(2);
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/" + GetParam()));
+  start_node(2);
+  expect_replacement("old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
+                         testing::Values("identity", "metadata", "progress", "engine"));
+
+class MissingFileTest : public DamagedFileTest {};
+
+TEST_P(MissingFileTest, IncompleteStoreReplacesThePreviousIdentity) {
+  crash_node(2);
+  ASSERT_EQ(get_disk().remove_path("/data/store/" + GetParam()), absl::OkStatus());
+  start_node(2);
+  expect_replacement("old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values("identity", "log", "engine"));
+
+}  // namespace
+}  // namespace hivegraph::cluster

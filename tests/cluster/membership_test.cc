@@ -1,0 +1,149 @@
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+class MembershipTest : public ClusterFixture {
+ protected:
+  void expect_one_cluster() {
+    ASSERT_TRUE(simulation_.run_until([&] {
+      return std::ranges::all_of(nodes_,
+                                 [](const TestNode& node) { return node.node->is_serving(); });
+    }));
+    for (const TestNode& node : nodes_) {
+      EXPECT_EQ(node.node->get_view(0).cluster_id, nodes_[0].node->get_view(0).cluster_id);
+    }
+    EXPECT_TRUE(wait_until_healthy(20s));
+  }
+
+  std::vector<ShardId> list_dependent_shards(size_t index) {
+    return administer<absl::StatusOr<std::vector<ShardId>>>(
+               0, &Administration::list_dependent_shards, get_address(index))
+        .value();
+  }
+};
+
+TEST_F(MembershipTest, InitializationNamesTheDomainsFoundUntilThereAreEnough) {
+  nodes_per_domain_ = 2;
+  add_nodes(4);
+  const absl::Status status = initialize_cluster(0);
+  EXPECT_TRUE(absl::IsUnavailable(status));
+  EXPECT_THAT(status.ToString(), HasSubstr("domain0, domain1"));
+
+  add_nodes(1);
+  ASSERT_EQ(initialize_cluster(3), absl::OkStatus());
+  EXPECT_EQ(get_status().nodes.size(), 5);
+  EXPECT_TRUE(absl::IsAlreadyExists(initialize_cluster(1)));
+}
+
+TEST_F(MembershipTest, ConcurrentInitializationsCreateOneCluster) {
+  add_nodes(6);
+  std::function<void(size_t)> start_initialization = [&](size_t index) {
+    nodes_[index].node->get_administration(0).initialize_cluster(
+        3, [&, index](const absl::Status& status) {
+          if (absl::IsUnavailable(status)) start_initialization(index);
+        });
+  };
+  for (size_t index = 0; index < nodes_.size(); ++index) start_initialization(index);
+  expect_one_cluster();
+}
+
+TEST_F(MembershipTest, InitializationCompletesTheClusterOfAnInterruptedRun) {
+  add_nodes(5);
+  nodes_[0].node->get_administration(0).initialize_cluster(3, [](const absl::Status&) {});
+  for (size_t index = 1; index < nodes_.size(); ++index) {
+    simulation_.get_network().set_link_delay("node0", nodes_[index].machine.host, {100ms, 100ms});
+  }
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[0].node->get_view(0).cluster_id != 0; }));
+  for (size_t index = 0; index < nodes_.size(); ++index) crash_node(index);
+  for (size_t index = 1; index < nodes_.size(); ++index) start_node(index);
+
+  ASSERT_EQ(initialize_cluster(1), absl::OkStatus());
+  start_node(0);
+  expect_one_cluster();
+}
+
+TEST_F(MembershipTest, WipedNodeRejoinsWhenItIsTheOnlyJoinAddress) {
+  options_.join_addresses = {"node0:1"};
+  create_cluster(3);
+  put_all_keys("value");
+  crash_node(0);
+  nodes_[0].machine.disk.wipe_files();
+  start_node(0);
+
+  expect_one_cluster();
+  EXPECT_TRUE(absl::IsAlreadyExists(initialize_cluster(0)));
+  expect_all_keys("value");
+}
+
+TEST_F(MembershipTest, NameIsVisibleOnAnotherNodeAfterARefresh) {
+  create_cluster(3);
+  for (const std::string name : {"second", "second", "third"}) {
+    ASSERT_EQ(administer<absl::Status>(1, &Administration::create_name, name), absl::OkStatus());
+  }
+  ASSERT_EQ(administer<absl::Status>(2, &Administration::refresh_view), absl::OkStatus());
+  EXPECT_THAT(nodes_[2].node->get_view(1).names, ElementsAre("first", "second", "third"));
+}
+
+TEST_F(MembershipTest, ShardsDependOnANodeOnlyWhileAnotherIsDown) {
+  create_cluster(3);
+  EXPECT_THAT(list_dependent_shards(1), IsEmpty());
+
+  nodes_[2].node->shut_down();
+  ASSERT_TRUE(simulation_.run_until([&] { return !nodes_[2].node; }, 3s));
+  const ClusterStatus status = get_status();
+  EXPECT_FALSE(status.nodes[2].is_live);
+  EXPECT_EQ(status.unavailable_shard_count, 0);
+  EXPECT_EQ(status.under_replicated_shard_count, status.shards.size());
+  EXPECT_EQ(list_dependent_shards(1).size(), status.shards.size());
+}
+
+TEST_F(MembershipTest, RefusesToDecommissionBelowTheReplicationFactor) {
+  create_cluster(3);
+  const auto result =
+      administer<absl::StatusOr<uint64_t>>(0, &Administration::decommission_node, get_address(1));
+  EXPECT_THAT(result.status().ToString(), HasSubstr("2 failure domains would remain"));
+}
+
+TEST_F(MembershipTest, ShardsFailOverAndNodesRestartWithoutTheMetadataShard) {
+  create_cluster(7);
+  put_all_keys("value");
+  ASSERT_THAT(list_voter_indexes(find_shard("m")), ElementsAre(0, 1, 2));
+  const std::string key = "\x40x";
+  ASSERT_THAT(list_voter_indexes(find_shard("k" + key)), ElementsAre(3, 4, 5));
+
+  for (const size_t index : {0, 1, 3, 6}) crash_node(index);
+  start_node(6);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[6].node->is_serving(); }, 4s));
+  EXPECT_EQ(get_value(6, key).value_or("error"), "value");
+  EXPECT_EQ(put_value(6, key, "new"), absl::OkStatus());
+  EXPECT_FALSE(get_status(6).shards.back().is_available);
+}
+
+TEST_F(MembershipTest, RecoveryRebuildsShardsFromTheSurvivingNode) {
+  create_cluster(3);
+  put_all_keys("value");
+  simulation_.run_for(1s);
+  for (const size_t index : {1, 2}) {
+    crash_node(index);
+    nodes_[index].machine.disk.wipe_files();
+    start_node(index);
+  }
+  simulation_.run_for(10s);
+  const ClusterStatus status = get_status();
+  ASSERT_EQ(status.unavailable_shard_count, status.shards.size());
+
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      0, &Administration::recover_shards);
+  ASSERT_EQ(shards.status(), absl::OkStatus());
+  EXPECT_EQ(shards->size(), status.shards.size());
+  expect_one_cluster();
+  expect_all_keys("value", 2);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
