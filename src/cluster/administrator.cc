@@ -195,9 +195,19 @@ ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
         fmt::format("recovered {} shards, but no live node has a replica of shards {}",
                     recovered_shards.size(), fmt::join(lost_shards, ", ")));
   }
-  // The metadata shard can have lost changes that this node has.
-  CO_RETURN_IF_ERROR(co_await client_.send_update(cache_.get_metadata().export_update()));
+  co_await restore_metadata();
   co_return recovered_shards;
+}
+
+// A recovered metadata shard can have lost changes that this node has. The first attempts fail at
+// once, until the router finds the shard reachable again.
+Task<> Administrator::restore_metadata() {
+  const MonotonicTime deadline = context_.reactor.get_time() + availability_timeout;
+  while (context_.reactor.get_time() < deadline) {
+    if ((co_await client_.send_update(cache_.get_metadata().export_update())).ok()) co_return;
+    co_await sleep_for(context_.reactor, poll_interval);
+  }
+  log_warning("the metadata shard is still unavailable after the recovery");
 }
 
 ResultTask<std::monostate> Administrator::force_single_voter(kv::ShardDescriptor shard) {

@@ -1,0 +1,93 @@
+#include "cluster/metadata.h"
+
+#include <gmock/gmock.h>
+
+namespace hivegraph::cluster {
+namespace {
+
+NodeRecord make_node(uint64_t id, const std::string& host) {
+  return {.id = NodeId{id}, .peer_address = host, .failure_domain = host};
+}
+
+kv::Route make_route(uint64_t id, const KeyRange& range, uint64_t epoch) {
+  return {.descriptor = {.id = ShardId{id}, .range = range, .epoch = epoch}};
+}
+
+class MetadataTest : public testing::Test {
+ protected:
+  MetadataTest() {
+    apply_update(
+        {.settings = ClusterSettings{7, 3, {"first"}},
+         .nodes = {make_node(1, "a"), make_node(2, "b"), make_node(3, "c"), make_node(4, "d")},
+         .routes = {make_route(1, {"a", "z"}, 1)}});
+  }
+
+  void apply_update(const MetadataUpdate& update) {
+    ASSERT_EQ(metadata_.apply_update(update, 0), absl::OkStatus());
+  }
+
+  Metadata copy_in_pages() const {
+    Metadata copy;
+    for (bool has_more = true; has_more;) {
+      const ChangePage page = metadata_.list_changes(copy.get_version(), 2);
+      for (const auto& change : page.changes) copy.apply_change(change);
+      has_more = page.has_more;
+    }
+    return copy;
+  }
+
+  NodeState get_state(uint64_t id) const {
+    return metadata_.create_view().find_node(NodeId{id})->state;
+  }
+
+  Metadata metadata_;
+};
+
+TEST_F(MetadataTest, RepeatedUpdateChangesNothing) {
+  apply_update({.name = "second"});
+  const MetadataVersion version = metadata_.get_version();
+  apply_update({.name = "second"});
+  apply_update(metadata_.export_update());
+  EXPECT_EQ(metadata_.get_version(), version);
+  EXPECT_THAT(copy_in_pages().create_view().names, testing::ElementsAre("first", "second"));
+}
+
+TEST_F(MetadataTest, RefusesNamesBeyondTheLimit) {
+  for (size_t index = 1; index < max_name_count; ++index)
+    apply_update({.name = std::to_string(index)});
+  EXPECT_TRUE(absl::IsFailedPrecondition(metadata_.apply_update({.name = "extra"}, 0)));
+  apply_update({.name = "first"});
+}
+
+TEST_F(MetadataTest, DelayedRegistrationDoesNotUndoAReplacement) {
+  apply_update({.nodes = {make_node(5, "a")}});
+  apply_update({.nodes = {make_node(1, "a")}});
+  EXPECT_EQ(get_state(1), NodeState::Removed);
+  EXPECT_EQ(get_state(5), NodeState::Active);
+}
+
+TEST_F(MetadataTest, KnownNodesCanExchangeAddresses) {
+  apply_update({.nodes = {make_node(1, "b"), make_node(2, "a")}});
+  EXPECT_EQ(get_state(1), NodeState::Active);
+  EXPECT_EQ(get_state(2), NodeState::Active);
+}
+
+TEST_F(MetadataTest, RefusesADecommissionThatLeavesTooFewDomains) {
+  apply_update({.node_state = std::pair(NodeId{1}, NodeState::Decommissioning)});
+  EXPECT_FALSE(
+      metadata_.apply_update({.node_state = std::pair(NodeId{2}, NodeState::Decommissioning)}, 0)
+          .ok());
+  EXPECT_EQ(get_state(2), NodeState::Active);
+}
+
+TEST_F(MetadataTest, KeepsARouteForEveryKeyAndDropsSupersededOnes) {
+  for (uint64_t epoch = 2; epoch < 100; ++epoch)
+    apply_update({.routes = {make_route(1, {"a", "m"}, epoch)}});
+  const Metadata copy = copy_in_pages();
+  EXPECT_EQ(copy.get_routes().find_route("b")->descriptor.epoch, 99);
+  EXPECT_EQ(copy.get_routes().find_route("x")->descriptor.epoch, 1);
+  EXPECT_LT(metadata_.list_all_changes().changes.size(), 10);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
