@@ -34,6 +34,7 @@ class Administrator {
 
  private:
   StatusTask wait_until_available();
+  Task<> restore_metadata();
   ResultTask<kv::ShardDescriptor> find_shard(ShardId shard);
   ResultTask<std::monostate> force_single_voter(kv::ShardDescriptor shard);
   ResultTask<ReplicaComparison> compare_range(KeyRange range);
