@@ -182,7 +182,9 @@ absl::Status History::check_linearizability() const {
   const std::vector<Step> steps = list_steps(operations);
   const auto [index, is_conclusive] = search_order(steps);
   if (index == steps.size()) return absl::OkStatus();
-  return absl::InternalError((is_conclusive ? "" : "within the search limit, ") + describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]));
+  return absl::InternalError(
+      (is_conclusive ? "" : "within the search limit, ") +
+      describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]));
 }
 
 }  // namespace hivegraph::simulation

@@ -40,8 +40,8 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
         services.graph.add_edges({}, batch, deadline, std::move(on_done));
       });
   if (!outcome.result.ok() && outcome.start_time != Duration::zero()) {
- outcome.result = absl::UnknownError("a failed bulk write can have added any subset");
-}
+    outcome.result = absl::UnknownError("a failed bulk write can have added any subset");
+  }
   for (size_t index = 0; index < edges.size(); ++index) {
     History& history = edges[index]->history;
     if (outcome.result.value_or(1) != 0) {

@@ -14,6 +14,7 @@ namespace hivegraph::simulation {
 struct TrackedEdge {
   graph::EdgeId id;
   History history;  // Of both directions.
+  size_t pending_write_count = 0;
 };
 
 struct TrackedList {

@@ -34,8 +34,18 @@ Task<> Workload::wait_until_idle() {
 }
 
 Task<> Workload::write_edge(TrackedEdge& edge) {
-  return cluster_.draw_boolean(0.6) ? add_edge(cluster_, graph_, edge)
-                                    : remove_edge(cluster_, edge);
+  // Checking a history takes time exponential in its number of concurrent writes.
+  constexpr size_t max_pending_write_count = 5;
+  if (edge.pending_write_count == max_pending_write_count) co_return;
+  ++edge.pending_write_count;
+  if (cluster_.draw_boolean(0.4)) {
+    co_await remove_edge(cluster_, edge);
+  } else if (cluster_.draw_boolean(0.9)) {
+    co_await add_edge(cluster_, graph_, edge);
+  } else {
+    co_await add_edges(cluster_, graph_, {&edge, &graph_.draw_edge()});
+  }
+  --edge.pending_write_count;
 }
 
 Task<> Workload::run_operation() {
@@ -43,8 +53,7 @@ Task<> Workload::run_operation() {
   if (cluster_.draw_boolean(0.002)) return churn_list(cluster_, graph_, graph_.draw_list_of(edge));
   TrackedKey& key = draw_element(cluster_, key_value_.get_keys());
   const uint64_t percentile = cluster_.draw_below(100);
-  if (percentile < 35) return write_edge(edge);
-  if (percentile < 37) return add_edges(cluster_, graph_, {&edge, &graph_.draw_edge()});
+  if (percentile < 37) return write_edge(edge);
   if (percentile < 80) return read_edge(edge);
   if (percentile < 90) return key_value_.write_key(key);
   if (percentile < 97) return key_value_.read_key(key);
