@@ -1,0 +1,26 @@
+// The generate and bench subcommands, for the stores that Hivegraph is compared with.
+#include "cli/benchmark_commands.h"
+#include "peer_bench/mariadb_store.h"
+#include "peer_bench/sorted_set_store.h"
+
+int main(int argument_count, char** arguments) {
+  using namespace hivegraph;
+  CLI::App app("Runs Hivegraph's benchmark against another store", "peer_bench");
+  std::string store_name;
+  unsigned batch_interval_us = 4000;
+  app.add_option("--store", store_name)
+      ->required()
+      ->check(CLI::IsMember({"valkey", "kvrocks", "mariadb"}));
+  app.add_option("--batch-interval-us", batch_interval_us, "Between sorted-set write transactions")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  cli::add_benchmark_commands(app, [&](const client::ClientOptions& options, bool /*is_packed*/) {
+    if (store_name == "mariadb") return bench::open_mariadb_store(options);
+    return bench::open_sorted_set_store(
+        {.connection = options,
+         .wait_command = store_name == "valkey" ? client::Command{"WAITAOF", "1", "1", "0"}
+                                                : client::Command{"WAIT", "1", "0"},
+         .batch_interval = std::chrono::microseconds(batch_interval_us)});
+  });
+  return cli::run_application(app, argument_count, arguments);
+}

@@ -1,0 +1,204 @@
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <deque>
+#include <utility>
+
+#include "bench/model/graph_model.h"
+#include "bench/stores/resp_connection.h"
+#include "peer_bench/sorted_set_layout.h"
+#include "peer_bench/sorted_set_store.h"
+
+namespace hivegraph::bench {
+namespace {
+
+// A continued page starts at the previous page's last score, and skips up to this many links.
+constexpr size_t max_tie_count = 8;
+// The wait blocks a connection, so a second one carries the next transaction.
+constexpr size_t writers_per_shard = 2;
+constexpr int64_t failed_write = -1;
+
+// Reads have connections of their own, so that they never queue behind a durability wait.
+class SortedSetSession final : public StoreSession {
+ public:
+  SortedSetSession(SessionContext context, const SortedSetOptions& options)
+      : context_(std::move(context)), options_(options) {
+    for (const std::string& address : options.connection.addresses) {
+      const auto connect = [&](RespConnection::ReplyHandler on_reply) {
+        return &connections_.emplace_back(context_.reactor, address, options.connection,
+                                          std::move(on_reply));
+      };
+      Shard& shard = shards_.emplace_back();
+      shard.reader = connect(std::bind_front(&SortedSetSession::handle_page, this));
+      for (Writer& writer : shard.writers) {
+        writer.connection = connect([this, &writer](Operation*, std::string_view reply) {
+          handle_write_reply(writer, reply);
+        });
+      }
+    }
+  }
+
+  bool is_ready() const override {
+    return std::ranges::all_of(connections_, &RespConnection::has_finished_first_attempt);
+  }
+
+  void submit_operation(Operation& operation) override {
+    HIVEGRAPH_CHECK(operation.kind != OperationKind::Raw, "only Hivegraph executes raw commands");
+    if (operation.kind == OperationKind::Page) return queue_page(operation);
+    for (const auto& [list, link] : get_list_entries(operation.edge)) {
+      get_shard(list).queued_writes.push_back({&operation, list, link});
+    }
+  }
+
+  void flush_operations() override {
+    const int64_t batch_number = Clock::now().time_since_epoch() / options_.batch_interval;
+    for (Shard& shard : shards_) {
+      shard.reader->flush_commands();
+      if (shard.batch_number != batch_number && send_transaction(shard)) {
+        shard.batch_number = batch_number;
+      }
+    }
+    // The driver does not flush while it has nothing new to send.
+    flush_timer_->schedule_after(options_.batch_interval / 4);
+  }
+
+ private:
+  // One of the two sorted-set updates of a write.
+  struct LinkWrite {
+    Operation* operation;
+    ListId list;
+    Link link;
+    int64_t result = failed_write;
+  };
+
+  struct Writer {
+    RespConnection* connection = nullptr;
+    std::vector<LinkWrite> transaction;
+  };
+
+  struct Shard {
+    RespConnection* reader = nullptr;
+    std::array<Writer, writers_per_shard> writers;
+    std::vector<LinkWrite> queued_writes;
+    int64_t batch_number = 0;
+  };
+
+  Shard& get_shard(ListId list) { return shards_[get_shard_index(list, shards_.size())]; }
+
+  // A cursor is the last member and then its score. Other pages do not pay for scores.
+  void queue_page(Operation& operation) {
+    RespConnection& connection = *get_shard(operation.list).reader;
+    const std::string key = encode_set_key(workload_edge_type, operation.list);
+    const DecimalText last_rank(page_limit - 1);
+    if (!connection.is_open()) {
+      context_.on_completed(operation, {.error = "DISCONNECTED"});
+    } else if (!operation.cursor.empty()) {
+      connection.queue_command(
+          &operation, {"ZRANGEBYSCORE", key, operation.cursor.substr(sizeof(uint64_t)), "+inf",
+                       "WITHSCORES", "LIMIT", "0", DecimalText(page_limit + max_tie_count)});
+    } else if (operation.needs_cursor) {
+      connection.queue_command(&operation, {"ZRANGE", key, "0", last_rank, "WITHSCORES"});
+    } else {
+      connection.queue_command(&operation, {"ZRANGE", key, "0", last_rank});
+    }
+  }
+
+  void handle_page(Operation* operation, std::string_view reply) {
+    client::RespReader reader(reply);
+    client::RespToken header;
+    reader.read_token(header);
+    Outcome outcome{.error = header.text, .integer = header.integer};
+    if (operation->needs_neighbors) {
+      const std::string_view previous = operation->cursor;
+      client::RespToken member;
+      client::RespToken score;
+      for (neighbors_.clear(); neighbors_.size() < page_limit && !reader.get_remaining().empty();) {
+        reader.read_token(member);
+        if (operation->needs_cursor) reader.read_token(score);
+        const bool is_repeated = !previous.empty() &&
+                                 score.text == previous.substr(sizeof(uint64_t)) &&
+                                 member.text <= previous.substr(0, sizeof(uint64_t));
+        if (!is_repeated) neighbors_.push_back(decode_member(member.text));
+      }
+      outcome.integer = std::ssize(neighbors_);
+      outcome.neighbors = neighbors_;
+      outcome.cursor = cursor_.assign(member.text).append(score.text);
+    }
+    outcome.is_last_page = std::cmp_less(outcome.integer, page_limit);
+    context_.on_completed(*operation, outcome);
+  }
+
+  // Returns false if the writes must wait for a connection.
+  bool send_transaction(Shard& shard) {
+    if (shard.queued_writes.empty()) return true;
+    auto* const writer = std::ranges::find_if(
+        shard.writers, [](const Writer& candidate) { return candidate.transaction.empty(); });
+    if (writer == shard.writers.end()) return false;
+    writer->transaction.swap(shard.queued_writes);
+    RespConnection& connection = *writer->connection;
+    if (!connection.is_open()) {
+      complete_transaction(*writer, /*is_durable=*/false);
+      return true;
+    }
+    connection.queue_command(nullptr, {"MULTI"});
+    for (const LinkWrite& write : writer->transaction) {
+      const std::string key = encode_set_key(workload_edge_type, write.list);
+      const std::string member = encode_member(write.link.neighbor);
+      if (write.operation->kind == OperationKind::Add) {
+        const DecimalText score(encode_score(write.link));
+        connection.queue_command(nullptr, {"ZADD", key, "NX", score, member});
+      } else {
+        connection.queue_command(nullptr, {"ZREM", key, member});
+      }
+    }
+    connection.queue_command(nullptr, {"EXEC"});
+    const client::Command& wait = options_.wait_command;
+    connection.queue_command(nullptr, std::vector<std::string_view>(wait.begin(), wait.end()));
+    connection.flush_commands();
+    return true;
+  }
+
+  // The last two replies of a transaction are those of EXEC and of the wait.
+  void handle_write_reply(Writer& writer, std::string_view reply) {
+    if (writer.connection->get_pending_count() == 0) {
+      complete_transaction(writer, /*is_durable=*/!reply.starts_with('-'));
+    } else if (writer.connection->get_pending_count() == 1) {
+      const client::Reply results = client::decode_reply(reply);
+      for (size_t index = 0; const client::Reply& result : results.elements) {
+        writer.transaction.at(index++).result =
+            result.type == client::ReplyType::Integer ? result.integer : failed_write;
+      }
+    }
+  }
+
+  void complete_transaction(Writer& writer, bool is_durable) {
+    for (const LinkWrite& write : std::exchange(writer.transaction, {})) {
+      int64_t result = is_durable ? write.result : failed_write;
+      const auto [entry, is_first] = first_results_.try_emplace(write.operation, result);
+      if (is_first) continue;
+      result = std::min(result, entry->second);
+      first_results_.erase(entry);
+      context_.on_completed(*write.operation,
+                            {.error = result == failed_write ? "FAILED" : "", .integer = result});
+    }
+  }
+
+  SessionContext context_;
+  const SortedSetOptions& options_;
+  std::deque<RespConnection> connections_;
+  std::deque<Shard> shards_;
+  absl::flat_hash_map<Operation*, int64_t> first_results_;
+  std::vector<uint64_t> neighbors_;
+  std::string cursor_;
+  std::unique_ptr<Timer> flush_timer_ =
+      context_.reactor.create_timer([this] { flush_operations(); });
+};
+
+}  // namespace
+
+std::unique_ptr<StoreSession> open_sorted_set_session(SessionContext context,
+                                                      const SortedSetOptions& options) {
+  return std::make_unique<SortedSetSession>(std::move(context), options);
+}
+
+}  // namespace hivegraph::bench
