@@ -1,7 +1,7 @@
 """Divides a machine's CPUs between the servers and the driver, and starts a Hivegraph cluster."""
 
 import subprocess
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -29,6 +29,8 @@ class Deployment:
     driver_command: list[object]
     ports: Sequence[int]
     directory: Path
+    # Returns once every replica has applied the load.
+    wait_for_replicas: Callable[[], None] = lambda: None
 
     @property
     def addresses(self) -> str:

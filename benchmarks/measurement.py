@@ -21,6 +21,9 @@ from deployment import (
     run_pinned,
 )
 
+# Where each search starts, which affects only its number of steps.
+INITIAL_RATES_PER_CORE = {"hivegraph": 30_000, "valkey": 10_000, "kvrocks": 1000, "mariadb": 1000}
+
 
 @dataclass(frozen=True)
 class LoadResult:
@@ -82,6 +85,7 @@ def measure_disk_bytes(directory: Path, *du_options: str) -> int:
 
 def load_graph(options: argparse.Namespace, layout: Layout, deployment: Deployment) -> LoadResult:
     summary = json.loads(run_driver(options, layout, deployment, "generate", "--load", "--json"))
+    deployment.wait_for_replicas()
     copy_count = summary["edge_count"] * REPLICA_COUNT
     total_bytes = measure_disk_bytes(deployment.directory)
     table_bytes = total_bytes - measure_disk_bytes(deployment.directory, "--exclude=*.sst")

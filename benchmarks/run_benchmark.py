@@ -7,9 +7,13 @@ from pathlib import Path
 from typing import Any
 
 from deployment import plan_layout, start_hivegraph
-from measurement import create_data_directory, create_parser, load_graph, run_workload
-
-INITIAL_RATE_PER_CORE = 30_000
+from measurement import (
+    INITIAL_RATES_PER_CORE,
+    create_data_directory,
+    create_parser,
+    load_graph,
+    run_workload,
+)
 
 
 def parse_options() -> argparse.Namespace:
@@ -43,7 +47,7 @@ def main() -> None:
     )
     settings = {"--memory-mib": options.memory_mib, "--config": options.config}
     cluster_arguments = [f"{name}={value}" for name, value in settings.items() if value]
-    search_arguments = ["--search", f"--rate={INITIAL_RATE_PER_CORE * core_count}"]
+    search_arguments = ["--search", f"--rate={INITIAL_RATES_PER_CORE['hivegraph'] * core_count}"]
     rate_arguments = [f"--rate={options.rate}"] if options.rate else search_arguments
     with (
         create_data_directory(options.data_parent, options.keep) as directory,

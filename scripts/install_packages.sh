@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian 12 packages of the given groups that are missing.
-# Usage: install_packages.sh {build|demo|benchmark|unit-test|test|lint|package}...
+# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|lint|package}...
 set -euo pipefail
 
 list_packages() {
@@ -13,13 +13,14 @@ list_packages() {
       ;;
     demo) echo redis-tools ;;
     benchmark) echo python3 ;;
+    peers) echo libmariadb-dev mariadb-client-core mariadb-server-core python3 python3-redis ;;
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
       echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
         redis-tools
       command -v npm >/dev/null || echo nodejs npm
       ;;
-    lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev mypy shellcheck ;;
+    lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy shellcheck ;;
     package) echo dpkg-dev file ;;
     *)
       echo "unknown package group '$1'" >&2

@@ -29,12 +29,18 @@ constexpr WorkloadSpec workloads[] = {
     {"commands", run_commands},
 };
 
-void validate_options(const BenchmarkOptions& options, const WorkloadSpec& workload) {
+void validate_options(const Store& store, const BenchmarkOptions& options,
+                      const WorkloadSpec& workload) {
   const auto require = [](bool condition, const std::string& message) {
     if (!condition) throw std::invalid_argument(message);
   };
   require(!options.searches_rate || workload.supports_search,
           fmt::format("--search does not apply to workload {}", workload.name));
+  const bool is_portable = workload.run == run_standard || workload.run == run_overload ||
+                           workload.run == run_unloaded ||
+                           (workload.run == run_hot_hub && options.hot_lookup_share == 0);
+  require(is_portable || store.supports_raw_commands(),
+          "this store runs only standard, overload, unloaded, and hot-hub with --lookup-share 0");
   if (options.client.count == 1) return;
   require(workload.supports_several_clients,
           fmt::format("--client-count must be 1 for workload {}", workload.name));
@@ -53,7 +59,7 @@ std::vector<std::string> get_workload_names() {
 Report run_benchmark(Store& store, const BenchmarkOptions& options) {
   const auto* workload = std::ranges::find(workloads, options.workload, &WorkloadSpec::name);
   HIVEGRAPH_CHECK(workload != std::end(workloads), "unknown workload {}", options.workload);
-  validate_options(options, *workload);
+  validate_options(store, options, *workload);
   WorkloadRunner runner(store, options);
   workload->run(runner);
   return runner.get_report();

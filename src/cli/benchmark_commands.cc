@@ -1,13 +1,13 @@
 #include "cli/benchmark_commands.h"
 
 #include <fmt/core.h>
-#include <sched.h>
 
 #include <algorithm>
 
 #include "bench/benchmark.h"
 #include "bench/generator.h"
 #include "bulk/file.h"
+#include "server/host.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -137,12 +137,6 @@ void add_generate_command(CLI::App& app, const StoreFactory& open_store) {
   add_connection_options(command, options->connection);
 }
 
-size_t get_default_thread_count() {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0) return 1;
-  return std::min<size_t>(CPU_COUNT(&cpus), max_default_thread_count);
-}
-
 void add_load_options(CLI::App& command, BenchOptions& options) {
   command.add_option("--rate", options.rate, "Operations per second, of all clients together")
       ->check(CLI::Range(10.0, 1e9).description(""));
@@ -156,7 +150,7 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
                      "Unmeasured seconds before each open-loop run");
   command.add_option("--start-time", options.start_unix_seconds,
                      "Unix time in seconds at which all clients start");
-  options.thread_count = get_default_thread_count();
+  options.thread_count = std::min(server::get_usable_cpu_count(), max_default_thread_count);
   add_bounded_option(command, "--threads", options.thread_count, 1, 256, "Driver threads");
   add_bounded_option(command, "--connections", options.connection_count, 1, 100'000,
                      "Connections of this client, spread over --address");

@@ -1,9 +1,11 @@
 // The generate and bench subcommands, for the stores that Hivegraph is compared with.
+#include <fmt/core.h>
+
 #include "cli/benchmark_commands.h"
 #include "peer_bench/mariadb_store.h"
 #include "peer_bench/sorted_set_store.h"
 
-int main(int argument_count, char** arguments) {
+int main(int argument_count, char** arguments) try {
   using namespace hivegraph;
   CLI::App app("Runs Hivegraph's benchmark against another store", "peer_bench");
   std::string store_name;
@@ -18,9 +20,13 @@ int main(int argument_count, char** arguments) {
     if (store_name == "mariadb") return bench::open_mariadb_store(options);
     return bench::open_sorted_set_store(
         {.connection = options,
-         .wait_command = store_name == "valkey" ? client::Command{"WAITAOF", "1", "1", "0"}
+         .wait_command = store_name == "valkey" ? client::Command{"WAITAOF", "1", "1", "1"}
                                                 : client::Command{"WAIT", "1", "0"},
          .batch_interval = std::chrono::microseconds(batch_interval_us)});
   });
-  return cli::run_application(app, argument_count, arguments);
+  app.require_subcommand(1);
+  CLI11_PARSE(app, argument_count, arguments);
+} catch (const std::exception& error) {
+  fmt::print(stderr, "error: {}\n", error.what());
+  return EXIT_FAILURE;
 }

@@ -141,8 +141,8 @@ class MariadbSession final : public StoreSession {
  public:
   MariadbSession(const SessionContext& context, const client::ClientOptions& options)
       : readers_(context, options, context.connection_count, max_reads_per_batch),
-        writers_(context, options, (context.connection_count + 3) / 4,
-                 max_writes_per_transaction) {}
+        writers_(context, options, (context.connection_count + 3) / 4, max_writes_per_transaction) {
+  }
 
   bool is_ready() const override { return true; }
   void flush_operations() override {}

@@ -152,15 +152,20 @@ class SortedSetSession final : public StoreSession {
       }
     }
     connection.queue_command(nullptr, {"EXEC"});
+    send_wait(connection);
+    return true;
+  }
+
+  void send_wait(RespConnection& connection) const {
     const client::Command& wait = options_.wait_command;
     connection.queue_command(nullptr, std::vector<std::string_view>(wait.begin(), wait.end()));
     connection.flush_commands();
-    return true;
   }
 
   // The last two replies of a transaction are those of EXEC and of the wait.
   void handle_write_reply(Writer& writer, std::string_view reply) {
     if (writer.connection->get_pending_count() == 0) {
+      if (has_timed_out(client::decode_reply(reply))) return send_wait(*writer.connection);
       complete_transaction(writer, /*is_durable=*/!reply.starts_with('-'));
     } else if (writer.connection->get_pending_count() == 1) {
       const client::Reply results = client::decode_reply(reply);

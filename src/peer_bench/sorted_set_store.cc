@@ -1,5 +1,6 @@
 #include "peer_bench/sorted_set_store.h"
 
+#include <algorithm>
 #include <map>
 #include <utility>
 #include <vector>
@@ -37,9 +38,13 @@ class SortedSetSink final : public EdgeSink {
     for (size_t index = 0; index < clients_.size(); ++index) {
       std::vector<client::Command> commands = {{"MULTI"}};
       for (auto& [key, add] : shard_adds[index]) commands.push_back(std::move(add));
-      commands.insert(commands.end(), {{"EXEC"}, wait_command_});
+      commands.push_back({"EXEC"});
       const std::vector<client::Reply> replies = bulk::execute_all(clients_[index], commands);
-      for (const client::Reply& reply : replies.end()[-2].get_array()) reply.throw_if_error();
+      for (const client::Reply& reply : replies.back().get_array()) reply.throw_if_error();
+    }
+    for (client::Client& client : clients_) {
+      while (has_timed_out(client.execute(wait_command_))) {
+      }
     }
   }
 
@@ -76,6 +81,12 @@ class SortedSetStore final : public Store {
 };
 
 }  // namespace
+
+bool has_timed_out(const client::Reply& wait_reply) {
+  return wait_reply.type == client::ReplyType::Integer
+             ? wait_reply.integer == 0
+             : std::ranges::any_of(wait_reply.elements, has_timed_out);
+}
 
 std::unique_ptr<Store> open_sorted_set_store(SortedSetOptions options) {
   // These stores have no request deadline, and stall for long during a load.

@@ -21,8 +21,7 @@ bool AddHistory::is_tracked(uint64_t vertex) const {
 }
 
 void AddHistory::record_event(WriteEvent event, const Edge& edge) {
-  update_list(event, {Direction::Out, edge.source}, {edge.time_ms, edge.target});
-  update_list(event, {Direction::In, edge.target}, {edge.time_ms, edge.source});
+  for (const auto& [list, link] : get_list_entries(edge)) update_list(event, list, link);
 }
 
 void AddHistory::update_list(WriteEvent event, ListId list, Link link) {

@@ -56,7 +56,10 @@ class Store {
   virtual void write_value(const std::string& key, const std::string& value) = 0;
 
   // The CPU time of all server processes, if every one reports it.
-  virtual std::optional<double> read_cpu_seconds() = 0;
+  virtual std::optional<double> read_cpu_seconds() { return std::nullopt; }
+
+  // Whether the store is a Hivegraph cluster, which most workloads require.
+  virtual bool supports_raw_commands() const { return false; }
 
   virtual std::optional<TlsOptions> get_tls_options() const { return std::nullopt; }
 };

@@ -1,10 +1,12 @@
 // A set of edges in which the list of any vertex is computed on demand, in both directions.
 #pragma once
 
+#include <array>
 #include <compare>
 #include <cstdint>
 #include <optional>
 #include <string_view>
+#include <utility>
 
 #include "bench/model/degree_sequence.h"
 #include "bench/model/permutation.h"
@@ -43,6 +45,12 @@ struct ListId {
     return direction == Direction::Out ? Edge{vertex, neighbor} : Edge{neighbor, vertex};
   }
 };
+
+// Returns the two lists that hold `edge`, each with its link.
+inline std::array<std::pair<ListId, Link>, 2> get_list_entries(const Edge& edge) {
+  return {{{{Direction::Out, edge.source}, {edge.time_ms, edge.target}},
+           {{Direction::In, edge.target}, {edge.time_ms, edge.source}}}};
+}
 
 // The sources or the targets of an EdgeSet: ranks are assigned to the vertex indexes
 // [first_index, first_index + index_count), starting at the offset `rotation`.

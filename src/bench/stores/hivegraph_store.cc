@@ -185,6 +185,8 @@ class HivegraphStore final : public Store {
     return sum_info_fields(options_, {"used_cpu_user", "used_cpu_sys"});
   }
 
+  bool supports_raw_commands() const override { return true; }
+
   std::optional<TlsOptions> get_tls_options() const override {
     const client::TlsOptions& tls = options_.tls;
     if (!tls.enabled && tls.ca_file.empty() && tls.certificate_file.empty()) return std::nullopt;

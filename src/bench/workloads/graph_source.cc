@@ -100,7 +100,7 @@ Verdict GraphSource::complete_write(const Operation& operation, const Outcome& o
         is_add ? WriteEvent::AddAcknowledged : WriteEvent::RemovalAcknowledged, edge);
   }
   if (random_() % probe_interval == 0) {
-    for (const ListId list : {ListId{Direction::Out, edge.source}, {Direction::In, edge.target}}) {
+    for (const auto& [list, link] : get_list_entries(edge)) {
       if (graph_.history.is_tracked(list.vertex)) probes_.push_back(list);
     }
   }

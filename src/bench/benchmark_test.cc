@@ -1,0 +1,265 @@
+// Runs the real driver against an in-memory store into which defects are injected.
+#include "bench/benchmark.h"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+#include <future>
+#include <map>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "base/bytes.h"
+#include "bench/generator.h"
+
+namespace hivegraph::bench {
+namespace {
+
+enum class Defect : uint8_t {
+  None,
+  LosesForwardAdds,
+  LosesReverseAdds,
+  LosesForwardRemovals,
+  LosesReverseRemovals,
+  KeepsRemovedAdds,
+  ReportsAddAsExisting,
+  SwapsLinks,
+  InventsLink,
+  OmitsLastLink,
+  RepeatsAtCursor,
+  SkipsAtCursor,
+  // These two cost time, but give no wrong answer.
+  FailsSomeWrites,
+  StallsOnce,
+};
+
+class MemoryStore final : public Store {
+ public:
+  MemoryStore(const GraphOptions& graph, Defect defect) : defect_(defect) {
+    const GraphModel model(graph);
+    for (const uint64_t index : {0, 1}) {
+      load_edges(model.get_edge_sets(), {.index = index, .count = 2}, *this, 1);
+    }
+  }
+
+  std::unique_ptr<StoreSession> open_session(SessionContext context) override {
+    return std::make_unique<Connection>(*this, std::move(context.on_completed));
+  }
+  std::unique_ptr<EdgeSink> open_sink() override {
+    return std::make_unique<Connection>(*this, nullptr);
+  }
+  std::optional<std::string> read_value(const std::string& key) override {
+    const std::scoped_lock lock(mutex_);
+    return values_.contains(key) ? std::optional(values_[key]) : std::nullopt;
+  }
+  void write_value(const std::string& key, const std::string& value) override {
+    const std::scoped_lock lock(mutex_);
+    if (remaining_value_write_count-- > 0) values_[key] = value;
+  }
+
+  int remaining_value_write_count = INT_MAX;
+  uint64_t continuation_count = 0;
+
+ private:
+  using CompletionHandler = decltype(SessionContext::on_completed);
+
+  class Connection final : public StoreSession, public EdgeSink {
+   public:
+    Connection(MemoryStore& store, CompletionHandler on_completed)
+        : store_(store), on_completed_(std::move(on_completed)) {}
+
+    bool is_ready() const override { return true; }
+    void flush_operations() override {}
+    void submit_operation(Operation& operation) override {
+      const std::scoped_lock lock(store_.mutex_);
+      on_completed_(operation, operation.kind == OperationKind::Page
+                                   ? store_.read_page(operation)
+                                   : store_.apply_write(operation));
+    }
+    void write_edges(std::string_view type, std::span<const Edge> edges) override {
+      if (type != workload_edge_type) return;
+      for (const Edge& edge : edges) {
+        for (const auto& [list, link] : get_list_entries(edge)) store_.get_list(list).insert(link);
+        store_.edges_.emplace(edge.source, edge.target);
+      }
+    }
+
+   private:
+    MemoryStore& store_;
+    CompletionHandler on_completed_;
+  };
+
+  using List = std::set<Link, std::greater<>>;
+
+  List& get_list(ListId list) { return lists_[{list.direction, list.vertex}]; }
+
+  Outcome read_page(const Operation& operation) {
+    const List& list = get_list(operation.list);
+    auto next = list.begin();
+    if (!operation.cursor.empty()) {
+      ++continuation_count;
+      const auto last = load_value<Link>(operation.cursor.data());
+      next = defect_ == Defect::RepeatsAtCursor ? list.lower_bound(last) : list.upper_bound(last);
+      if (defect_ == Defect::SkipsAtCursor && next != list.end()) ++next;
+    }
+    for (page_.clear(); next != list.end() && page_.size() < page_limit; last_link_ = *next++) {
+      page_.push_back(next->neighbor);
+    }
+    if (page_.size() > 2) {
+      if (defect_ == Defect::SwapsLinks) std::swap(page_[0], page_[1]);
+      if (defect_ == Defect::InventsLink) page_[0] ^= 1;
+      if (defect_ == Defect::OmitsLastLink && next == list.end()) page_.pop_back();
+    }
+    return {.integer = std::ssize(page_),
+            .is_last_page = next == list.end(),
+            .cursor = view_bytes(last_link_),
+            .neighbors = page_};
+  }
+
+  bool is_lost(const Operation& operation, Direction direction) const {
+    const bool is_out = direction == Direction::Out;
+    if (operation.kind == OperationKind::Add) {
+      return defect_ == (is_out ? Defect::LosesForwardAdds : Defect::LosesReverseAdds);
+    }
+    return defect_ == (is_out ? Defect::LosesForwardRemovals : Defect::LosesReverseRemovals) ||
+           (defect_ == Defect::KeepsRemovedAdds && operation.edge.time_ms > generated_end_time_ms);
+  }
+
+  Outcome apply_write(const Operation& operation) {
+    if (++write_count_ == 1 && defect_ == Defect::StallsOnce) std::this_thread::sleep_for(100ms);
+    const bool fails = defect_ == Defect::FailsSomeWrites && write_count_ % 5 == 0;
+    if (fails && write_count_ % 2 == 0) return {.error = "INDETERMINATE and not applied"};
+    const bool is_add = operation.kind == OperationKind::Add;
+    const std::pair key(operation.edge.source, operation.edge.target);
+    if (is_add ? !edges_.insert(key).second : edges_.erase(key) == 0) return {.integer = 0};
+    for (const auto& [list, link] : get_list_entries(operation.edge)) {
+      if (is_lost(operation, list.direction)) continue;
+      get_list(list).erase(link);
+      if (is_add) get_list(list).insert(link);
+    }
+    if (fails) return {.error = "INDETERMINATE and applied"};
+    return {.integer = is_add && defect_ == Defect::ReportsAddAsExisting ? 0 : 1};
+  }
+
+  Defect defect_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> values_;
+  std::set<std::pair<uint64_t, uint64_t>> edges_;
+  std::map<std::pair<Direction, uint64_t>, List> lists_;
+  std::vector<uint64_t> page_;
+  Link last_link_;
+  uint64_t write_count_ = 0;
+};
+
+// An open loop sends every scheduled operation, however slow the machine is.
+BenchmarkOptions create_options() {
+  return {.graph = {.scale = 0.004, .hub_follower_count = 500},
+          .rate = 200'000,
+          .duration_seconds = 0.1,
+          .warmup_seconds = 0,
+          .thread_count = 2,
+          .check_interval = 1};
+}
+
+TEST(BenchmarkTest, SendsStandardMixAndAcceptsCorrectStore) {
+  BenchmarkOptions options = create_options();
+  options.graph.scale = 0.01;
+  options.duration_seconds = 0.25;
+  MemoryStore store(options.graph, Defect::None);
+  RunResult run = run_benchmark(store, options).runs.at(0);
+
+  EXPECT_THAT(run.violations, testing::IsEmpty());
+  const auto get_count = [&](OperationClass id) { return run.get_class(id).get_total_count(); };
+  const double total = run.merge_classes().get_total_count();
+  EXPECT_NEAR(total, 50'000, 1500);
+  EXPECT_NEAR(get_count(OperationClass::PageOut) / total, 0.6, 0.012);
+  EXPECT_NEAR(get_count(OperationClass::PageIn) / total, 0.15, 0.01);
+  EXPECT_NEAR(get_count(OperationClass::HubPage) / total, 0.083, 0.007);
+  EXPECT_NEAR(get_count(OperationClass::Add) / total, 0.111, 0.008);
+  EXPECT_NEAR(get_count(OperationClass::Remove) / total, 0.056, 0.006);
+  EXPECT_NEAR(store.continuation_count / total, 0.0083, 0.0025);
+  EXPECT_EQ(run.checked_count, total + get_count(OperationClass::Probe));
+}
+
+TEST(BenchmarkTest, WritesStayValidInLaterInvocations) {
+  const BenchmarkOptions options = create_options();
+  MemoryStore store(options.graph, Defect::None);
+  // With one write, only the reservation is stored, as if the driver had been killed.
+  for (const int value_write_count : {2, 1, 2}) {
+    store.remaining_value_write_count = value_write_count;
+    EXPECT_THAT(run_benchmark(store, options).runs.at(0).violations, testing::IsEmpty());
+  }
+}
+
+TEST(BenchmarkTest, ClientsWriteDisjointEdgesAndTheirReportsMerge) {
+  BenchmarkOptions options = create_options();
+  MemoryStore store(options.graph, Defect::None);
+  run_benchmark(store, options);
+  options.start_unix_seconds =
+      Seconds(std::chrono::system_clock::now().time_since_epoch()).count() + 2;
+  std::vector<std::future<Report>> clients;
+  for (const uint64_t index : {0, 1, 2}) {
+    options.client = {.index = index, .count = 3};
+    clients.push_back(std::async(std::launch::async, run_benchmark, std::ref(store), options));
+  }
+  std::vector<std::string> paths;
+  Histogram expected;
+  for (auto& client : clients) {
+    const Report report = client.get();
+    expected.merge_from(report.runs.at(0).merge_classes());
+    paths.push_back(fmt::format("{}bench-{}-{}.json", testing::TempDir(), getpid(), paths.size()));
+    std::ofstream(paths.back()) << format_json(report);
+  }
+  const RunResult merged = merge_report_files(paths).runs.at(0);
+  for (const std::string& path : paths) std::filesystem::remove(path);
+
+  EXPECT_THAT(merged.violations, testing::IsEmpty());
+  EXPECT_NEAR(merged.offered_rate, *options.rate, 1);
+  EXPECT_EQ(merged.merge_classes().get_buckets(), expected.get_buckets());
+}
+
+TEST(BenchmarkTest, FailedWritesAreMissesButNotWrongAnswers) {
+  MemoryStore store(create_options().graph, Defect::FailsSomeWrites);
+  const RunResult run = run_benchmark(store, create_options()).runs.at(0);
+  EXPECT_THAT(run.violations, testing::IsEmpty());
+  EXPECT_EQ(run.get_worst_p99_ms(), INFINITY);
+  EXPECT_EQ(run.error_counts.at("INDETERMINATE"), run.merge_classes().get_failure_count());
+}
+
+TEST(BenchmarkTest, OneStallDelaysEveryOperationScheduledDuringIt) {
+  MemoryStore store(create_options().graph, Defect::StallsOnce);
+  const RunResult run = run_benchmark(store, create_options()).runs.at(0);
+  EXPECT_GT(run.merge_classes().get_percentile_ms(50), 40);
+}
+
+class DefectTest : public testing::TestWithParam<Defect> {};
+
+TEST_P(DefectTest, IsReportedAsWrongAnswer) {
+  MemoryStore store(create_options().graph, GetParam());
+  EXPECT_GT(run_benchmark(store, create_options()).get_wrong_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, DefectTest,
+                         testing::Values(Defect::KeepsRemovedAdds, Defect::ReportsAddAsExisting,
+                                         Defect::SwapsLinks, Defect::InventsLink,
+                                         Defect::OmitsLastLink, Defect::RepeatsAtCursor,
+                                         Defect::SkipsAtCursor));
+
+class OneSidedWriteTest : public DefectTest {};
+
+TEST_P(OneSidedWriteTest, IsReportedWithDefaultSampling) {
+  BenchmarkOptions options = create_options();
+  options.check_interval = BenchmarkOptions().check_interval;
+  MemoryStore store(options.graph, GetParam());
+  EXPECT_GT(run_benchmark(store, options).get_wrong_count(), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(, OneSidedWriteTest,
+                         testing::Values(Defect::LosesForwardAdds, Defect::LosesReverseAdds,
+                                         Defect::LosesForwardRemovals,
+                                         Defect::LosesReverseRemovals));
+
+}  // namespace
+}  // namespace hivegraph::bench
