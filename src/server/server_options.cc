@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/address.h"
 #include "base/secret_file.h"
 #include "server/host.h"
 #include "server/memory_budget.h"
@@ -13,22 +14,11 @@ namespace {
 constexpr size_t max_default_reactor_count = 16;
 constexpr size_t default_memory_mib_per_reactor = 64;
 
-struct HostAndPort {
-  std::string host;
-  uint64_t port = 0;
-};
-
-absl::StatusOr<HostAndPort> parse_address(std::string_view option, const std::string& address) {
-  const size_t colon = address.rfind(':');
-  HostAndPort result{address.substr(0, colon)};
-  if (colon == std::string::npos || colon == 0 ||
-      !parse_decimal(address.substr(colon + 1), result.port) || result.port == 0 ||
-      result.port > UINT16_MAX) {
-    return absl::InvalidArgumentError(
-        fmt::format("{} must be HOST:PORT, got {}", option, quote_argument(address)));
-  }
-  if (result.host.starts_with('[')) result.host = result.host.substr(1, result.host.size() - 2);
-  return result;
+absl::StatusOr<HostAndPort> parse_address_option(std::string_view option,
+                                                 const std::string& address) {
+  if (const auto result = split_address(address); result && result->port != 0) return *result;
+  return absl::InvalidArgumentError(
+      fmt::format("{} must be HOST:PORT, got {}", option, quote_argument(address)));
 }
 
 // Returns the address at which others reach a listener. `missing_credential_option` is empty if the
@@ -36,7 +26,7 @@ absl::StatusOr<HostAndPort> parse_address(std::string_view option, const std::st
 absl::StatusOr<std::string> resolve_listener(const ServerOptions& options, std::string_view option,
                                              const std::string& address,
                                              std::string_view missing_credential_option) {
-  ASSIGN_OR_RETURN(HostAndPort listener, parse_address(option, address));
+  ASSIGN_OR_RETURN(HostAndPort listener, parse_address_option(option, address));
   ASSIGN_OR_RETURN(const bool is_loopback, is_loopback_host(listener.host));
   if (!is_loopback && !missing_credential_option.empty()) {
     return absl::InvalidArgumentError(fmt::format("{} {} is not a loopback address, so it needs {}",
@@ -62,7 +52,7 @@ absl::Status resolve_addresses(ServerOptions& options) {
         resolve_listener(options, "--http-listen", options.http_listen_address, missing_users));
   }
   for (const std::string& address : node.join_addresses) {
-    RETURN_IF_ERROR(parse_address("--join", address).status());
+    RETURN_IF_ERROR(parse_address_option("--join", address).status());
   }
   return absl::OkStatus();
 }

@@ -26,6 +26,12 @@ bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope,
   return owner.waiting_count_ == 0;
 }
 
+void ConflictTable::prefetch_claims(const ClaimSet& owner) const {
+  for (const auto& node : std::span(owner.nodes_).first(owner.node_count_)) {
+    resources_.prefetch(node.claim.resource);
+  }
+}
+
 void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked) {
   for (const auto& node : std::span(owner.nodes_).first(std::exchange(owner.node_count_, 0))) {
     const auto entry = resources_.find(node.claim.resource);

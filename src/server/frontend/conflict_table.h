@@ -47,6 +47,9 @@ class ConflictTable {
   // Releases granted claims, and appends each set whose last claim is now granted to `unblocked`.
   void release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked);
 
+  // Loads what release_claims() will need into the processor's cache.
+  void prefetch_claims(const ClaimSet& owner) const;
+
   size_t get_resource_count() const { return resources_.size(); }
 
  private:

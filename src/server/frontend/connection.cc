@@ -46,6 +46,7 @@ Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Sessi
       shedder_(frontend.counters_.backlogged_count),
       input_(frontend.statistics_.input_memory_bytes),
       read_end_time_(earliest_input_time),
+      replies_(frontend.buffer_pool_),
       stream_(std::move(stream)) {
   if (frontend.statistics_.connection_count > frontend.options_.max_connection_count) {
     reject_input(ErrorKind::Overloaded, "too many connections for --memory-mib");
@@ -211,7 +212,9 @@ void Connection::execute_request(Request& request, std::string_view name) {
 }
 
 void Connection::refuse_command() {
-  if (last_request_ == nullptr) append_request(nullptr, 0).finish();
+  if (last_request_ == nullptr) {
+    return append_request(nullptr, 0).fail(ErrorKind::Overloaded, "too many requests");
+  }
   ++last_request_->following_refusal_count_;
   ++frontend_.statistics_.error_counts[static_cast<size_t>(ErrorKind::Overloaded)];
   adjust_memory(0, refusal_reply.size());
@@ -249,7 +252,8 @@ void Connection::finish_request(Request& request) {
   if (is_ordered(request.command_)) --executing_kind_count_;
   window_bytes_ -= request.window_bytes_;
   const size_t retained_bytes = request.retained_arguments_ ? request.memory_bytes_ : 0;
-  set_request_memory(request, sizeof(Request) + request.reply_.capacity() + retained_bytes);
+  set_request_memory(request, sizeof(Request) + retained_bytes);
+  adjust_memory(0, request.reply_.size_bytes);
   if (&request == first_request_.get() || state_ == State::Stalled) schedule_flush();
 }
 
@@ -290,42 +294,35 @@ bool Connection::flush_replies() {
 }
 
 void Connection::collect_replies() {
+  const size_t previous_arena_bytes = replies_.get_size_bytes();
   while (first_request_ && first_request_->is_complete_) {
     std::unique_ptr<Request> request = std::move(first_request_);
     first_request_ = std::move(request->next_);
-    adjust_memory(
-        request->memory_bytes_ + (request->following_refusal_count_ * refusal_reply.size()), 0);
-    if (state_ != State::Closed) append_output(*request);
+    if (first_request_) first_request_->prefetch_fields();
+    const size_t refusal_count = request->following_refusal_count_;
+    adjust_memory(request->memory_bytes_ + (refusal_count * refusal_reply.size()), 0);
+    append_output(replies_.get_reply(request->reply_));
+    for (size_t index = 0; index < refusal_count; ++index) append_output(refusal_reply);
+    replies_.release_reply(request->reply_);
     frontend_.release_request(std::move(request));
   }
   if (!first_request_) last_request_ = nullptr;
+  adjust_memory(previous_arena_bytes, replies_.get_size_bytes());
 }
 
-void Connection::append_output(Request& request) {
-  adjust_memory(0,
-                request.reply_.size() + (request.following_refusal_count_ * refusal_reply.size()));
-  if (request.reply_.size() >= max_write_size_bytes / 4) {
-    queued_output_.push_back(std::move(request.reply_));
-  } else {
-    if (queued_output_.empty() ||
-        queued_output_.back().size() + request.reply_.size() > max_write_size_bytes) {
-      size_t ready_bytes = request.reply_.size();
-      for (const Request* next = first_request_.get();
-           next && next->is_complete_ && ready_bytes < max_write_size_bytes;
-           next = next->next_.get()) {
-        ready_bytes += next->reply_.size();
-      }
-      queued_output_.emplace_back().reserve(ready_bytes);
-    }
-    queued_output_.back().append(request.reply_.view());
+void Connection::append_output(std::string_view bytes) {
+  if (state_ == State::Closed) return;
+  adjust_memory(0, bytes.size());
+  if (queued_output_.empty() ||
+      queued_output_.back().size() + bytes.size() > max_write_size_bytes) {
+    queued_output_.push_back(frontend_.buffer_pool_.acquire_buffer());
   }
-  for (size_t index = 0; index < request.following_refusal_count_; ++index) {
-    queued_output_.back().append(refusal_reply);
-  }
+  queued_output_.back().append(bytes);
 }
 
 void Connection::handle_write(const absl::Status& status) {
-  adjust_memory(std::exchange(active_output_, {}).size(), 0);
+  adjust_memory(active_output_.size(), 0);
+  frontend_.buffer_pool_.release_buffer(active_output_);
   if (!status.ok()) return set_state(State::Closed);
   if (state_ != State::Reading || !queued_output_.empty()) schedule_flush();
 }

@@ -21,6 +21,7 @@ class Connection {
   ~Connection();
 
   Session& get_session() { return session_; }
+  ReplyArena& get_replies() { return replies_; }
 
   void reserve_window(Request& request, size_t size_bytes);
   void finish_request(Request& request);
@@ -57,7 +58,7 @@ class Connection {
   void adjust_memory(size_t previous_size_bytes, size_t size_bytes);
 
   void collect_replies();
-  void append_output(Request& request);
+  void append_output(std::string_view bytes);
   void handle_write(const absl::Status& status);
   void schedule_flush();
 
@@ -84,6 +85,7 @@ class Connection {
   Duration input_delay_{};  // How long the input may have waited before it was read.
   MonotonicTime input_delay_expiry_;
 
+  ReplyArena replies_;
   std::vector<ByteBuffer> queued_output_;
   ByteBuffer active_output_;  // Not empty while a write is in progress.
   MonotonicTime write_start_time_;

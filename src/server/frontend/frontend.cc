@@ -10,8 +10,7 @@ namespace {
 
 constexpr Duration check_interval = 1s;
 constexpr size_t max_log_count_per_check = 5;
-// The pool keeps one request for this much of the memory limit, which is several times its size.
-constexpr size_t memory_bytes_per_pooled_request = 12 * kibibyte;
+constexpr size_t max_pooled_request_count = 4096;
 
 }  // namespace
 
@@ -56,11 +55,12 @@ std::unique_ptr<Request> Frontend::allocate_request() {
   if (request_pool_.empty()) return std::make_unique<Request>(*this);
   std::unique_ptr<Request> request = std::move(request_pool_.back());
   request_pool_.pop_back();
+  if (!request_pool_.empty()) request_pool_.back()->prefetch_fields();
   return request;
 }
 
 void Frontend::release_request(std::unique_ptr<Request> request) {
-  if (request_pool_.size() * memory_bytes_per_pooled_request >= options_.memory_bytes) return;
+  if (request_pool_.size() == max_pooled_request_count) return;
   request->reset();
   request_pool_.push_back(std::move(request));
 }

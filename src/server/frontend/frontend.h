@@ -89,6 +89,7 @@ class Frontend {
   FrontendStatistics statistics_;
   PollMonitor poll_monitor_;
   ConflictTable conflicts_;
+  BufferPool buffer_pool_;
   ParsedCommand parsed_command_;
   std::vector<std::unique_ptr<Request>> request_pool_;
   std::vector<ClaimSet*> unblocked_requests_;

@@ -8,8 +8,8 @@
 namespace hivegraph::server {
 namespace {
 
-// Holds a page of the default limit.
-constexpr size_t max_pooled_reply_capacity_bytes = 6 * kibibyte;
+// A reply up to this size, such as a page of the default limit, is never discarded.
+constexpr size_t max_small_reply_size_bytes = 6 * kibibyte;
 constexpr size_t min_variable_reply_size_bytes = 16 * kibibyte;
 
 }  // namespace
@@ -50,42 +50,55 @@ void Request::run_handler() {
   if (!reader.ok()) complete_with_status(reader.get_status());
 }
 
+void Request::prefetch_fields() const {
+  for (size_t offset = 0; offset < sizeof(Request); offset += cache_line_size_bytes) {
+    __builtin_prefetch(reinterpret_cast<const char*>(this) + offset);
+  }
+}
+
+// A request has usually left the processor's cache while it waited, so its misses are overlapped.
+ReplyWriter Request::start_reply() {
+  prefetch_fields();
+  frontend_.conflicts_.prefetch_claims(*this);
+  return {connection_->get_replies().start_reply(reply_), get_session().version};
+}
+
 void Request::complete_with_status(const absl::Status& status) {
   if (status.ok()) return complete([](ReplyWriter& writer) { writer.write_simple_string("OK"); });
   fail(get_error_kind(status), {status.message().data(), status.message().size()});
 }
 
 void Request::fail(ErrorKind kind, std::string_view message) {
-  write_error(kind, message);
-  finish();
+  complete([&](ReplyWriter& writer) { write_error(writer, kind, message); });
 }
 
-void Request::write_error(ErrorKind kind, std::string_view message) {
+void Request::write_error(ReplyWriter& writer, ErrorKind kind, std::string_view message) {
   const auto index = static_cast<size_t>(kind);
   ++frontend_.statistics_.error_counts[index];
-  ReplyWriter(reply_, get_session().version)
-      .write_error(fmt::format("{} {}", error_prefixes[index], message));
+  writer.write_error(fmt::format("{} {}", error_prefixes[index], message));
 }
 
-void Request::finish() {
+void Request::finish_reply(ReplyWriter& writer) {
+  const size_t size_bytes = writer.get_buffer().size() - reply_.offset;
   if (has_variable_size_) {
     size_t& estimate = get_session().variable_reply_size_bytes;
-    estimate = std::max({reply_.size(), estimate - (estimate / 8), min_variable_reply_size_bytes});
+    estimate = std::max({size_bytes, estimate - (estimate / 8), min_variable_reply_size_bytes});
   }
   // Only reads have large replies, so discarding one hides no effect.
-  if (reply_.size() > max_pooled_reply_capacity_bytes && frontend_.is_memory_exhausted() &&
+  if (size_bytes > max_small_reply_size_bytes && frontend_.is_memory_exhausted() &&
       command_->is_refusable()) [[unlikely]] {
-    reply_ = {};
-    write_error(ErrorKind::Overloaded, "no memory for the reply");
+    ByteBuffer earlier_replies;
+    earlier_replies.append(writer.get_buffer().view().substr(0, reply_.offset));
+    writer.get_buffer() = std::move(earlier_replies);
+    write_error(writer, ErrorKind::Overloaded, "no memory for the reply");
   }
+  connection_->get_replies().finish_reply(reply_);
   is_complete_ = true;
   frontend_.finish_request(*this);
   connection_->finish_request(*this);
 }
 
 void Request::reset() {
-  if (reply_.capacity() > max_pooled_reply_capacity_bytes) reply_ = {};
-  reply_.clear();
   retained_arguments_.reset();
   vertex_.reset();
   window_bytes_ = memory_bytes_ = following_refusal_count_ = 0;

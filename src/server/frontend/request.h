@@ -6,6 +6,7 @@
 
 #include "server/frontend/command_table.h"
 #include "server/frontend/conflict_table.h"
+#include "server/frontend/reply_arena.h"
 #include "server/protocol/reply_writer.h"
 
 namespace hivegraph::server {
@@ -13,6 +14,8 @@ namespace hivegraph::server {
 class Connection;
 class Frontend;
 struct Services;
+
+inline constexpr size_t cache_line_size_bytes = 64;
 
 // The state of a connection that commands read and change.
 struct Session {
@@ -27,7 +30,7 @@ struct Session {
 
 // One command, from its parsing until its reply is queued for the socket. Requests are pooled.
 // A request outlives its client's disconnection, so a callback may capture it by reference.
-class Request : public ClaimSet {
+class alignas(cache_line_size_bytes) Request : public ClaimSet {
  public:
   // Stands for a reply size that depends on stored data.
   static constexpr size_t variable_size = SIZE_MAX;
@@ -69,9 +72,9 @@ class Request : public ClaimSet {
 
   // Exactly one of the following calls ends a request. `write_reply` receives a ReplyWriter&.
   void complete(auto write_reply) {
-    ReplyWriter writer(reply_, get_session().version);
+    ReplyWriter writer = start_reply();
     write_reply(writer);
-    finish();
+    finish_reply(writer);
   }
   void complete_with_string(std::string_view text) {
     complete([text](ReplyWriter& writer) { writer.write_bulk_string(text); });
@@ -98,8 +101,10 @@ class Request : public ClaimSet {
   friend class Connection;
   friend class Frontend;
 
-  void write_error(ErrorKind kind, std::string_view message);
-  void finish();
+  void prefetch_fields() const;
+  ReplyWriter start_reply();
+  void write_error(ReplyWriter& writer, ErrorKind kind, std::string_view message);
+  void finish_reply(ReplyWriter& writer);
   void reset();
 
   Frontend& frontend_;
@@ -109,9 +114,9 @@ class Request : public ClaimSet {
   Arguments arguments_;                   // Without the command's name.
   MonotonicTime start_time_;
   MonotonicTime deadline_;
-  ByteBuffer reply_;
   std::array<char, 24> context_{};
   std::optional<uint64_t> vertex_;
+  ReplyArena::Handle reply_;
   uint32_t window_bytes_ = 0;
   uint32_t memory_bytes_ = 0;
   uint32_t following_refusal_count_ = 0;  // Refused commands between this request and the next.
