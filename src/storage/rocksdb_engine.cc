@@ -18,6 +18,8 @@
 namespace hivegraph::storage {
 namespace {
 
+constexpr uint64_t reads_per_cache_fill = 16;
+
 // What an engine shares with its batches.
 struct Database {
   rocksdb::Options options;
@@ -151,8 +153,12 @@ class IngestingEngine final : public RocksDbEngine {
     std::vector<rocksdb::PinnableSlice> values(keys.size());
     std::vector<rocksdb::Status> statuses(keys.size());
     rocksdb::DB& handle = *database_.handle;
-    handle.MultiGet({}, handle.DefaultColumnFamily(), keys.size(), slices.data(), values.data(),
-                    statuses.data());
+    // The caller caches the values, so caching their data blocks is wasted work. The same flag
+    // governs index and filter blocks, which are read so often that a sample admits them.
+    rocksdb::ReadOptions options;
+    options.fill_cache = read_count_++ % reads_per_cache_fill == 0;
+    handle.MultiGet(options, handle.DefaultColumnFamily(), keys.size(), slices.data(),
+                    values.data(), statuses.data());
     for (size_t index = 0; index < keys.size(); ++index) {
       if (!statuses[index].IsNotFound()) RETURN_IF_ERROR(convert_status(statuses[index]));
       visit(index, values[index].ToStringView());
@@ -178,6 +184,7 @@ class IngestingEngine final : public RocksDbEngine {
 
  private:
   Database database_;
+  std::atomic<uint64_t> read_count_ = 0;
   std::optional<SpaceReclaimer> space_reclaimer_;
 };
 

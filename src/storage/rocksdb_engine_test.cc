@@ -1,12 +1,12 @@
 #include "storage/rocksdb_engine.h"
 
 #include <gmock/gmock.h>
-#include <unistd.h>
 
 #include <filesystem>
 #include <thread>
 
 #include "runtime/system_runtime.h"
+#include "runtime/temporary_directory.h"
 #include "simulated_runtime/simulation.h"
 
 namespace hivegraph::storage {
@@ -39,11 +39,6 @@ class RocksDbEngineTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(reopen_engine(), absl::OkStatus()); }
 
-  void TearDown() override {
-    engine_.reset();
-    fs::remove_all(directory_);
-  }
-
   absl::Status reopen_engine(Duration idle_interval = 1h) {
     engine_.reset();
     ASSIGN_OR_RETURN(engine_, open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval}));
@@ -73,7 +68,8 @@ class RocksDbEngineTest : public testing::Test {
     return "";
   }
 
-  const std::string directory_ = fmt::format("{}engine_test_{}", testing::TempDir(), getpid());
+  const TemporaryDirectory temporary_directory_;
+  const std::string directory_ = temporary_directory_.get_path("engine");
   FileSystem& file_system_ = get_system_file_system();
   std::unique_ptr<RocksDbEngine> engine_;
 };

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <unistd.h>
 #include <xxhash.h>
 
 #include <array>
 #include <ctime>
-#include <filesystem>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -41,12 +39,5 @@ inline double get_other_threads_cpu_us() {
 inline void check_ok(const absl::Status& status) {
   HIVEGRAPH_CHECK(status.ok(), "{}", status.ToString());
 }
-
-struct TemporaryDirectory {
-  ~TemporaryDirectory() { std::filesystem::remove_all(path); }
-
-  std::string path =
-      std::filesystem::temp_directory_path() / fmt::format("storage_benchmark_{}", getpid());
-};
 
 }  // namespace hivegraph::storage

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "runtime/temporary_directory.h"
 #include "storage/rocksdb_engine.h"
 #include "storage_benchmark/benchmark_support.h"
 
@@ -45,7 +46,7 @@ void commit_checkpoints(benchmark::State& state) {
   std::ranges::sort(keys, {}, &BenchmarkKey::view);
   const TemporaryDirectory directory;
   const char* overrides = std::getenv("ROCKSDB_OPTIONS");
-  const auto engine = open_rocksdb_engine({.directory = directory.path,
+  const auto engine = open_rocksdb_engine({.directory = directory.get_path("engine"),
                                            .option_overrides = overrides ? overrides : ""})
                           .value();
   std::minstd_rand random;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "runtime/system_runtime.h"
+#include "runtime/temporary_directory.h"
 #include "storage/log.h"
 #include "storage_benchmark/benchmark_support.h"
 
@@ -20,7 +21,8 @@ void append_records(benchmark::State& state) {
   const TemporaryDirectory directory;
   const auto runtime = create_system_runtime({.reactor_count = 1}).value();
   const auto log =
-      open_log(*runtime, {.directory = directory.path, .min_sync_interval = state.range(0) * 1us},
+      open_log(*runtime,
+               {.directory = directory.get_path("log"), .min_sync_interval = state.range(0) * 1us},
                [](auto) { return absl::OkStatus(); })
           .value();
   Reactor& reactor = runtime->get_reactor(0);

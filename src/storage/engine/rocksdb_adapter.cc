@@ -48,7 +48,7 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t memory_bytes) {
   }
   options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   options.optimize_filters_for_memory = true;
-  options.block_size = 8 * kibibyte;
+  options.index_block_restart_interval = 8;  // Enables delta encoding, which shrinks the index.
   options.checksum = rocksdb::kXXH3;
   return options;
 }

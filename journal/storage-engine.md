@@ -1,0 +1,74 @@
+# Local engine: ingested files under universal compaction
+
+## Problem
+
+Every write is stored three times, and a RocksDB `Put` costs 4 to 7 µs in Debian's 7.8.3, which has
+assertions enabled. The write-back cache already holds, coalesces and sorts the dirty keys, so a
+memtable would do that work a second time. Each checkpoint spans the whole key space, so every new
+file overlaps every old one.
+
+## Method
+
+`storage_benchmark --benchmark_filter=commit` (build target `storage_benchmark`; variants through
+`ROCKSDB_OPTIONS`). It stores 3M keys with values of 100 to 400 bytes, about 800 MB, and then commits
+60 batches of 200,000 random keys, with 8,000 random reads after each. The budget is 64 MiB and the
+files are in the page cache. Figures are CPU µs for each key.
+
+The machine, a 32-vCPU EPYC guest, had a load average of 15 to 60 from other work. Each variant ran
+once, at the same time as the first row of its group. The same settings gave 0.67 to 1.20 µs for a
+write in different groups, so **compare within a group only**. The memtable and `Get` rows used a
+temporary patch.
+
+| Group | Variant | Write | Flush and compaction | Read | Peak size, GB |
+|---|---|--:|--:|--:|--:|
+| 1 | Ingestion, universal, 8 KiB blocks, `MultiGet` of 4 | 1.15 | 1.65 | 30.2 | 2.3 |
+| 1 | `Get` instead | 1.20 | 1.62 | 31.5 | 2.3 |
+| 1 | Sorted `WriteBatch` into the memtable, no WAL, then `Flush` | 1.25 | 2.98 | 27.2 | not sampled alike |
+| 2 | Ingestion, universal | 0.67 | 1.18 | 31.0 | 2.2 |
+| 2 | Direct I/O | 0.55 | 1.58 | 109.3 | 1.8 |
+| 2 | Unpartitioned index and filters | 0.66 | 1.28 | 21.2 | 2.4 |
+| 3 | Ingestion, universal (rewrites 0.62 bytes for each committed) | 0.89 | 1.66 | 33.2 | 2.3 |
+| 3 | Leveled compaction (rewrites 1.14) | 0.94 | 2.28 | 30.4 | 2.9 |
+| 3 | 4 KiB blocks | 0.93 | 1.86 | 33.6 | 2.3 |
+| 4 | Ingestion, universal | 0.74 | 1.31 | 32.4 | 2.3 |
+| 4 | Level-0 filters and index pinned | 0.73 | 1.31 | 25.6 | 2.3 |
+| 4 | Pinned, 32 KiB partitions | 0.72 | 1.42 | 22.4 | 2.4 |
+| 5 | Pinned, 16 KiB partitions | 0.94 | 1.60 | 24.1 | 2.5 |
+| 5 | 28 runs instead of 16, size amplification 150% instead of 75% | 0.91 | 0.90 | 24.7 | 3.1 |
+| 6 | Pinned, 16 KiB partitions (32 batches) | 1.27 | 1.31 | 21.6 | 2.5 |
+| 6 | One read in 16 fills the block cache | 1.30 | 1.20 | 19.6 | 2.5 |
+| 6 | That, with a delta-encoded index | 1.25 | 1.19 | 20.4 | 2.5 |
+| 6 | **That, with 4 KiB blocks** (chosen) | 1.32 | 1.15 | 18.8 | 2.6 |
+
+## Decisions
+
+- **Ingestion** costs 2.8 µs against the memtable's 4.2 µs. The gap is smaller than expected, because
+  sorted input is the skip list's best case. Ingestion also needs no memory for a second copy of the
+  batch, and commits a snapshot of any size atomically.
+- **Universal compaction** at 16 runs. The 28-run setting is cheaper, partly because the run ended
+  with more work outstanding, but it needs more disk. The price of either is space: under sustained
+  overwrites the files reach three times the live data, plus the output of a running full compaction.
+- **Buffered I/O.** Allocating page-cache pages was 19% of the benchmark's profile, so direct I/O
+  looked attractive. It saved nothing overall and made reads 3.5 times as costly.
+- **Partitioned filters**, although they are slower, because whole filters thrash once the data is
+  far larger than memory. Pinning recovers most of the loss, and applies from a budget of 48 MiB.
+
+A wrong guess: that writes would dominate. On a real node with 600 MB of data and 1 GiB of memory,
+overloaded by the standard workload (group 5's settings), checkpoints took 2.4% of the CPU,
+compaction 2.7% and **cache loads 39%**. A read costs as much as eight written keys, mostly in memory
+latency across up to 16 filters. It is the next thing to improve for graphs larger than the cache.
+
+## Returning space
+
+Universal compaction runs only after further writes, and it compares file sizes, so it never notices
+that a few tombstones cover many large values. An estimate from the mean entry size fails in the same
+case. Each file therefore stores a histogram of entry sizes: if K entries were written since the last
+full compaction, the garbage is at most the K largest entries, plus the deleted ranges. When writes
+fall below 1% of the data in 15 s and that bound exceeds 12%, a full compaction runs. On the node
+above, the store fell from 2,626 MiB to 591 MiB, one sorted run, within a minute after the load ended.
+
+## RocksDB behavior that the code depends on
+
+- Ingestion ignores the level-0 write stalls, so the engine itself delays commits at 48 runs.
+- A range tombstone does not cover the points of its own file, so one file replaces a range. A model
+  test checks this through snapshots, compactions and restarts.
