@@ -34,7 +34,9 @@ test: configure-tests install-test-tools $(NODE_MODULES)
 	$(CTEST) build
 	$(PYTEST) tests/integration
 
-test-faults: build install-test-tools
+test-faults: configure-tests install-test-tools
+	@$(INSTALL_PACKAGES) fault-test
+	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload
 	$(PYTEST) tests/faults
 
 test-sanitizers: install-test-tools $(NODE_MODULES)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian 12 packages of the given groups that are missing.
-# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|lint|package}...
+# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|fault-test|lint|package}...
 set -euo pipefail
 
 list_packages() {
@@ -20,6 +20,7 @@ list_packages() {
         redis-tools
       command -v npm >/dev/null || echo nodejs npm
       ;;
+    fault-test) echo iproute2 mount nftables ;;
     lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy shellcheck ;;
     package) echo dpkg-dev file ;;
     *)

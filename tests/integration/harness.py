@@ -121,6 +121,7 @@ class Node:
         self.data_directory = cluster.directory / name
         self.log_path = cluster.directory / f"{name}.log"
         self.extra_arguments: list[object] = []
+        self.process_options: dict[str, Any] = {}  # For subprocess.Popen.
         self.process: subprocess.Popen[bytes] | None = None
         self.crashed = False
 
@@ -147,7 +148,7 @@ class Node:
         assert not self.is_running(), f"{self.name} is already running"
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
-                self.build_command(), stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file
+                self.build_command(), stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, **self.process_options
             )
         wait_until(self._is_listening, f"{self.name} listens")
 
@@ -200,6 +201,8 @@ class Cluster:
     `client_arguments` are added to every subcommand, and `redis_options` to every connection.
     """
 
+    node_class = Node
+
     def __init__(
         self,
         directory: Path,
@@ -226,7 +229,7 @@ class Cluster:
     def add_node(self) -> Node:
         """Adds a node without starting it."""
         ports = [self._port_reservations.enter_context(reserve_port()) for _ in range(3)]
-        self.nodes.append(Node(self, f"node{len(self.nodes)}", ports))
+        self.nodes.append(self.node_class(self, f"node{len(self.nodes)}", ports))
         return self.nodes[-1]
 
     def start(self) -> None:

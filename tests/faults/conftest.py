@@ -1,0 +1,39 @@
+"""Options, the fixture that starts a recorded run, and the totals of all runs."""
+
+from collections import Counter
+from contextlib import contextmanager
+
+import pytest
+from recorded_run import record_run
+
+
+def pytest_addoption(parser):
+    parser.addoption("--seed", type=int, default=1, help="first seed of test_random_faults")
+    parser.addoption("--seed-count", type=int, default=40, help="number of seeds")
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        options = metafunc.config.option
+        metafunc.parametrize("seed", range(options.seed, options.seed + options.seed_count))
+
+
+def pytest_terminal_summary(terminalreporter):
+    totals = Counter()
+    for report in terminalreporter.getreports("passed"):
+        totals.update(dict(report.user_properties))
+    for name, total in sorted(totals.items()):
+        terminalreporter.write_line(f"{total:14,} {name.replace('_', ' ')}")
+
+
+@pytest.fixture
+def start_run(tmp_path, request):
+    """Like record_run, whose block ends with the check of the history."""
+
+    @contextmanager
+    def start_counted_run(**options):
+        with record_run(tmp_path, **options) as run:
+            yield run
+        request.node.user_properties += run.totals.items()
+
+    return start_counted_run

@@ -1,0 +1,105 @@
+"""A local cluster whose nodes have controllable disks, clocks and links."""
+
+import json
+import os
+import shutil
+import struct
+from contextlib import suppress
+from pathlib import Path
+
+import redis
+from harness import REPOSITORY_ROOT, Cluster, Node, run_program
+from network import enter_private_namespaces, mark_connections
+
+TOOL_DIRECTORY = REPOSITORY_ROOT / "build"
+# Small enough that the recorder's hubs split, merge and get relays, and that the log is recycled.
+SMALL_THRESHOLDS = {
+    "split-link-count": 512,
+    "merge-link-count": 256,
+    "hot-reads-per-second": 20,
+    "relay-fetches-per-second": 50,
+    "checkpoint-interval-ms": 3000,
+    "checkpoint-log-mib": 8,
+    "dead-node-timeout-ms": 15000,
+}
+
+
+class FaultyNode(Node):
+    def __init__(self, cluster, name, ports):
+        super().__init__(cluster, name, ports)
+        self.index = len(cluster.nodes)
+        # The packet filter tells the nodes apart by the group of their processes.
+        self.group_id = self.peer_port
+        mark_connections(self.group_id)
+        self.volume = cluster.directory / name
+        self.volume.mkdir()
+        self.data_directory = self.volume / "data"
+        self.has_own_file_system = self.index % 2 == 0
+        if self.has_own_file_system:
+            run_program("mount", "--types", "tmpfs", "--options", "size=1g", name, self.volume)
+        self._settings_path = cluster.directory / f"{name}.faults"
+        self._settings_path.write_bytes(bytes(16))
+        environment = {
+            "LD_PRELOAD": str(TOOL_DIRECTORY / "libhivegraph_preload.so"),
+            "HIVEGRAPH_FAULT_FILE": str(self._settings_path),
+        }
+        self.process_options = {"group": self.group_id, "env": os.environ | environment}
+
+    def try_command(self, *arguments: object):
+        """Returns the reply to a command, or None if the command or the connection fails."""
+        with suppress(redis.RedisError), self.connect(socket_timeout=10) as client:
+            return client.execute_command(*arguments)
+
+    def query_json(self, command: str):
+        return json.loads(self.try_command(command) or "null")
+
+    def set_disk_delay(self, delay_seconds: float) -> None:
+        self._write_setting(0, round(delay_seconds * 1e6))
+
+    def set_clock_offset(self, offset_seconds: int) -> None:
+        self._write_setting(1, offset_seconds)
+
+    def set_disk_full(self, is_full: bool) -> None:
+        assert self.has_own_file_system
+        while True:
+            size = shutil.disk_usage(self.volume).used if is_full else "1g"
+            # The remount fails if the node has written more since the measurement.
+            options = ("--options", f"remount,size={size}")
+            if run_program("mount", *options, self.volume, check=not is_full).returncode == 0:
+                return
+
+    def copy_data(self) -> Path:
+        """Returns a crash-consistent copy of the running node's data directory."""
+        copy_directory = self.volume / "copy"
+        self.pause()
+        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        shutil.copytree(self.data_directory, copy_directory)
+        self.resume()
+        return copy_directory
+
+    def restore_data(self, copy_directory: Path) -> None:
+        self.delete_data()
+        copy_directory.rename(self.data_directory)
+
+    def _write_setting(self, field_index: int, value: int) -> None:
+        with self._settings_path.open("r+b") as settings_file:
+            os.pwrite(settings_file.fileno(), struct.pack("q", value), 8 * field_index)
+
+
+class FaultyCluster(Cluster):
+    node_class = FaultyNode
+
+    def __init__(self, directory: Path, node_count: int, server_options: dict):
+        enter_private_namespaces()
+        options = SMALL_THRESHOLDS | server_options
+        arguments = [f"--{name}={value}" for name, value in options.items()]
+        super().__init__(directory, node_count, server_arguments=arguments)
+
+    def close(self) -> None:
+        try:
+            super().close()
+        finally:
+            for node in self.nodes:
+                if node.has_own_file_system:
+                    run_program("umount", node.volume)
+                shutil.rmtree(node.volume)

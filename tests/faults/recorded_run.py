@@ -1,0 +1,117 @@
+"""Runs the recorder against a cluster while a test injects faults, then checks the history."""
+
+import json
+import random
+import time
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+from faulty_cluster import TOOL_DIRECTORY, FaultyCluster, FaultyNode
+from harness import run_program, start_program, wait_until
+
+HISTORY_TOOL = TOOL_DIRECTORY / "hivegraph_history"
+RECOVERY_TIMEOUT_SECONDS = 90
+
+
+class RecordedRun:
+    """The state that faults share. `nodes` are the current members of the cluster."""
+
+    def __init__(self, cluster: FaultyCluster, seed: int, replica_count: int):
+        self.cluster = cluster
+        self.nodes: list[FaultyNode] = [node for node in cluster.nodes if node.is_running()]
+        self.random = random.Random(seed)
+        self.minority_size = replica_count // 2
+        self.totals = Counter()
+        self.intervals = []
+
+    def log_event(self, description: str, nodes: Sequence[FaultyNode] = ()) -> None:
+        """Prints the wall time of the node logs and the monotonic time of the history."""
+        names = " ".join(node.name for node in nodes)
+        print(f"{time.strftime('%T')} {time.monotonic():.3f} {description} {names}", flush=True)
+
+    def count_fault(self, name: str, nodes: Sequence[FaultyNode]) -> None:
+        self.log_event(name, nodes)
+        self.totals.update(["faults", f"faults: {name}"])
+
+    def choose_minority(self) -> list[FaultyNode]:
+        """Returns nodes without which every shard keeps its majority."""
+        return self.random.sample(self.nodes, self.minority_size)
+
+    def get_other_nodes(self, nodes: Sequence[FaultyNode]) -> list[FaultyNode]:
+        return [node for node in self.nodes if node not in nodes]
+
+    def sleep_between(self, min_seconds: float, max_seconds: float) -> None:
+        time.sleep(self.random.uniform(min_seconds, max_seconds))
+
+    @contextmanager
+    def expect_state(self, state: str, nodes: Sequence[FaultyNode]) -> Iterator[None]:
+        """Tells the checker the state of `nodes` during the block. See checker/checker.h."""
+        start_ns = time.monotonic_ns()
+        yield
+        interval = {"state": state, "start_ns": start_ns, "end_ns": time.monotonic_ns()}
+        self.intervals += [interval | {"node_index": node.index} for node in nodes]
+
+    def start_stopped_nodes(self) -> None:
+        for node in self.nodes:
+            if not node.is_running():
+                node.restart()
+
+    def wait_for_recovery(self) -> None:
+        """Starts the stopped processes. The cluster must then become healthy unaided."""
+        self.start_stopped_nodes()
+        self.log_event("waiting for recovery")
+        wait_until(self._is_healthy, "every node reports health", RECOVERY_TIMEOUT_SECONDS)
+        self.log_event("recovered")
+
+    def _is_healthy(self) -> bool:
+        addresses = {node.address for node in self.nodes}
+        for node in self.nodes:
+            assert node.is_running(), f"{node.name} exited:\n{node.read_log()[-2000:]}"
+            status = node.query_json("ADMIN.STATUS")
+            if not status or not status["healthy"]:
+                return False
+            if addresses - {entry["address"] for entry in status["nodes"] if entry["live"]}:
+                return False
+        return True
+
+    def check_history(self, history_path: Path) -> None:
+        """Deletes the history unless it has a violation."""
+        intervals_path = history_path.with_name("intervals.json")
+        intervals_path.write_text(json.dumps(self.intervals))
+        command = (HISTORY_TOOL, "check", history_path, "--intervals", intervals_path)
+        self.totals.update(json.loads(run_program(*command, timeout_seconds=900).stdout))
+        assert self.totals["acknowledged_writes"] > 1000
+        history_path.unlink()
+
+
+@contextmanager
+def record_run(
+    directory: Path,
+    *,
+    seed: int = 1,
+    node_count: int = 3,
+    spare_node_count: int = 0,
+    replica_count: int = 3,
+    server_options: dict | None = None,
+) -> Iterator[RecordedRun]:
+    """Yields a loaded cluster. Spare nodes get load once the test starts them."""
+    print(f"seed {seed}; node logs and the history are in {directory}")
+    history_path = directory / "history"
+    total_count = node_count + spare_node_count
+    with closing(FaultyCluster(directory, total_count, server_options or {})) as cluster:
+        for node in cluster.nodes[:node_count]:
+            node.start()
+        cluster.initialize(replica_count)
+        run = RecordedRun(cluster, seed, replica_count)
+        run.wait_for_recovery()
+        addresses = ",".join(node.address for node in cluster.nodes)
+        command = (HISTORY_TOOL, "record", history_path, "--seed", seed, "--address", addresses)
+        with start_program(*command) as recorder:
+            time.sleep(2)
+            yield run
+            run.wait_for_recovery()
+            recorder.stdin.close()
+            assert recorder.wait(timeout=120) == 0
+    run.check_history(history_path)

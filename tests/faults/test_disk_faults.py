@@ -1,0 +1,60 @@
+"""Fixed schedules of disk faults. The history check supplies most assertions."""
+
+import time
+
+import pytest
+from fault_types import (
+    DISK_LOSS_FAULTS,
+    delay_disks,
+    fill_disks,
+    kill_nodes,
+    restore_old_disks,
+)
+from harness import wait_until
+
+
+@pytest.mark.parametrize("inject_fault", DISK_LOSS_FAULTS)
+def test_each_node_rejoins_after_losing_its_disk(start_run, inject_fault):
+    with start_run() as run:
+        for node in run.nodes * 2:
+            with inject_fault(run, [node]):
+                run.sleep_between(0.2, 4)
+            run.wait_for_recovery()
+            time.sleep(2)
+
+
+@pytest.mark.quick
+def test_old_disk_and_lagging_replica_form_no_majority(start_run):
+    with start_run() as run:
+        lagging_node, restored_node, current_node = run.nodes
+        # Only current_node keeps the writes of this block, and lagging_node cannot know of them.
+        with kill_nodes(run, [lagging_node]), restore_old_disks(run, [restored_node]):
+            time.sleep(3)
+        with kill_nodes(run, [current_node]), run.expect_state("no_majority", run.nodes):
+            lagging_node.start()
+            restored_node.start()
+            time.sleep(10)
+
+
+def test_writes_wait_for_slow_disks(start_run):
+    """A write that was acknowledged before it reached the disks would be lost by the kill."""
+    with start_run() as run:
+        for _ in range(4):
+            with delay_disks(run, run.nodes, delay_seconds=0.2):
+                time.sleep(1)
+                with kill_nodes(run, run.nodes):
+                    pass
+            run.wait_for_recovery()
+            time.sleep(2)
+
+
+def test_node_exits_on_a_full_disk_and_keeps_its_data(start_run):
+    with start_run() as run:
+        node = run.nodes[0]
+        node_ids = {entry["id"] for entry in node.query_json("ADMIN.STATUS")["nodes"]}
+        with run.expect_state("available", run.nodes[1:]), fill_disks(run, [node]):
+            wait_until(lambda: not node.is_running(), f"{node.name} exits")
+        assert node.process.returncode > 0
+        assert "No space left" in node.read_log()
+        run.wait_for_recovery()
+        assert {entry["id"] for entry in node.query_json("ADMIN.STATUS")["nodes"]} == node_ids
