@@ -150,10 +150,11 @@ Progress Replica::apply_split(const ControlCommand& command) {
       host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
   record.set_state(std::move(right_state), raft::initial_position);
   // A replica that may have applied this split before, and forgotten it, may also have forgotten
-  // what its right half acknowledged.
+  // what its right half acknowledged. Otherwise the right half is newer than the restored disk, even
+  // if a message created it in quarantine before this entry applied.
   const raft::HardState& hard_state = raft_.get_hard_state();
-  if (record.log_sequence == 0 || context_.is_running) {
-    record.raft.hard_state.is_quarantined |=
+  if (record.raft.commit_index <= raft::initial_position.index && record.raft.entries.empty()) {
+    record.raft.hard_state.is_quarantined =
         hard_state.is_quarantined || hard_state.vote_floor.index >= get_applying_index();
   }
   auto right =
