@@ -38,6 +38,7 @@ Scenario draw_scenario(Scheduler& scheduler) {
   options.store = draw_store_options(scheduler);
   options.log.segment_size_bytes = 64 * kibibyte;
   options.dead_node_timeout = draw_choice<Duration>(scheduler, {2s, 5s, 60s});
+  options.merge_delay = draw_choice<Duration>(scheduler, {0s, 2s, 20s});
   options.is_balancing_enabled = scheduler.draw_boolean(0.8);
   return scenario;
 }

@@ -55,11 +55,16 @@ std::string run_seed(uint64_t seed) {
   Workload workload(cluster);
   FaultInjector injector(cluster, workload);
   cluster.run_task(run_phases(cluster, workload, injector));
+  for (SimulatedNode* node : cluster.list_nodes()) node->crash_process();
+  std::string events;
+  for (const auto& [name, count] : cluster.get_event_counts()) {
+    events += fmt::format(", {} {}", count, name);
+  }
   return fmt::format(
-      "seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed, fingerprint "
+      "seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed{}, fingerprint "
       "{:016x}",
       seed, cluster.list_nodes().size(), cluster.get_elapsed_time() / 1.0s,
-      injector.get_fault_count(), cluster.get_success_count(), cluster.get_failure_count(),
+      injector.get_fault_count(), cluster.get_success_count(), cluster.get_failure_count(), events,
       cluster.generate_random());
 }
 

@@ -8,7 +8,8 @@ SimulatedCluster::SimulatedCluster(uint64_t seed)
 }
 
 SimulatedNode& SimulatedCluster::add_node() {
-  return nodes_.emplace_back(add_machine(SimulatedNode::get_host_name(nodes_.size())), scenario_);
+  return nodes_.emplace_back(add_machine(SimulatedNode::get_host_name(nodes_.size())), scenario_,
+                             event_counts_);
 }
 
 std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {

@@ -9,8 +9,8 @@ std::string format_peer_address(const std::string& host) { return host + ":7500"
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario)
-    : machine_(machine), scenario_(scenario) {
+SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario, EventCounts& event_counts)
+    : machine_(machine), scenario_(scenario), event_counts_(event_counts) {
   start_process();
 }
 
@@ -66,6 +66,7 @@ void SimulatedNode::crash_process(const CrashOptions& options) {
   machine_.scheduler.cancel_event(restart_event_);
   if (!runtime_) return;
   runtime_->crash(options);
+  add_event_counts();
   services_.clear();
   node_.reset();
   graph_node_.reset();
@@ -88,6 +89,23 @@ void SimulatedNode::set_paused(bool is_paused) {
 void SimulatedNode::retire_machine() {
   is_retired_ = true;
   crash_process();
+}
+
+void SimulatedNode::add_event_counts() {
+  for (const Services& services : services_) {
+    const kv::StoreStatistics store =
+        node_->get_store(services.reactor.get_index()).get_statistics();
+    event_counts_["elections"] += store.election_count;
+    event_counts_["applied splits"] += store.split_count;
+    event_counts_["applied merges"] += store.merge_count;
+    event_counts_["snapshots"] += store.installed_snapshot_count;
+    const graph::GraphStatistics graph = services.graph.get_statistics();
+    event_counts_["coalesced reads"] += graph.coalesced_read_count;
+    event_counts_["relayed fetches"] += graph.relayed_fetch_count;
+    event_counts_["relay timeouts"] += graph.relay_timeout_count;
+    event_counts_["intent waits"] += graph.intent_wait_count;
+    event_counts_["aborted intents"] += graph.aborted_intent_count;
+  }
 }
 
 void SimulatedNode::on_stopped(const absl::Status& reason) {

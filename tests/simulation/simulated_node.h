@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -20,6 +21,9 @@ struct Services {
   kv::KeyValueService key_value;
 };
 
+// How often rare code paths ran, by name.
+using EventCounts = std::map<std::string_view, uint64_t>;
+
 // A machine that runs every production layer below the server. A supervisor restarts a process
 // that stops by itself.
 class SimulatedNode {
@@ -27,7 +31,8 @@ class SimulatedNode {
   static constexpr const char* data_directory = "/data";
   static std::string get_host_name(size_t index) { return fmt::format("node{}", index); }
 
-  SimulatedNode(Machine& machine, const Scenario& scenario);
+  // Adds to `event_counts` whenever a process stops.
+  SimulatedNode(Machine& machine, const Scenario& scenario, EventCounts& event_counts);
   ~SimulatedNode() { crash_process(); }
 
   Machine& get_machine() { return machine_; }
@@ -51,10 +56,12 @@ class SimulatedNode {
 
  private:
   cluster::NodeOptions make_options();
+  void add_event_counts();
   void on_stopped(const absl::Status& reason);
 
   Machine& machine_;
   const Scenario& scenario_;
+  EventCounts& event_counts_;
   NodeId id_{};
   bool is_retired_ = false;
   EventId restart_event_;

@@ -10,7 +10,7 @@
 namespace hivegraph::simulation {
 namespace {
 
-constexpr size_t max_concurrent_operation_count = 256;
+constexpr size_t max_concurrent_operation_count = 1024;
 constexpr size_t max_state_count = 20000;  // For each step.
 using SlotSet = std::bitset<max_concurrent_operation_count>;
 

@@ -46,6 +46,21 @@ Task<> restore_old_copy(FaultContext& context, SimulatedNode& node) {
   co_await crash_node(context, node);
 }
 
+// Peers cannot tell these copies from the originals, so only a quarantine protects the replicas.
+Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
+  if (context.disk_loss_budget != context.cluster.get_scenario().replication_factor / 2) co_return;
+  context.disk_loss_budget = 0;
+  std::vector<SimulatedNode*> nodes = {&node};
+  if (context.cluster.draw_boolean(0.5)) nodes = context.cluster.list_nodes();
+  for (SimulatedNode* copied : nodes) {
+    log_info("the disk of {} is replaced by a current copy", copied->get_host());
+    copied->crash_process();
+    SimulatedDisk& disk = copied->get_machine().disk;
+    disk.restore_image(disk.copy_image(), RestoreLevel::File);
+  }
+  co_await restart_nodes(context, nodes);
+}
+
 Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
   if (!prepare_disk_loss(context, node)) co_return;
   ++context.corrupted_disk_count;
@@ -63,6 +78,7 @@ std::span<const Fault> get_disk_faults() {
       {"empty disk", wipe_disk},
       {"old disk copy", restore_old_copy},
       {"corrupt disk", corrupt_disk},
+      {"current disk copies", copy_disks},
   };
   return faults;
 }

@@ -38,6 +38,7 @@ std::span<const Fault> get_shard_faults();
 // These also serve as parts of other faults.
 Task<> isolate_node(FaultContext& context, SimulatedNode& node);
 Task<> crash_node(FaultContext& context, SimulatedNode& node);
+Task<> restart_nodes(FaultContext& context, std::vector<SimulatedNode*> nodes);
 // Crashes, pauses or isolates the node with the identity `id`, if there is one.
 Task<> interrupt_node(FaultContext& context, NodeId id);
 

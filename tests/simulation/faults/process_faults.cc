@@ -27,11 +27,7 @@ Task<> crash_during_disk_write(FaultContext& context, SimulatedNode& node) {
 Task<> crash_all_nodes(FaultContext& context, SimulatedNode& /*node*/) {
   const auto nodes = context.cluster.list_nodes();
   for (SimulatedNode* node : nodes) node->crash_process(draw_crash_options(context.cluster));
-  co_await context.wait_for_fault_end();
-  for (SimulatedNode* node : nodes) {
-    node->start_process();
-    co_await context.cluster.sleep_for({0ms, 300ms});
-  }
+  co_await restart_nodes(context, nodes);
 }
 
 Task<> shut_down_node(FaultContext& context, SimulatedNode& node) {
@@ -83,6 +79,14 @@ Task<> crash_node(FaultContext& context, SimulatedNode& node) {
   node.crash_process(draw_crash_options(context.cluster));
   co_await context.wait_for_fault_end();
   node.start_process();
+}
+
+Task<> restart_nodes(FaultContext& context, std::vector<SimulatedNode*> nodes) {
+  co_await context.wait_for_fault_end();
+  for (SimulatedNode* node : nodes) {
+    node->start_process();
+    co_await context.cluster.sleep_for({0ms, 300ms});
+  }
 }
 
 Task<> interrupt_node(FaultContext& context, NodeId id) {
