@@ -112,7 +112,7 @@ class GraphService {
                            ResultCallback<bool> on_done) = 0;
 
   // Adds edges at bulk priority and returns how many were created. Of duplicates the first wins.
-  // After an error any subset may have been added, each edge in both directions or neither.
+  // After Unknown any subset may have been added, each edge in both directions or neither.
   virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
                          ResultCallback<uint64_t> on_done) = 0;
 

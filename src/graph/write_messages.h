@@ -52,8 +52,6 @@ struct WriteHeader {
   uint8_t is_retry : 1 = 0;  // Set by the leader from kv::Request.
   uint8_t reserved : 4 = 0;
   EdgeType type{};
-  // Only a command that removes no link has several edges: loading what an insertion needs suffices
-  // after any other insertions, whereas a removal changes which blocks the next one merges.
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
   uint64_t sender = 0;

@@ -97,7 +97,8 @@ class Shard {
 };
 
 // Blocked means that the call changed nothing and must be repeated later. Other than for a read,
-// the only valid reason is that ShardData::find returned nullopt.
+// the only valid reason is that ShardData::find returned nullopt. A blocked apply_command may have
+// applied a prefix of its command if save_state() records how much.
 enum class [[nodiscard]] Progress : uint8_t { Done, Blocked };
 
 // The logic of one replica. Its replicated state is the shard's keys plus whatever save_state()

@@ -129,7 +129,14 @@ LinkSpan BlockList::get_loaded_block(size_t block_index) const {
   return *block;
 }
 
-bool BlockList::load_block_of(Link link) const { return load_block(find_block(link)).has_value(); }
+void BlockList::prefetch_block(Link link) const {
+  // A binary search would otherwise take its cache misses one after another.
+  constexpr size_t cache_line_size_bytes = 64;
+  const std::string_view bytes = load_block(find_block(link)).value_or(LinkSpan()).get_bytes();
+  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size_bytes) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+}
 
 BlockList::Position BlockList::search_block(size_t block_index, LinkSpan block, Link link) const {
   const size_t index = count_links_below<link_size_bytes>(section_, block.get_bytes(), link);

@@ -61,7 +61,8 @@ class BlockList {
   uint8_t get_flags() const { return summary_.flags; }
   void set_flags(uint8_t flags);
 
-  [[nodiscard]] bool load_block_of(Link link) const;
+  // Starts to load the block of `link`, or brings it into the processor's cache.
+  void prefetch_block(Link link) const;
   std::optional<Position> find_link(Link link) const;
   // Like find_link(), and also loads everything that set_presence() will need.
   std::optional<Position> prepare_change(Link link, bool is_present) const;

@@ -36,12 +36,6 @@ ForwardRecords ForwardList::get_local_records(Link link) const {
   return {.index_entry = is_local(index_), .link = is_local(links_)};
 }
 
-bool ForwardList::load_blocks_of(Link link, ForwardRecords records) const {
-  if (!is_indexed_) return true;
-  const bool has_link_block = !records.link || links_.load_block_of(link);
-  return (!records.index_entry || index_.load_block_of(link)) && has_link_block;
-}
-
 bool ForwardList::find_time(VertexId target, std::optional<uint64_t>& time_ms) const {
   time_ms.reset();
   if (is_indexed_) {

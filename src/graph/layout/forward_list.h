@@ -32,8 +32,6 @@ class ForwardList {
   // Returns which records of the edge with `link` lie in the shard.
   ForwardRecords get_local_records(Link link) const;
 
-  [[nodiscard]] bool load_blocks_of(Link link, ForwardRecords records) const;
-
   // Sets `time_ms` to the time in the index entry of `target`, which must be local, or to nullopt.
   [[nodiscard]] bool find_time(VertexId target, std::optional<uint64_t>& time_ms) const;
 

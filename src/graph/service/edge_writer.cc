@@ -147,8 +147,10 @@ void EdgeWriter::retry_remaining(Operation& operation) {
 }
 
 void EdgeWriter::fail_operation(Operation& operation, const absl::Status& error) {
-  const absl::Status status =
-      operation.round.is_uncertain ? absl::UnknownError(error.message()) : error;
+  // Any other code would promise that no edge of the operation was written.
+  const absl::Status status = operation.round.is_uncertain || operation.changed_count > 0
+                                  ? absl::UnknownError(error.message())
+                                  : error;
   std::visit([&](auto& on_done) { on_done(status); }, operation.on_done);
   operations_.release(&operation);
 }

@@ -1,20 +1,12 @@
 #include "graph/shard/command_applier.h"
 
-#include <xxhash.h>
-
 #include "graph/shard/command_loader.h"
 
 namespace hivegraph::graph {
 namespace {
 
-// A fence records that a link has admitted a version, until that write expires. It need not refuse
-// lower versions: a write begins only after the previous write of its edge has been admitted, which
-// left a fence of its own, or has expired at the reverse shard. In the second case the new version
-// exceeds that expiry, and preparing it raises the horizon of the forward link's shard.
-OutcomeKey get_fence_key(const WriteHeader& header, const EdgeRecord& record) {
-  const uint64_t seed = static_cast<uint64_t>(header.type) << 8 |
-                        static_cast<uint64_t>(get_step_section(header.step));
-  return {header.expiry, header.version, XXH3_64bits_withSeed(&record, sizeof(record), seed)};
+uint64_t get_version_after(ClusterTime time) {
+  return static_cast<uint64_t>(time.time_since_epoch().count()) + 1;
 }
 
 }  // namespace
@@ -22,13 +14,13 @@ OutcomeKey get_fence_key(const WriteHeader& header, const EdgeRecord& record) {
 CommandApplier::CommandApplier(ShardState& state, SplitPolicy& split_policy,
                                Coordinator* coordinator)
     : state_(state),
+      progress_(state.command_progress),
       split_policy_(split_policy),
       coordinator_(coordinator),
-      storage_(state.get_storage()),
-      horizon_(state.get_horizon()),
-      new_version_(static_cast<uint64_t>(horizon_.time_since_epoch().count()) + 1) {}
+      storage_(state.get_storage()) {}
 
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
+  if (progress_.edge_index == 0) progress_.horizon = state_.get_horizon();
   if (load_value<WriteStep>(bytes.data()) == WriteStep::ConfirmById) {
     for (ByteReader ids(bytes.substr(1)); !ids.empty();) {
       Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
@@ -36,25 +28,41 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     }
   } else {
     const WriteCommand command(bytes);
-    const WriteHeader& header = command.get_header();
-    if (header.edge_count > 1 && !load_command_keys(storage_, {&bytes, 1})) {
-      return kv::Progress::Blocked;
-    }
-    for (size_t index = 0; index < header.edge_count; ++index) {
-      const std::optional<Outcome> outcome = apply_record(command, command.get_record(index));
-      if (!outcome) {
-        HIVEGRAPH_CHECK(index == 0, "a command blocked at edge {} after its keys had loaded",
-                        index);
-        return kv::Progress::Blocked;
-      }
-      outcomes_.push_back(*outcome);
-    }
+    if (!apply_records(command)) return kv::Progress::Blocked;
     if (coordinator_ != nullptr) {
-      coordinator_->handle_applied(header, responder, outcomes_, new_intents_);
+      coordinator_->handle_applied(command.get_header(), responder, state_.command_outcomes,
+                                   state_.command_intents);
     }
+    progress_.edge_index = 0;
+    state_.command_outcomes.clear();
+    state_.command_intents.clear();
   }
-  state_.outcomes.remove_expired(horizon_);
+  state_.outcomes.remove_expired(progress_.horizon);
   return kv::Progress::Done;
+}
+
+bool CommandApplier::apply_records(const WriteCommand& command) {
+  const size_t edge_count = command.get_header().edge_count;
+  const size_t first_index = progress_.edge_index;
+  const auto load_edges = [&](size_t max_edge_count) {
+    CommandLoader loader(state_);
+    loader.add_edges(command, progress_.edge_index, max_edge_count);
+    loader.load_batch();
+  };
+  for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
+    // StateMachine::prefetch_commands has covered the first edges.
+    if (index >= CommandLoader::lookahead_edge_count && index % CommandLoader::batch_size == 0) {
+      load_edges(CommandLoader::batch_size);
+    }
+    const std::optional<Outcome> outcome = apply_record(command, command.get_record(index));
+    if (!outcome) {
+      // Without progress, the earlier lookahead is still loading.
+      if (index > first_index) load_edges(CommandLoader::lookahead_edge_count);
+      return false;
+    }
+    state_.command_outcomes.push_back(*outcome);
+  }
+  return true;
 }
 
 std::optional<Outcome> CommandApplier::apply_record(const WriteCommand& command,
@@ -81,12 +89,12 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   // This check comes first because the recorded outcome of a write with an intent is provisional.
   const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
   if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
-  const OutcomeKey request{header.expiry, header.version + record.ordinal, header.sender};
+  const OutcomeKey request = get_outcome_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
-  if (header.expiry < horizon_) return Outcome::Expired;
+  if (header.expiry < progress_.horizon) return Outcome::Expired;
 
   const IntentRecord intent{.edge = edge,
-                            .version = new_version_,
+                            .version = get_version_after(progress_.horizon),
                             .time_ms = record.time_ms,
                             .request = request,
                             .is_add = header.is_add != 0,
@@ -118,7 +126,7 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
   Intent* logged = log_intent(intent, list);
   if (logged == nullptr) return std::nullopt;
   if (!properties.empty()) store_properties(intent.edge, properties, list);
-  new_intents_.push_back(logged);
+  state_.command_intents.push_back(logged);
   return Outcome::Pending;
 }
 
@@ -152,9 +160,9 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
   const EdgeId edge = record.get_edge(header.type);
   ForwardList list(storage_, Section(edge.get_forward_list()));
   if (!list.get_local_records(record.get_forward_link()).link) return Outcome::WrongShard;
-  const OutcomeKey fence = get_fence_key(header, record);
+  const OutcomeKey fence = get_outcome_key(header, record);
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
-  if (header.expiry < horizon_) return Outcome::Expired;
+  if (header.expiry < progress_.horizon) return Outcome::Expired;
 
   const IntentRecord intent{.edge = edge,
                             .version = header.version,
@@ -174,13 +182,13 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   const Section section(record.get_edge(header.type).get_reverse_list());
   const Link link = record.get_reverse_link();
   if (!storage_.range.contains(section.get_position_key(link).view())) return Outcome::WrongShard;
-  const OutcomeKey fence = get_fence_key(header, record);
+  const OutcomeKey fence = get_outcome_key(header, record);
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
 
   BlockList list(storage_, section);
   if (!list.load_header()) return std::nullopt;
   const bool is_add = header.is_add != 0;
-  if (header.expiry < horizon_) {
+  if (header.expiry < progress_.horizon) {
     const auto position = list.find_link(link);
     if (!position) return std::nullopt;
     return position->is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
@@ -204,10 +212,9 @@ std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& heade
   if (!intent->is_repair && !undo_change(*intent)) return std::nullopt;
   if (intent->records.index_entry)
     state_.outcomes.record_outcome(intent->request, Outcome::Aborted);
-  // The write has expired at the reverse shard. See get_fence_key() for why later versions must
+  // The write has expired at the reverse shard. See get_outcome_key() for why later versions must
   // show that, whatever the time of this shard.
-  const auto expiry = static_cast<uint64_t>(header.expiry.time_since_epoch().count());
-  state_.last_version = std::max(state_.last_version, expiry + 1);
+  state_.last_version = std::max(state_.last_version, get_version_after(header.expiry));
   finalize_intent(*intent, Outcome::Aborted);
   return Outcome::Applied;
 }

@@ -21,6 +21,9 @@ class CommandApplier {
   kv::Progress apply_command(std::string_view bytes, const kv::Responder* responder);
 
  private:
+  // Returns false if an edge must wait for a load. The next call resumes at that edge.
+  [[nodiscard]] bool apply_records(const WriteCommand& command);
+
   // These return nullopt, having changed nothing, if a key is not cached.
   std::optional<Outcome> apply_record(const WriteCommand& command, const EdgeRecord& record);
   std::optional<Outcome> begin_write(const WriteCommand& command, const EdgeRecord& record);
@@ -37,13 +40,10 @@ class CommandApplier {
   void finalize_intent(Intent& intent, Outcome outcome);
 
   ShardState& state_;
+  CommandProgress& progress_;
   SplitPolicy& split_policy_;
   Coordinator* coordinator_;
   ListStorage storage_;
-  ClusterTime horizon_;
-  uint64_t new_version_;  // For the intents that a Begin command creates.
-  Outcomes outcomes_;
-  IntentList new_intents_;
 };
 
 }  // namespace hivegraph::graph

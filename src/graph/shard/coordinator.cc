@@ -198,7 +198,7 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
 }
 
 void Coordinator::resend_idle_intents() {
-  // Additions that have the same command header share a command again.
+  // Intents that have the same command header share a command again.
   absl::btree_map<std::string, IntentList> commands;
   const ClusterTime now = context_.common.endpoint.get_cluster_time();
   for (Intent* intent : state_.intents.list_intents()) {
@@ -209,11 +209,7 @@ void Coordinator::resend_idle_intents() {
     }
     if (intent->phase != IntentPhase::Idle) continue;
     const WriteStep step = choose_retry_step(*intent, now);
-    if (intent->is_add) {
-      commands[std::string(view_bytes(make_step_header(step, *intent, 0)))].push_back(intent);
-    } else {
-      send_step(step, std::array{intent}, /*is_retry=*/true);
-    }
+    commands[std::string(view_bytes(make_step_header(step, *intent, 0)))].push_back(intent);
   }
   for (const auto& [header, intents] : commands) {
     send_step(load_value<WriteStep>(header.data()), intents, /*is_retry=*/true);
@@ -222,6 +218,7 @@ void Coordinator::resend_idle_intents() {
 
 void Coordinator::handle_step_reply(const StepRequest& request, std::string_view outcomes) {
   IntentList admitted;
+  IntentList misrouted;
   for (size_t index = 0; index < request.intents.size(); ++index) {
     Intent* intent = state_.intents.find_intent(request.intents[index]);
     if (intent == nullptr) continue;
@@ -236,13 +233,15 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
         propose_outcome(*intent, WriteStep::Abort);
         break;
       case Outcome::WrongShard:
-        send_step(request.step, std::array{intent});
+        misrouted.push_back(intent);
         break;
       default:
         intent->phase = IntentPhase::Idle;
         schedule_retry();
     }
   }
+  // Each resend reaches the shard of its first edge and corrects that route, so this terminates.
+  send_step(request.step, misrouted);
   if (request.step == WriteStep::Prepare) {
     send_step(WriteStep::Commit, admitted);
   } else {

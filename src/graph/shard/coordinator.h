@@ -10,9 +10,6 @@
 
 namespace hivegraph::graph {
 
-using Outcomes = absl::InlinedVector<Outcome, 16>;
-using IntentList = absl::InlinedVector<Intent*, 2>;
-
 // The reply to a write, which waits for the outcomes of its intents.
 struct PendingReply {
   kv::Responder responder;

@@ -13,6 +13,7 @@ namespace {
 struct SavedState {
   uint64_t last_version = 0;
   IntentTable::Snapshot intents;
+  CommandProgress command_progress;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -30,18 +31,32 @@ GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& optio
     : state_{shard, options}, split_policy_(state_), context_(context) {}
 
 void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands) {
-  load_command_keys(state_.get_storage(), commands);
+  // An entry resumes after every batch of loads, so visiting all of it each time would be
+  // quadratic.
+  const bool is_resuming = !commands.empty() && commands.front().data() == blocked_command_;
+  if (is_resuming && !std::exchange(has_advanced_, false)) return;
+  CommandLoader loader(state_);
+  size_t edge_count = 0;
+  for (const std::string_view command : commands.subspan(is_resuming ? 1 : 0)) {
+    if (is_resuming && edge_count >= CommandLoader::lookahead_edge_count) break;
+    if (load_value<WriteStep>(command.data()) == WriteStep::ConfirmById) continue;
+    edge_count += loader.add_edges(WriteCommand(command), 0, CommandLoader::lookahead_edge_count);
+  }
+  loader.load_batch();
 }
 
 kv::Progress GraphStateMachine::apply_command(std::string_view command,
                                               const kv::Responder* responder) {
-  return CommandApplier(state_, split_policy_, coordinator_.get())
-      .apply_command(command, responder);
+  const kv::Progress progress =
+      CommandApplier(state_, split_policy_, coordinator_.get()).apply_command(command, responder);
+  blocked_command_ = progress == kv::Progress::Blocked ? command.data() : nullptr;
+  has_advanced_ |= progress == kv::Progress::Done;
+  return progress;
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record =
-      encode(SavedState{state_.last_version, state_.intents.save_snapshot()});
+  const std::string record = encode(
+      SavedState{state_.last_version, state_.intents.save_snapshot(), state_.command_progress});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -53,6 +68,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   SavedState saved;
   read_encoded(input, saved);
   state_.last_version = saved.last_version;
+  state_.command_progress = saved.command_progress;
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());

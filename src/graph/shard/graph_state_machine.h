@@ -40,6 +40,8 @@ class GraphStateMachine final : public kv::StateMachine {
   ShardState state_;
   SplitPolicy split_policy_;
   const std::unique_ptr<LeaderContext>& context_;
+  const char* blocked_command_ = nullptr;  // Only compared, to recognize a resumed entry.
+  bool has_advanced_ = false;  // A command has applied since a resumed entry was last prefetched.
   // Set while the replica serves.
   NodeId local_node_{};
   std::shared_ptr<Coordinator> coordinator_;

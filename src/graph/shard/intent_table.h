@@ -1,9 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <absl/container/flat_hash_map.h>
-
-#include <tuple>
+#include <array>
 #include <vector>
 
 #include "graph/layout/forward_list.h"
@@ -40,7 +37,14 @@ enum class IntentPhase : uint8_t {
   Committed,   // The reverse shard has admitted the commit.
 };
 
+struct Intent;
 struct PendingReply;
+
+// Membership in a doubly linked hash chain.
+struct ChainLink {
+  Intent* next = nullptr;
+  Intent** previous_next = nullptr;  // The pointer that points to this intent.
+};
 
 // An intent with the state that is not replicated, which must not affect apply.
 struct Intent : IntentRecord {
@@ -48,10 +52,14 @@ struct Intent : IntentRecord {
   IntentPhase phase = IntentPhase::New;
   uint32_t reply_index = 0;
   PendingReply* reply = nullptr;
+  std::array<ChainLink, 3> chain_links;  // Private to IntentTable.
 };
 
 // The intents of one shard. An edge has at most one on its index entry and one on each link.
 // Pointers are valid until their intent is erased.
+//
+// Every replica adds, finds and erases an intent for each write, so the three indexes are intrusive
+// hash chains, which need no allocation and no search to erase.
 class IntentTable {
  public:
   struct Snapshot {
@@ -59,59 +67,64 @@ class IntentTable {
     std::vector<IntentRecord> records;
   };
 
-  bool empty() const { return by_id_.empty(); }
+  bool empty() const { return intent_count_ == 0; }
 
   // Assigns an ID. If there is an intent with this edge and version, adds `record` to it instead.
   Intent& add_intent(const IntentRecord& record, raft::Index log_index);
   void erase_intent(Intent& intent);
 
   Intent* find_intent(IntentId id) const {
-    const auto entry = by_id_.find(id);
-    return entry == by_id_.end() ? nullptr : entry->second;
+    return search_chain(ById, static_cast<uint64_t>(id),
+                        [&](const Intent& intent) { return intent.id == id; });
   }
 
-  // Returns the oldest intent of `edge` that satisfies `predicate`, or null.
+  // Returns the intent of `edge` that satisfies `predicate`, of which there must not be two, or
+  // null.
   Intent* find_intent(const EdgeId& edge, auto predicate) const {
-    for (auto entry = seek_edge(edge); entry != by_edge_.end() && (*entry)->edge == edge; ++entry) {
-      if (predicate(**entry)) return *entry;
-    }
-    return nullptr;
+    return search_chain(ByEdge, hash_edge(edge), [&](const Intent& intent) {
+      return intent.edge == edge && predicate(intent);
+    });
   }
 
+  // The order is unspecified.
   void visit_list_intents(EdgeType type, VertexId source, auto visit) const {
-    for (auto entry = seek_edge({type, source}); entry != by_edge_.end(); ++entry) {
-      if ((*entry)->edge.source != source || (*entry)->edge.type != type) break;
-      visit(**entry);
-    }
+    search_chain(BySource, hash_vertex(source), [&](const Intent& intent) {
+      if (intent.edge.source == source && intent.edge.type == type) visit(intent);
+      return false;
+    });
   }
 
-  std::vector<Intent*> list_intents() const { return {by_edge_.begin(), by_edge_.end()}; }
+  // Ordered by ID.
+  std::vector<Intent*> list_intents() const;
 
   Snapshot save_snapshot() const;
   void load_snapshot(const Snapshot& snapshot);
 
  private:
-  using SortKey = std::tuple<VertexId, EdgeType, VertexId, uint64_t>;
+  enum ChainKind : uint8_t { ById, ByEdge, BySource };
+  static constexpr size_t min_bucket_count = 64;
 
-  struct EdgeOrder {
-    using is_transparent = void;  // NOLINT(*-identifier-naming)
-    static SortKey get_sort_key(SortKey key) { return key; }
-    static SortKey get_sort_key(const IntentRecord* intent) {
-      return {intent->edge.source, intent->edge.type, intent->edge.target, intent->version};
-    }
-    bool operator()(const auto& left, const auto& right) const {
-      return get_sort_key(left) < get_sort_key(right);
-    }
-  };
-  using EdgeSet = absl::btree_set<Intent*, EdgeOrder>;
-
-  EdgeSet::const_iterator seek_edge(const EdgeId& edge) const {
-    return by_edge_.lower_bound(SortKey{edge.source, edge.type, edge.target, 0});
+  static uint64_t hash_edge(const EdgeId& edge) {
+    return mix_bits(hash_vertex(edge.source) + static_cast<uint64_t>(edge.target));
   }
 
+  size_t get_bucket_index(ChainKind kind, uint64_t hash) const {
+    return kind * bucket_count_ + (hash & (bucket_count_ - 1));
+  }
+
+  Intent* search_chain(ChainKind kind, uint64_t hash, auto predicate) const {
+    Intent* intent = empty() ? nullptr : buckets_[get_bucket_index(kind, hash)];
+    while (intent != nullptr && !predicate(*intent)) intent = intent->chain_links[kind].next;
+    return intent;
+  }
+
+  void link_intent(Intent& intent);
+  void grow_buckets();
+
   ObjectPool<Intent> pool_;
-  EdgeSet by_edge_;
-  absl::flat_hash_map<IntentId, Intent*> by_id_;
+  std::vector<Intent*> buckets_;
+  size_t bucket_count_ = 0;  // Of each kind. A power of two, at least twice `intent_count_`.
+  size_t intent_count_ = 0;
   uint64_t last_id_ = 0;
 };
 

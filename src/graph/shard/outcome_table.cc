@@ -1,5 +1,7 @@
 #include "graph/shard/outcome_table.h"
 
+#include <xxhash.h>
+
 #include <bit>
 
 namespace hivegraph::graph {
@@ -18,6 +20,22 @@ ClusterTime get_generation_end(ClusterTime expiry) {
 
 }  // namespace
 
+// A fence records that a link has admitted a version, until that write expires. It need not refuse
+// lower versions: a write begins only after the previous write of its edge has been admitted, which
+// left a fence of its own, or has expired at the reverse shard. In the second case the new version
+// exceeds that expiry, and preparing it raises the horizon of the forward link's shard.
+OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record) {
+  if (header.step == WriteStep::Begin)
+    return {header.expiry, header.version + record.ordinal, header.sender};
+  const uint64_t seed = static_cast<uint64_t>(header.type) << 8 |
+                        static_cast<uint64_t>(get_step_section(header.step));
+  return {header.expiry, header.version, XXH3_64bits_withSeed(&record, sizeof(record), seed)};
+}
+
+size_t OutcomeTable::get_home_index(const Slots& slots, const Slot& slot) {
+  return mix_bits(slot.sequence ^ slot.scope) & (slots.size() - 1);
+}
+
 OutcomeTable::Slot OutcomeTable::make_slot(const OutcomeKey& key, Outcome outcome) {
   return {key.sequence, key.scope, static_cast<uint64_t>(outcome)};
 }
@@ -25,7 +43,7 @@ OutcomeTable::Slot OutcomeTable::make_slot(const OutcomeKey& key, Outcome outcom
 // Returns the index of the slot with the same key as `slot`, or of the empty slot for that key.
 size_t OutcomeTable::find_slot(const Slots& slots, const Slot& slot) {
   const size_t mask = slots.size() - 1;
-  size_t index = mix_bits(slot.sequence ^ slot.scope) & mask;
+  size_t index = get_home_index(slots, slot);
   while (slots[index].outcome != 0 &&
          (slots[index].sequence != slot.sequence || slots[index].scope != slot.scope)) {
     index = (index + 1) & mask;
@@ -53,6 +71,13 @@ void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
   Slot& destination = (*generation.slots)[find_slot(*generation.slots, slot)];
   if (destination.outcome == 0) ++generation.outcome_count;
   if (slot.outcome > destination.outcome) destination = slot;
+}
+
+void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
+  const auto generation = generations_.find(get_generation_end(key.expiry));
+  if (generation == generations_.end()) return;
+  const Slots& slots = *generation->second.slots;
+  __builtin_prefetch(&slots[get_home_index(slots, make_slot(key, Outcome::Pending))]);
 }
 
 std::optional<Outcome> OutcomeTable::find_outcome(const OutcomeKey& key) const {

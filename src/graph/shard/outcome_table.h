@@ -18,6 +18,9 @@ struct OutcomeKey {
   uint64_t scope = 0;  // Random or a hash. Its 62 low bits count.
 };
 
+// Returns the request ID of a Begin, or the fence of a later step.
+OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
+
 // The outcomes of the requests that a shard has applied, kept at least until they expire.
 //
 // Outcomes with nearly the same expiry form a generation, which is one open-addressing table. A
@@ -25,6 +28,7 @@ struct OutcomeKey {
 // shares them instead of copying.
 class OutcomeTable {
  public:
+  void prefetch_outcome(const OutcomeKey& key) const;
   std::optional<Outcome> find_outcome(const OutcomeKey& key) const;
   // `outcome` is Applied, Unchanged or Aborted. Aborted supersedes Applied.
   void record_outcome(const OutcomeKey& key, Outcome outcome);
@@ -54,6 +58,7 @@ class OutcomeTable {
   };
 
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
+  static size_t get_home_index(const Slots& slots, const Slot& slot);
   static size_t find_slot(const Slots& slots, const Slot& slot);
   static void reserve_slots(Generation& generation, size_t added_count);
   static void insert_slot(Generation& generation, const Slot& slot);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <algorithm>
 
 #include "graph/graph_options.h"
@@ -7,6 +9,16 @@
 #include "graph/shard/outcome_table.h"
 
 namespace hivegraph::graph {
+
+using Outcomes = absl::InlinedVector<Outcome, 16>;
+using IntentList = absl::InlinedVector<Intent*, 2>;
+
+// A command can block between two edges, so that the keys of a bulk command need not all be cached
+// at once. A checkpoint taken then holds the earlier edges and this record.
+struct CommandProgress {
+  uint32_t edge_index = 0;  // Of the next edge to apply. Zero between commands.
+  ClusterTime horizon;      // When the command began.
+};
 
 // The state of one replica that its components share.
 struct ShardState {
@@ -17,6 +29,11 @@ struct ShardState {
   IntentTable intents;
   OutcomeTable outcomes;
   uint64_t last_version = 0;  // The greatest that the shard has assigned or prepared.
+  CommandProgress command_progress;
+
+  // The results so far of the command in progress, for the leader.
+  Outcomes command_outcomes;
+  IntentList command_intents;
 
   // The entry that last undid a removal, since this replica was created.
   raft::Index last_restore_index = 0;
