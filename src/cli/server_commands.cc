@@ -7,11 +7,6 @@
 #include "cli/operator_commands.h"
 #include "server/server.h"
 
-// Read by jemalloc. Resident memory is bounded, so freed pages return soon, even on an idle node.
-extern "C" {
-const char* malloc_conf = "background_thread:true,max_background_threads:1,dirty_decay_ms:1000";
-}
-
 namespace hivegraph::cli {
 namespace {
 
@@ -73,6 +68,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
   add_quantity("--split-link-count", graph.split_link_count, 1, "Split a longer sub-partition");
   add_quantity("--merge-link-count", graph.merge_link_count, 1,
                "Merge sub-partitions that are together shorter (a quarter of --split-link-count)");
+  add_quantity("--merge-delay-ms", options.node.merge_delay, 1ms,
+               "Merge a shard only after its range has been unchanged for this long");
   add_quantity("--hot-reads-per-second", graph.hot_reads_per_second, 1,
                "Coalesce the reads of a list at this rate on one reactor");
   add_quantity("--relay-fetches-per-second", graph.fetches_per_second_per_relay, 1,

@@ -8,7 +8,8 @@ inline constexpr size_t min_memory_mib = 128;
 inline constexpr size_t min_memory_mib_per_reactor = 16;
 
 // The division of --memory-mib. Sizes are those of the whole node. What they leave is for the
-// program, thread stacks, idle connections and the allocator's fragmentation.
+// program, thread stacks, the state of recent writes, idle connections and the allocator's
+// fragmentation.
 struct MemoryBudget {
   size_t cache_bytes = 0;
   size_t engine_bytes = 0;

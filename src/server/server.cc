@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "server/allocator.h"
 #include "server/commands/commands.h"
 #include "server/frontend/frontend.h"
 #include "server/memory_budget.h"
@@ -121,6 +122,7 @@ class Server {
 absl::Status run_server(ServerOptions options) {
   RETURN_IF_ERROR(resolve_options(options));
   RETURN_IF_ERROR(lock_directory(options.node.data_directory));
+  configure_allocator(options.memory_mib);
   SystemRuntimeOptions runtime_options{.reactor_count = options.reactor_count};
   if (options.uses_tls()) runtime_options.tls = options.tls;
   while (true) {
