@@ -38,7 +38,8 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
                   "(utc|[mun]?s(ec)?|(milli|micro|nano)?s(econds)?)?"),
        Time},
       {std::regex(".+id[0-9]?"), Endpoint},
-      {std::regex("t|.*(time|date|creat|epoch|since|when).*|.+(at|on|ts|ms|ed)"), PossibleTime},
+      {std::regex("t|.*(time|date|created|creation|epoch|since|when).*|.+(at|on|ts|ms|ed)"),
+       PossibleTime},
   };
 }
 

@@ -91,7 +91,7 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
            "id,friend_id\n1,2\n3,4\n",
            "src,dst,note\n1,2,\"a,\"\"b\n5,6\"\n3,4,\n",
            "src,dst\n1,2\nsrc,dst\n3,4\n",
-           " src | dst\n-----+-----\n   1 |   2\n   3 |   4\n",
+           " src | dst\n-----+-----\n   1 |   2\n   3 |   4\n(2 rows)\n",
        }) {
     EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
   }
@@ -153,6 +153,8 @@ TEST_F(EdgeListReaderTest, NamesLineAndCauseInsteadOfGuessing) {
       {"src,dst,date\n1,2,2999-01-01\n", "more than a day ahead"},
       {"src,dst,date\n1,2,1969-12-31\n", "before 1970"},
       {"src,dst,date\n1,2,2024-02-30\n", "known date format"},
+      {"src,dst,joined\n1,2,1/15/24\n", "pass --time-format"},
+      {"creator,fan,n\n1705314600,2,3\n", "could be a vertex ID"},
       {"a_id,b_id,c_id\n1,2,3\n", ":1: column 1 'a_id' or column 2"},
       {"src,weight\n1,2\n", "no target column"},
       {"src,dst\n1234567890123450000,2\n", ":2: every long ID"},

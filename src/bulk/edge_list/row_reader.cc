@@ -29,6 +29,11 @@ bool is_blank_or_table_rule(std::string_view line) {
          (line.find_first_not_of(" \t\r,;|+-=:") == not_found && line.find("--") != not_found);
 }
 
+// psql ends a table with a line such as "(3 rows)".
+bool is_row_count_footer(std::string_view line) {
+  return line.starts_with('(') && (line.ends_with(" row)") || line.ends_with(" rows)"));
+}
+
 size_t get_comment_marker_size(std::string_view line) {
   constexpr std::array spreadsheet_errors = {"#N/A",   "#VALUE!", "#REF!",
                                              "#NAME?", "#NUM!",   "#DIV/0!"};
@@ -111,7 +116,7 @@ absl::StatusOr<Row> RowReader::read_row() {
     // Almost every line starts with a digit, and needs none of these checks.
     if (line->empty() || line->front() < '0' || line->front() > '9') {
       if (line->starts_with(byte_order_mark)) line->remove_prefix(byte_order_mark.size());
-      if (is_blank_or_table_rule(*line)) continue;
+      if (is_blank_or_table_rule(*line) || is_row_count_footer(trim_spaces(*line))) continue;
       if (const size_t marker_size = get_comment_marker_size(trim_spaces(*line)); marker_size > 0) {
         row.is_comment = true;
         line = trim_spaces(*line).substr(marker_size);

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <initializer_list>
+#include <regex>
 
 #include "bulk/edge_record.h"
 
@@ -162,7 +163,10 @@ absl::StatusOr<uint64_t> TimeParser::parse_time(std::string_view text) {
 
 bool TimeParser::resembles_time(std::string_view text) {
   if (text.find_first_of("123456789") == std::string_view::npos) return false;
-  return parse_time(text).ok() || (!is_numeric(text) && is_ambiguous_date(text));
+  static const std::regex date_shape(
+      R"(^(\d{1,4}[-/](\d\d?|[A-Za-z]{3})[-/]|\d\d\.\d\d\.)\d{2,4}($|[ T]))");
+  const std::string prefix(text.substr(0, 16));
+  return parse_time(text).ok() || std::regex_search(prefix, date_shape);
 }
 
 absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,

@@ -37,7 +37,7 @@ class TimeParser {
   // Returns `unspecified_time` for an empty or null field. Errors name the value.
   absl::StatusOr<uint64_t> parse_time(std::string_view text);
 
-  // Whether `text` is a time or an ambiguous date, and so hardly a weight or a label.
+  // Whether `text` is a time or has the shape of a date, and so hardly a weight or a label.
   bool resembles_time(std::string_view text);
 
  private:
