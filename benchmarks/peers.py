@@ -24,7 +24,7 @@ from deployment import (
     run_pinned,
 )
 
-PEER_PREFIX = BUILD_DIRECTORY / "peers"
+PEER_PROGRAMS = BUILD_DIRECTORY / "peers/bin"
 PEER_DRIVER = BUILD_DIRECTORY / "peer_bench"
 CATCH_UP_TIMEOUT_SECONDS = 1800
 
@@ -65,7 +65,7 @@ def read_replication_info(port: int) -> Any:
 
 
 def start_sorted_set_shards(
-    launcher: PeerLauncher, name: str, program: str, shard_count: int, settings: Settings
+    launcher: PeerLauncher, name: str, command: list[object], shard_count: int, settings: Settings
 ) -> Deployment:
     ports = range(launcher.base_port, launcher.base_port + shard_count * REPLICA_COUNT)
     primary_ports = {port: ports[index % shard_count] for index, port in enumerate(ports)}
@@ -77,7 +77,7 @@ def start_sorted_set_shards(
             config["slaveof"] = f"{HOST} {primary_port}"
         config_path = directory / "server.conf"
         config_path.write_text("".join(f"{key} {value}\n" for key, value in config.items()))
-        launcher.start_server(port, PEER_PREFIX / "bin" / program, config_path)
+        launcher.start_server(port, *command, config_path)
 
     def is_caught_up(port: int) -> bool:
         offset = read_replication_info(primary_ports[port])["master_repl_offset"]
@@ -106,7 +106,8 @@ def start_valkey(launcher: PeerLauncher) -> Deployment:
         "hz": 500,  # Bounds the delay of a WAITAOF timeout on an idle shard.
         "latency-tracking": "no",
     }
-    return start_sorted_set_shards(launcher, "valkey", "valkey-server", shard_count, settings)
+    command: list[object] = [PEER_PROGRAMS / "valkey-server"]
+    return start_sorted_set_shards(launcher, "valkey", command, shard_count, settings)
 
 
 def start_kvrocks(launcher: PeerLauncher) -> Deployment:
@@ -123,7 +124,8 @@ def start_kvrocks(launcher: PeerLauncher) -> Deployment:
         "rocksdb.wal_size_limit_mb": 256,
         "rocksdb.wal_ttl_seconds": 60,
     }
-    return start_sorted_set_shards(launcher, "kvrocks", "kvrocks", shard_count, settings)
+    command: list[object] = [PEER_PROGRAMS / "kvrocks", "--config"]
+    return start_sorted_set_shards(launcher, "kvrocks", command, shard_count, settings)
 
 
 def start_mariadb_server(launcher: PeerLauncher, port: int) -> None:
@@ -147,6 +149,7 @@ def start_mariadb_server(launcher: PeerLauncher, port: int) -> None:
         "transaction-isolation": "READ-COMMITTED",
         "log-bin": "binlog",
         "binlog-format": "ROW",
+        "binlog-row-event-max-size": "1M",
         "binlog-annotate-row-events": "OFF",
         "binlog-expire-logs-seconds": 60,
         "max-binlog-size": "128M",

@@ -42,8 +42,13 @@ std::optional<std::string> MariadbConnection::execute_text(const std::string& sq
   return std::string(row[0], mysql_fetch_lengths(result.get())[0]);
 }
 
-uint64_t MariadbConnection::execute_prepared(std::string_view sql, std::vector<uint64_t> parameters,
-                                             std::vector<uint64_t>& values) {
+uint64_t MariadbConnection::execute_update(const std::string& sql) {
+  execute_text(sql);
+  return mysql_affected_rows(handle_.get());
+}
+
+void MariadbConnection::execute_prepared(std::string_view sql, std::vector<uint64_t> parameters,
+                                         std::vector<uint64_t>& values) {
   if (!statements_.contains(sql.data())) {
     Statement created(mysql_stmt_init(handle_.get()), mysql_stmt_close);
     if (mysql_stmt_prepare(created.get(), sql.data(), sql.size()) != 0) {
@@ -54,12 +59,11 @@ uint64_t MariadbConnection::execute_prepared(std::string_view sql, std::vector<u
   MYSQL_STMT* const statement = statements_.at(sql.data()).get();
   std::vector<uint64_t> row(mysql_stmt_field_count(statement));
   mysql_stmt_bind_param(statement, bind_values(parameters).data());
-  if (mysql_stmt_execute(statement) == 0 && !row.empty()) {
+  if (mysql_stmt_execute(statement) == 0) {
     mysql_stmt_bind_result(statement, bind_values(row).data());
     while (mysql_stmt_fetch(statement) == 0) values.insert(values.end(), row.begin(), row.end());
   }
   if (mysql_stmt_errno(statement) != 0) throw std::runtime_error(mysql_stmt_error(statement));
-  return mysql_stmt_affected_rows(statement);
 }
 
 }  // namespace hivegraph::bench

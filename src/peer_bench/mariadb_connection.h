@@ -20,11 +20,13 @@ class MariadbConnection {
 
   // Returns the first column of the first row, if there is one.
   std::optional<std::string> execute_text(const std::string& sql);
+  // Returns the number of rows affected.
+  uint64_t execute_update(const std::string& sql);
 
   // Prepares `sql`, which must be a literal, on first use. All parameters and columns are unsigned
-  // integers. Appends the rows to `values`, and returns the number of rows affected.
-  uint64_t execute_prepared(std::string_view sql, std::vector<uint64_t> parameters,
-                            std::vector<uint64_t>& values);
+  // integers. Appends the rows to `values`.
+  void execute_prepared(std::string_view sql, std::vector<uint64_t> parameters,
+                        std::vector<uint64_t>& values);
 
  private:
   using Statement = std::unique_ptr<MYSQL_STMT, decltype(&mysql_stmt_close)>;

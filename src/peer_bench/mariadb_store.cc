@@ -16,12 +16,16 @@ namespace hivegraph::bench {
 namespace {
 
 constexpr size_t max_reads_per_batch = 4;
-constexpr size_t max_writes_per_transaction = 64;
+// A replica syncs its relay log after every binary log event. All driver threads therefore share a
+// few connections, whose transactions have one multi-row statement for each kind of write.
+constexpr size_t write_connection_count = 2;
+constexpr size_t max_writes_per_transaction = 1000;
 
 struct Execution {
   Operation* operation;
+  std::shared_ptr<const SessionContext> context;
   std::vector<uint64_t> rows;  // A page's times and neighbors, alternating.
-  uint64_t affected_row_count = 0;
+  bool is_applied = false;
   std::string error;
 };
 
@@ -48,49 +52,83 @@ void read_page(MariadbConnection& connection, Execution& execution) {
   }
 }
 
-void execute_operation(MariadbConnection& connection, Execution& execution) {
-  const Edge& edge = execution.operation->edge;
-  if (execution.operation->kind == OperationKind::Page) return read_page(connection, execution);
-  execution.affected_row_count =
-      execution.operation->kind == OperationKind::Add
-          ? connection.execute_prepared("INSERT IGNORE INTO links VALUES (?, 'follow', ?, ?)",
-                                        {edge.source, edge.target, edge.time_ms}, execution.rows)
-          : connection.execute_prepared(
-                "DELETE FROM links WHERE id1 = ? AND link_type = 'follow' AND id2 = ?",
-                {edge.source, edge.target}, execution.rows);
+std::string format_insert(std::string_view type, std::span<const Edge> edges) {
+  std::string sql = "INSERT IGNORE INTO links VALUES ";
+  for (const Edge& edge : edges) {
+    sql += fmt::format("({},'{}',{},{}),", edge.source, type, edge.target, edge.time_ms);
+  }
+  sql.pop_back();
+  return sql;
+}
+
+// Workloads send only writes that change a row, so any other row count makes them all wrong.
+void commit_writes(MariadbConnection& connection, std::vector<Execution>& batch) {
+  std::vector<Edge> adds;
+  std::string delete_sql;
+  for (const Execution& execution : batch) {
+    const Edge& edge = execution.operation->edge;
+    if (execution.operation->kind == OperationKind::Add) {
+      adds.push_back(edge);
+      continue;
+    }
+    delete_sql += fmt::format("{} (id1 = {} AND link_type = 'follow' AND id2 = {})",
+                              delete_sql.empty() ? "DELETE FROM links WHERE" : " OR", edge.source,
+                              edge.target);
+  }
+  uint64_t row_count = 0;
+  connection.execute_text("BEGIN");
+  try {
+    if (!adds.empty()) row_count += connection.execute_update(format_insert("follow", adds));
+    if (!delete_sql.empty()) row_count += connection.execute_update(delete_sql);
+  } catch (const std::runtime_error&) {
+    connection.execute_text("ROLLBACK");
+    throw;
+  }
+  connection.execute_text("COMMIT");
+  for (Execution& execution : batch) execution.is_applied = row_count == batch.size();
 }
 
 void execute_batch(MariadbConnection& connection, std::vector<Execution>& batch) {
-  const bool is_transaction = batch.size() > 1 && batch[0].operation->kind != OperationKind::Page;
   try {
-    if (is_transaction) connection.execute_text("BEGIN");
-    try {
-      for (Execution& execution : batch) execute_operation(connection, execution);
-    } catch (const std::runtime_error&) {
-      connection.execute_text("ROLLBACK");
-      throw;
-    }
-    if (is_transaction) connection.execute_text("COMMIT");
+    if (batch[0].operation->kind != OperationKind::Page) return commit_writes(connection, batch);
+    for (Execution& execution : batch) read_page(connection, execution);
   } catch (const std::runtime_error& error) {
     for (Execution& execution : batch) execution.error = error.what();
   }
 }
 
+void complete_execution(const Execution& execution) {
+  const std::vector<uint64_t>& rows = execution.rows;
+  std::vector<uint64_t> neighbors(rows.size() / 2);
+  Link last;
+  for (size_t index = 0; index < neighbors.size(); ++index) {
+    last = {.time_ms = rows[2 * index], .neighbor = rows[2 * index + 1]};
+    neighbors[index] = last.neighbor;
+  }
+  const bool is_page = execution.operation->kind == OperationKind::Page;
+  execution.context->on_completed(
+      *execution.operation, {.error = execution.error,
+                             .integer = is_page ? std::ssize(neighbors) : execution.is_applied,
+                             .is_last_page = neighbors.size() < page_limit,
+                             .cursor = view_bytes(last),
+                             .neighbors = neighbors});
+}
+
 // Blocking connections on threads of their own, each of which takes whatever is queued.
 class ConnectionPool {
  public:
-  ConnectionPool(const SessionContext& context, const client::ClientOptions& options,
-                 size_t connection_count, size_t max_batch_size)
-      : context_(context), max_batch_size_(max_batch_size) {
+  ConnectionPool(const client::ClientOptions& options, size_t connection_count,
+                 size_t max_batch_size)
+      : max_batch_size_(max_batch_size) {
     while (threads_.size() < connection_count) {
       threads_.emplace_back(std::bind_front(&ConnectionPool::run_connection, this),
                             MariadbConnection(options));
     }
   }
 
-  void submit_operation(Operation& operation) {
+  void submit_execution(Execution execution) {
     const std::scoped_lock lock(mutex_);
-    queue_.push_back(&operation);
+    queue_.push_back(std::move(execution));
     has_work_.notify_one();
   }
 
@@ -100,61 +138,45 @@ class ConnectionPool {
          has_work_.wait(lock, stop_token, [&] { return !queue_.empty(); }); lock.lock()) {
       std::vector<Execution> batch;
       for (; !queue_.empty() && batch.size() < max_batch_size_; queue_.pop_front()) {
-        batch.push_back({queue_.front()});
+        batch.push_back(std::move(queue_.front()));
       }
       lock.unlock();
       execute_batch(connection, batch);
-      context_.reactor.post([this, batch = std::move(batch)] {
-        for (const Execution& execution : batch) complete_execution(execution);
-      });
+      for (Execution& execution : batch) {
+        Reactor& reactor = execution.context->reactor;
+        reactor.post(std::bind_front(complete_execution, std::move(execution)));
+      }
     }
   }
 
-  void complete_execution(const Execution& execution) const {
-    const std::vector<uint64_t>& rows = execution.rows;
-    std::vector<uint64_t> neighbors(rows.size() / 2);
-    Link last;
-    for (size_t index = 0; index < neighbors.size(); ++index) {
-      last = {.time_ms = rows[2 * index], .neighbor = rows[2 * index + 1]};
-      neighbors[index] = last.neighbor;
-    }
-    const bool is_page = execution.operation->kind == OperationKind::Page;
-    context_.on_completed(
-        *execution.operation,
-        {.error = execution.error,
-         .integer = static_cast<int64_t>(is_page ? neighbors.size() : execution.affected_row_count),
-         .is_last_page = neighbors.size() < page_limit,
-         .cursor = view_bytes(last),
-         .neighbors = neighbors});
-  }
-
-  SessionContext context_;
   size_t max_batch_size_;
   std::mutex mutex_;
   std::condition_variable_any has_work_;
-  std::deque<Operation*> queue_;
+  std::deque<Execution> queue_;
   std::vector<std::jthread> threads_;
 };
 
-// The protocol has no pipelining, so writes get connections in addition to those for reads.
 class MariadbSession final : public StoreSession {
  public:
-  MariadbSession(const SessionContext& context, const client::ClientOptions& options)
-      : readers_(context, options, context.connection_count, max_reads_per_batch),
-        writers_(context, options, (context.connection_count + 3) / 4, max_writes_per_transaction) {
-  }
+  MariadbSession(const SessionContext& context, const client::ClientOptions& options,
+                 std::shared_ptr<ConnectionPool> writers)
+      : context_(std::make_shared<SessionContext>(context)),
+        readers_(options, context.connection_count, max_reads_per_batch),
+        writers_(std::move(writers)) {}
 
   bool is_ready() const override { return true; }
   void flush_operations() override {}
 
   void submit_operation(Operation& operation) override {
     HIVEGRAPH_CHECK(operation.kind != OperationKind::Raw, "only Hivegraph executes raw commands");
-    (operation.kind == OperationKind::Page ? readers_ : writers_).submit_operation(operation);
+    ConnectionPool& pool = operation.kind == OperationKind::Page ? readers_ : *writers_;
+    pool.submit_execution({&operation, context_});
   }
 
  private:
+  std::shared_ptr<const SessionContext> context_;
   ConnectionPool readers_;
-  ConnectionPool writers_;
+  std::shared_ptr<ConnectionPool> writers_;
 };
 
 class MariadbSink final : public EdgeSink {
@@ -162,12 +184,7 @@ class MariadbSink final : public EdgeSink {
   explicit MariadbSink(const client::ClientOptions& options) : connection_(options) {}
 
   void write_edges(std::string_view type, std::span<const Edge> edges) override {
-    std::string sql = "INSERT IGNORE INTO links VALUES ";
-    for (const Edge& edge : edges) {
-      sql += fmt::format("({},'{}',{},{}),", edge.source, type, edge.target, edge.time_ms);
-    }
-    sql.pop_back();
-    connection_.execute_text(sql);
+    connection_.execute_text(format_insert(type, edges));
   }
 
  private:
@@ -180,7 +197,12 @@ class MariadbStore final : public Store {
       : options_(options), connection_(options) {}
 
   std::unique_ptr<StoreSession> open_session(SessionContext context) override {
-    return std::make_unique<MariadbSession>(context, options_);
+    std::shared_ptr<ConnectionPool> writers = writers_.lock();
+    if (!writers) {
+      writers_ = writers = std::make_shared<ConnectionPool>(options_, write_connection_count,
+                                                            max_writes_per_transaction);
+    }
+    return std::make_unique<MariadbSession>(context, options_, std::move(writers));
   }
 
   std::unique_ptr<EdgeSink> open_sink() override { return std::make_unique<MariadbSink>(options_); }
@@ -198,6 +220,7 @@ class MariadbStore final : public Store {
 
  private:
   client::ClientOptions options_;
+  std::weak_ptr<ConnectionPool> writers_;  // Ends with the run, before its reactors.
   MariadbConnection connection_;
 };
 

@@ -24,10 +24,9 @@ WritePlanner::WritePlanner(const GraphModel& model, Store& store, ClientIdentity
 
 void WritePlanner::reserve_writes(double operation_count) {
   sequences_.reserve_values(operation_count);
-  const uint64_t end =
-      std::min(sequences_.get_reserved_end(removal_sequence), removal_order_.size() / 2);
+  const uint64_t end = get_removal_end();
   if (end <= sequences_.get_first_value(removal_sequence)) return;
-  acknowledgment_times_.resize(std::max(acknowledgment_times_.size(), get_removal_index(end)),
+  acknowledgment_times_.resize(std::max(acknowledgment_times_.size(), get_removal_index(end) + 1),
                                Clock::time_point::max());
 }
 
@@ -39,7 +38,10 @@ uint64_t WritePlanner::choose_new_neighbor(ListId list) {
   const bool is_out = list.direction == Direction::Out;
   while (true) {
     const uint64_t value = 2 * sequences_.take_value(get_add_sequence(index, is_out)) + is_out;
-    if (value >= account_count) return create_account();
+    if (value >= account_count) {
+      ++substitution_count_;
+      return create_account();
+    }
     const uint64_t difference = index_differences_.map_value(value);
     const uint64_t neighbor_index =
         (index + (is_out ? account_count - difference : difference)) % account_count;
@@ -69,7 +71,10 @@ bool WritePlanner::could_be_added(const Edge& edge) const {
 
 std::optional<WritePlanner::Removal> WritePlanner::choose_removal() {
   const uint64_t value = sequences_.take_value(removal_sequence);
-  if (get_removal_index(value) >= acknowledgment_times_.size()) return std::nullopt;
+  if (value >= get_removal_end()) {
+    ++substitution_count_;
+    return std::nullopt;
+  }
   return Removal{.edge = model_.get_edge(removal_order_.map_value(value)), .value = value};
 }
 
@@ -79,8 +84,7 @@ void WritePlanner::acknowledge_removal(uint64_t value, Clock::time_point time) {
 
 Presence WritePlanner::get_presence(uint64_t edge_number, Clock::time_point send_time) const {
   const uint64_t value = removal_order_.unmap_value(edge_number);
-  if (value >= std::min(sequences_.get_reserved_end(removal_sequence), removal_order_.size() / 2) ||
-      value >= sequences_.get_used_end(removal_sequence)) {
+  if (value >= get_removal_end() || value >= sequences_.get_used_end(removal_sequence)) {
     return Presence::Required;
   }
   // The outcome of a removal by another client or an earlier run is unknown.
@@ -90,6 +94,10 @@ Presence WritePlanner::get_presence(uint64_t edge_number, Clock::time_point send
                           index < acknowledgment_times_.size() &&
                           std::atomic_ref(acknowledgment_times_[index]).load() < send_time;
   return is_removed ? Presence::Forbidden : Presence::Optional;
+}
+
+uint64_t WritePlanner::get_removal_end() const {
+  return std::min(sequences_.get_reserved_end(removal_sequence), removal_order_.size() / 2);
 }
 
 // The index of an earlier run's value is out of range.

@@ -40,13 +40,18 @@ class WritePlanner {
   // For a generated edge, in a read that was sent after `send_time` and has just completed.
   Presence get_presence(uint64_t edge_number, Clock::time_point send_time) const;
 
+  // How often there was no unused regular account to add, or no generated edge to remove.
+  uint64_t get_substitution_count() const { return substitution_count_; }
+
  private:
+  uint64_t get_removal_end() const;
   size_t get_removal_index(uint64_t value) const;
 
   const GraphModel& model_;
   WriteSequences sequences_;
   ModularPermutation index_differences_;
   ModularPermutation removal_order_;
+  std::atomic<uint64_t> substitution_count_ = 0;
   // Of this process's removals, accessed atomically.
   mutable std::vector<Clock::time_point> acknowledgment_times_;
 };

@@ -54,8 +54,8 @@ void WriteSequences::reserve_values(double operation_count) {
   ByteBuffer record;
   record.append_value(client_.run_id);
   for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
-    reserved_[sequence] =
-        next_[sequence] + margin + static_cast<uint64_t>(get_max_share(sequence) * operation_count);
+    reserved_[sequence] = next_[sequence] - client_.index + margin +
+                          static_cast<uint64_t>(get_max_share(sequence) * operation_count);
     record.append_value(initial_[sequence]);
     record.append_value(reserved_[sequence]);
   }

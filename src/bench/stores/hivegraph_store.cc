@@ -3,13 +3,13 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstdlib>
 #include <future>
 #include <map>
 #include <utility>
 
 #include "bench/model/graph_model.h"
+#include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
 #include "hivegraph/bulk_writer.h"
 
@@ -128,8 +128,9 @@ class HivegraphSession final : public StoreSession {
     return std::ranges::all_of(neighbors_, [&](uint64_t& neighbor) {
       RespToken token;
       reader.read_token(token);
-      const auto parsed = std::from_chars(token.text.begin(), token.text.end(), neighbor);
-      return parsed.ec == std::errc() && parsed.ptr == token.text.end();
+      const std::optional<uint64_t> parsed = parse_decimal(token.text);
+      neighbor = parsed.value_or(0);
+      return parsed.has_value();
     });
   }
 

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <thread>
 
 #include "bench/workloads/list_reader.h"
 #include "bench/workloads/workloads.h"
@@ -109,6 +110,8 @@ void run_hot_hub(WorkloadRunner& runner) {
   client::Client client(options.connection);
   client::Graph graph(client, std::string(workload_edge_type));
   std::deque<HotList> lists;
+  // The degree of a split list can be 1 s old, and so miss the writes of a preceding invocation.
+  if (has_lookups) std::this_thread::sleep_for(1s);
   for (const uint64_t vertex : choose_hot_vertices(runner)) {
     HotList& list = lists.emplace_back();
     list.vertex = vertex;

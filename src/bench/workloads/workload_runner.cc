@@ -58,6 +58,9 @@ RunResult WorkloadRunner::execute_run(const Sources& sources, RunOptions run) {
   if (options_.start_unix_seconds && report_.runs.empty()) run.start_time = origin_time_;
   report_.runs.push_back(run_load(store_, sources, run));
   print_message(format_summary(report_.runs.back()));
+  if (const uint64_t count = graph_.planner.get_substitution_count(); count > 0) {
+    report_.metrics["substituted_write_count"] = count;
+  }
   try {
     graph_.planner.reserve_writes(0);
   } catch (const std::runtime_error& error) {
