@@ -41,11 +41,6 @@ Task<std::vector<T>> run_concurrently(std::vector<Input> inputs, StartTask start
   });
 }
 
-// Continues the calling coroutine on `reactor`.
-inline auto switch_to(Reactor& reactor) {
-  return await_callback([&reactor](auto on_switched) { reactor.post(std::move(on_switched)); });
-}
-
 // For work that is repeated later if it fails.
 template <typename T>
 void spawn_and_ignore_result(Task<T> task) {

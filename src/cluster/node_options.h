@@ -19,6 +19,7 @@ struct KeySpacePolicy {
   // after the prefix must be a hash, because a shard's share of the range is taken as its weight.
   std::function<std::vector<std::string>(size_t shard_count)> get_initial_split_keys;
   // Shards with the same nonempty result are spread evenly over the nodes, separately from others.
+  // Not called for a range that spans several hashes.
   std::function<std::string(const KeyRange& range)> get_spread_group;
 };
 

@@ -11,7 +11,9 @@
 #include <atomic>
 #include <coroutine>
 #include <exception>
+#include <memory>
 #include <optional>
+#include <tuple>
 #include <type_traits>
 #include <utility>
 #include <variant>
@@ -105,6 +107,28 @@ class [[nodiscard]] CallbackAwaiter {
   std::coroutine_handle<> root_;
 };
 
+class [[nodiscard]] ReactorAwaiter : public std::suspend_always {
+ public:
+  explicit ReactorAwaiter(Reactor& reactor) : reactor_(reactor) {}
+
+  // Not inlined, because the other thread can resume the frame before this call returns.
+  template <typename Promise>
+  [[gnu::noinline]] void await_suspend(std::coroutine_handle<Promise> caller) {
+    std::unique_ptr<void, FrameDeleter> root(caller.promise().root.address());
+    reactor_.post([caller, root = std::move(root)]() mutable {
+      std::ignore = root.release();
+      caller.resume();
+    });
+  }
+
+ private:
+  struct FrameDeleter {
+    void operator()(void* frame) const { std::coroutine_handle<>::from_address(frame).destroy(); }
+  };
+
+  Reactor& reactor_;
+};
+
 }  // namespace task_internal
 
 // A lazily started coroutine. Await it once, or pass it to spawn_task().
@@ -168,7 +192,7 @@ task_internal::RootTask spawn_task(Task<T> task, Completion on_done) {
 }
 
 // Calls `start` with a callback and yields a T constructed from that callback's arguments. The
-// coroutine continues on the thread that invokes the callback. Choose an owning T for a view:
+// callback must be invoked on the calling thread. Choose an owning T for a view:
 //
 //   auto response = co_await await_callback<absl::StatusOr<std::string>>([&](auto on_done) {
 //     endpoint.call(destination, type, request, timeout, channel, std::move(on_done));
@@ -177,6 +201,9 @@ template <typename T = void, typename Start>
 auto await_callback(Start start) {
   return task_internal::CallbackAwaiter<T, Start>(std::move(start));
 }
+
+// Continues the calling coroutine on `reactor`, after the tasks already posted to it.
+inline auto switch_to(Reactor& reactor) { return task_internal::ReactorAwaiter(reactor); }
 
 // Runs `callback` once after `delay`. It cannot be cancelled. Call it on `reactor`.
 void run_after(Reactor& reactor, Duration delay, Callback<> callback);

@@ -27,12 +27,14 @@ ShardWeight compute_shard_weight(const kv::ShardDescriptor& shard,
   ShardWeight weight{.group = range.start.substr(0, 1), .lane = shard.lane};
   const auto policy = policies.find(range.start.front());
   if (policy == policies.end()) return weight;
-  if (policy->second.get_spread_group) weight.group += policy->second.get_spread_group(range);
-  weight.is_hashed = weight.group.size() == 1 && policy->second.get_initial_split_keys;
-  if (weight.is_hashed) {
-    const uint64_t width = get_key_position(range.end) - get_key_position(range.start);
-    weight.replica_weight = static_cast<double>(width) / position_count;
+  // The shards at both ends of a spread group extend over other hashes, and weigh by those.
+  const uint64_t width = get_key_position(range.end) - get_key_position(range.start);
+  const bool is_hashed_space = policy->second.get_initial_split_keys != nullptr;
+  if (policy->second.get_spread_group && (!is_hashed_space || width == 0)) {
+    weight.group += policy->second.get_spread_group(range);
   }
+  weight.is_hashed = is_hashed_space && weight.group.size() == 1;
+  if (weight.is_hashed) weight.replica_weight = static_cast<double>(width) / position_count;
   return weight;
 }
 

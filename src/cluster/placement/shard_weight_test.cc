@@ -16,6 +16,14 @@ TEST(ShardWeightTest, MiddleKeyHalvesTheShareOfAHashedRange) {
   EXPECT_EQ(compute_shard_weight(shard, {}).replica_weight, 1);
 }
 
+TEST(ShardWeightTest, RangeThatExtendsBeyondOneHashIsInNoSpreadGroup) {
+  const std::map<char, KeySpacePolicy> policies = {
+      {'g',
+       {[](size_t) { return std::vector<std::string>(); }, [](const KeyRange&) { return "hub"; }}}};
+  EXPECT_EQ(compute_shard_weight({.range = {"g12345678a", "g12345678b"}}, policies).group, "ghub");
+  EXPECT_TRUE(compute_shard_weight({.range = {"g12345678b", "g2"}}, policies).is_hashed);
+}
+
 TEST(LoadFactorFilterTest, FollowsOnlySustainedChanges) {
   LoadFactorFilter filter;
   MonotonicTime now;
