@@ -2,6 +2,7 @@
 JOBS ?= $(shell scripts/get_job_count.sh)
 PREFIX ?= /usr/local
 BASE_PORT ?= 7400
+FUZZ_SECONDS ?= 60
 # SEED alone replays that one seed.
 SEED_COUNT ?= $(if $(SEED),1,200)
 
@@ -17,7 +18,7 @@ NODE_MODULES := tests/integration/node_clients/node_modules
 list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 .PHONY: build run test test-faults test-sanitizers simulate benchmark lint format install package \
-	clean configure-tests install-test-tools
+	test-races fuzz clean build-fault-tools configure-tests install-test-tools
 .NOTPARALLEL:
 
 build:
@@ -34,10 +35,14 @@ test: configure-tests install-test-tools $(NODE_MODULES)
 	$(CTEST) build
 	$(PYTEST) tests/integration
 
-test-faults: configure-tests install-test-tools
-	@$(INSTALL_PACKAGES) fault-test
-	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload
+test-faults: build-fault-tools
 	$(PYTEST) tests/faults
+
+test-races: build-fault-tools
+	@$(INSTALL_PACKAGES) lint
+	$(CONFIGURE) -B build-tsan -DHIVEGRAPH_SANITIZERS=thread
+	ninja -C build-tsan -j $(JOBS) hivegraph
+	HIVEGRAPH_BINARY=build-tsan/hivegraph $(PYTEST) -m quick tests/faults
 
 test-sanitizers: install-test-tools $(NODE_MODULES)
 	@$(INSTALL_PACKAGES) build unit-test lint
@@ -45,6 +50,12 @@ test-sanitizers: install-test-tools $(NODE_MODULES)
 	ninja -C build-asan -j $(JOBS)
 	$(CTEST) build-asan
 	HIVEGRAPH_BINARY=build-asan/hivegraph $(PYTEST) -m "not release_only" tests/integration
+
+fuzz:
+	@$(INSTALL_PACKAGES) build unit-test lint
+	$(CONFIGURE) -B build-fuzz -DHIVEGRAPH_SANITIZERS=address,undefined,fuzzer-no-link
+	ninja -C build-fuzz -j $(JOBS) fuzzers
+	tests/fuzz/run_fuzzers.sh build-fuzz $(FUZZ_SECONDS)
 
 simulate: configure-tests
 	ninja -C build -j $(JOBS) hivegraph_simulate
@@ -76,11 +87,15 @@ package: build
 	cpack --config build/CPackConfig.cmake -B build
 
 clean:
-	rm -rf build build-asan $(NODE_MODULES)
+	rm -rf build build-asan build-fuzz build-tsan $(NODE_MODULES)
 
 configure-tests:
 	@$(INSTALL_PACKAGES) build unit-test
 	$(CONFIGURE) -B build -DBUILD_TESTING=ON
+
+build-fault-tools: configure-tests install-test-tools
+	@$(INSTALL_PACKAGES) fault-test
+	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload
 
 install-test-tools:
 	@$(INSTALL_PACKAGES) test package
