@@ -1,7 +1,8 @@
 #include "simulation/checkers/linearizability.h"
 
+#include <boost/dynamic_bitset.hpp>
+
 #include <algorithm>
-#include <bitset>
 #include <ranges>
 #include <set>
 #include <string>
@@ -10,9 +11,8 @@
 namespace hivegraph::simulation {
 namespace {
 
-constexpr size_t max_concurrent_operation_count = 1024;
 constexpr size_t max_state_count = 20000;  // For each step.
-using SlotSet = std::bitset<max_concurrent_operation_count>;
+using SlotSet = boost::dynamic_bitset<>;
 
 bool is_write(const Operation& operation) {
   return operation.new_value || operation.new_properties;
@@ -42,8 +42,8 @@ struct Step {
   // A state with more reads and fewer optional writes applied allows every future of the other.
   bool subsumes_state(const State& state, const State& other) const {
     return state.value == other.value && state.properties == other.properties &&
-           (state.applied & ~other.applied & ~reads).none() &&
-           (other.applied & ~state.applied & ~optional_writes).none();
+           (state.applied - other.applied).is_subset_of(reads) &&
+           (other.applied - state.applied).is_subset_of(optional_writes);
   }
 };
 
@@ -60,7 +60,11 @@ std::vector<Step> list_steps(const std::vector<Operation>& operations) {
     const size_t slot =
         std::ranges::find(step.slots, is_end ? operation : nullptr) - step.slots.begin();
     if (is_end) steps.emplace_back(step).ending_slot = slot;
-    if (slot == step.slots.size()) step.slots.emplace_back();
+    if (slot == step.slots.size()) {
+      step.slots.emplace_back();
+      step.reads.push_back(false);
+      step.optional_writes.push_back(false);
+    }
     step.slots[slot] = is_end ? nullptr : operation;
     step.reads.set(slot, !is_write(*operation));
     step.optional_writes.set(slot, is_write(*operation) && operation->is_optional);
@@ -119,9 +123,10 @@ SearchResult search_order(const std::vector<Step>& steps) {
   std::vector<std::pair<size_t, State>> stack(1);
   size_t passed_count = 0;
   while (!stack.empty() && passed_count < steps.size()) {
-    auto [index, state] = stack.back();
+    auto [index, state] = std::move(stack.back());
     stack.pop_back();
     const Step& step = steps[index];
+    state.applied.resize(step.slots.size());
     for (size_t slot = 0; slot < step.slots.size(); ++slot) {
       if (step.reads[slot] && step.can_apply(state, slot)) state.applied.set(slot);
     }
@@ -140,7 +145,7 @@ SearchResult search_order(const std::vector<Step>& steps) {
       if (!step.optional_writes[step.ending_slot]) continue;
     }
     state.applied.reset(step.ending_slot);
-    stack.emplace_back(index + 1, state);
+    stack.emplace_back(index + 1, std::move(state));
     passed_count = std::max(passed_count, index + 1);
   }
   return {passed_count, true};
