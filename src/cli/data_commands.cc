@@ -107,6 +107,7 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
                            {"list_count", summary.list_count},
                            {"changing_list_count", summary.changing_list_count},
                            {"shard_count", summary.shard_count},
+                           {"checksum_error", summary.checksum_error},
                            {"finding_count", summary.finding_count},
                            {"repaired_count", summary.repaired_count},
                            {"findings", summary.findings}}};
@@ -114,6 +115,9 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
   if (summary.changing_list_count > 0) {
     report.text += fmt::format("Skipped the degrees of {} lists that were being written\n",
                                summary.changing_list_count);
+  }
+  if (!summary.checksum_error.empty()) {
+    report.text += fmt::format("Skipped the comparison of replicas: {}\n", summary.checksum_error);
   }
   if (options.repair) report.text += fmt::format("Repaired {} edges\n", summary.repaired_count);
   report.text += fmt::format("Found {} inconsistencies in {} edges, {} lists and {} shards",

@@ -79,6 +79,13 @@ def test_tls_covers_clients_peers_and_http(start_cluster, tmp_path):
     value = bytes(range(256)) * 4096
     first.connect().execute_command("KV.PUT", "key", value)
     assert second.connect().execute_command("KV.GET", "key") == value
+    assert cluster.run_json("backup", tmp_path / "backup")["key_count"] == 1
+    untrusted = run_hivegraph("status", "--tls", "--address", first.address, check=False)
+    assert "certificate verify failed" in untrusted.stderr
+    wrong_host = run_hivegraph(
+        "status", authority, f"--address=localhost:{first.port}", check=False
+    )
+    assert "certificate verify failed" in wrong_host.stderr
     tls_context = ssl.create_default_context(cafile=certificate)
     assert fetch_path(first, "/metrics", tls_context=tls_context)[0] == 200
     with RawClient(first) as client:

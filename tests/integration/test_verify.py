@@ -1,4 +1,4 @@
-"""The verify subcommand. Inconsistencies come from a fake node, since a real one has none."""
+"""The verify subcommand. A fake node provides each specific kind of inconsistency."""
 
 import json
 import socketserver
@@ -7,8 +7,8 @@ import threading
 
 import pytest
 from churn import run_churn
-from edge_files import HUB_ID, generate_edges, import_edges
-from harness import HOST, reserve_port, run_hivegraph
+from edge_files import HUB_ID, export_edges, generate_edges, import_edges
+from harness import HOST, reserve_port, run_hivegraph, wait_until
 
 
 class FakeGraph:
@@ -103,6 +103,36 @@ def test_finds_nothing_under_concurrent_writes(cluster):
     summary = cluster.run_json("verify")
     assert summary["forward_link_count"] == summary["reverse_link_count"] >= 5000
     assert summary["changing_list_count"] == 0
+    assert summary["checksum_error"] == ""
+
+
+def test_repair_restores_edges_from_surviving_direction(start_cluster):
+    cluster = start_cluster(5)
+    shards = json.loads(cluster.connect().execute_command("ADMIN.SHARDS"))
+    graph_shard = next(shard for shard in shards if shard["start"].startswith(b"g".hex()))
+    lagging_node, *lost_nodes = (
+        node for node in cluster.nodes if node.address in graph_shard["replicas"]
+    )
+    edges = generate_edges(1000)
+    lagging_node.kill()
+    import_edges(cluster, "follow", edges)
+    assert "did not report" in cluster.run_json("verify")["checksum_error"]
+    for node in lost_nodes:
+        node.delete_data()
+    lagging_node.start()
+    wait_until(
+        lambda: (
+            cluster.run("shard", "recover", "--accept-data-loss", check=False).returncode == 0
+            and cluster.run_json("status", check=False)["unavailable_shard_count"] == 0
+        ),
+        "every shard is recovered",
+    )
+
+    assert cluster.run_json("verify", check=False)["finding_count"] > 0
+    cluster.run("verify", "--repair")
+    assert cluster.run_json("verify")["findings"] == []
+    for edge, (time_ms, _) in export_edges(cluster, "follow").items():
+        assert time_ms == edges[edge][0]
 
 
 def test_finds_nothing_in_consistent_graph():

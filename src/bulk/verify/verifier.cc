@@ -194,8 +194,13 @@ class TypeVerifier {
 
 void compare_replica_checksums(client::ClientOptions options, VerifySummary& summary) {
   options.reply_timeout = std::chrono::hours(24);  // Every replica reads all of its data.
-  const client::Reply reply =
-      client::Client(std::move(options)).execute({"ADMIN.CHECKSUM"}, client::Retry::Always);
+  client::Client client(std::move(options));
+  const std::vector<client::Command> commands = {{"ADMIN.CHECKSUM"}};
+  const client::Reply reply = client.execute_pipeline(commands, client::Retry::Always).front();
+  if (reply.type == client::ReplyType::Error) {
+    summary.checksum_error = reply.text;
+    return;
+  }
   const auto result = nlohmann::json::parse(reply.get_string());
   summary.shard_count = result.at("shard_count");
   for (const auto& shard : result.at("divergent_shards")) {

@@ -15,6 +15,7 @@ struct VerifySummary {
   uint64_t list_count = 0;
   uint64_t changing_list_count = 0;  // Lists whose degree was not compared because of writes.
   uint64_t shard_count = 0;
+  std::string checksum_error;  // Why replicas were not compared, such as one being down.
   uint64_t finding_count = 0;
   uint64_t repaired_count = 0;        // Findings that were repaired.
   std::vector<std::string> findings;  // Descriptions of the first findings.
