@@ -70,3 +70,10 @@ def test_bench_continues_through_restart_of_its_node(cluster):
         cluster.nodes[0].restart()
         page_count = report.result()["runs"][0]["classes"]["hot_page"]["count"]
     assert page_count == pytest.approx(0.79 * 500 * 5, rel=0.15)
+
+
+def test_search_reports_only_confirmed_rate(loaded_cluster):
+    report = run_workload(loaded_cluster, "--search", "--rate=1000", duration_seconds=0.2)
+    last_run, max_rate = report["runs"][-1], report["metrics"]["max_rate"]
+    is_confirmed = last_run["name"] == "confirmation" and last_run["meets_latency_target"]
+    assert max_rate == pytest.approx(last_run["offered_rate"] if is_confirmed else 0)
