@@ -50,9 +50,10 @@ PageOptions read_page_options(ArgumentReader& arguments) {
   return options;
 }
 
-// Stored in the request, because it does not fit in a callback without an allocation.
+// With a pointer to the request, which has the vertex, it fits in a callback without an allocation.
 struct PageContext {
-  graph::ListId list;
+  graph::EdgeType type;
+  graph::Direction direction;
   PageFormat format;
 };
 
@@ -62,12 +63,13 @@ void write_cursor(ReplyWriter& writer, const graph::ListId& list,
   writer.write_bulk_string(range ? graph::encode_cursor(list, *range, buffer) : terminal_cursor);
 }
 
-void complete_page(Request& request, const absl::StatusOr<graph::Page>& page) {
+void complete_page(Request& request, PageContext context, const absl::StatusOr<graph::Page>& page) {
   if (!page.ok()) return request.complete_with_status(page.status());
   request.complete([&](ReplyWriter& writer) {
-    const auto context = request.get_context<PageContext>();
+    const graph::ListId list{context.type, context.direction,
+                             graph::VertexId{request.get_vertex()}};
     writer.write_array_header(2);
-    write_cursor(writer, context.list, page->remaining_range);
+    write_cursor(writer, list, page->remaining_range);
     write_page_links(writer, *page, context.format);
   });
 }
@@ -100,10 +102,12 @@ void read_page(Request& request, ArgumentReader& arguments) {
     if (!remaining.ok()) return request.complete_with_status(remaining.status());
     range = {std::min(range.newest, remaining->newest), std::max(range.oldest, remaining->oldest)};
   }
-  request.set_context(PageContext{*list, options.format});
+  const PageContext context{list->type, list->direction, options.format};
   request.get_services().graph.read_page(
       {*list, range, options.limit, options.format.with_properties}, request.get_deadline(),
-      [&request](const absl::StatusOr<graph::Page>& page) { complete_page(request, page); });
+      [&request, context](const absl::StatusOr<graph::Page>& page) {
+        complete_page(request, context, page);
+      });
 }
 
 void get_edge(Request& request, ArgumentReader& arguments) {

@@ -4,9 +4,17 @@
 #include <utility>
 
 namespace hivegraph::server {
+namespace {
 
-bool ConflictTable::Resource::try_grant(ClaimMode requested_mode) {
-  if (holder_count != 0 && (mode != requested_mode || mode == ClaimMode::Exclusive)) return false;
+constexpr uint64_t golden_ratio = 0x9E3779B97F4A7C15;
+
+}  // namespace
+
+bool ConflictTable::Slot::try_grant(ClaimMode requested_mode) {
+  if (holder_count != 0 && (mode != requested_mode || mode == ClaimMode::Exclusive ||
+                            holder_count == (1 << holder_bit_count) - 1)) {
+    return false;
+  }
   mode = requested_mode;
   ++holder_count;
   return true;
@@ -14,34 +22,79 @@ bool ConflictTable::Resource::try_grant(ClaimMode requested_mode) {
 
 bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope,
                                    std::initializer_list<Claim> claims) {
+  if (resource_count_ > slots_.size() / 3) resize_slots(slots_.size() * 2);
   for (const Claim& claim : claims) {
-    ClaimSet::Node& node = owner.nodes_.at(owner.node_count_++);
-    node = {.claim = {claim.resource ^ scope, claim.mode}, .owner = &owner};
-    Resource& resource = resources_[node.claim.resource];
-    if (resource.first_waiter == nullptr && resource.try_grant(claim.mode)) continue;
-    (resource.first_waiter ? resource.last_waiter->next_waiter : resource.first_waiter) = &node;
-    resource.last_waiter = &node;
-    ++owner.waiting_count_;
+    const uint64_t resource =
+        (claim.resource ^ (scope * golden_ratio)) & ((uint64_t{1} << resource_bit_count) - 1);
+    owner.resources_.at(owner.resource_count_++) = resource;
+    Slot& slot = find_slot(resource);
+    if (slot.holder_count == 0) {
+      slot = {.resource = resource, .holder_count = 1, .mode = claim.mode};
+      ++resource_count_;
+    } else if (slot.has_waiters || !slot.try_grant(claim.mode)) {
+      slot.has_waiters = true;
+      waiters_[resource].push_back({&owner, claim.mode});
+      ++owner.waiting_count_;
+    }
   }
   return owner.waiting_count_ == 0;
 }
 
 void ConflictTable::prefetch_claims(const ClaimSet& owner) const {
-  for (const auto& node : std::span(owner.nodes_).first(owner.node_count_)) {
-    resources_.prefetch(node.claim.resource);
+  for (const uint64_t resource : std::span(owner.resources_).first(owner.resource_count_)) {
+    __builtin_prefetch(&slots_[get_home_index(resource)]);
   }
 }
 
 void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked) {
-  for (const auto& node : std::span(owner.nodes_).first(std::exchange(owner.node_count_, 0))) {
-    const auto entry = resources_.find(node.claim.resource);
-    Resource& resource = entry->second;
-    --resource.holder_count;
-    ClaimSet::Node*& waiter = resource.first_waiter;
-    for (; waiter && resource.try_grant(waiter->claim.mode); waiter = waiter->next_waiter) {
-      if (--waiter->owner->waiting_count_ == 0) unblocked.push_back(waiter->owner);
-    }
-    if (resource.holder_count == 0) resources_.erase(entry);
+  const size_t count = std::exchange(owner.resource_count_, 0);
+  for (const uint64_t resource : std::span(owner.resources_).first(count)) {
+    Slot& slot = find_slot(resource);
+    --slot.holder_count;
+    if (slot.has_waiters) grant_waiters(slot, unblocked);
+    if (slot.holder_count == 0) erase_slot(&slot - slots_.data());
+  }
+  if (slots_.size() > min_slot_count && resource_count_ < slots_.size() / 64) {
+    resize_slots(slots_.size() / 2);
+  }
+}
+
+void ConflictTable::grant_waiters(Slot& slot, std::vector<ClaimSet*>& unblocked) {
+  const auto entry = waiters_.find(uint64_t{slot.resource});
+  std::list<Waiter>& queue = entry->second;
+  for (; !queue.empty() && slot.try_grant(queue.front().mode); queue.pop_front()) {
+    if (--queue.front().owner->waiting_count_ == 0) unblocked.push_back(queue.front().owner);
+  }
+  slot.has_waiters = !queue.empty();
+  if (queue.empty()) waiters_.erase(entry);
+}
+
+size_t ConflictTable::get_home_index(uint64_t resource) const {
+  return ((resource * golden_ratio) >> 32) & (slots_.size() - 1);
+}
+
+ConflictTable::Slot& ConflictTable::find_slot(uint64_t resource) {
+  size_t index = get_home_index(resource);
+  while (slots_[index].holder_count != 0 && slots_[index].resource != resource) {
+    index = (index + 1) & (slots_.size() - 1);
+  }
+  return slots_[index];
+}
+
+// Moves back the following slots whose probe sequence passes through the emptied one.
+void ConflictTable::erase_slot(size_t index) {
+  const size_t mask = slots_.size() - 1;
+  for (size_t next = (index + 1) & mask; slots_[next].holder_count != 0; next = (next + 1) & mask) {
+    if (((next - get_home_index(slots_[next].resource)) & mask) < ((next - index) & mask)) continue;
+    slots_[std::exchange(index, next)] = slots_[next];
+  }
+  slots_[index] = {};
+  --resource_count_;
+}
+
+void ConflictTable::resize_slots(size_t slot_count) {
+  for (const Slot slot : std::exchange(slots_, std::vector<Slot>(slot_count))) {
+    if (slot.holder_count != 0) find_slot(slot.resource) = slot;
   }
 }
 

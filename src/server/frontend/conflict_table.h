@@ -6,6 +6,7 @@
 #include <array>
 #include <cstdint>
 #include <initializer_list>
+#include <list>
 #include <vector>
 
 namespace hivegraph::server {
@@ -14,31 +15,29 @@ namespace hivegraph::server {
 enum class ClaimMode : uint8_t { Read, Write, Exclusive };
 
 struct Claim {
-  uint64_t resource = 0;  // A hash. A collision only adds an unnecessary wait.
+  // A hash, of which the low 44 bits are used. A collision only adds an unnecessary wait.
+  uint64_t resource = 0;
   ClaimMode mode = ClaimMode::Read;
 };
 
-// The claims of one request. It must not move while it holds or awaits them.
+// The claims of one request. It must not move while it awaits them.
 class ClaimSet {
  public:
-  bool has_claims() const { return node_count_ != 0; }
+  bool has_claims() const { return resource_count_ != 0; }
 
  private:
   friend class ConflictTable;
 
-  struct Node {
-    Claim claim;
-    ClaimSet* owner = nullptr;
-    Node* next_waiter = nullptr;
-  };
-
-  std::array<Node, 3> nodes_;
-  uint8_t node_count_ = 0;
+  std::array<uint64_t, 3> resources_{};
+  uint8_t resource_count_ = 0;
   uint8_t waiting_count_ = 0;
 };
 
 // Grants the claims of each resource in the order of their arrival, which precludes deadlock. Each
 // operation takes constant time for each claim that it grants or releases. Not thread-safe.
+//
+// Every request passes through this table twice, so it is kept small enough to stay in the
+// processor's cache: eight bytes for each claimed resource, with linear probing.
 class ConflictTable {
  public:
   // Requests up to three claims, on distinct resources of `scope`. Returns whether all are granted.
@@ -50,19 +49,37 @@ class ConflictTable {
   // Loads what release_claims() will need into the processor's cache.
   void prefetch_claims(const ClaimSet& owner) const;
 
-  size_t get_resource_count() const { return resources_.size(); }
+  size_t get_resource_count() const { return resource_count_; }
 
  private:
-  struct Resource {
-    ClaimSet::Node* first_waiter = nullptr;
-    ClaimSet::Node* last_waiter = nullptr;
-    uint32_t holder_count = 0;
-    ClaimMode mode = ClaimMode::Read;
+  static constexpr size_t min_slot_count = 4096;
+  static constexpr int resource_bit_count = 44;
+  static constexpr int holder_bit_count = 17;
+
+  struct Slot {
+    uint64_t resource : resource_bit_count;
+    uint64_t holder_count : holder_bit_count;  // Zero in an empty slot.
+    ClaimMode mode : 2;
+    bool has_waiters : 1;
 
     bool try_grant(ClaimMode requested_mode);
   };
 
-  absl::flat_hash_map<uint64_t, Resource> resources_;
+  struct Waiter {
+    ClaimSet* owner;
+    ClaimMode mode;
+  };
+
+  size_t get_home_index(uint64_t resource) const;
+  // Returns the slot of `resource`, or the empty one that it would take.
+  Slot& find_slot(uint64_t resource);
+  void erase_slot(size_t index);
+  void resize_slots(size_t slot_count);
+  void grant_waiters(Slot& slot, std::vector<ClaimSet*>& unblocked);
+
+  std::vector<Slot> slots_ = std::vector<Slot>(min_slot_count);  // Its size is a power of two.
+  size_t resource_count_ = 0;
+  absl::flat_hash_map<uint64_t, std::list<Waiter>> waiters_;  // By resource.
 };
 
 }  // namespace hivegraph::server

@@ -48,5 +48,23 @@ TEST(ConflictTableTest, GrantsExactlyTheRequestsWithoutAnEarlierConflict) {
   EXPECT_EQ(table.get_resource_count(), 0);
 }
 
+TEST(ConflictTableTest, KeepsEveryClaimWhileItGrowsAndShrinks) {
+  std::mt19937_64 random(2);
+  ConflictTable table;
+  std::vector<std::array<ClaimSet, 2>> pairs(50'000);
+  for (auto& [holder, waiter] : pairs) {
+    const Claim claim{random(), ClaimMode::Exclusive};
+    ASSERT_TRUE(table.acquire_claims(holder, 1, {claim}));
+    ASSERT_FALSE(table.acquire_claims(waiter, 1, {claim}));
+  }
+  for (auto& [holder, waiter] : pairs) {
+    std::vector<ClaimSet*> unblocked;
+    table.release_claims(holder, unblocked);
+    table.release_claims(waiter, unblocked);
+    ASSERT_THAT(unblocked, testing::ElementsAre(&waiter));
+  }
+  EXPECT_EQ(table.get_resource_count(), 0);
+}
+
 }  // namespace
 }  // namespace hivegraph::server

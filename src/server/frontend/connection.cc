@@ -54,15 +54,12 @@ Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Sessi
   start_read();
 }
 
-Connection::~Connection() {
-  while (first_request_) first_request_ = std::move(first_request_->next_);
-  adjust_memory(memory_bytes_, 0);
-}
+Connection::~Connection() { adjust_memory(memory_bytes_, 0); }
 
 void Connection::start_read() {
   const size_t capacity_bytes = choose_input_capacity();
   if (capacity_bytes > std::max(input_.capacity(), max_read_size_bytes / 16) &&
-      frontend_.statistics_.input_memory_bytes > frontend_.options_.memory_bytes) {
+      frontend_.is_input_memory_exhausted()) {
     reject_input(ErrorKind::Overloaded, "no memory for the command");
   }
   if (state_ == State::Discarding) input_.consume_bytes(input_.get_unparsed().size());
@@ -75,7 +72,11 @@ void Connection::start_read() {
 size_t Connection::choose_input_capacity() const {
   const size_t required_bytes =
       std::max(std::bit_ceil(input_.get_unparsed().size() + 1), InputBuffer::min_capacity_bytes);
-  if (frontend_.is_input_memory_scarce()) return required_bytes;
+  // After a full buffer more input is pending, so the next buffer is not pinned for long.
+  if (input_.is_full() ? frontend_.is_input_memory_exhausted()
+                       : frontend_.is_input_memory_scarce()) {
+    return required_bytes;
+  }
   const size_t max_bytes =
       shedder_.is_backlogged() ? max_backlog_read_size_bytes : max_read_size_bytes;
   size_t preferred_bytes = input_.capacity();
@@ -159,9 +160,7 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   if (admission == Admission::Refuse) {
     refuse_command();
   } else {
-    Request& request = append_request(command, size_bytes);
-    request.arguments_ = arguments.subspan(1);
-    execute_request(request, arguments[0]);
+    execute_request(append_request(command, size_bytes), arguments[0]);
   }
   return true;
 }
@@ -191,7 +190,7 @@ Connection::Admission Connection::decide_admission(const CommandSpec* command) {
 
 void Connection::execute_request(Request& request, std::string_view name) {
   const CommandSpec* command = request.command_;
-  const size_t argument_count = request.arguments_.size();
+  const size_t argument_count = request.get_arguments().size();
   if (command == nullptr) {
     request.fail(ErrorKind::Invalid, "unknown command " + quote_argument(name));
   } else if (session_.role == Role::None && command->required_role != Role::None) {
@@ -212,19 +211,16 @@ void Connection::execute_request(Request& request, std::string_view name) {
 }
 
 void Connection::refuse_command() {
-  if (last_request_ == nullptr) {
+  if (requests_.empty()) {
     return append_request(nullptr, 0).fail(ErrorKind::Overloaded, "too many requests");
   }
-  ++last_request_->following_refusal_count_;
+  ++requests_.back()->following_refusal_count_;
   ++frontend_.statistics_.error_counts[static_cast<size_t>(ErrorKind::Overloaded)];
   adjust_memory(0, refusal_reply.size());
 }
 
 Request& Connection::append_request(const CommandSpec* command, size_t size_bytes) {
-  std::unique_ptr<Request>& link = last_request_ ? last_request_->next_ : first_request_;
-  link = frontend_.allocate_request();
-  last_request_ = link.get();
-  Request& request = *link;
+  Request& request = *requests_.emplace_back(frontend_.allocate_request());
   request.connection_ = this;
   request.command_ = command;
   request.start_time_ = read_end_time_;
@@ -254,7 +250,7 @@ void Connection::finish_request(Request& request) {
   const size_t retained_bytes = request.retained_arguments_ ? request.memory_bytes_ : 0;
   set_request_memory(request, sizeof(Request) + retained_bytes);
   adjust_memory(0, request.reply_.size_bytes);
-  if (&request == first_request_.get() || state_ == State::Stalled) schedule_flush();
+  if (&request == requests_.front().get() || state_ == State::Stalled) schedule_flush();
 }
 
 void Connection::set_request_memory(Request& request, size_t size_bytes) {
@@ -273,7 +269,7 @@ void Connection::schedule_flush() {
 bool Connection::flush_replies() {
   is_flush_scheduled_ = false;
   collect_replies();
-  if (state_ == State::Closed) return first_request_ != nullptr;
+  if (state_ == State::Closed) return !requests_.empty();
   if (active_output_.empty() && !queued_output_.empty()) {
     active_output_ = std::move(queued_output_.front());
     queued_output_.erase(queued_output_.begin());
@@ -285,7 +281,7 @@ bool Connection::flush_replies() {
     state_ = State::Resuming;
     frontend_.schedule_resume(*this);
   }
-  if (first_request_ || !active_output_.empty()) return true;
+  if (!requests_.empty() || !active_output_.empty()) return true;
   if (state_ == State::Discarding && !linger_timer_) {
     linger_timer_ = frontend_.reactor_.create_timer([this] { set_state(State::Closed); });
     linger_timer_->schedule_after(linger_duration);
@@ -295,10 +291,10 @@ bool Connection::flush_replies() {
 
 void Connection::collect_replies() {
   const size_t previous_arena_bytes = replies_.get_size_bytes();
-  while (first_request_ && first_request_->is_complete_) {
-    std::unique_ptr<Request> request = std::move(first_request_);
-    first_request_ = std::move(request->next_);
-    if (first_request_) first_request_->prefetch_fields();
+  size_t count = 0;
+  for (; count < requests_.size() && requests_[count]->is_complete_; ++count) {
+    prefetch_replies(count);
+    std::unique_ptr<Request> request = std::move(requests_[count]);
     const size_t refusal_count = request->following_refusal_count_;
     adjust_memory(request->memory_bytes_ + (refusal_count * refusal_reply.size()), 0);
     append_output(replies_.get_reply(request->reply_));
@@ -306,8 +302,22 @@ void Connection::collect_replies() {
     replies_.release_reply(request->reply_);
     frontend_.release_request(std::move(request));
   }
-  if (!first_request_) last_request_ = nullptr;
+  requests_.erase(requests_.begin(), requests_.begin() + count);
   adjust_memory(previous_arena_bytes, replies_.get_size_bytes());
+}
+
+// Loads a later request, and the start of the reply of one that was loaded earlier.
+void Connection::prefetch_replies(size_t request_index) const {
+  constexpr size_t distance = 4;
+  constexpr size_t max_size_bytes = 256;
+  const auto get_request = [&](size_t offset) -> const Request& {
+    return *requests_[std::min(request_index + offset, requests_.size() - 1)];
+  };
+  get_request(2 * distance).prefetch_fields();
+  if (const Request& request = get_request(distance); request.is_complete_) {
+    const std::string_view reply = replies_.get_reply(request.reply_);
+    prefetch_bytes(reply.data(), std::min(reply.size(), max_size_bytes));
+  }
 }
 
 void Connection::append_output(std::string_view bytes) {
@@ -336,6 +346,7 @@ void Connection::check_progress() {
   };
   if (state_ == State::Reading && now - read_start_time_ > linger_duration) {
     shedder_.record_no_backlog(now);
+    requests_.shrink_to_fit();
   }
   if (!active_output_.empty() && (state_ != State::Reading || frontend_.is_memory_scarce()) &&
       has_timed_out(write_start_time_, frontend_.is_memory_scarce())) {

@@ -58,6 +58,7 @@ class Connection {
   void adjust_memory(size_t previous_size_bytes, size_t size_bytes);
 
   void collect_replies();
+  void prefetch_replies(size_t request_index) const;
   void append_output(std::string_view bytes);
   void handle_write(const absl::Status& status);
   void schedule_flush();
@@ -74,8 +75,7 @@ class Connection {
   uint32_t executing_kind_count_ = 0;  // Requests in progress, except those of kind Local.
   size_t window_bytes_ = 0;
   size_t memory_bytes_ = 0;
-  std::unique_ptr<Request> first_request_;
-  Request* last_request_ = nullptr;
+  std::vector<std::unique_ptr<Request>> requests_;  // Oldest first.
   LoadShedder shedder_;
 
   InputBuffer input_;

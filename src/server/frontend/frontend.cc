@@ -55,7 +55,7 @@ std::unique_ptr<Request> Frontend::allocate_request() {
   if (request_pool_.empty()) return std::make_unique<Request>(*this);
   std::unique_ptr<Request> request = std::move(request_pool_.back());
   request_pool_.pop_back();
-  if (!request_pool_.empty()) request_pool_.back()->prefetch_fields();
+  if (request_pool_.size() >= 2) request_pool_.end()[-2]->prefetch_fields();
   return request;
 }
 
@@ -87,7 +87,7 @@ void Frontend::log_slow_request(const Request& request, Duration latency) {
   const Session& session = request.get_session();
   log_warning("slow request: command={}{} duration_ms={} client_id={} client_name={}",
               request.command_->name,
-              request.vertex_ ? fmt::format(" vertex={}", *request.vertex_) : "", latency / 1ms,
+              request.has_vertex_ ? fmt::format(" vertex={}", request.vertex_) : "", latency / 1ms,
               session.id, quote_argument(session.name));
 }
 

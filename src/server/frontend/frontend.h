@@ -63,6 +63,9 @@ class Frontend {
   bool is_memory_scarce() const {
     return statistics_.request_memory_bytes >= options_.memory_bytes / 4 * 3;
   }
+  bool is_input_memory_exhausted() const {
+    return statistics_.input_memory_bytes >= options_.memory_bytes;
+  }
   bool is_input_memory_scarce() const {
     return statistics_.input_memory_bytes >= options_.memory_bytes / 2;
   }

@@ -12,6 +12,8 @@ namespace {
 constexpr size_t max_small_reply_size_bytes = 6 * kibibyte;
 constexpr size_t min_variable_reply_size_bytes = 16 * kibibyte;
 
+static_assert(sizeof(Request) == 2 * cache_line_size_bytes);
+
 }  // namespace
 
 Services& Request::get_services() const { return *frontend_.options_.services; }
@@ -25,35 +27,33 @@ void Request::reserve_window(size_t size_bytes) {
 }
 
 bool Request::acquire_claims(std::initializer_list<Claim> claims) {
-  constexpr uint64_t golden_ratio = 0x9E3779B97F4A7C15;
-  const uint64_t scope = get_session().id * golden_ratio;
+  const uint64_t scope = get_session().id;
   if (has_claims() || frontend_.conflicts_.acquire_claims(*this, scope, claims)) return true;
   retain_arguments();
   return false;
 }
 
+Arguments Request::get_arguments() const {
+  if (retained_arguments_) return retained_arguments_->views;
+  return Arguments(frontend_.parsed_command_.arguments).subspan(1);
+}
+
 void Request::retain_arguments() {
   if (retained_arguments_) return;
+  const Arguments arguments = get_arguments();
   retained_arguments_ = std::make_unique<RetainedArguments>();
   auto& [strings, views] = *retained_arguments_;
-  strings = std::vector<std::string>(arguments_.begin(), arguments_.end());
+  strings = std::vector<std::string>(arguments.begin(), arguments.end());
   views.assign(strings.begin(), strings.end());
-  arguments_ = views;
 }
 
 void Request::run_handler() {
   if (command_->is_refusable() && frontend_.reactor_.get_time() >= deadline_) [[unlikely]] {
     return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
   }
-  ArgumentReader reader(arguments_);
+  ArgumentReader reader(get_arguments());
   command_->handler(*this, reader);
   if (!reader.ok()) complete_with_status(reader.get_status());
-}
-
-void Request::prefetch_fields() const {
-  for (size_t offset = 0; offset < sizeof(Request); offset += cache_line_size_bytes) {
-    __builtin_prefetch(reinterpret_cast<const char*>(this) + offset);
-  }
 }
 
 // A request has usually left the processor's cache while it waited, so its misses are overlapped.
@@ -100,9 +100,8 @@ void Request::finish_reply(ReplyWriter& writer) {
 
 void Request::reset() {
   retained_arguments_.reset();
-  vertex_.reset();
   window_bytes_ = memory_bytes_ = following_refusal_count_ = 0;
-  is_complete_ = is_retried_ = has_variable_size_ = false;
+  is_complete_ = is_retried_ = has_variable_size_ = has_vertex_ = false;
 }
 
 }  // namespace hivegraph::server

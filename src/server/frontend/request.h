@@ -17,6 +17,12 @@ struct Services;
 
 inline constexpr size_t cache_line_size_bytes = 64;
 
+inline void prefetch_bytes(const void* start, size_t size_bytes) {
+  for (size_t offset = 0; offset < size_bytes; offset += cache_line_size_bytes) {
+    __builtin_prefetch(static_cast<const char*>(start) + offset);
+  }
+}
+
 // The state of a connection that commands read and change.
 struct Session {
   uint64_t id = 0;
@@ -40,20 +46,11 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   Services& get_services() const;
   Session& get_session() const;
   MonotonicTime get_deadline() const { return deadline_; }
-  // Names the request in the slow-request log.
-  void set_vertex(uint64_t vertex) { vertex_ = vertex; }
-
-  // Keeps a small, trivially copyable value for the request's completion.
-  template <typename T>
-  void set_context(const T& context) {
-    static_assert(std::is_trivially_copyable_v<T> && sizeof(T) <= sizeof(context_));
-    std::memcpy(context_.data(), &context, sizeof(T));
-  }
-  template <typename T>
-  T get_context() const {
-    T context;
-    std::memcpy(&context, context_.data(), sizeof(T));
-    return context;
+  // The source or the list's vertex, which also names the request in the slow-request log.
+  uint64_t get_vertex() const { return vertex_; }
+  void set_vertex(uint64_t vertex) {
+    vertex_ = vertex;
+    has_vertex_ = true;
   }
 
   // Declares the memory that the request and its reply need, which delays later commands of the
@@ -101,28 +98,28 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   friend class Connection;
   friend class Frontend;
 
-  void prefetch_fields() const;
+  Arguments get_arguments() const;  // Without the command's name.
+  void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
   ReplyWriter start_reply();
   void write_error(ReplyWriter& writer, ErrorKind kind, std::string_view message);
   void finish_reply(ReplyWriter& writer);
   void reset();
 
+  // Ordered so that a request takes two cache lines.
+  bool is_complete_ = false;
+  bool is_retried_ = false;
+  bool has_variable_size_ = false;
+  bool has_vertex_ = false;
   Frontend& frontend_;
   Connection* connection_ = nullptr;
   const CommandSpec* command_ = nullptr;  // Null for an unknown or malformed command.
-  std::unique_ptr<Request> next_;         // In its connection's queue.
-  Arguments arguments_;                   // Without the command's name.
+  uint64_t vertex_ = 0;
   MonotonicTime start_time_;
   MonotonicTime deadline_;
-  std::array<char, 24> context_{};
-  std::optional<uint64_t> vertex_;
   ReplyArena::Handle reply_;
   uint32_t window_bytes_ = 0;
   uint32_t memory_bytes_ = 0;
   uint32_t following_refusal_count_ = 0;  // Refused commands between this request and the next.
-  bool is_complete_ = false;
-  bool is_retried_ = false;
-  bool has_variable_size_ = false;
 
   struct RetainedArguments {
     std::vector<std::string> strings;
