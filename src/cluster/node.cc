@@ -182,12 +182,12 @@ class ClusterNode final : public Node {
   }
 
   Task<> start_stores() {
-    const auto shards = components_->discovery.list_initial_shards();
-    co_await run_on_all_stores([&shards](kv::Store& store, Callback<> on_done) {
-      store.start();
-      if (shards.empty()) return on_done();
-      store.create_initial_replicas(shards, std::move(on_done));
-    });
+    co_await run_on_all_stores(&kv::Store::start);
+    if (const auto shards = components_->discovery.list_initial_shards(); !shards.empty()) {
+      co_await run_on_all_stores([&shards](kv::Store& store, Callback<> on_done) {
+        store.create_initial_replicas(shards, std::move(on_done));
+      });
+    }
     spawn_and_ignore_result(components_->discovery.discard_proposal());
   }
 

@@ -34,7 +34,7 @@ class Store {
 
   // Lets the replicas exchange messages, as soon as they have replayed their logs. Until then they
   // neither vote nor answer.
-  virtual void start() = 0;
+  virtual void start(Callback<> on_started) = 0;
 
   // Creates the local replicas of a new cluster's empty shards, of which the first member becomes
   // the leader. Skips shards of other nodes and reactors, and those that exist or once existed.

@@ -28,8 +28,8 @@ struct TestNode {
     }
     transport->get_endpoint(0).observe_cluster_time(node_store->get_recovered_time());
     EXPECT_TRUE(node_store->create_stores(transport->get_endpoints(), /*is_copy=*/false).ok());
-    node_store->get_store(0).start();
-    node_store->get_store(1).start();
+    node_store->get_store(0).start([] {});
+    node_store->get_store(1).start([] {});
     service.emplace(runtime.get_reactor(0), transport->get_endpoint(0), get_store().get_router());
   }
   ~TestNode() { runtime.crash(); }

@@ -55,7 +55,9 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   endpoint.add_peer_listener(std::bind_front(&ReactorStore::on_peer_event, this));
 }
 
-void ReactorStore::start() { spawn_task(finish_replay()); }
+void ReactorStore::start(Callback<> on_started) {
+  spawn_task(finish_replay(), std::move(on_started));
+}
 
 Task<> ReactorStore::finish_replay() {
   while (std::ranges::any_of(replicas_.list_replicas(), &Replica::has_unapplied_commits)) {

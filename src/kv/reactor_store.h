@@ -17,7 +17,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
 
   // Store
   Router& get_router() override { return router_; }
-  void start() override;
+  void start(Callback<> on_started) override;
   void create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
                                Callback<> on_durable) override;
   std::vector<ShardStatus> list_replicas() override;

@@ -40,6 +40,25 @@ TEST_F(SystemRuntimeTest, RunsTasksThenTimersThenPhases) {
   EXPECT_EQ(order, "ABTPQF");
 }
 
+Task<int> count_thread_changes(Runtime& runtime, int switch_count) {
+  int change_count = 0;
+  for (int index = 0; index < switch_count; ++index) {
+    const pid_t previous_thread = gettid();
+    co_await switch_to(runtime.get_reactor(index % 2));
+    change_count += gettid() != previous_thread ? 1 : 0;
+  }
+  co_return change_count;
+}
+
+TEST_F(SystemRuntimeTest, SwitchingReactorsAlwaysChangesTheThread) {
+  static constexpr int switch_count = 2000;
+  spawn_task(count_thread_changes(*runtime, switch_count), [this](int change_count) {
+    EXPECT_EQ(change_count, switch_count);
+    stop_runtime();
+  });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
+}
+
 TEST_F(SystemRuntimeTest, TimersFollowTheirLatestSchedule) {
   std::string order;
   const MonotonicTime start = reactor.get_time();

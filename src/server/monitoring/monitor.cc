@@ -101,7 +101,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .transport = services.node.get_transport_statistics()};
   for (const auto& [reactor_services, frontend] : reactors_) {
     Reactor& reactor = reactor_services->reactor;
-    co_await await_callback([&reactor](auto resume) { reactor.post(std::move(resume)); });
+    co_await switch_to(reactor);
     sample.reactors.push_back(sample_reactor(*reactor_services, *frontend));
   }
   sample.process = co_await run_job(executor_, services.reactor,
