@@ -32,7 +32,7 @@ def test_old_disk_and_lagging_replica_form_no_majority(start_run):
             time.sleep(3)
         with kill_nodes(run, [current_node]), run.expect_state("no_majority", run.nodes):
             lagging_node.start()
-            restored_node.start([] {})
+            restored_node.start()
             time.sleep(10)
 
 

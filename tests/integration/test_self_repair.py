@@ -72,7 +72,7 @@ def test_wiped_node_and_old_copy_rejoin_with_the_same_command_line(cluster, tmp_
     with run_churn(cluster, "like", CHURN_EDGES):
         assert restored_node.stop() == 0
         shutil.copytree(restored_node.data_directory, tmp_path / "copy")
-        restored_node.start([] {})
+        restored_node.start()
         add_followers(cluster, followers)
         cluster.wait_until_healthy()
 
@@ -82,7 +82,7 @@ def test_wiped_node_and_old_copy_rejoin_with_the_same_command_line(cluster, tmp_
 
         restored_node.delete_data()
         shutil.copytree(tmp_path / "copy", restored_node.data_directory)
-        restored_node.start([] {})
+        restored_node.start()
         wait_until_replaced(cluster, restored_node, statuses[restored_node.address]["id"])
 
     cluster.run("verify")
