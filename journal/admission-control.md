@@ -48,5 +48,8 @@ shows a return to the earlier latency within 2 s, not the absolute target.
 
 Backpressure conflicts with the rule that a connection unread for 3 s is closed. Input that the
 node's own limits delayed therefore closes the connection only at its first write; reads are still
-answered. After a pause of the process, the reactor's timer can run before the sockets that became
+answered. At first every delayed read got a fresh timeout, and a fault test found a reply at 5.9 s
+behind a shard without a majority; now only reads delayed by their client's unread replies do.
+
+After a pause of the process, the reactor's timer can run before the sockets that became
 ready meanwhile, so `PollMonitor` treats the pause as over only after a millisecond without one.

@@ -19,6 +19,8 @@ def fetch_path(
     )
     token = base64.b64encode(credentials.encode()).decode()
     with closing(connection):
-        connection.request("GET", path, headers={"Authorization": f"Basic {token}"} if token else {})
+        connection.request(
+            "GET", path, headers={"Authorization": f"Basic {token}"} if token else {}
+        )
         response = connection.getresponse()
         return response.status, response.read().decode()

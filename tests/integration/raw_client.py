@@ -7,7 +7,9 @@ from harness import HOST, Node
 
 def encode_command(*arguments: object) -> bytes:
     encoded = [value if isinstance(value, bytes) else str(value).encode() for value in arguments]
-    return b"*%d\r\n" % len(encoded) + b"".join(b"$%d\r\n%s\r\n" % (len(value), value) for value in encoded)
+    return b"*%d\r\n" % len(encoded) + b"".join(
+        b"$%d\r\n%s\r\n" % (len(value), value) for value in encoded
+    )
 
 
 class RawClient:

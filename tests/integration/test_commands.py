@@ -52,20 +52,26 @@ def test_cursor_keeps_bounds_and_belongs_to_one_list(edge_type, execute):
     assert execute(*page, "CURSOR", cursor, "PACKED", "WITHTIMES") == [b"0", expected]
     assert execute(*page, "SINCE", 107, "UNTIL", 104) == [b"0", []]
     assert execute(*page, "SINCE", MAX_ID) == [b"0", []]
-    with pytest.raises(redis.ResponseError, match="(?i)cursor"):
+    with pytest.raises(redis.ResponseError, match=r"(?i)cursor"):
         execute("EDGE.PAGE", edge_type, "IN", 1, "CURSOR", cursor)
 
 
 def test_bulk_add_then_enumerate_and_locate(shared_cluster, edge_type, execute):
     packed = b"".join(struct.pack("<3Q", source, 7, MAX_ID) for source in range(3000))
-    assert [execute("EDGE.ADDMANY", edge_type, edges) for edges in (packed, packed, b"")] == [3000, 0, 0]
+    assert [execute("EDGE.ADDMANY", edge_type, edges) for edges in (packed, packed, b"")] == [
+        3000,
+        0,
+        0,
+    ]
     assert abs(execute("EDGE.GET", edge_type, 0, 7)[0] - get_time_ms()) < 60_000
 
     sources = []
     for partition_index in range(3):
         cursor = 0
         while cursor != b"0":
-            cursor, ids = execute("EDGE.VERTICES", edge_type, "OUT", cursor, "PARTITION", partition_index, 3)
+            cursor, ids = execute(
+                "EDGE.VERTICES", edge_type, "OUT", cursor, "PARTITION", partition_index, 3
+            )
             sources += memoryview(ids).cast("Q")
     assert sorted(sources) == list(range(3000))
 
@@ -81,7 +87,7 @@ def test_bulk_add_then_enumerate_and_locate(shared_cluster, edge_type, execute):
 
 
 def test_write_after_its_deadline_is_not_applied(edge_type, execute):
-    with pytest.raises(redis.ResponseError, match="^UNAVAILABLE"):
+    with pytest.raises(redis.ResponseError, match=r"^UNAVAILABLE"):
         execute("EDGE.ADD", edge_type, 1, 2, "DEADLINE", get_time_ms() - 1)
     assert execute("EDGE.ADD", edge_type, 1, 2, "DEADLINE", get_time_ms() + 60_000) == 1
     assert execute("EDGE.REMOVE", edge_type, 1, 2, "DEADLINE", MAX_ID) == 1

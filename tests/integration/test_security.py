@@ -67,7 +67,7 @@ def test_node_with_another_peer_secret_does_not_join(start_cluster, tmp_path):
 
 def test_tls_covers_clients_peers_and_http(start_cluster, tmp_path):
     certificate, key = tmp_path / "node.crt", tmp_path / "node.key"
-    request = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=node -addext".split()
+    request = ("openssl", "req", "-x509", "-nodes", "-subj", "/CN=node", "-addext")
     run_program(*request, "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key)
     authority = f"--tls-ca={certificate}"
     cluster = start_cluster(

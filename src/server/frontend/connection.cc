@@ -11,6 +11,7 @@ namespace {
 // Leaves time to deliver the reply within the promised 5 s.
 constexpr Duration request_timeout = 4900ms;
 constexpr Duration min_read_timeout = 1s;
+constexpr Duration min_blocked_duration = 500ms;
 constexpr Duration linger_duration = 250ms;
 // How long a connection may hold memory without progress, normally and when memory is scarce.
 constexpr Duration progress_timeout = 30s;
@@ -94,6 +95,9 @@ void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
   if (state_ == State::Reading && !update_input_delay()) {
     drop_connection("the node was paused while its commands were pending", State::Discarding);
   }
+  // With TLS a read ends at a record boundary, although more input may be pending.
+  constexpr size_t tls_record_size_bytes = 16 * kibibyte;
+  is_socket_drained_ = !input_.is_full() && *size_bytes != tls_record_size_bytes;
   process_input();
 }
 
@@ -104,7 +108,8 @@ bool Connection::update_input_delay() {
   const bool was_idle = polled_time > read_start_time_;
   const Duration delay = now - (was_idle ? polled_time : read_end_time_);
   // A backlog can take many reads, so a delay also applies to those that follow without a break.
-  if (was_idle || delay >= input_delay_ || now >= input_delay_expiry_) {
+  const bool is_stale_input_drained = is_socket_drained_ && input_delay_ >= stale_input_age;
+  if (was_idle || is_stale_input_drained || delay >= input_delay_ || now >= input_delay_expiry_) {
     input_delay_ = delay;
     input_delay_expiry_ = now + request_timeout;
   }
@@ -134,11 +139,7 @@ void Connection::process_input() {
   }
   if (session_.has_quit) set_state(State::Finishing);
   if (state_ != State::Reading && state_ != State::Discarding) return;
-  // With TLS a read ends at a record boundary, although more input may be pending.
-  constexpr size_t tls_record_size_bytes = 16 * kibibyte;
-  if (!input_.is_full() && last_read_size_bytes_ != tls_record_size_bytes) {
-    shedder_.record_no_backlog(read_end_time_);
-  }
+  if (is_socket_drained_) shedder_.record_no_backlog(read_end_time_);
   start_read();
 }
 
@@ -226,7 +227,8 @@ Request& Connection::append_request(const CommandSpec* command, size_t size_byte
   request.start_time_ = read_end_time_;
   request.deadline_ = read_end_time_ - input_delay_ + request_timeout;
   // A late read is harmless, so a client that is slow to take its replies does not make it fail.
-  if (command != nullptr && !command->is_write()) {
+  if (slow_write_end_time_ > read_end_time_ - input_delay_ && command != nullptr &&
+      !command->is_write()) {
     request.deadline_ =
         std::max(request.deadline_, frontend_.reactor_.get_time() + min_read_timeout);
   }
@@ -331,6 +333,9 @@ void Connection::append_output(std::string_view bytes) {
 }
 
 void Connection::handle_write(const absl::Status& status) {
+  const MonotonicTime now = frontend_.reactor_.get_time();
+  if (!queued_output_.empty() || now - write_start_time_ > min_read_timeout)
+    slow_write_end_time_ = now;
   adjust_memory(active_output_.size(), 0);
   frontend_.buffer_pool_.release_buffer(active_output_);
   if (!status.ok()) return set_state(State::Closed);
@@ -348,6 +353,7 @@ void Connection::check_progress() {
     shedder_.record_no_backlog(now);
     requests_.shrink_to_fit();
   }
+  if (state_ == State::Stalled) release_blocked_reservations(now);
   if (!active_output_.empty() && (state_ != State::Reading || frontend_.is_memory_scarce()) &&
       has_timed_out(write_start_time_, frontend_.is_memory_scarce())) {
     drop_connection("it does not read its replies", State::Closed);
@@ -356,6 +362,18 @@ void Connection::check_progress() {
              has_timed_out(read_start_time_, frontend_.is_input_memory_scarce())) {
     drop_connection("it does not finish sending its command", State::Closed);
   }
+}
+
+// Requests that wait for an unreachable shard must not keep independent commands from starting.
+void Connection::release_blocked_reservations(MonotonicTime now) {
+  for (const std::unique_ptr<Request>& request : requests_) {
+    if (request->is_complete_ || !request->has_claims() ||
+        now - request->start_time_ < min_blocked_duration)
+      continue;
+    window_bytes_ -=
+        std::exchange(request->window_bytes_, min_reservation_bytes) - min_reservation_bytes;
+  }
+  schedule_flush();
 }
 
 void Connection::reject_input(ErrorKind kind, std::string_view message) {

@@ -63,6 +63,7 @@ class Connection {
   void handle_write(const absl::Status& status);
   void schedule_flush();
 
+  void release_blocked_reservations(MonotonicTime now);
   void reject_input(ErrorKind kind, std::string_view message);
   void drop_connection(std::string_view reason, State next_state);
   void set_state(State state);
@@ -71,6 +72,7 @@ class Connection {
   Session session_;
   State state_ = State::Reading;
   bool is_flush_scheduled_ = false;
+  bool is_socket_drained_ = true;  // The last read took all pending input.
   CommandKind executing_kind_ = CommandKind::Keyed;
   uint32_t executing_kind_count_ = 0;  // Requests in progress, except those of kind Local.
   size_t window_bytes_ = 0;
@@ -89,6 +91,7 @@ class Connection {
   std::vector<ByteBuffer> queued_output_;
   ByteBuffer active_output_;  // Not empty while a write is in progress.
   MonotonicTime write_start_time_;
+  MonotonicTime slow_write_end_time_;  // When replies last waited for the client.
 
   std::unique_ptr<Timer> linger_timer_;
   std::unique_ptr<Stream> stream_;  // Destroyed before the buffers that it uses.

@@ -30,6 +30,11 @@ void start_request(Request& request, ArgumentReader& arguments) {
   started_requests.push_back({std::string(arguments.read_string("label")), &request});
 }
 
+void start_large_read(Request& request, ArgumentReader& arguments) {
+  request.reserve_window(mebibyte);
+  start_request<ClaimMode::Read>(request, arguments);
+}
+
 void send_large_reply(Request& request, ArgumentReader& /*arguments*/) {
   request.complete_with_string(std::string(100'000, 'x'));
 }
@@ -38,6 +43,7 @@ constexpr CommandSpec test_commands[] = {
     {"READ", 2, 2, Role::Read, CommandKind::Keyed, start_request<ClaimMode::Read>},
     {"WRITE", 2, 2, Role::Write, CommandKind::Keyed, start_request<ClaimMode::Exclusive>},
     {"BULK", 2, 2, Role::Write, CommandKind::Bulk, start_request<ClaimMode::Write>},
+    {"SCAN", 2, 2, Role::Read, CommandKind::Keyed, start_large_read},
     {"LARGE", 0, 0, Role::Read, CommandKind::Keyed, send_large_reply},
     {"ADMIN", 0, 0, Role::Admin, CommandKind::Exclusive, send_large_reply},
 };
@@ -249,6 +255,23 @@ TEST_F(FrontendTest, DoesNotStartABlockedWriteAfterItsDeadline) {
   complete_requests("a");
   EXPECT_THAT(client.received, HasSubstr("-UNAVAILABLE"));
   EXPECT_TRUE(started_requests.empty());
+}
+
+TEST_F(FrontendTest, DoesNotExtendTheDeadlineOfReadsBehindABlockedWindow) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("READ {} a\n", 10 * window_request_count));
+  simulation_.run_for(5s);
+  complete_requests("a");
+  EXPECT_EQ(client.count_replies('-'), 9 * window_request_count);
+  send_commands(client, "WRITE 1 fresh\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(FrontendTest, StartsCommandsBehindLargeReadsThatStayBlocked) {
+  send_commands(connect_client(), repeat_command("SCAN {} a\n", 4) + "WRITE 9 b\n");
+  EXPECT_EQ(started_requests.size(), 4);
+  simulation_.run_for(1600ms);
+  EXPECT_EQ(started_requests.size(), 5);
 }
 
 TEST_F(FrontendTest, BoundsTheMemoryOfASlowReaderAndLaterDeliversEveryReply) {

@@ -31,7 +31,7 @@ struct Session {
   ProtocolVersion version = ProtocolVersion::Resp2;
   bool has_quit = false;
   // A decaying maximum of the replies whose size the arguments do not determine.
-  size_t variable_reply_size_bytes = mebibyte;
+  size_t variable_reply_size_bytes = 256 * kibibyte;
 };
 
 // One command, from its parsing until its reply is queued for the socket. Requests are pooled.
