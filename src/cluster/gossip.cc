@@ -27,14 +27,10 @@ Gossip::Gossip(NodeContext& context, MetadataCache& cache)
     : context_(context),
       cache_(cache),
       announcement_timer_(context.reactor.create_timer([this] { announce_version(); })) {
-  context.set_handler(pull_method,
-                      [this](NodeId, MetadataVersion version) { return serve_pull(version); });
+  context.set_handler(pull_method, std::bind_front(&Gossip::serve_pull, this));
   context.endpoint.set_message_handler(
       message_types::announce_version, [this](rpc::Address source, std::string_view message) {
-        const auto version = ByteReader(message).read_value<MetadataVersion>();
-        if (!cache_.is_member()) return;
-        newest_announcement_ = std::max(newest_announcement_, {version, source.node});
-        if (!is_pulling_announced_changes_) spawn_task(pull_announced_changes());
+        observe_version(source.node, ByteReader(message).read_value<MetadataVersion>());
       });
   cache.add_listener([this](bool /*has_view_changed*/) {
     if (!announcement_timer_->is_scheduled())
@@ -46,7 +42,15 @@ void Gossip::start(Callback<const NodeRecord&> on_unreachable) {
   spawn_task(pull_periodically(std::move(on_unreachable)));
 }
 
-ResultTask<ChangePage> Gossip::serve_pull(MetadataVersion after_version) {
+void Gossip::observe_version(NodeId peer, MetadataVersion version) {
+  if (!cache_.is_member()) return;
+  newest_announcement_ = std::max(newest_announcement_, {version, peer});
+  if (!is_pulling_announced_changes_) spawn_task(pull_announced_changes());
+}
+
+ResultTask<ChangePage> Gossip::serve_pull(NodeId peer, MetadataVersion after_version) {
+  // No node pulls from a new one until it has learned of it, which may be possible only from it.
+  observe_version(peer, after_version);
   if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
   co_return cache_.get_metadata().list_changes(after_version);
 }

@@ -23,7 +23,8 @@ class Gossip {
   StatusTask pull_changes(NodeId peer);
 
  private:
-  ResultTask<ChangePage> serve_pull(MetadataVersion after_version);
+  void observe_version(NodeId peer, MetadataVersion version);
+  ResultTask<ChangePage> serve_pull(NodeId peer, MetadataVersion after_version);
   Task<> pull_periodically(Callback<const NodeRecord&> on_unreachable);
   void announce_version();
   Task<> pull_announced_changes();

@@ -1,6 +1,7 @@
 #include "cluster/membership_keeper.h"
 
 #include "base/logging.h"
+#include "cluster/metadata_state_machine.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
@@ -28,10 +29,19 @@ void MembershipKeeper::update_serving_state() {
 
 Task<> MembershipKeeper::maintain_membership() {
   while (true) {
+    refresh_if_metadata_voter();
     co_await register_node();
     co_await leave_if_replaced();
     co_await release_removed_nodes();
     co_await sleep_for(context_.reactor, check_interval);
+  }
+}
+
+// A writer reads its update back and gossips it, unless it fails first.
+void MembershipKeeper::refresh_if_metadata_voter() {
+  const kv::Route* route = cache_.get_metadata().get_routes().find_route(metadata_key);
+  if (route && route->descriptor.configuration.find_member(context_.self.id)) {
+    spawn_and_ignore_result(client_.refresh_cache());
   }
 }
 

@@ -18,6 +18,7 @@ class MembershipKeeper {
   void update_serving_state();
 
  private:
+  void refresh_if_metadata_voter();
   Task<> register_node();
   Task<> leave_if_replaced();
   Task<> release_removed_nodes();

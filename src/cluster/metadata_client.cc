@@ -25,7 +25,7 @@ ResultTask<std::string> MetadataClient::route_request(kv::RequestKind kind, std:
                                                       MonotonicTime deadline) {
   co_return co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
     context_.get_router().send_request(
-        std::string_view(&metadata_key_prefix, 1), payload,
+        metadata_key, payload,
         {.kind = kind, .priority = kv::Priority::Critical, .deadline = deadline},
         std::move(on_response));
   });

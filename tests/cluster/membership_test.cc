@@ -89,6 +89,16 @@ TEST_F(MembershipTest, NameIsVisibleOnAnotherNodeAfterARefresh) {
   EXPECT_THAT(nodes_[2].node->get_view(1).names, ElementsAre("first", "second", "third"));
 }
 
+TEST_F(MembershipTest, UpdateSpreadsWhenItsWriterNeverHearsTheReply) {
+  create_cluster(5);
+  ASSERT_EQ(administer<absl::Status>(4, &Administration::refresh_view), absl::OkStatus());
+  for (const size_t index : {0, 1, 2, 3}) {
+    simulation_.get_network().set_link_blocked(nodes_[index].machine.host, "node4", true);
+  }
+  EXPECT_TRUE(absl::IsUnknown(administer<absl::Status>(4, &Administration::create_name, "second")));
+  EXPECT_THAT(nodes_[3].node->get_view(0).names, ElementsAre("first", "second"));
+}
+
 TEST_F(MembershipTest, ShardsDependOnANodeOnlyWhileAnotherIsDown) {
   create_cluster(3);
   EXPECT_THAT(list_dependent_shards(1), IsEmpty());
