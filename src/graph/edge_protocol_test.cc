@@ -213,5 +213,23 @@ TEST_P(EdgeProtocolTest, RepairRestoresLostLinksAndRemovesStaleOnes) {
   expect_edge_time(edge, time_ms);
 }
 
+class WriteMemoryTest : public GraphFixture {
+ protected:
+  WriteMemoryTest() : GraphFixture({.write_state_bytes = 12 * kibibyte}) {}
+};
+
+TEST_F(WriteMemoryTest, RefusesWritesAndDelaysBulkWritesUntilOutcomesExpire) {
+  simulation.run_for(10ms);
+  std::vector<BulkEdge> edges(1000);
+  for (uint64_t id = 0; id < edges.size(); ++id) edges[id].source = VertexId{id};
+  EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 1000);
+  EXPECT_TRUE(absl::IsResourceExhausted(add_edge(edge, time_ms).status()));
+  edges.resize(1);
+  EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 0);
+  EXPECT_GT(simulation.get_elapsed_time(), GraphOptions{}.bulk_write_lifetime);
+  simulation.run_for(7s);
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+}
+
 }  // namespace
 }  // namespace hivegraph::graph

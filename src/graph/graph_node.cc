@@ -6,6 +6,8 @@
 namespace hivegraph::graph {
 
 struct GraphNode::ReactorState {
+  // Shared, because the state machines can outlive this object.
+  std::shared_ptr<ReactorMemory> memory = std::make_shared<ReactorMemory>();
   std::unique_ptr<ReactorContext> context;
   std::unique_ptr<LeaderContext> leader_context;
   std::unique_ptr<GraphService> service;
@@ -24,8 +26,8 @@ GraphNode::~GraphNode() = default;
 
 kv::StateMachineFactory GraphNode::get_state_machine_factory() {
   return [this](kv::Shard& shard) {
-    return std::make_unique<GraphStateMachine>(
-        shard, options_, reactors_.at(shard.get_reactor().get_index()).leader_context);
+    const ReactorState& state = reactors_.at(shard.get_reactor().get_index());
+    return std::make_unique<GraphStateMachine>(shard, options_, state.leader_context, state.memory);
   };
 }
 
@@ -34,7 +36,8 @@ GraphService& GraphNode::create_service(Reactor& reactor, kv::Router& router,
   ReactorState& state = reactors_.at(reactor.get_index());
   state.context =
       std::make_unique<ReactorContext>(options_, reactors_.size(), reactor, router, endpoint);
-  state.leader_context = std::make_unique<LeaderContext>(*state.context);
+  state.leader_context =
+      std::make_unique<LeaderContext>(*state.context, state.memory->outcome_bytes);
   state.service = create_reactor_service(*state.context);
   return *state.service;
 }

@@ -15,8 +15,11 @@ struct GraphOptions {
   // A write request expires after this time, or at its deadline if that is earlier. Replicas keep
   // its outcome and its fences until then.
   Duration max_write_lifetime = 5s;
-  // Replaces `max_write_lifetime` for the first attempt of a bulk write, to bound that memory.
+  // Replaces `max_write_lifetime` for a bulk write, until an attempt expires, to save that memory.
   Duration bulk_write_lifetime = 1500ms;
+  // A node whose replicas hold this many bytes of outcomes and fences refuses new writes. It delays
+  // bulk writes from three quarters of it.
+  size_t write_state_bytes = 256 * mebibyte;
 
   // A sub-partition is cut when it exceeds this many links.
   uint32_t split_link_count = 256 * 1024;

@@ -40,7 +40,7 @@ enum class Outcome : uint8_t {
   Aborted,     // The write has expired and did not commit.
   Expired,     // This request was not applied, and any record of a duplicate is gone.
   Busy,        // Not applied: the edge has an intent, or a queried write has not expired.
-  Stalled,     // Not applied: the shard of a reverse link does not answer.
+  Stalled,     // Not applied: the shard of a link does not answer, or memory is short.
   WrongShard,  // Not applied: the sender's route for this edge is stale.
 };
 

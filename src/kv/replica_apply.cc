@@ -72,7 +72,7 @@ Progress Replica::apply_entry(const raft::Entry& entry) {
 Progress Replica::apply_commands(std::string_view body) {
   parse_commands(body, commands_);
   uint32_t& index = state_.applied_command_count;
-  machine_->prefetch_commands(std::span(commands_).subspan(index));
+  machine_->begin_commands(std::span(commands_).subspan(index));
   const ShardServer* server = find_server();
   const auto responders =
       server ? server->get_responders(get_applying_index()) : std::span<const Responder>();

@@ -107,9 +107,13 @@ class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Starts the loads that `commands` will need. Called when their entry is appended, and again
-  // whenever it is about to be applied or resumed.
+  // Starts the loads that `commands` will need. Can be called when their entry is appended.
   virtual void prefetch_commands(std::span<const std::string_view> commands) = 0;
+  // apply_command follows for each of `commands` in order, until one blocks. The span is valid until
+  // then.
+  virtual void begin_commands(std::span<const std::string_view> commands) {
+    prefetch_commands(commands);
+  }
 
   // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
   virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;

@@ -15,6 +15,12 @@ namespace hivegraph::server {
 namespace {
 
 // Assembles all layers for one run of a runtime.
+graph::GraphOptions make_graph_options(const ServerOptions& options) {
+  graph::GraphOptions graph = options.graph;
+  graph.write_state_bytes = options.memory_mib * mebibyte / 12;
+  return graph;
+}
+
 class Server {
  public:
   Server(SystemRuntime& runtime, const ServerOptions& options)
@@ -22,7 +28,7 @@ class Server {
         options_(options),
         budget_(divide_memory(options.memory_mib, options.reactor_count, options.uses_tls())),
         authenticator_(runtime, options.users),
-        graph_(options.reactor_count, options.graph) {}
+        graph_(options.reactor_count, make_graph_options(options)) {}
 
   absl::Status run() {
     // Running a stopped runtime joins its threads, which must precede the layers' destruction.

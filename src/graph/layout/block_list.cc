@@ -129,13 +129,26 @@ LinkSpan BlockList::get_loaded_block(size_t block_index) const {
   return *block;
 }
 
+void BlockList::prefetch_directory() const {
+  constexpr size_t max_entry_count = 64;
+  const size_t end = get_directory_size();
+  prefetch_bytes(get_directory(end - std::min(end, max_entry_count), end));
+  prefetch_bytes(header_.substr(header_.size() - std::min(header_.size(), link_size_bytes)));
+}
+
+std::optional<Key> BlockList::prefetch_newest_block(Link link) const {
+  const LinkSpan block = get_newest_block();
+  const bool is_append = !block.empty() && section_.get_sort_key(block[block.size() - 1]) <
+                                               section_.get_sort_key(link);
+  if (is_append) return std::nullopt;
+  const size_t block_index = find_block(link);
+  if (block_index < get_directory_size()) return get_block_key(block_index);
+  prefetch_bytes(block.get_bytes());
+  return std::nullopt;
+}
+
 void BlockList::prefetch_block(Link link) const {
-  // A binary search would otherwise take its cache misses one after another.
-  constexpr size_t cache_line_size_bytes = 64;
-  const std::string_view bytes = load_block(find_block(link)).value_or(LinkSpan()).get_bytes();
-  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size_bytes) {
-    __builtin_prefetch(&bytes[offset]);
-  }
+  prefetch_bytes(load_block(find_block(link)).value_or(LinkSpan()).get_bytes());
 }
 
 BlockList::Position BlockList::search_block(size_t block_index, LinkSpan block, Link link) const {

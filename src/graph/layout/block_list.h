@@ -10,6 +10,16 @@
 
 namespace hivegraph::graph {
 
+// Requests all of `bytes` at once. A search would otherwise take its cache misses one after
+// another.
+inline void prefetch_bytes(std::string_view bytes) {
+  constexpr size_t cache_line_size_bytes = 64;
+  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size_bytes) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+  if (!bytes.empty()) __builtin_prefetch(&bytes.back());
+}
+
 // The keys of one shard.
 struct ListStorage {
   kv::ShardData& data;
@@ -61,8 +71,14 @@ class BlockList {
   uint8_t get_flags() const { return summary_.flags; }
   void set_flags(uint8_t flags);
 
-  // Starts to load the block of `link`, or brings it into the processor's cache.
+  // These three steps bring what a change of `link` touches into the processor's cache. Each reads
+  // what the previous one requested, so a caller runs each step for many lists before the next.
+  void prefetch_directory() const;
+  // Returns the key of the block, for ShardData::prefetch, unless the block is in the header.
+  std::optional<Key> prefetch_newest_block(Link link) const;
+  // Also starts to load the block if it is not cached.
   void prefetch_block(Link link) const;
+
   std::optional<Position> find_link(Link link) const;
   // Like find_link(), and also loads everything that set_presence() will need.
   std::optional<Position> prepare_change(Link link, bool is_present) const;

@@ -15,8 +15,9 @@ ForwardList::ForwardList(const ListStorage& storage, const Section& section)
       max_block_link_count_(storage.max_block_link_count),
       index_(storage, section.get_sibling(SectionKind::Index)),
       links_(storage, section.get_sibling(SectionKind::Forward)),
-      is_undivided_(range_.start <= index_.get_section().get_start_key() &&
-                    section.get_sibling(SectionKind::Reverse).get_start_key() <= range_.end) {}
+      is_undivided_(section.is_vertex_inside(range_) ||
+                    (range_.start <= index_.get_section().get_start_key() &&
+                     section.get_sibling(SectionKind::Reverse).get_start_key() <= range_.end)) {}
 
 bool ForwardList::load_headers() {
   if (is_undivided_) {
@@ -31,7 +32,7 @@ bool ForwardList::load_headers() {
 
 ForwardRecords ForwardList::get_local_records(Link link) const {
   const auto is_local = [&](const BlockList& list) {
-    return is_undivided_ || range_.contains(list.get_section().get_position_key(link).view());
+    return is_undivided_ || list.get_section().is_position_inside(link, range_);
   };
   return {.index_entry = is_local(index_), .link = is_local(links_)};
 }

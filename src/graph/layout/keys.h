@@ -107,6 +107,19 @@ class Section {
                 VertexId{load_complement(section_key_size_bytes + 6)}};
   }
 
+  // A quick sufficient test that `range` contains every key of the vertex.
+  bool is_vertex_inside(const KeyRange& range) const {
+    const auto load_hash = [](const std::string& key) {
+      return __builtin_bswap64(load_value<uint64_t>(&key[1]));
+    };
+    return std::min(range.start.size(), range.end.size()) > sizeof(uint64_t) &&
+           load_hash(range.start) < get_vertex_hash() && get_vertex_hash() < load_hash(range.end);
+  }
+
+  bool is_position_inside(Link link, const KeyRange& range) const {
+    return is_vertex_inside(range) || range.contains(get_position_key(link).view());
+  }
+
   bool overlaps(const KeyRange& range) const {
     return std::string_view(range.start).substr(0, section_key_size_bytes) <= get_start_key() &&
            get_start_key() < range.end;

@@ -32,18 +32,19 @@ void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeReco
     return;
   }
   const GraphOptions& options = context_.options;
-  assign_request_id(operation, priority == kv::Priority::Bulk ? options.bulk_write_lifetime
-                                                              : options.max_write_lifetime);
+  operation.lifetime =
+      priority == kv::Priority::Bulk ? options.bulk_write_lifetime : options.max_write_lifetime;
+  assign_request_id(operation);
   start_round(operation, records);
 }
 
-void EdgeWriter::assign_request_id(Operation& operation, Duration lifetime) {
+void EdgeWriter::assign_request_id(Operation& operation) {
   operation.header.sender = sender_;
   operation.header.version = next_sequence_;
   next_sequence_ += max_bulk_edge_count;
   operation.header.expiry =
       context_.endpoint.get_cluster_time() +
-      std::min(lifetime, operation.options.deadline - context_.reactor.get_time());
+      std::min(operation.lifetime, operation.options.deadline - context_.reactor.get_time());
 }
 
 void EdgeWriter::start_round(Operation& operation, std::span<const EdgeRecord> records) {
@@ -139,8 +140,9 @@ void EdgeWriter::finish_round(Operation& operation) {
 
 void EdgeWriter::retry_remaining(Operation& operation) {
   operation.was_uncertain = operation.round.is_uncertain;
+  if (operation.round.has_expired) operation.lifetime = context_.options.max_write_lifetime;
   operation.round = {};
-  if (!operation.was_uncertain) assign_request_id(operation, context_.options.max_write_lifetime);
+  if (!operation.was_uncertain) assign_request_id(operation);
   // Duplicates of an edge were in one request, so they are still in their original order.
   const Records records = std::exchange(operation.remaining, {});
   start_round(operation, records);

@@ -46,6 +46,7 @@ class EdgeWriter {
     std::string properties;
     kv::RequestOptions options;
     MonotonicTime start_time;
+    Duration lifetime{};  // Of each request ID.
     Completion on_done;
     bool was_uncertain = false;  // Round::is_uncertain of the previous round.
     Round round;
@@ -59,7 +60,7 @@ class EdgeWriter {
     Records records;
   };
 
-  void assign_request_id(Operation& operation, Duration lifetime);
+  void assign_request_id(Operation& operation);
   void start_round(Operation& operation, std::span<const EdgeRecord> records);
   void send_request(Operation& operation, std::span<const EdgeRecord> records);
   static void record_reply(const Request& request, const absl::StatusOr<std::string_view>& reply);

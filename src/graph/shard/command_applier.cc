@@ -1,7 +1,5 @@
 #include "graph/shard/command_applier.h"
 
-#include "graph/shard/command_loader.h"
-
 namespace hivegraph::graph {
 namespace {
 
@@ -11,10 +9,11 @@ uint64_t get_version_after(ClusterTime time) {
 
 }  // namespace
 
-CommandApplier::CommandApplier(ShardState& state, SplitPolicy& split_policy,
+CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPolicy& split_policy,
                                Coordinator* coordinator)
     : state_(state),
       progress_(state.command_progress),
+      loader_(loader),
       split_policy_(split_policy),
       coordinator_(coordinator),
       storage_(state.get_storage()) {}
@@ -22,10 +21,7 @@ CommandApplier::CommandApplier(ShardState& state, SplitPolicy& split_policy,
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
   if (progress_.edge_index == 0) progress_.horizon = state_.get_horizon();
   if (load_value<WriteStep>(bytes.data()) == WriteStep::ConfirmById) {
-    for (ByteReader ids(bytes.substr(1)); !ids.empty();) {
-      Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
-      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
-    }
+    confirm_intents(bytes.substr(1));
   } else {
     const WriteCommand command(bytes);
     if (!apply_records(command)) return kv::Progress::Blocked;
@@ -37,27 +33,31 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     state_.command_outcomes.clear();
     state_.command_intents.clear();
   }
+  loader_.finish_command();
   state_.outcomes.remove_expired(progress_.horizon);
   return kv::Progress::Done;
 }
 
+void CommandApplier::confirm_intents(std::string_view id_bytes) {
+  constexpr size_t batch_size_bytes = CommandLoader::batch_size * sizeof(IntentId);
+  for (size_t offset = 0; offset < id_bytes.size(); offset += batch_size_bytes) {
+    const std::string_view batch = id_bytes.substr(offset, batch_size_bytes);
+    for (ByteReader ids(batch); !ids.empty();)
+      state_.intents.prefetch_intent(ids.read_value<IntentId>());
+    for (ByteReader ids(batch); !ids.empty();) {
+      Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
+      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
+    }
+  }
+}
+
 bool CommandApplier::apply_records(const WriteCommand& command) {
   const size_t edge_count = command.get_header().edge_count;
-  const size_t first_index = progress_.edge_index;
-  const auto load_edges = [&](size_t max_edge_count) {
-    CommandLoader loader(state_);
-    loader.add_edges(command, progress_.edge_index, max_edge_count);
-    loader.load_batch();
-  };
   for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
-    // StateMachine::prefetch_commands has covered the first edges.
-    if (index >= CommandLoader::lookahead_edge_count && index % CommandLoader::batch_size == 0) {
-      load_edges(CommandLoader::batch_size);
-    }
+    loader_.prepare_edge(command, index);
     const std::optional<Outcome> outcome = apply_record(command, command.get_record(index));
     if (!outcome) {
-      // Without progress, the earlier lookahead is still loading.
-      if (index > first_index) load_edges(CommandLoader::lookahead_edge_count);
+      loader_.handle_blocked_edge(command, index);
       return false;
     }
     state_.command_outcomes.push_back(*outcome);
@@ -181,7 +181,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
                                                    const EdgeRecord& record) {
   const Section section(record.get_edge(header.type).get_reverse_list());
   const Link link = record.get_reverse_link();
-  if (!storage_.range.contains(section.get_position_key(link).view())) return Outcome::WrongShard;
+  if (!section.is_position_inside(link, storage_.range)) return Outcome::WrongShard;
   const OutcomeKey fence = get_outcome_key(header, record);
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
 

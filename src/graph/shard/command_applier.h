@@ -3,6 +3,7 @@
 #include <optional>
 #include <string_view>
 
+#include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/shard_state.h"
 #include "graph/shard/split_policy.h"
@@ -16,11 +17,13 @@ namespace hivegraph::graph {
 class CommandApplier {
  public:
   // `coordinator` is null unless the replica serves.
-  CommandApplier(ShardState& state, SplitPolicy& split_policy, Coordinator* coordinator);
+  CommandApplier(ShardState& state, CommandLoader& loader, SplitPolicy& split_policy,
+                 Coordinator* coordinator);
 
   kv::Progress apply_command(std::string_view bytes, const kv::Responder* responder);
 
  private:
+  void confirm_intents(std::string_view id_bytes);
   // Returns false if an edge must wait for a load. The next call resumes at that edge.
   [[nodiscard]] bool apply_records(const WriteCommand& command);
 
@@ -41,6 +44,7 @@ class CommandApplier {
 
   ShardState& state_;
   CommandProgress& progress_;
+  CommandLoader& loader_;
   SplitPolicy& split_policy_;
   Coordinator* coordinator_;
   ListStorage storage_;

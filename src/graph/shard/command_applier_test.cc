@@ -22,10 +22,14 @@ auto apply_bulk_command(bool is_interrupted) {
   const auto apply_command = [&] {
     return get_shard().machine->apply_command(command.view(), nullptr) == kv::Progress::Done;
   };
-  while (!apply_command()) {
+  const auto wait_for_loads = [&] {
     cluster.wait_until([&] { return cluster.cache.get_statistics().pending_load_count == 0; });
+  };
+  while (!apply_command()) {
+    wait_for_loads();
     if (apply_command()) break;
     if (is_interrupted) {
+      wait_for_loads();  // evict_keys() would invalidate a load in progress.
       cluster.evict_keys();
       cluster.replace_leader(get_shard());
     }
@@ -34,7 +38,7 @@ auto apply_bulk_command(bool is_interrupted) {
                    std::string(get_shard().machine->save_state()));
 }
 
-TEST(CommandApplierTest, BulkCommandResumesFromCheckpointsWithOneKeyCachedAtATime) {
+TEST(CommandApplierTest, BulkCommandResumesFromCheckpointsWithColdCache) {
   const auto expected = apply_bulk_command(/*is_interrupted=*/false);
   EXPECT_EQ(expected.first.size(), edge_count / 3);
   EXPECT_TRUE(apply_bulk_command(/*is_interrupted=*/true) == expected);

@@ -1,42 +1,49 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
+#include <span>
+#include <string_view>
 
 #include "graph/shard/shard_state.h"
 
 namespace hivegraph::graph {
 
-// Starts the loads of the headers and blocks that commands will change, and brings the memory that
-// they will touch into the processor's cache. It has no effect on the replicated state.
+// Runs ahead of apply: brings the memory that the next edges touch into the processor's cache, and
+// starts the loads of their headers and blocks. It has no effect on the replicated state.
+//
+// The window is short because a whole entry can touch more than the processor's cache holds, and
+// because a blocked entry resumes after every batch of loads.
 class CommandLoader {
  public:
+  explicit CommandLoader(const ShardState& state) : state_(state) {}
+
+  // Starts the loads of the first edges of `commands`, long before they are applied.
+  void load_commands(std::span<const std::string_view> commands);
+
+  // `commands` are about to be applied, in order, until one blocks.
+  void begin_commands(std::span<const std::string_view> commands) { commands_ = commands; }
+  void finish_command() { commands_ = commands_.subspan(commands_.empty() ? 0 : 1); }
+
+  // Call it before applying each edge of the current command.
+  void prepare_edge(const WriteCommand& command, size_t edge_index) {
+    if (prepared_edge_count_ == 0)
+      prepared_edge_count_ = load_edges(command, edge_index, batch_size);
+    --prepared_edge_count_;
+    ++attempt_count_;
+  }
+
+  void handle_blocked_edge(const WriteCommand& command, size_t edge_index);
+
   // The number of edges whose memory accesses overlap.
   static constexpr size_t batch_size = 16;
-  // The number of edges whose loads overlap. The cache can refuse further loads.
-  static constexpr size_t lookahead_edge_count = 256;
-
-  explicit CommandLoader(const ShardState& state)
-      : outcomes_(state.outcomes), storage_(state.get_storage()) {}
-
-  // Adds up to `max_edge_count` edges from `first_index` on, and returns their number.
-  size_t add_edges(const WriteCommand& command, size_t first_index, size_t max_edge_count);
-  // Call it after the last add_edges().
-  void load_batch();
 
  private:
-  struct Access {
-    Section section;
-    Link link;
-    WriteStep step;
-    bool is_add;
-  };
+  // Continues into the following commands. Returns the number of edges visited.
+  size_t load_edges(const WriteCommand& command, size_t edge_index, size_t max_edge_count) const;
 
-  void load_reverse_keys(const Access& access) const;
-  void load_forward_keys(const Access& access) const;
-
-  const OutcomeTable& outcomes_;
-  ListStorage storage_;
-  absl::InlinedVector<Access, batch_size> batch_;
+  const ShardState& state_;
+  std::span<const std::string_view> commands_;  // From the current one on, or empty if unknown.
+  size_t prepared_edge_count_ = 0;
+  size_t attempt_count_ = 1;  // Exceeds one unless only the edge that last blocked was attempted.
 };
 
 }  // namespace hivegraph::graph

@@ -6,7 +6,7 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr Duration retry_interval = 50ms;
-constexpr Duration expiry_interval = 1s;
+constexpr Duration expiry_interval = 500ms;
 // Also the time after which a write fails at once instead of waiting for a stalled shard.
 constexpr Duration unreachable_timeout = 5s;
 
@@ -48,7 +48,10 @@ void Coordinator::resume_intents() {
 }
 
 void Coordinator::receive_write(const kv::Request& request) {
-  if (context_.stalls.has_stalls() && refuse_if_stalled(request)) return;
+  if (load_value<WriteStep>(request.payload.data()) == WriteStep::Begin &&
+      (refuse_if_stalled(request) || refuse_if_memory_is_full(request))) {
+    return;
+  }
   // An acknowledged write must be finalized before the next write of its edge applies.
   propose_confirmations();
   if (!request.is_retry) {
@@ -62,17 +65,38 @@ void Coordinator::receive_write(const kv::Request& request) {
   state_.shard.propose_command(command, &request.responder);
 }
 
+bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
+  const size_t used_bytes = context_.outcome_bytes * context_.common.reactor_count;
+  const size_t limit_bytes = context_.common.options.write_state_bytes;
+  // Refusing a retry would leave its outcome unknown.
+  if (used_bytes < limit_bytes / 4 * 3 || request.is_retry) return false;
+  if (request.priority == kv::Priority::Bulk) {
+    send_stalled_reply(request);
+    return true;
+  }
+  if (used_bytes < limit_bytes) return false;
+  state_.shard.send_error(request.responder,
+                          absl::ResourceExhaustedError(
+                              fmt::format("recent writes fill write_state_bytes={}", limit_bytes)));
+  return true;
+}
+
+void Coordinator::send_stalled_reply(const kv::Request& request) {
+  const size_t edge_count = WriteCommand(request.payload).get_header().edge_count;
+  send_reply(request.responder, request.is_retry, Outcomes(edge_count, Outcome::Stalled));
+}
+
 bool Coordinator::refuse_if_stalled(const kv::Request& request) {
+  if (!context_.stalls.has_stalls()) return false;
   const WriteCommand command(request.payload);
   const WriteHeader& header = command.get_header();
-  if (header.step != WriteStep::Begin) return false;
   std::optional<Duration> longest;
   for (size_t index = 0; index < header.edge_count; ++index) {
     longest = std::max(longest, find_stall_duration(header, command.get_record(index)));
   }
   if (!longest) return false;
   if (*longest < unreachable_timeout) {
-    send_reply(request.responder, request.is_retry, Outcomes(header.edge_count, Outcome::Stalled));
+    send_stalled_reply(request);
   } else {
     state_.shard.send_error(
         request.responder,

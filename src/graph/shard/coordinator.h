@@ -39,6 +39,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
  private:
   using IntentSpan = std::span<Intent* const>;
 
+  bool refuse_if_memory_is_full(const kv::Request& request);
+  void send_stalled_reply(const kv::Request& request);
   bool refuse_if_stalled(const kv::Request& request);
   std::optional<Duration> find_stall_duration(const WriteHeader& header, EdgeRecord record) const;
   void send_reply(const kv::Responder& responder, bool is_retry, const Outcomes& outcomes);

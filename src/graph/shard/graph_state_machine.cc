@@ -3,7 +3,6 @@
 #include "base/codec.h"
 #include "graph/layout/boundaries.h"
 #include "graph/shard/command_applier.h"
-#include "graph/shard/command_loader.h"
 #include "graph/shard/read_executor.h"
 
 namespace hivegraph::graph {
@@ -27,31 +26,28 @@ bool restrict_intent(IntentRecord& intent, const KeyRange& range) {
 }  // namespace
 
 GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& options,
-                                     const std::unique_ptr<LeaderContext>& context)
-    : state_{shard, options}, split_policy_(state_), context_(context) {}
+                                     const std::unique_ptr<LeaderContext>& context,
+                                     const std::shared_ptr<ReactorMemory>& memory)
+    : state_{.shard = shard,
+             .options = options,
+             .intents = IntentTable({memory, &memory->intents}),
+             .outcomes = OutcomeTable({memory, &memory->outcome_bytes})},
+      loader_(state_),
+      split_policy_(state_),
+      context_(context) {}
 
 void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands) {
-  // An entry resumes after every batch of loads, so visiting all of it each time would be
-  // quadratic.
-  const bool is_resuming = !commands.empty() && commands.front().data() == blocked_command_;
-  if (is_resuming && !std::exchange(has_advanced_, false)) return;
-  CommandLoader loader(state_);
-  size_t edge_count = 0;
-  for (const std::string_view command : commands.subspan(is_resuming ? 1 : 0)) {
-    if (is_resuming && edge_count >= CommandLoader::lookahead_edge_count) break;
-    if (load_value<WriteStep>(command.data()) == WriteStep::ConfirmById) continue;
-    edge_count += loader.add_edges(WriteCommand(command), 0, CommandLoader::lookahead_edge_count);
-  }
-  loader.load_batch();
+  loader_.load_commands(commands);
+}
+
+void GraphStateMachine::begin_commands(std::span<const std::string_view> commands) {
+  loader_.begin_commands(commands);
 }
 
 kv::Progress GraphStateMachine::apply_command(std::string_view command,
                                               const kv::Responder* responder) {
-  const kv::Progress progress =
-      CommandApplier(state_, split_policy_, coordinator_.get()).apply_command(command, responder);
-  blocked_command_ = progress == kv::Progress::Blocked ? command.data() : nullptr;
-  has_advanced_ |= progress == kv::Progress::Done;
-  return progress;
+  return CommandApplier(state_, loader_, split_policy_, coordinator_.get())
+      .apply_command(command, responder);
 }
 
 absl::Cord GraphStateMachine::save_state() {

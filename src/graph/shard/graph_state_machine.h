@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/split_policy.h"
 #include "graph/shard/vertex_scanner.h"
@@ -15,9 +16,11 @@ class GraphStateMachine final : public kv::StateMachine {
  public:
   // `context` must have been set by the time that the replica serves.
   GraphStateMachine(kv::Shard& shard, const GraphOptions& options,
-                    const std::unique_ptr<LeaderContext>& context);
+                    const std::unique_ptr<LeaderContext>& context,
+                    const std::shared_ptr<ReactorMemory>& memory);
 
   void prefetch_commands(std::span<const std::string_view> commands) override;
+  void begin_commands(std::span<const std::string_view> commands) override;
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
 
   absl::Cord save_state() override;
@@ -38,10 +41,9 @@ class GraphStateMachine final : public kv::StateMachine {
   uint8_t update_relay_count(const ReadRequest& request);
 
   ShardState state_;
+  CommandLoader loader_;
   SplitPolicy split_policy_;
   const std::unique_ptr<LeaderContext>& context_;
-  const char* blocked_command_ = nullptr;  // Only compared, to recognize a resumed entry.
-  bool has_advanced_ = false;  // A command has applied since a resumed entry was last prefetched.
   // Set while the replica serves.
   NodeId local_node_{};
   std::shared_ptr<Coordinator> coordinator_;

@@ -4,6 +4,10 @@
 
 namespace hivegraph::graph {
 
+IntentTable::~IntentTable() {
+  for (Intent* intent : list_intents()) pool_->release(intent);
+}
+
 Intent& IntentTable::add_intent(const IntentRecord& record, raft::Index log_index) {
   const auto has_version = [&](const Intent& intent) { return intent.version == record.version; };
   if (Intent* intent = find_intent(record.edge, has_version)) {
@@ -17,7 +21,7 @@ Intent& IntentTable::add_intent(const IntentRecord& record, raft::Index log_inde
     return *intent;
   }
   if (2 * intent_count_ >= bucket_count_) grow_buckets();
-  Intent& intent = *pool_.acquire();
+  Intent& intent = *pool_->acquire();
   intent = {record, log_index};
   intent.id = IntentId{++last_id_};
   link_intent(intent);
@@ -69,10 +73,13 @@ void IntentTable::erase_intent(Intent& intent) {
     if (next != nullptr) next->chain_links[kind].previous_next = previous_next;
   }
   --intent_count_;
-  pool_.release(&intent);
+  pool_->release(&intent);
   // An idle shard must not keep the memory of a burst.
-  constexpr size_t max_idle_capacity = 1024;
-  if (empty() && pool_.get_capacity() > max_idle_capacity) load_snapshot({.last_id = last_id_});
+  constexpr size_t max_idle_bucket_count = 1024;
+  if (empty() && bucket_count_ > max_idle_bucket_count) {
+    buckets_ = std::vector<Intent*>();
+    bucket_count_ = 0;
+  }
 }
 
 IntentTable::Snapshot IntentTable::save_snapshot() const {
@@ -82,7 +89,6 @@ IntentTable::Snapshot IntentTable::save_snapshot() const {
 }
 
 void IntentTable::load_snapshot(const Snapshot& snapshot) {
-  *this = {};
   for (const IntentRecord& record : snapshot.records) {
     last_id_ = static_cast<uint64_t>(record.id) - 1;
     add_intent(record, /*log_index=*/0);

@@ -67,6 +67,23 @@ class IntentTable {
     std::vector<IntentRecord> records;
   };
 
+  // The tables of one reactor share `pool`, so that a new intent reuses recently touched memory.
+  explicit IntentTable(std::shared_ptr<ObjectPool<Intent>> pool) : pool_(std::move(pool)) {}
+  IntentTable(const IntentTable&) = delete;
+  ~IntentTable();
+
+  void prefetch_buckets(const EdgeId& edge) const {
+    if (buckets_.empty()) return;
+    __builtin_prefetch(&buckets_[get_bucket_index(ByEdge, hash_edge(edge))]);
+    __builtin_prefetch(&buckets_[get_bucket_index(BySource, hash_vertex(edge.source))]);
+  }
+
+  void prefetch_intent(IntentId id) const {
+    const Intent* intent =
+        search_chain(ById, static_cast<uint64_t>(id), [](const Intent&) { return true; });
+    if (intent != nullptr) prefetch_bytes({reinterpret_cast<const char*>(intent), sizeof(Intent)});
+  }
+
   bool empty() const { return intent_count_ == 0; }
 
   // Assigns an ID. If there is an intent with this edge and version, adds `record` to it instead.
@@ -121,7 +138,7 @@ class IntentTable {
   void link_intent(Intent& intent);
   void grow_buckets();
 
-  ObjectPool<Intent> pool_;
+  std::shared_ptr<ObjectPool<Intent>> pool_;
   std::vector<Intent*> buckets_;
   size_t bucket_count_ = 0;  // Of each kind. A power of two, at least twice `intent_count_`.
   size_t intent_count_ = 0;

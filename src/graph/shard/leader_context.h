@@ -23,9 +23,11 @@ struct StepRequest {
 
 // What the shard leaders of one reactor share.
 struct LeaderContext {
-  explicit LeaderContext(ReactorContext& context) : common(context), stalls(context) {}
+  LeaderContext(ReactorContext& context, const size_t& reactor_outcome_bytes)
+      : common(context), outcome_bytes(reactor_outcome_bytes), stalls(context) {}
 
   ReactorContext& common;
+  const size_t& outcome_bytes;  // Of all replicas of the reactor.
   StallTracker stalls;
   RateMeter fetch_rates;  // Of hot lists.
   ObjectPool<StepRequest> step_requests;

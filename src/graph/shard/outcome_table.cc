@@ -13,8 +13,10 @@ struct GenerationHeader {
   uint64_t slot_count;
 };
 
+constexpr Duration generation_duration(1 << 28);  // 268 ms.
+
 ClusterTime get_generation_end(ClusterTime expiry) {
-  constexpr Duration::rep mask = (Duration::rep{1} << 28) - 1;  // 268 ms.
+  constexpr Duration::rep mask = generation_duration.count() - 1;
   return ClusterTime(Duration((expiry.time_since_epoch().count() | mask) + 1));
 }
 
@@ -32,7 +34,7 @@ OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record) 
   return {header.expiry, header.version, XXH3_64bits_withSeed(&record, sizeof(record), seed)};
 }
 
-size_t OutcomeTable::get_home_index(const Slots& slots, const Slot& slot) {
+size_t OutcomeTable::get_home_index(Slots slots, const Slot& slot) {
   return mix_bits(slot.sequence ^ slot.scope) & (slots.size() - 1);
 }
 
@@ -40,80 +42,104 @@ OutcomeTable::Slot OutcomeTable::make_slot(const OutcomeKey& key, Outcome outcom
   return {key.sequence, key.scope, static_cast<uint64_t>(outcome)};
 }
 
-// Returns the index of the slot with the same key as `slot`, or of the empty slot for that key.
-size_t OutcomeTable::find_slot(const Slots& slots, const Slot& slot) {
-  const size_t mask = slots.size() - 1;
+// Returns the slot with the same key as `slot`, or the empty slot for that key.
+OutcomeTable::Slot& OutcomeTable::find_slot(Slots slots, const Slot& slot) {
   size_t index = get_home_index(slots, slot);
   while (slots[index].outcome != 0 &&
          (slots[index].sequence != slot.sequence || slots[index].scope != slot.scope)) {
-    index = (index + 1) & mask;
+    index = (index + 1) & (slots.size() - 1);
   }
-  return index;
+  return slots[index];
+}
+
+void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
+  static_assert(Outcome::Aborted > Outcome::Applied);
+  Slot& destination = find_slot(generation.slots, slot);
+  if (destination.outcome == 0) ++generation.outcome_count;
+  if (slot.outcome > destination.outcome) destination = slot;
+}
+
+OutcomeTable::Generation* OutcomeTable::find_generation(ClusterTime end) const {
+  if (recent_generation_ != nullptr && recent_end_ == end) return recent_generation_;
+  const auto entry = generations_.find(end);
+  if (entry == generations_.end()) return nullptr;
+  recent_end_ = end;
+  recent_generation_ = &entry->second;
+  return recent_generation_;
+}
+
+OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
+  next_expiry_ = std::min(next_expiry_.value_or(end), end);
+  return generations_[end];
+}
+
+void OutcomeTable::remove_oldest_generation() {
+  *total_size_bytes_ -= generations_.begin()->second.slots.size_bytes();
+  generations_.erase(generations_.begin());
+  recent_generation_ = nullptr;
+  next_expiry_ = generations_.empty() ? std::nullopt : std::optional(generations_.begin()->first);
+}
+
+void OutcomeTable::allocate_slots(Generation& generation, size_t slot_count) {
+  auto owner = std::make_shared<std::vector<Slot>>(slot_count);
+  const Slots slots(*owner);
+  for (const Slot& slot : generation.slots) {
+    if (slot.outcome != 0) find_slot(slots, slot) = slot;
+  }
+  *total_size_bytes_ += slots.size_bytes() - generation.slots.size_bytes();
+  generation = {slots, generation.outcome_count, /*is_shared=*/false, std::move(owner)};
 }
 
 // Makes the slots writable, with a load factor of at most 3/4 after `added_count` insertions.
 void OutcomeTable::reserve_slots(Generation& generation, size_t added_count) {
   const size_t min_slot_count = (generation.outcome_count + added_count) * 4 / 3 + 1;
-  if (generation.slots && !generation.is_shared && generation.slots->size() >= min_slot_count)
-    return;
-  auto slots = std::make_shared<Slots>(std::max(std::bit_ceil(min_slot_count), size_t{8}));
-  if (generation.slots) {
-    for (const Slot& slot : *generation.slots) {
-      if (slot.outcome != 0) (*slots)[find_slot(*slots, slot)] = slot;
-    }
+  if (generation.is_shared || generation.slots.size() < min_slot_count) {
+    allocate_slots(generation, std::bit_ceil(min_slot_count));
   }
-  generation.slots = std::move(slots);
-  generation.is_shared = false;
-}
-
-void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
-  static_assert(Outcome::Aborted > Outcome::Applied);
-  Slot& destination = (*generation.slots)[find_slot(*generation.slots, slot)];
-  if (destination.outcome == 0) ++generation.outcome_count;
-  if (slot.outcome > destination.outcome) destination = slot;
 }
 
 void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
-  const auto generation = generations_.find(get_generation_end(key.expiry));
-  if (generation == generations_.end()) return;
-  const Slots& slots = *generation->second.slots;
-  __builtin_prefetch(&slots[get_home_index(slots, make_slot(key, Outcome::Pending))]);
+  if (const Generation* generation = find_generation(get_generation_end(key.expiry))) {
+    const Slots slots = generation->slots;
+    __builtin_prefetch(&slots[get_home_index(slots, make_slot(key, Outcome::Pending))]);
+  }
 }
 
 std::optional<Outcome> OutcomeTable::find_outcome(const OutcomeKey& key) const {
-  const auto generation = generations_.find(get_generation_end(key.expiry));
-  if (generation == generations_.end()) return std::nullopt;
-  const Slots& slots = *generation->second.slots;
-  const Slot& slot = slots[find_slot(slots, make_slot(key, Outcome::Pending))];
+  const Generation* generation = find_generation(get_generation_end(key.expiry));
+  if (generation == nullptr) return std::nullopt;
+  const Slot& slot = find_slot(generation->slots, make_slot(key, Outcome::Pending));
   if (slot.outcome == 0) return std::nullopt;
   return static_cast<Outcome>(slot.outcome);
 }
 
 void OutcomeTable::record_outcome(const OutcomeKey& key, Outcome outcome) {
-  Generation& generation = generations_[get_generation_end(key.expiry)];
-  reserve_slots(generation, 1);
-  insert_slot(generation, make_slot(key, outcome));
-}
-
-std::optional<ClusterTime> OutcomeTable::get_next_expiry() const {
-  if (generations_.empty()) return std::nullopt;
-  return generations_.begin()->first;
-}
-
-void OutcomeTable::remove_expired(ClusterTime now) {
-  while (!generations_.empty() && generations_.begin()->first <= now) {
-    generations_.erase(generations_.begin());
+  const ClusterTime end = get_generation_end(key.expiry);
+  Generation* generation = find_generation(end);
+  size_t added_count = 1;
+  if (generation == nullptr) {
+    // At a steady write rate, this size needs no rehashing.
+    if (const Generation* previous = find_generation(end - generation_duration)) {
+      added_count = previous->outcome_count;
+    }
+    generation = &create_generation(end);
   }
+  reserve_slots(*generation, added_count);
+  insert_slot(*generation, make_slot(key, outcome));
 }
 
 void OutcomeTable::add_outcomes(OutcomeTable& other) {
   for (auto& [end, source] : other.generations_) {
-    source.is_shared = true;
-    const auto [entry, is_new] = generations_.try_emplace(end, source);
-    if (is_new) continue;
-    reserve_slots(entry->second, source.outcome_count);
-    for (const Slot& slot : *source.slots) {
-      if (slot.outcome != 0) insert_slot(entry->second, slot);
+    Generation* generation = find_generation(end);
+    if (generation == nullptr) {
+      source.is_shared = true;
+      create_generation(end) = source;
+      *total_size_bytes_ += source.slots.size_bytes();
+      continue;
+    }
+    reserve_slots(*generation, source.outcome_count);
+    for (const Slot& slot : source.slots) {
+      if (slot.outcome != 0) insert_slot(*generation, slot);
     }
   }
 }
@@ -121,13 +147,12 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
 void OutcomeTable::save_to(absl::Cord& output) {
   for (auto& [end, generation] : generations_) {
     generation.is_shared = true;
-    const Slots& slots = *generation.slots;
-    const std::string header(
-        view_bytes(GenerationHeader{end, generation.outcome_count, slots.size()}));
-    output.Append(header);
+    const Slots slots = generation.slots;
+    output.Append(
+        std::string(view_bytes(GenerationHeader{end, generation.outcome_count, slots.size()})));
     output.Append(absl::MakeCordFromExternal(
-        {reinterpret_cast<const char*>(slots.data()), slots.size() * sizeof(Slot)},
-        [owner = generation.slots] {}));
+        {reinterpret_cast<const char*>(slots.data()), slots.size_bytes()},
+        [owner = generation.owner] {}));
   }
 }
 
@@ -135,9 +160,10 @@ void OutcomeTable::load_from(ByteReader& input) {
   while (!input.empty()) {
     const auto header = input.read_value<GenerationHeader>();
     const std::string_view bytes = input.read_bytes(header.slot_count * sizeof(Slot));
-    auto slots = std::make_shared<Slots>(bytes.size() / sizeof(Slot));
-    store_bytes(reinterpret_cast<char*>(slots->data()), bytes);
-    generations_[header.end] = {std::move(slots), header.outcome_count};
+    Generation& generation = create_generation(header.end);
+    allocate_slots(generation, bytes.size() / sizeof(Slot));
+    store_bytes(reinterpret_cast<char*>(generation.slots.data()), bytes);
+    generation.outcome_count = header.outcome_count;
   }
 }
 

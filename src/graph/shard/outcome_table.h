@@ -1,10 +1,11 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/strings/cord.h>
 
+#include <map>
 #include <memory>
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "graph/write_messages.h"
@@ -28,14 +29,22 @@ OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
 // shares them instead of copying.
 class OutcomeTable {
  public:
+  // Keeps its size included in `total_size_bytes`, which the tables of one reactor share.
+  explicit OutcomeTable(std::shared_ptr<size_t> total_size_bytes)
+      : total_size_bytes_(std::move(total_size_bytes)) {}
+  OutcomeTable(const OutcomeTable&) = delete;
+  ~OutcomeTable() { remove_expired(ClusterTime::max()); }
+
   void prefetch_outcome(const OutcomeKey& key) const;
   std::optional<Outcome> find_outcome(const OutcomeKey& key) const;
   // `outcome` is Applied, Unchanged or Aborted. Aborted supersedes Applied.
   void record_outcome(const OutcomeKey& key, Outcome outcome);
 
   // Returns the time from which remove_expired() has an effect, or nullopt if the table is empty.
-  std::optional<ClusterTime> get_next_expiry() const;
-  void remove_expired(ClusterTime now);
+  std::optional<ClusterTime> get_next_expiry() const { return next_expiry_; }
+  void remove_expired(ClusterTime now) {
+    while (next_expiry_ && *next_expiry_ <= now) remove_oldest_generation();
+  }
 
   // Adds the outcomes of `other`, with which it then shares memory.
   void add_outcomes(OutcomeTable& other);
@@ -49,22 +58,33 @@ class OutcomeTable {
     uint64_t scope : 62;
     uint64_t outcome : 2;  // Zero in an empty slot.
   };
-  using Slots = std::vector<Slot>;  // The size is a power of two.
+  using Slots = std::span<Slot>;  // The size is a power of two.
 
   struct Generation {
-    std::shared_ptr<Slots> slots;
+    Slots slots;
     size_t outcome_count = 0;
     bool is_shared = false;  // `slots` must be copied before a write.
+    std::shared_ptr<std::vector<Slot>> owner;
   };
 
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
-  static size_t get_home_index(const Slots& slots, const Slot& slot);
-  static size_t find_slot(const Slots& slots, const Slot& slot);
-  static void reserve_slots(Generation& generation, size_t added_count);
+  static size_t get_home_index(Slots slots, const Slot& slot);
+  static Slot& find_slot(Slots slots, const Slot& slot);
   static void insert_slot(Generation& generation, const Slot& slot);
 
+  Generation* find_generation(ClusterTime end) const;
+  Generation& create_generation(ClusterTime end);
+  void allocate_slots(Generation& generation, size_t slot_count);
+  void reserve_slots(Generation& generation, size_t added_count);
+  void remove_oldest_generation();
+
+  // Consecutive requests nearly always use one generation, and a search would miss the cache.
+  mutable ClusterTime recent_end_;
+  mutable Generation* recent_generation_ = nullptr;
+  std::optional<ClusterTime> next_expiry_;
   // By the time at which all of a generation's outcomes have expired.
-  absl::btree_map<ClusterTime, Generation> generations_;
+  mutable std::map<ClusterTime, Generation> generations_;
+  std::shared_ptr<size_t> total_size_bytes_;
 };
 
 }  // namespace hivegraph::graph

@@ -20,6 +20,12 @@ struct CommandProgress {
   ClusterTime horizon;      // When the command began.
 };
 
+// What the replicas of one reactor share.
+struct ReactorMemory {
+  ObjectPool<Intent> intents;
+  size_t outcome_bytes = 0;
+};
+
 // The state of one replica that its components share.
 struct ShardState {
   kv::Shard& shard;
