@@ -21,6 +21,7 @@ SMALL_THRESHOLDS = {
     "checkpoint-interval-ms": 3000,
     "checkpoint-log-mib": 8,
     "dead-node-timeout-ms": 15000,
+    "slow-request-ms": 5000,  # Keeps the logs readable.
 }
 
 
