@@ -35,14 +35,14 @@ def test_metrics_count_commands_and_cover_the_alert_rules(shared_cluster):
     assert set(re.findall(r"(?:hivegraph|process)_\w+", rules)) <= metric_names
 
 
-def test_status_lists_a_list_that_is_hot_on_another_node(shared_cluster):
-    pipeline = shared_cluster.nodes[2].connect().pipeline(transaction=False)
+def test_status_lists_a_list_that_is_hot_on_another_node(cluster):
+    pipeline = cluster.nodes[2].connect().pipeline(transaction=False)
 
     def fetch_hot_lists():
         for _ in range(3000):
             pipeline.execute_command("EDGE.PAGE", "like", "IN", 2**64 - 1)
         pipeline.execute()
-        return shared_cluster.run_json("status", "--hot")["hot_lists"]
+        return cluster.run_json("status", "--hot")["hot_lists"]
 
     hottest = wait_until(fetch_hot_lists, "a list is hot")[0]
     assert (hottest["type"], hottest["vertex"]) == ("like", str(2**64 - 1))
