@@ -14,22 +14,48 @@ namespace {
 constexpr size_t base_maintenance_entry_count = 256;
 constexpr Duration maintenance_interval = 200us;
 
-uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()); }
+// A smaller cache would lose too much of its memory to partly used and prefaulted huge pages.
+constexpr size_t min_huge_page_capacity_bytes = 64 * mebibyte;
+
+// Values are mostly read at their start, and read or extended at their end.
+constexpr size_t prefetched_head_line_count = 8;
+constexpr size_t prefetched_tail_line_count = 24;
+
+Executor* choose_prefault_executor(Executor& executor, size_t capacity_bytes) {
+  return capacity_bytes >= min_huge_page_capacity_bytes ? &executor : nullptr;
+}
+
+void prefetch_value(const CacheSlot& slot) {
+  const size_t line_count = slot.line_count;
+  if (line_count <= prefetched_head_line_count + prefetched_tail_line_count) {
+    return slot.get_entry().prefetch_lines(line_count);
+  }
+  slot.get_entry().prefetch_lines(prefetched_head_line_count);
+  if (line_count == CacheSlot::max_line_count) return;  // The end is unknown.
+  slot.get_entry().prefetch_lines(prefetched_tail_line_count,
+                                  line_count - prefetched_tail_line_count);
+}
 
 }  // namespace
 
 Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
              size_t capacity_bytes, Callback<> on_loaded)
     : reactor_(reactor),
+      engine_(engine),
+      hash_seed_(reactor.generate_random()),
       capacity_bytes_(capacity_bytes),
       max_pending_load_count_(std::clamp<size_t>(capacity_bytes / (32 * kibibyte), 256, 4096)),
       on_loaded_(std::move(on_loaded)),
-      heap_(capacity_bytes),
-      table_(heap_, capacity_bytes),
+      heap_(capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
+      table_(heap_, capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
       eviction_policy_(table_, dirty_tracker_, capacity_bytes),
       loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
               [this](const LoadBatch& batch) { install_values(batch); }),
       maintenance_timer_(reactor.create_timer([this] { request_maintenance(); })) {}
+
+uint64_t Cache::hash_key(std::string_view key) const {
+  return XXH3_64bits_withSeed(key.data(), key.size(), hash_seed_);
+}
 
 std::optional<std::string_view> Cache::find(std::string_view key, CacheGeneration min_generation) {
   const uint64_t hash = hash_key(key);
@@ -42,9 +68,9 @@ std::optional<std::string_view> Cache::find(std::string_view key, CacheGeneratio
       ++statistics_.hit_count;
       return entry.get_value();
     }
+    table_.erase_entry(*slot);
   }
-  start_load(key, hash, slot);
-  return std::nullopt;
+  return handle_miss(key, hash);
 }
 
 void Cache::prefetch(std::span<const std::string_view> keys) {
@@ -53,7 +79,7 @@ void Cache::prefetch(std::span<const std::string_view> keys) {
   std::array<uint64_t, depth> hashes;
   const auto prefetch_entry = [&](size_t index) {
     if (const CacheSlot* slot = table_.find_slot_by_hash(hashes[index % depth])) {
-      slot->get_entry().prefetch_lines(slot->extra_line_count + 1);
+      prefetch_value(*slot);
     }
   };
   for (size_t index = 0; index < keys.size(); ++index) {
@@ -95,7 +121,8 @@ std::map<std::string, std::string> Cache::get_ordered_writes(const KeyRange& ran
                                                              size_t limit) const {
   std::map<std::string, std::string> writes;
   for (const std::string_view key : dirty_tracker_.list_ordered_keys(range, limit)) {
-    writes.emplace_hint(writes.end(), key, table_.get_entry(key, hash_key(key)).get_value());
+    writes.emplace_hint(writes.end(), key,
+                        table_.find_slot(key, hash_key(key))->get_entry().get_value());
   }
   return writes;
 }
@@ -114,15 +141,21 @@ void Cache::finish_checkpoint() {
   request_maintenance();
 }
 
-void Cache::start_load(std::string_view key, uint64_t hash, CacheSlot* stale_slot) {
-  if (statistics_.pending_load_count >= max_pending_load_count_) return;
+std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_t hash) {
+  request_maintenance();
+  if (!engine_.may_contain(key)) {
+    CacheSlot& slot = table_.insert_entry(hash, heap_.allocate_entry(key, 0, generation_));
+    eviction_policy_.record_load(slot, hash);
+    ++allocation_count_;
+    return slot.get_entry().get_value();
+  }
+  if (statistics_.pending_load_count >= max_pending_load_count_) return std::nullopt;
   ++statistics_.pending_load_count;
   ++statistics_.load_count;
   CacheEntryPointer placeholder = heap_.allocate_entry(key, 0, generation_);
   placeholder->sequence = loader_.add_key(key);
-  if (stale_slot != nullptr) table_.erase_entry(table_.get_partition_index(hash), *stale_slot);
   table_.insert_entry(hash, std::move(placeholder)).is_loading = true;
-  request_maintenance();
+  return std::nullopt;
 }
 
 void Cache::install_values(const LoadBatch& batch) {
@@ -158,6 +191,7 @@ std::span<char> Cache::resize_value(CacheSlot& slot, size_t size_bytes, std::str
       CacheEntry::get_allocation_size(entry.key_size, size_bytes) == entry.get_allocation_size()) {
     entry.value_size = size_bytes;
     entry.generation = generation_;
+    slot.update_line_count();
     if (!prefix.empty() && prefix.data() != entry.get_value().data()) {
       std::memmove(entry.get_mutable_value().data(), prefix.data(), prefix.size());
     }

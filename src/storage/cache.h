@@ -45,10 +45,12 @@ class Cache {
 
   // Returns the value, or starts a load (one at a time for each key) and returns nullopt. A clean
   // value whose load or write began before `min_generation` counts as uncached. No load starts
-  // while too many are pending: repeat the call after `on_loaded`.
+  // while too many are pending: repeat the call after `on_loaded`. A key that Engine::may_contain()
+  // excludes needs no load.
   std::optional<std::string_view> find(std::string_view key, CacheGeneration min_generation);
 
   // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
+  // Of a value above 2 KiB, it covers the first 512 bytes and, up to 8 KiB, the last 1,536.
   void prefetch(std::span<const std::string_view> keys);
 
   // Resizes a value, keeps its leading bytes and returns it for modification. find() must have
@@ -75,7 +77,9 @@ class Cache {
   const CacheStatistics& get_statistics() const { return statistics_; }
 
  private:
-  void start_load(std::string_view key, uint64_t hash, CacheSlot* stale_slot);
+  uint64_t hash_key(std::string_view key) const;
+
+  std::optional<std::string_view> handle_miss(std::string_view key, uint64_t hash);
   void install_values(const LoadBatch& batch);
 
   // Gives `slot` a dirty entry with a value of `size_bytes` that starts with `prefix`, which
@@ -90,6 +94,8 @@ class Cache {
   bool compact_heap(size_t max_entry_count);
 
   Reactor& reactor_;
+  const Engine& engine_;
+  uint64_t hash_seed_;  // Random, so that clients cannot choose keys that collide.
   size_t capacity_bytes_;
   size_t max_pending_load_count_;
   Callback<> on_loaded_;

@@ -83,6 +83,35 @@ TEST_F(CacheTest, LoadsValuesAndAbsencesOnce) {
   EXPECT_EQ(get_statistics().pending_load_count, 0);
 }
 
+TEST_F(CacheTest, NeedsNoLoadForKeyThatEngineExcludes) {
+  create_cache(mebibyte);
+  const std::string key = make_key(1);
+  ASSERT_FALSE(engine_->may_contain(key));
+  EXPECT_EQ(cache_->find(key, 0), "");
+  EXPECT_EQ(get_statistics().load_count, 0);
+  store_rows(2, "value");
+  EXPECT_EQ(load_value(key, cache_->advance_generation()), "value");
+}
+
+TEST_F(CacheTest, KeepsDirtyValuesWhileTableGrowsAndShrinks) {
+  constexpr size_t key_count = 100'000;
+  constexpr size_t dirty_key_interval = 20;
+  create_cache(mebibyte);
+  for (size_t index = 0; index < key_count; ++index) cache_->put(make_key(index), "old");
+  for (size_t index = 0; index < key_count; ++index) {
+    ASSERT_EQ(cache_->find(make_key(index), 0), "old");
+  }
+  commit_checkpoint(cache_->begin_checkpoint());
+  for (size_t index = 0; index < key_count; index += dirty_key_interval) {
+    cache_->put(make_key(index), "new");
+  }
+  simulation_.run_for(1s);
+  EXPECT_LE(get_statistics().used_bytes, mebibyte);
+  for (size_t index = 0; index < key_count; index += dirty_key_interval) {
+    ASSERT_EQ(cache_->find(make_key(index), 0), "new");
+  }
+}
+
 TEST_F(CacheTest, ReloadsValueWhoseLoadBeganInOlderGeneration) {
   store_rows(1, "old");
   create_cache(mebibyte);

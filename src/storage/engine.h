@@ -51,6 +51,10 @@ class Engine {
       std::span<const std::string_view> keys,
       absl::FunctionRef<void(size_t key_index, std::string_view value)> visit) = 0;
 
+  // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
+  // such a batch has deleted it since.
+  virtual bool may_contain(std::string_view key) const = 0;
+
   // These two calls do not block. Their results must not outlive the engine.
   virtual std::shared_ptr<const EngineSnapshot> create_snapshot() = 0;
   virtual std::unique_ptr<BatchWriter> create_batch() = 0;

@@ -12,6 +12,7 @@
 #include "runtime/system_runtime.h"
 #include "storage/engine/compaction_monitor.h"
 #include "storage/engine/garbage_estimator.h"
+#include "storage/engine/key_filter.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/space_reclaimer.h"
 
@@ -28,6 +29,7 @@ struct Database {
   std::shared_ptr<CompactionMonitor> monitor = std::make_shared<CompactionMonitor>();
   GarbageEstimator garbage_estimator;
   std::unique_ptr<rocksdb::DB> handle;
+  std::optional<KeyFilter> key_filter;
 };
 
 // RocksDB would create an empty database and delete the tables.
@@ -67,6 +69,7 @@ class IngestedBatch final : public BatchWriter {
  public:
   explicit IngestedBatch(Database& database)
       : database_(database),
+        key_inserter_(*database.key_filter),
         path_(fmt::format("{}/{}.sst", database.staging_directory, ++database.batch_count)) {}
 
   ~IngestedBatch() override {
@@ -78,7 +81,9 @@ class IngestedBatch final : public BatchWriter {
 
   absl::Status put(std::string_view key, std::string_view value) override {
     if (!writer_) RETURN_IF_ERROR(open_writer());
-    return convert_status(value.empty() ? writer_->Delete(key) : writer_->Put(key, value));
+    if (value.empty()) return convert_status(writer_->Delete(key));
+    key_inserter_.add_key(key);
+    return convert_status(writer_->Put(key, value));
   }
 
   absl::Status delete_range(const KeyRange& range) override {
@@ -91,6 +96,7 @@ class IngestedBatch final : public BatchWriter {
 
   absl::Status commit() override {
     if (!writer_) return absl::OkStatus();
+    key_inserter_.flush_keys();
     RETURN_IF_ERROR(convert_status(writer_->Finish()));
     RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
     RETURN_IF_ERROR(ingest_file());
@@ -121,6 +127,7 @@ class IngestedBatch final : public BatchWriter {
   }
 
   Database& database_;
+  KeyFilter::Inserter key_inserter_;
   std::string path_;
   std::optional<rocksdb::SstFileWriter> writer_;
   std::vector<KeyRange> deleted_ranges_;
@@ -141,6 +148,7 @@ class IngestingEngine final : public RocksDbEngine {
     RETURN_IF_ERROR(
         convert_status(rocksdb::DB::Open(database_.options, options.directory, &handle)));
     database_.handle.reset(handle);
+    database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
     database_.monitor->count_files(*handle);
     space_reclaimer_.emplace(*handle, *database_.monitor, database_.garbage_estimator,
                              options.idle_interval);
@@ -164,6 +172,10 @@ class IngestingEngine final : public RocksDbEngine {
       visit(index, values[index].ToStringView());
     }
     return absl::OkStatus();
+  }
+
+  bool may_contain(std::string_view key) const override {
+    return database_.key_filter->may_contain(key);
   }
 
   std::shared_ptr<const EngineSnapshot> create_snapshot() override {

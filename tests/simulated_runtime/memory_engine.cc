@@ -1,5 +1,6 @@
 #include "simulated_runtime/memory_engine.h"
 
+#include <numeric>
 #include <utility>
 #include <vector>
 
@@ -81,6 +82,12 @@ class MemoryEngine final : public storage::Engine {
       visit(index, row == inode_->rows->end() ? std::string_view() : row->second);
     }
     return absl::OkStatus();
+  }
+
+  // Half of the absent keys are false positives, so callers take both paths.
+  bool may_contain(std::string_view key) const override {
+    return inode_->has_corrupt_rows || std::reduce(key.begin(), key.end(), 0) % 2 != 0 ||
+           inode_->rows->contains(key);
   }
 
   std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {

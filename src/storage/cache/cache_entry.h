@@ -32,6 +32,7 @@ struct CacheEntry {
     return round_to_size_class(sizeof(CacheEntry) + key_size + value_size);
   }
   size_t get_allocation_size() const { return get_allocation_size(key_size, value_size); }
+  size_t get_used_size() const { return sizeof(CacheEntry) + key_size + value_size; }
 
   std::string_view get_key() const { return {reinterpret_cast<const char*>(this + 1), key_size}; }
   std::string_view get_value() const { return {get_key().data() + key_size, value_size}; }
@@ -39,8 +40,8 @@ struct CacheEntry {
     return {reinterpret_cast<char*>(this + 1) + key_size, value_size};
   }
 
-  void prefetch_lines(size_t line_count) const {
-    for (size_t line = 0; line < line_count; ++line) {
+  void prefetch_lines(size_t line_count, size_t first_line = 0) const {
+    for (size_t line = first_line; line < first_line + line_count; ++line) {
       __builtin_prefetch(reinterpret_cast<const char*>(this) + (line * cache_line_bytes));
     }
   }

@@ -8,36 +8,32 @@
 namespace hivegraph::storage {
 namespace {
 
-constexpr size_t capacity_bytes_per_partition = 512 * kibibyte;
-constexpr size_t min_partition_count = 8;
-constexpr size_t min_slot_count = 8;
-constexpr size_t max_extra_line_count = 7;
+// At the highest load factor, a full segment is 16 standard deviations above the mean.
+constexpr size_t max_slots_per_segment = 4096;
+// The golden section of a segment's chunks.
+constexpr size_t chunk_stride = 317;
+// Dirty entries can exceed the capacity while a node replays its log.
+constexpr size_t spare_address_space_bytes = 2048 * mebibyte;
 
 static_assert(sizeof(CacheSlot) == 12 && sizeof(CacheEntry) == 16);
 
 }  // namespace
 
-CacheTable::CacheTable(EntryHeap& heap, size_t capacity_bytes)
-    : heap_(heap),
-      partitions_(std::bit_ceil(
-          std::max(min_partition_count, capacity_bytes / capacity_bytes_per_partition))),
-      partition_mask_(partitions_.size() - 1) {
-  for (Partition& partition : partitions_) resize_partition(partition);
+CacheTable::CacheTable(EntryHeap& heap, size_t capacity_bytes, Executor* prefault_executor)
+    : heap_(heap), region_(capacity_bytes + spare_address_space_bytes, prefault_executor) {
+  resize_table(1, slots_per_chunk, 0);
 }
 
 CacheTable::~CacheTable() {
-  for (Partition& partition : partitions_) {
-    for (CacheSlot& slot : partition.slots) {
-      if (!slot.is_empty()) detach_entry(slot);
-    }
+  for (CacheSlot& slot : slots_) {
+    if (!slot.is_empty()) detach_entry(slot);
   }
 }
 
-CacheSlot& CacheTable::insert_entry(uint64_t hash, CacheEntryPointer entry) {
-  Partition& partition = partitions_[get_partition_index(hash)];
-  if (++partition.entry_count * 4 > partition.slots.size() * 3) resize_partition(partition);
-  CacheSlot& slot = partition.find_empty_slot(hash);
-  slot = {.hash = static_cast<uint32_t>(hash)};
+CacheSlot& CacheTable::insert_entry(uint32_t hash, CacheEntryPointer entry) {
+  if (++entry_count_ > max_entry_count_) grow_table();
+  CacheSlot& slot = find_empty_slot(hash);
+  slot = {.hash = hash};
   attach_entry(slot, std::move(entry));
   return slot;
 }
@@ -48,59 +44,80 @@ CacheEntryPointer CacheTable::replace_entry(CacheSlot& slot, CacheEntryPointer e
   return previous_entry;
 }
 
-void CacheTable::erase_entry(size_t partition_index, CacheSlot& slot) {
+void CacheTable::erase_entry(CacheSlot& slot) {
   detach_entry(slot);
-  Partition& partition = partitions_[partition_index];
-  --partition.entry_count;
   // Backward-shift deletion: a slot fills the gap unless its home is cyclically in (gap, index].
-  std::vector<CacheSlot>& slots = partition.slots;
-  size_t gap = &slot - slots.data();
-  for (size_t index = partition.get_next_index(gap); !slots[index].is_empty();
-       index = partition.get_next_index(index)) {
-    const size_t home = partition.get_home_index(slots[index].hash);
-    if (index - home >= index - gap) slots[std::exchange(gap, index)] = slots[index];
+  size_t gap = &slot - slots_.data();
+  for (size_t index = get_next_index(gap); !slots_[index].is_empty();
+       index = get_next_index(index)) {
+    const size_t home = get_home_index(slots_[index].hash);
+    if (index - home >= index - gap) slots_[std::exchange(gap, index)] = slots_[index];
   }
-  slots[gap] = {};
+  slots_[gap] = {};
+  if (--entry_count_ * 4 < slots_.size() - slots_per_chunk) shrink_table();
 }
 
-void CacheTable::shrink_partition(size_t partition_index) {
-  Partition& partition = partitions_[partition_index];
-  if (partition.slots.size() > std::max(min_slot_count, partition.entry_count * 8)) {
-    resize_partition(partition);
-  }
+std::span<CacheSlot> CacheTable::get_chunk(uint64_t step) const {
+  const size_t offset =
+      (step / segment_count_ * chunk_stride * slots_per_chunk) & (slots_per_segment_ - 1);
+  return slots_.subspan((step % segment_count_ * slots_per_segment_) + offset, slots_per_chunk);
 }
 
-CacheSlot& CacheTable::Partition::find_empty_slot(uint32_t hash) {
+CacheSlot& CacheTable::find_empty_slot(uint32_t hash) const {
   size_t index = get_home_index(hash);
-  while (!slots[index].is_empty()) index = get_next_index(index);
-  return slots[index];
+  while (!slots_[index].is_empty()) index = get_next_index(index);
+  return slots_[index];
 }
 
-void CacheTable::resize_partition(Partition& partition) {
-  const size_t size_bytes =
-      round_to_size_class(std::max(min_slot_count, partition.entry_count * 2) * sizeof(CacheSlot));
-  const std::vector<CacheSlot> old_slots =
-      std::exchange(partition.slots, std::vector<CacheSlot>(size_bytes / sizeof(CacheSlot)));
-  for (const CacheSlot& slot : old_slots) {
-    if (!slot.is_empty()) partition.find_empty_slot(slot.hash) = slot;
+void CacheTable::grow_table() {
+  if (slots_per_segment_ < max_slots_per_segment) return resize_table(1, slots_per_segment_ * 2, 0);
+  resize_table(segment_count_ + 1, slots_per_segment_,
+               segment_count_ - std::bit_floor(segment_count_));
+}
+
+void CacheTable::shrink_table() {
+  if (segment_count_ == 1) return resize_table(1, slots_per_segment_ / 2, 0);
+  resize_table(segment_count_ - 1, slots_per_segment_, segment_count_ - 1);
+}
+
+void CacheTable::resize_table(size_t segment_count, size_t slots_per_segment,
+                              size_t moved_segment_index) {
+  moved_slots_.resize(slots_per_segment_);
+  size_t moved_count = 0;
+  for (CacheSlot& slot :
+       slots_.subspan(moved_segment_index * slots_per_segment_, slots_per_segment_)) {
+    moved_slots_[moved_count] = slot;
+    moved_count += std::exchange(slot, {}).is_empty() ? 0 : 1;
   }
-  slot_bytes_ += (partition.slots.size() - old_slots.size()) * sizeof(CacheSlot);
+
+  const size_t previous_slot_count = slots_.size();
+  slots_ = {reinterpret_cast<CacheSlot*>(region_.data()), segment_count * slots_per_segment};
+  region_.set_used_size(slots_.size_bytes());
+  std::ranges::fill(slots_.subspan(std::min(previous_slot_count, slots_.size())), CacheSlot{});
+  slots_per_segment_ = slots_per_segment;
+  segment_count_ = segment_count;
+  segment_mask_ = std::bit_ceil(segment_count) - 1;
+  // The segments split in turn while the load factor of the unsplit ones rises from 60% to 78%.
+  const size_t base_slot_count = std::bit_floor(slots_.size());
+  max_entry_count_ = ((base_slot_count * 60) + ((slots_.size() - base_slot_count) * 18)) / 100;
+
+  for (const CacheSlot& slot : std::span(moved_slots_).first(moved_count)) {
+    find_empty_slot(slot.hash) = slot;
+  }
 }
 
 void CacheTable::attach_entry(CacheSlot& slot, CacheEntryPointer entry) {
   entry_bytes_ += entry->get_allocation_size();
-  const size_t last_offset = entry->get_allocation_size() - 1;
   const auto address = reinterpret_cast<uintptr_t>(entry.release());
-  slot.address = address;
-  HIVEGRAPH_CHECK(slot.address == address, "heap address {:#x} exceeds 48 bits", address);
-  slot.extra_line_count =
-      std::min(max_extra_line_count, (address % cache_line_bytes + last_offset) / cache_line_bytes);
+  slot.shifted_address = address >> CacheSlot::address_shift;
+  HIVEGRAPH_CHECK(slot.get_address() == address, "heap address {:#x} does not fit a slot", address);
+  slot.update_line_count();
 }
 
 CacheEntryPointer CacheTable::detach_entry(CacheSlot& slot) {
   CacheEntryPointer entry(&slot.get_entry(), {&heap_});
   entry_bytes_ -= entry->get_allocation_size();
-  slot.address = 0;
+  slot.shifted_address = 0;
   return entry;
 }
 

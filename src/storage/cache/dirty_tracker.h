@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
+#include <boost/container/deque.hpp>
 
 #include <deque>
 #include <string>
@@ -21,7 +22,10 @@ class DirtySet {
  private:
   friend class DirtyTracker;
 
-  std::deque<const CacheEntry*> entries_;
+  // Large blocks keep the block index in the processor's cache, and destruction short.
+  using BlockOptions = boost::container::deque_options_t<boost::container::block_size<2048>>;
+
+  boost::container::deque<const CacheEntry*, void, BlockOptions> entries_;
   size_t entry_bytes_ = 0;
   absl::btree_set<std::string, std::less<>> ordered_keys_;
   size_t overhead_bytes_ = 0;  // Of the two containers, and of the sort in write_to().

@@ -1,9 +1,5 @@
 #include "storage/cache/entry_heap.h"
 
-#include <sys/mman.h>
-
-#include <boost/align/align_up.hpp>
-
 #include <new>
 
 #include "base/bytes.h"
@@ -12,28 +8,27 @@
 namespace hivegraph::storage {
 namespace {
 
-using boost::alignment::align_up;
+void push_cell(CacheEntry*& first_cell, CacheEntry* cell) {
+  *cell = {.sequence = reinterpret_cast<uintptr_t>(first_cell)};
+  first_cell = cell;
+}
 
-constexpr size_t huge_page_bytes = 2 * mebibyte;
+CacheEntry* pop_cell(CacheEntry*& first_cell) {
+  CacheEntry* cell = first_cell;
+  first_cell = reinterpret_cast<CacheEntry*>(uintptr_t{cell->sequence});
+  __builtin_prefetch(first_cell);
+  return cell;
+}
 
 }  // namespace
 
 void CacheEntryDeleter::operator()(CacheEntry* entry) const { heap->free_entry(entry); }
 
-EntryHeap::EntryHeap(size_t capacity_bytes) {
-  if (capacity_bytes < min_slab_capacity_bytes) return;
-  const size_t size_bytes = capacity_bytes / huge_page_bytes * huge_page_bytes;
-  void* address = mmap(nullptr, size_bytes + huge_page_bytes, PROT_READ | PROT_WRITE,
-                       MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
-  HIVEGRAPH_CHECK(address != MAP_FAILED, "cannot reserve {} bytes for a cache", size_bytes);
-  mapping_ = {static_cast<char*>(address), size_bytes + huge_page_bytes};
-  region_ = {static_cast<char*>(align_up(address, huge_page_bytes)), size_bytes};
-  madvise(region_.data(), region_.size(), MADV_HUGEPAGE);
-}
-
-EntryHeap::~EntryHeap() {
-  if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
-}
+EntryHeap::EntryHeap(size_t capacity_bytes, Executor* prefault_executor)
+    : region_(capacity_bytes < min_slab_capacity_bytes
+                  ? 0
+                  : capacity_bytes / slab_size_bytes * slab_size_bytes,
+              prefault_executor) {}
 
 CacheEntryPointer EntryHeap::allocate_entry(std::string_view key, size_t value_size,
                                             CacheGeneration generation) {
@@ -56,26 +51,44 @@ void EntryHeap::free_entry(CacheEntry* entry) {
       reinterpret_cast<uintptr_t>(entry) - reinterpret_cast<uintptr_t>(region_.data());
   if (offset >= region_.size()) return ::operator delete(entry, size_bytes);
 
-  const uint32_t slab_index = offset / slab_size_bytes;
+  allocated_bytes_ -= size_bytes;
+  SizeClass& size_class = get_size_class(size_bytes);
+  if (size_class.recent_cell_count == max_recent_cell_count ||
+      (evacuating_slab_count_ > 0 && slabs_[get_slab_index(entry)].is_closed)) {
+    return return_cell_to_slab(entry);
+  }
+  push_cell(size_class.first_recent_cell, entry);
+  ++size_class.recent_cell_count;
+}
+
+void EntryHeap::return_recent_cells(SizeClass& size_class) {
+  for (; size_class.recent_cell_count > 0; --size_class.recent_cell_count) {
+    return_cell_to_slab(pop_cell(size_class.first_recent_cell));
+  }
+}
+
+void EntryHeap::return_cell_to_slab(CacheEntry* cell) {
+  const uint32_t slab_index = get_slab_index(cell);
   Slab& slab = slabs_[slab_index];
-  *entry = {.sequence = reinterpret_cast<uintptr_t>(slab.first_free_cell)};
-  slab.first_free_cell = entry;
+  const size_t size_bytes = slab.cell_size_bytes;
+  push_cell(slab.first_free_cell, cell);
   if (!slab.is_closed) {
     SizeClass& size_class = get_size_class(size_bytes);
     if (slab.free_bytes == 0) size_class.open_slab_indexes.insert(slab_index);
     size_class.free_bytes += size_bytes;
   }
   slab.free_bytes += size_bytes;
-  allocated_bytes_ -= size_bytes;
   if (slab.free_bytes + size_bytes > slab_size_bytes) release_slab(slab_index);
 }
 
 std::vector<const CacheEntry*> EntryHeap::begin_evacuation() {
+  if (get_unused_bytes() <= get_expected_unused_bytes()) return {};
+  for (SizeClass& size_class : size_classes_) return_recent_cells(size_class);
   const std::optional<uint32_t> slab_index = choose_slab_to_evacuate();
   if (!slab_index) return {};
   close_slab(*slab_index);
   const Slab& slab = slabs_[*slab_index];
-  const char* memory = &region_[*slab_index * slab_size_bytes];
+  const char* memory = region_.data() + (*slab_index * slab_size_bytes);
   std::vector<const CacheEntry*> cells;
   for (size_t offset = 0; offset < slab.initialized_bytes; offset += slab.cell_size_bytes) {
     cells.push_back(reinterpret_cast<const CacheEntry*>(memory + offset));
@@ -87,6 +100,11 @@ std::vector<const CacheEntry*> EntryHeap::begin_evacuation() {
 void* EntryHeap::allocate_cell(size_t size_bytes) {
   if (size_bytes > max_cell_size_bytes) return nullptr;
   SizeClass& size_class = get_size_class(size_bytes);
+  if (size_class.recent_cell_count > 0) {
+    --size_class.recent_cell_count;
+    allocated_bytes_ += size_bytes;
+    return pop_cell(size_class.first_recent_cell);
+  }
   if (size_class.open_slab_indexes.empty() && !open_slab(size_bytes)) return nullptr;
   const uint32_t slab_index = *size_class.open_slab_indexes.begin();
   Slab& slab = slabs_[slab_index];
@@ -95,13 +113,9 @@ void* EntryHeap::allocate_cell(size_t size_bytes) {
   slab.free_bytes -= size_bytes;
   if (slab.free_bytes == 0) size_class.open_slab_indexes.erase(slab_index);
 
-  if (CacheEntry* cell = slab.first_free_cell) {
-    slab.first_free_cell = reinterpret_cast<CacheEntry*>(uintptr_t{cell->sequence});
-    __builtin_prefetch(slab.first_free_cell);
-    return cell;
-  }
+  if (slab.first_free_cell != nullptr) return pop_cell(slab.first_free_cell);
   slab.initialized_bytes += size_bytes;
-  return &region_[(slab_index * slab_size_bytes) + slab.initialized_bytes - size_bytes];
+  return region_.data() + (slab_index * slab_size_bytes) + slab.initialized_bytes - size_bytes;
 }
 
 bool EntryHeap::open_slab(size_t cell_size_bytes) {
@@ -111,7 +125,7 @@ bool EntryHeap::open_slab(size_t cell_size_bytes) {
     free_slab_indexes_.erase(slab_index);
   } else if (slabs_.size() * slab_size_bytes < region_.size()) {
     slabs_.emplace_back();
-    resident_bytes_ = std::max(resident_bytes_, slabs_.size() * slab_size_bytes);
+    region_.set_used_size(slabs_.size() * slab_size_bytes);
   } else {
     return false;
   }
@@ -137,18 +151,10 @@ void EntryHeap::release_slab(uint32_t slab_index) {
   --evacuating_slab_count_;
   free_slab_indexes_.insert(slab_index);
   while (free_slab_indexes_.erase(slabs_.size() - 1) > 0) slabs_.pop_back();
-
-  // The margin keeps a heap that hovers at a page boundary from faulting the page in repeatedly.
-  const size_t retained_bytes =
-      align_up((slabs_.size() * slab_size_bytes) + (huge_page_bytes / 2), huge_page_bytes);
-  if (retained_bytes >= resident_bytes_) return;
-  madvise(&region_[retained_bytes], align_up(resident_bytes_, huge_page_bytes) - retained_bytes,
-          MADV_DONTNEED);
-  resident_bytes_ = retained_bytes;
+  region_.set_used_size(slabs_.size() * slab_size_bytes);
 }
 
 std::optional<uint32_t> EntryHeap::choose_slab_to_evacuate() const {
-  if (get_unused_bytes() <= get_expected_unused_bytes()) return std::nullopt;
   const size_t spare_slab_count = get_expected_unused_bytes() / slab_size_bytes / 2;
   const bool has_excess_slabs = free_slab_indexes_.size() > spare_slab_count;
   // A slab with frozen entries stays until their checkpoint finishes, in addition to their copies.

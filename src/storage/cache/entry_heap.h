@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_set.h>
-#include <absl/functional/function_ref.h>
 
 #include <array>
 #include <memory>
@@ -10,6 +9,7 @@
 
 #include "base/types.h"
 #include "storage/cache/cache_entry.h"
+#include "storage/memory_region.h"
 
 namespace hivegraph::storage {
 
@@ -22,7 +22,7 @@ struct CacheEntryDeleter {
 };
 using CacheEntryPointer = std::unique_ptr<CacheEntry, CacheEntryDeleter>;
 
-// A compacting slab allocator in huge pages. As values grow, they leave the smaller size classes
+// A compacting slab allocator. As values grow, they leave the smaller size classes
 // sparse, which a general allocator cannot repair because it cannot move objects. Large entries,
 // and those that exceed the capacity, come from the general allocator.
 class EntryHeap {
@@ -30,9 +30,8 @@ class EntryHeap {
   // A smaller heap has no slabs, because one for each size class would waste too much of it.
   static constexpr size_t min_slab_capacity_bytes = 4 * mebibyte;
 
-  explicit EntryHeap(size_t capacity_bytes);
+  EntryHeap(size_t capacity_bytes, Executor* prefault_executor);
   EntryHeap(const EntryHeap&) = delete;
-  ~EntryHeap();
 
   // The value is uninitialized.
   CacheEntryPointer allocate_entry(std::string_view key, size_t value_size,
@@ -50,6 +49,7 @@ class EntryHeap {
  private:
   static constexpr size_t slab_size_bytes = 32 * kibibyte;
   static constexpr size_t max_cell_size_bytes = 4 * kibibyte;
+  static constexpr size_t max_recent_cell_count = 64;
 
   struct Slab {
     CacheEntry* first_free_cell = nullptr;  // Linked through CacheEntry::sequence.
@@ -60,6 +60,10 @@ class EntryHeap {
   };
 
   struct SizeClass {
+    // A stack of free cells that their slabs count as allocated. A growing value mostly takes the
+    // cell that another one just left, which is in the processor's cache, and touches no Slab.
+    CacheEntry* first_recent_cell = nullptr;
+    size_t recent_cell_count = 0;
     absl::btree_set<uint32_t> open_slab_indexes;  // Of the slabs with a free cell.
     size_t free_bytes = 0;
   };
@@ -70,19 +74,22 @@ class EntryHeap {
 
   // Returns null if no slab can hold the cell.
   void* allocate_cell(size_t size_bytes);
+  uint32_t get_slab_index(const CacheEntry* cell) const {
+    return (reinterpret_cast<const char*>(cell) - region_.data()) / slab_size_bytes;
+  }
+  void return_cell_to_slab(CacheEntry* cell);
+  void return_recent_cells(SizeClass& size_class);
   bool open_slab(size_t cell_size_bytes);
   void close_slab(uint32_t slab_index);
   void release_slab(uint32_t slab_index);
   std::optional<uint32_t> choose_slab_to_evacuate() const;
 
-  std::span<char> mapping_;
-  std::span<char> region_;   // The part of the mapping that is aligned to huge pages.
+  GrowingRegion region_;
   std::vector<Slab> slabs_;  // Ends with a slab that is in use.
   absl::btree_set<uint32_t> free_slab_indexes_;
   std::array<SizeClass, max_cell_size_bytes / sizeof(CacheEntry)> size_classes_;
   size_t allocated_bytes_ = 0;
   size_t evacuating_slab_count_ = 0;
-  size_t resident_bytes_ = 0;
 };
 
 }  // namespace hivegraph::storage

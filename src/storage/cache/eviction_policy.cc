@@ -4,8 +4,8 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr size_t capacity_bytes_per_ghost = 512;
-// Reading an entry misses the processor's cache, whereas slots are read sequentially.
-constexpr int64_t slots_per_entry_read = 32;
+// Reading an entry misses the processor's cache, whereas slots are read in chunks.
+constexpr int64_t slots_per_entry_read = 16;
 constexpr size_t prefetch_distance = 16;
 
 }  // namespace
@@ -19,7 +19,7 @@ EvictionPolicy::EvictionPolicy(CacheTable& table, const DirtyTracker& dirty_trac
 
 void EvictionPolicy::record_load(CacheSlot& slot, uint64_t hash) {
   slot.access_round = round_;
-  if (get_ghost(hash) == static_cast<uint16_t>(hash)) {
+  if (has_ghosts_ && get_ghost(hash) == static_cast<uint16_t>(hash)) {
     slot.frequency = 1;
     return;
   }
@@ -45,6 +45,10 @@ bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_entry_count) {
 void EvictionPolicy::end_probation(bool may_evict) {
   if (probation_queue_.size() > prefetch_distance) {
     table_.prefetch_slot(probation_queue_[prefetch_distance].hash);
+    const CacheSlot* later_slot =
+        may_evict ? table_.find_slot_by_hash(probation_queue_[prefetch_distance / 2].hash)
+                  : nullptr;
+    if (later_slot != nullptr) later_slot->get_entry().prefetch_lines(1);
   }
   const auto [hash, size_bytes] = probation_queue_.front();
   probation_queue_.pop_front();
@@ -54,42 +58,45 @@ void EvictionPolicy::end_probation(bool may_evict) {
   slot->is_probationary = false;
   if (may_evict && slot->frequency == 0 && is_evictable(*slot)) {
     get_ghost(hash) = static_cast<uint16_t>(hash);
-    table_.erase_entry(table_.get_partition_index(hash), *slot);
+    has_ghosts_ = true;
+    table_.erase_entry(*slot);
   }
 }
 
 bool EvictionPolicy::sweep_table(size_t target_entry_bytes, size_t max_entry_count) {
   bool has_progressed = false;
-  size_t remaining_partition_count = table_.get_partition_count();
   int64_t remaining_cost = static_cast<int64_t>(max_entry_count) * slots_per_entry_read;
-  while (--remaining_cost >= 0 && table_.get_entry_bytes() > target_entry_bytes) {
-    const std::span<CacheSlot> slots = table_.get_slots(hand_partition_index_);
-    if (hand_slot_index_ >= slots.size()) {
-      table_.shrink_partition(hand_partition_index_);
-      hand_partition_index_ = (hand_partition_index_ + 1) % table_.get_partition_count();
-      hand_slot_index_ = 0;
-      if (remaining_partition_count-- == 0) break;
-      continue;
-    }
-    const CacheSlot& later_slot =
-        slots[std::min(hand_slot_index_ + prefetch_distance, slots.size() - 1)];
-    if (!later_slot.is_empty() && later_slot.frequency == 0)
-      later_slot.get_entry().prefetch_lines(1);
-
-    CacheSlot& slot = slots[hand_slot_index_++];
-    if (slot.is_empty() || slot.is_probationary) continue;
-    if (slot.frequency > 0) {
-      --slot.frequency;
+  for (size_t chunk_count = table_.get_chunk_count();
+       chunk_count > 0 && remaining_cost > 0 && table_.get_entry_bytes() > target_entry_bytes;
+       --chunk_count, ++hand_step_) {
+    prefetch_ahead_of_hand();
+    std::span<CacheSlot> chunk = table_.get_chunk(hand_step_);
+    // Descending, because a removal moves the following slots.
+    for (size_t index = chunk.size(); index-- > 0; --remaining_cost) {
+      CacheSlot& slot = chunk[index];
+      if (slot.is_empty() || slot.is_probationary) continue;
+      if (slot.frequency > 0) {
+        --slot.frequency;
+        has_progressed = true;
+        continue;
+      }
+      remaining_cost -= slots_per_entry_read;
+      if (!is_evictable(slot)) continue;
+      table_.erase_entry(slot);
+      chunk = table_.get_chunk(hand_step_);  // The table can have shrunk.
       has_progressed = true;
-      continue;
     }
-    remaining_cost -= slots_per_entry_read;
-    if (!is_evictable(slot)) continue;
-    table_.erase_entry(hand_partition_index_, slot);
-    --hand_slot_index_;  // Another entry can have moved into the slot.
-    has_progressed = true;
   }
   return has_progressed;
+}
+
+void EvictionPolicy::prefetch_ahead_of_hand() const {
+  const std::span<const CacheSlot> distant_chunk = table_.get_chunk(hand_step_ + 6);
+  __builtin_prefetch(&distant_chunk.front());
+  __builtin_prefetch(&distant_chunk.back());
+  for (const CacheSlot& slot : table_.get_chunk(hand_step_ + 3)) {
+    if (!slot.is_empty() && slot.frequency == 0) slot.get_entry().prefetch_lines(1);
+  }
 }
 
 }  // namespace hivegraph::storage

@@ -57,6 +57,7 @@ class EvictionPolicy {
   // Ends the probation of the oldest loaded value.
   void end_probation(bool may_evict);
   bool sweep_table(size_t target_entry_bytes, size_t max_entry_count);
+  void prefetch_ahead_of_hand() const;
 
   CacheTable& table_;
   const DirtyTracker& dirty_tracker_;
@@ -66,9 +67,9 @@ class EvictionPolicy {
   size_t probation_bytes_ = 0;
   std::deque<ProbationItem> probation_queue_;
   std::vector<uint16_t> ghosts_;  // Fingerprints of keys that were evicted from probation.
+  bool has_ghosts_ = false;       // Saves a cache miss for each load until the first eviction.
 
-  size_t hand_partition_index_ = 0;
-  size_t hand_slot_index_ = 0;
+  uint64_t hand_step_ = 0;
 };
 
 }  // namespace hivegraph::storage

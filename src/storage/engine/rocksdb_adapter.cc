@@ -35,9 +35,10 @@ rocksdb::BlockBasedTableOptions make_table_options(size_t memory_bytes) {
   rocksdb::BlockBasedTableOptions options;
   // Values are cached above the engine, so index and filter blocks get most of this cache.
   const size_t buffer_bytes = std::min(memory_bytes / 2, (12 * mebibyte) + (memory_bytes / 8));
-  options.block_cache = rocksdb::NewLRUCache(memory_bytes - buffer_bytes, /*num_shard_bits=*/-1,
-                                             /*strict_capacity_limit=*/false,
-                                             /*high_pri_pool_ratio=*/0.9);
+  options.block_cache = rocksdb::NewLRUCache(
+      memory_bytes - buffer_bytes - get_max_key_filter_bytes(memory_bytes), /*num_shard_bits=*/-1,
+      /*strict_capacity_limit=*/false,
+      /*high_pri_pool_ratio=*/0.9);
   options.cache_index_and_filter_blocks = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   options.partition_filters = true;

@@ -10,6 +10,8 @@ namespace hivegraph::storage {
 // Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
 inline constexpr int compaction_trigger_run_count = 16;
 
+constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_bytes / 8; }
+
 absl::Status convert_status(const rocksdb::Status& status);
 
 // journal/storage-engine.md has the measurements behind these settings.
