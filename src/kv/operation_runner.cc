@@ -94,11 +94,4 @@ std::vector<NodeId> OperationRunner::list_lagging_nodes() {
   return nodes;
 }
 
-bool OperationRunner::is_fully_replicated(raft::Index index) {
-  const raft::Raft& raft = replica_.get_raft();
-  return std::ranges::all_of(raft.get_configuration().members, [&](const raft::Member& member) {
-    return raft.get_match_index(member.peer.replica) >= index;
-  });
-}
-
 }  // namespace hivegraph::kv

@@ -46,8 +46,6 @@ class OperationRunner {
 
   // The members that are down or far behind.
   std::vector<NodeId> list_lagging_nodes();
-  // Whether every member holds the entry at `index` durably.
-  bool is_fully_replicated(raft::Index index);
 
   // Resumes the coroutines whose condition holds or whose timeout has passed.
   void resume_waiters();

@@ -262,6 +262,7 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
   }
   const ReplicaId local_replica = replica->get_name().replica;
   if (local_replica == name.replica) [[likely]] {
+    replica->discard_replicated_entries(envelope.replicated_index);
     replica->deliver_to_raft(
         [&](raft::Raft& raft) { raft.receive_message(std::move(envelope.message)); });
   } else if (local_replica < name.replica) {

@@ -46,6 +46,19 @@ void Replica::correct_size(int64_t correction_bytes) {
   has_changed_ = true;
 }
 
+void Replica::discard_replicated_entries(raft::Index replicated_index) {
+  const raft::Index index = std::min(replicated_index, applied_index_);
+  if (index > raft_.get_base_index()) raft_.compact_log(index);
+}
+
+raft::Index Replica::get_replicated_index() const {
+  raft::Index index = raft_.get_commit_index();
+  for (const raft::Member& member : raft_.get_configuration().members) {
+    index = std::min(index, raft_.get_match_index(member.peer.replica));
+  }
+  return index;
+}
+
 void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
   if (log_sequence <= initial_log_sequence_ || write_sequence == 0) return;
   withheld_write_sequence_ = write_sequence;
@@ -84,6 +97,7 @@ void Replica::process_events() {
   if (backlog_end_index_ < raft_.get_commit_index() || (leader_ && leader_->has_ready_work())) {
     schedule_processing();
   }
+  if (leader_) discard_replicated_entries(get_replicated_index());
   schedule_timer(raft_.get_deadline());
   if (leader_) schedule_timer(leader_->get_deadline());
 }
@@ -117,8 +131,10 @@ void Replica::resign_leadership() {
 
 void Replica::flush_raft_output(bool force_log_record) {
   raft::Output output = raft_.take_output();
+  const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
   for (raft::Message& message : output.messages) {
-    send_raft_message(context_.endpoint, {name_.shard, name_.lane, std::move(message)});
+    send_raft_message(context_.endpoint,
+                      {name_.shard, name_.lane, std::move(message), replicated_index});
   }
   if (output.write_sequence != 0 || force_log_record) {
     for (const raft::Entry& entry : output.entries) prefetch_entry(entry);

@@ -77,6 +77,10 @@ class Replica final : public Shard {
     update_leadership();
     schedule_processing();
   }
+  // Frees the applied entries up to `replicated_index`, which no member will ask for again.
+  void discard_replicated_entries(raft::Index replicated_index);
+  // For a leader: the last index that every member holds durably.
+  raft::Index get_replicated_index() const;
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence);
   // A load or a checkpoint has finished.
   void resume_blocked_work();

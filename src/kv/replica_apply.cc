@@ -150,8 +150,8 @@ Progress Replica::apply_split(const ControlCommand& command) {
       host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
   record.set_state(std::move(right_state), raft::initial_position);
   // A replica that may have applied this split before, and forgotten it, may also have forgotten
-  // what its right half acknowledged. Otherwise the right half is newer than the restored disk, even
-  // if a message created it in quarantine before this entry applied.
+  // what its right half acknowledged. Otherwise the right half is newer than the restored disk,
+  // even if a message created it in quarantine before this entry applied.
   const raft::HardState& hard_state = raft_.get_hard_state();
   if (record.raft.commit_index <= raft::initial_position.index && record.raft.entries.empty()) {
     record.raft.hard_state.is_quarantined =

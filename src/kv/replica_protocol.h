@@ -22,6 +22,7 @@ struct RaftEnvelope {
   ShardId shard{};
   Lane lane{};
   raft::Message message;
+  raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
 };
 
 struct SnapshotHeader {

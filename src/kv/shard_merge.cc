@@ -43,8 +43,9 @@ absl::Status check_participant(OperationRunner& runner, const std::vector<NodeId
 
 Task<absl::Status> commit_on_all_replicas(OperationRunner& runner, ControlCommand command) {
   const raft::Index index = co_await runner.commit_control(std::move(command));
-  if (co_await runner.wait_until([&] { return runner.is_fully_replicated(index); },
-                                 replication_timeout)) {
+  if (co_await runner.wait_until(
+          [&] { return runner.get_replica().get_replicated_index() >= index; },
+          replication_timeout)) {
     co_return absl::OkStatus();
   }
   co_return absl::FailedPreconditionError(

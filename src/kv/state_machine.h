@@ -109,8 +109,8 @@ class StateMachine {
 
   // Starts the loads that `commands` will need. Can be called when their entry is appended.
   virtual void prefetch_commands(std::span<const std::string_view> commands) = 0;
-  // apply_command follows for each of `commands` in order, until one blocks. The span is valid until
-  // then.
+  // apply_command follows for each of `commands` in order, until one blocks. The span is valid
+  // until then.
   virtual void begin_commands(std::span<const std::string_view> commands) {
     prefetch_commands(commands);
   }
