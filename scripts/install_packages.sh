@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian 12 packages of the given groups that are missing.
-# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|fault-test|lint|package}...
+# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|fault-test|lint|browser|package}...
 set -euo pipefail
 
 list_packages() {
@@ -22,6 +22,7 @@ list_packages() {
       ;;
     fault-test) echo iproute2 mount nftables ;;
     lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy shellcheck ;;
+    browser) echo chromium ;;
     package) echo dpkg-dev file ;;
     *)
       echo "unknown package group '$1'" >&2
