@@ -1,3 +1,5 @@
 add_layer(client DEPENDS external_openssl)
 target_include_directories(hivegraph_client PUBLIC include)
-set_target_properties(hivegraph_client PROPERTIES POSITION_INDEPENDENT_CODE ON)
+# The archive is installed, so it must link with any compiler and into shared libraries.
+set_target_properties(hivegraph_client PROPERTIES
+  INTERPROCEDURAL_OPTIMIZATION OFF POSITION_INDEPENDENT_CODE ON)

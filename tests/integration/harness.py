@@ -148,7 +148,11 @@ class Node:
         assert not self.is_running(), f"{self.name} is already running"
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen(
-                self.build_command(), stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, **self.process_options
+                self.build_command(),
+                stdin=subprocess.DEVNULL,
+                stdout=log_file,
+                stderr=log_file,
+                **self.process_options,
             )
         wait_until(self._is_listening, f"{self.name} listens")
 
