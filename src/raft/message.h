@@ -39,7 +39,7 @@ enum class MessageKind : uint8_t {
 struct Message {
   MessageKind kind = MessageKind::Append;
   bool is_quarantined = false;  // The sender's state.
-  // Changes whenever the sender answers a ReportRequest; zero until then.
+  // Changes whenever the sender answers a new ReportRequest; zero until then.
   uint32_t report_token = 0;
   Peer from;
   Peer to;

@@ -268,6 +268,7 @@ class Raft {
 
   std::unique_ptr<Quarantine> quarantine_;  // Null unless quarantined and initialized.
   uint32_t report_token_ = 0;
+  std::map<ReplicaId, uint64_t> answered_nonces_;
   std::map<ReplicaId, uint32_t> observed_report_tokens_;
 };
 

@@ -65,6 +65,20 @@ TEST(RecoveryTest, ForgottenAcknowledgmentDoesNotCompleteLaterQuorum) {
   EXPECT_LT(group.get_committed_index(), index);
 }
 
+// Each new token costs a candidate its votes and a leader its acknowledgments.
+TEST(RecoveryTest, RetransmittedReportRequestsShareOneToken) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  for (const int node : {0, 1}) group.set_link_blocked(node, 2, true);
+  group.restore_disk(2);
+  std::set<uint32_t> tokens;
+  group.observe_message = [&](const Message& message) {
+    if (message.from.node == NodeId{1}) tokens.insert(message.report_token);
+  };
+  group.run_for(3s);
+  EXPECT_EQ(tokens.size(), 1);
+}
+
 TEST(RecoveryTest, VotersOfStaleConfigurationCannotEndQuarantine) {
   TestGroup group(3, 4);
   group.elect_first_node();
