@@ -9,8 +9,8 @@ namespace hivegraph::raft {
 // A reported position that a crash then removed would leave a vote floor that no log reaches.
 void Raft::answer_report_request(const Message& request) {
   if (std::exchange(answered_nonces_[request.from.replica], request.sequence) != request.sequence) {
- report_token_ = static_cast<uint32_t>(environment_.generate_random()) | 1U;
-}
+    report_token_ = static_cast<uint32_t>(environment_.generate_random()) | 1U;
+  }
   const Position last_position = log_.get_last_position();
   send_when_durable(request.from,
                     {.kind = MessageKind::Report,
