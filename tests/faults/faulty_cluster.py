@@ -12,17 +12,6 @@ from harness import REPOSITORY_ROOT, Cluster, Node, run_program
 from network import enter_private_namespaces, mark_connections
 
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build"
-# Small enough that the recorder's hubs split, merge and get relays, and that the log is recycled.
-SMALL_THRESHOLDS = {
-    "split-link-count": 512,
-    "merge-link-count": 256,
-    "hot-reads-per-second": 20,
-    "relay-fetches-per-second": 50,
-    "checkpoint-interval-ms": 3000,
-    "checkpoint-log-mib": 8,
-    "dead-node-timeout-ms": 15000,
-    "slow-request-ms": 5000,  # Keeps the logs readable.
-}
 
 
 class FaultyNode(Node):
@@ -92,8 +81,7 @@ class FaultyCluster(Cluster):
 
     def __init__(self, directory: Path, node_count: int, server_options: dict):
         enter_private_namespaces()
-        options = SMALL_THRESHOLDS | server_options
-        arguments = [f"--{name}={value}" for name, value in options.items()]
+        arguments = [f"--{name}={value}" for name, value in server_options.items()]
         super().__init__(directory, node_count, server_arguments=arguments)
 
     def close(self) -> None:

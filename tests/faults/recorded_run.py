@@ -13,6 +13,17 @@ from harness import run_program, start_program, wait_until
 
 HISTORY_TOOL = TOOL_DIRECTORY / "hivegraph_history"
 RECOVERY_TIMEOUT_SECONDS = 90
+# Small enough that the recorder's hubs split, merge and get relays, and that the log is recycled.
+SMALL_THRESHOLDS = {
+    "split-link-count": 512,
+    "merge-link-count": 256,
+    "hot-reads-per-second": 20,
+    "relay-fetches-per-second": 50,
+    "checkpoint-interval-ms": 3000,
+    "checkpoint-log-mib": 8,
+    "dead-node-timeout-ms": 15000,
+    "slow-request-ms": 5000,  # Keeps the logs readable.
+}
 
 
 class RecordedRun:
@@ -100,7 +111,8 @@ def record_run(
     print(f"seed {seed}; node logs and the history are in {directory}")
     history_path = directory / "history"
     total_count = node_count + spare_node_count
-    with closing(FaultyCluster(directory, total_count, server_options or {})) as cluster:
+    options = SMALL_THRESHOLDS | (server_options or {})
+    with closing(FaultyCluster(directory, total_count, options)) as cluster:
         for node in cluster.nodes[:node_count]:
             node.start()
         cluster.initialize(replica_count)

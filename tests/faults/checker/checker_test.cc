@@ -95,6 +95,17 @@ TEST_F(CheckerTest, RejectsAReorderedPipeline) {
   EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
 }
 
+TEST_F(CheckerTest, LetsTheReadsOfAPipelineRunConcurrently) {
+  add_edge(edge_, 7, Outcome::Disconnected);
+  Record& first_read = read_page(out_list_, {{7, 1}});
+  Record& second_read = read_page(in_list_, {});
+  first_read.pipeline_position = 1;
+  second_read.pipeline_position = 2;
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+  second_read.start_time = first_read.start_time;
+  EXPECT_THAT(get_violations(), IsEmpty());
+}
+
 TEST_F(CheckerTest, RequiresEachEdgeOfAHubOnceInAScan) {
   const uint32_t hub = data_.hubs[0];
   std::vector<Link> links;

@@ -1,6 +1,7 @@
 // Projects every request onto the edges and keys that it writes or observes, and checks each of
 // those as one register. Both directions of an edge are the same register.
 #include <algorithm>
+#include <set>
 
 #include "faults/checker/checker.h"
 #include "faults/checker/list_history.h"
@@ -13,7 +14,6 @@ using simulation::absent_value;
 using simulation::Condition;
 using simulation::expect_presence;
 using simulation::expect_value;
-using simulation::History;
 using simulation::Operation;
 
 Duration get_latest_effect_time(const Record& record) {
@@ -21,16 +21,35 @@ Duration get_latest_effect_time(const Record& record) {
                                       : record.end_time;
 }
 
-void add_operation(History& history, const Record& record, Operation operation) {
-  operation.name = get_action_name(record.action);
-  operation.is_optional = record.has_unknown_outcome();
-  // No other connection uses the registers of an ordered pipeline, so its requests can be given
-  // consecutive instants, which admits their request order only.
-  operation.start_time = record.start_time + Duration(record.pipeline_position);
-  const bool is_instant = record.pipeline_position != 0 && !operation.is_optional;
-  operation.end_time = is_instant ? operation.start_time : get_latest_effect_time(record);
-  history.add_operation(operation);
-}
+// Adds the order within a pipeline to the real-time order of a register's operations.
+//
+// No other connection uses the registers of an ordered pipeline. Its writes can therefore be given
+// consecutive instants, which admits their request order only. Reads are not ordered with each
+// other, so those between two writes share an instant.
+class RegisterHistory : public simulation::History {
+ public:
+  // A read must be added after the writes that precede it in its pipeline.
+  void add_request(const Record& record, Operation operation) {
+    operation.name = get_action_name(record.action);
+    operation.is_optional = record.has_unknown_outcome();
+    operation.start_time = record.start_time;
+    operation.end_time = get_latest_effect_time(record);
+    if (record.pipeline_position != 0) {
+      operation.start_time = assign_instant(record);
+      if (!operation.is_optional) operation.end_time = operation.start_time;
+    }
+    add_operation(operation);
+  }
+
+ private:
+  Duration assign_instant(const Record& record) {
+    const Duration instant = record.start_time + record.pipeline_position * 2ns;
+    if (record.is_write()) return *write_instants_.insert(instant).first;
+    return std::max(record.start_time, *std::prev(write_instants_.lower_bound(instant))) + 1ns;
+  }
+
+  std::set<Duration> write_instants_ = {Duration::min()};
+};
 
 // Returns what a write did if its reply is 1 or OK.
 Operation create_effective_write(const Record& record) {
@@ -51,17 +70,15 @@ Operation create_ineffective_write(const Record& record) {
   return operation;
 }
 
-void add_register_request(History& history, const Record& record) {
+void add_register_request(RegisterHistory& history, const Record& record) {
   if (record.action == Action::Get) {
-    return add_operation(
-        history, record,
-        {.condition = expect_value(record.value), .expected_properties = record.properties});
+    return history.add_request(record, {.condition = expect_value(record.value),
+                                        .expected_properties = record.properties});
   }
   const bool is_unknown = record.has_unknown_outcome();
-  if (is_unknown || record.result == 1)
-    add_operation(history, record, create_effective_write(record));
+  if (is_unknown || record.result == 1) history.add_request(record, create_effective_write(record));
   if (is_unknown ? record.properties != 0 : record.result == 0) {
-    add_operation(history, record, create_ineffective_write(record));
+    history.add_request(record, create_ineffective_write(record));
   }
 }
 
@@ -117,12 +134,12 @@ class ConsistencyChecker {
   }
 
   void check_register(uint32_t register_index) {
-    History history;
+    RegisterHistory history;
     for (const Record* record : registers_[register_index].requests) {
       add_register_request(history, *record);
     }
     for (const auto& [record, value] : registers_[register_index].values_on_pages) {
-      add_operation(history, *record, {.condition = expect_value(value)});
+      history.add_request(*record, {.condition = expect_value(value)});
     }
     const Register& item = data_.registers[register_index];
     for (const uint32_t list_index : item.lists) {
@@ -141,20 +158,21 @@ class ConsistencyChecker {
                           describe_register(item) + ": " + std::string(status.message()));
   }
 
-  static void add_head_observations(History& history, const ListHistory& list, uint64_t neighbor,
-                                    size_t head_index) {
+  static void add_head_observations(RegisterHistory& history, const ListHistory& list,
+                                    uint64_t neighbor, size_t head_index) {
     for (const ListHistory::Page& page : list.get_pages()) {
       if (std::ranges::count(page.record->links, neighbor, &Link::neighbor) != 0) continue;
-      add_operation(history, *page.record, {.condition = expect_omission(page, neighbor)});
+      history.add_request(*page.record, {.condition = expect_omission(page, neighbor)});
     }
     for (const Record* record : list.get_existence_reads()) {
       const bool is_present = (record->result >> head_index & 1) != 0;
-      add_operation(history, *record, {.condition = expect_presence(is_present)});
+      history.add_request(*record, {.condition = expect_presence(is_present)});
     }
   }
 
   // A scan may omit an edge only if the edge was absent at some instant of the scan.
-  static void add_scan_omissions(History& history, const ListHistory& hub, uint64_t neighbor) {
+  static void add_scan_omissions(RegisterHistory& history, const ListHistory& hub,
+                                 uint64_t neighbor) {
     for (const ListHistory::Scan& scan : hub.get_complete_scans()) {
       if (std::ranges::binary_search(scan.neighbors, neighbor)) continue;
       history.add_operation({.name = "omission from a scan",
