@@ -20,7 +20,6 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       raft_(context.raft_environment, {name_.replica, context.get_node()}, std::move(record.raft)),
       data_(context.cache),
       backlog_end_index_(applied_index_),
-      last_control_index_(raft_.get_last_index()),
       timer_(context.reactor.create_timer([this] {
         timer_deadline_ = MonotonicTime::max();
         if (context_.is_running) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
@@ -84,6 +83,7 @@ void Replica::process_events() {
   if (is_suspended_) return;
   apply_entries();
   if (!context_.is_running) {
+    prefetch_entries();
     is_scheduled_ = false;
     return;
   }
@@ -93,6 +93,7 @@ void Replica::process_events() {
   // Whatever was scheduled up to here is covered by this output, except for further commits.
   is_scheduled_ = false;
   flush_raft_output();
+  prefetch_entries();
   update_leadership();
   if (backlog_end_index_ < raft_.get_commit_index() || (leader_ && leader_->has_ready_work())) {
     schedule_processing();
@@ -137,7 +138,9 @@ void Replica::flush_raft_output(bool force_log_record) {
                       {name_.shard, name_.lane, std::move(message), replicated_index});
   }
   if (output.write_sequence != 0 || force_log_record) {
-    for (const raft::Entry& entry : output.entries) prefetch_entry(entry);
+    if (!output.entries.empty()) {
+      prefetched_index_ = std::min(prefetched_index_, output.entries.front().position.index - 1);
+    }
     has_changed_ = true;
     host_.append_log_record({name_, ++log_sequence_, raft_.get_hard_state(),
                              raft_.get_commit_index(), std::move(output.entries)},

@@ -130,7 +130,7 @@ class Replica final : public Shard {
   void publish_route();
 
   // Defined in replica_apply.cc.
-  void prefetch_entry(const raft::Entry& entry);
+  void prefetch_entries();
   void apply_entries();
   Progress apply_entry(const raft::Entry& entry);
   Progress apply_commands(std::string_view body);
@@ -157,7 +157,8 @@ class Replica final : public Shard {
   size_t backlog_size_bytes_ = 0;
   raft::Index backlog_end_index_;
   uint64_t withheld_write_sequence_ = 0;
-  raft::Index last_control_index_;  // Bounds the indexes of the appended control entries.
+  raft::Index prefetched_index_ = 0;
+  raft::Index prefetch_end_index_ = 0;  // Prefetching stops once this index is applied.
 
   bool is_scheduled_ = false;
   bool is_suspended_ = false;

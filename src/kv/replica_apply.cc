@@ -10,6 +10,8 @@ namespace {
 
 // A replica that is catching up yields the reactor after this much.
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+constexpr raft::Index max_prefetched_entry_count = 32;
+constexpr raft::Index prefetch_extension_entry_count = 3;
 constexpr Duration merge_poll_interval = 1ms;
 
 size_t get_payload_size(const raft::Entry& entry) {
@@ -26,14 +28,25 @@ bool is_cache_too_dirty(const StoreContext& context) {
 
 }  // namespace
 
-void Replica::prefetch_entry(const raft::Entry& entry) {
-  if (entry.kind != raft::EntryKind::Command || entry.position.index <= applied_index_) return;
-  const EntryPayload payload = parse_entry_payload(*entry.payload);
-  if (payload.kind == PayloadKind::Control) last_control_index_ = entry.position.index;
-  // The commands after a control entry can be meant for another range.
-  if (last_control_index_ > applied_index_) return;
-  parse_commands(payload.body, commands_);
-  machine_->prefetch_commands(commands_);
+// Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.
+void Replica::prefetch_entries() {
+  if (applied_index_ >= prefetch_end_index_) return;
+  const raft::Index last_index =
+      std::min(raft_.get_last_index(), applied_index_ + max_prefetched_entry_count);
+  for (prefetched_index_ = std::max(prefetched_index_, applied_index_);
+       prefetched_index_ < last_index; ++prefetched_index_) {
+    const raft::Entry& entry = raft_.get_entry(prefetched_index_ + 1);
+    if (entry.kind != raft::EntryKind::Command) continue;
+    const EntryPayload payload = parse_entry_payload(*entry.payload);
+    // The commands after a control entry can be meant for another range.
+    if (payload.kind == PayloadKind::Control) return;
+    parse_commands(payload.body, commands_);
+    const uint64_t old_load_count = context_.cache.get_statistics().load_count;
+    machine_->prefetch_commands(commands_);
+    if (context_.cache.get_statistics().load_count != old_load_count) {
+      prefetch_end_index_ = prefetched_index_ + prefetch_extension_entry_count;
+    }
+  }
 }
 
 void Replica::apply_entries() {
@@ -49,7 +62,11 @@ void Replica::apply_entries() {
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
     has_changed_ = true;
-    if (apply_entry(entry) == Progress::Blocked) return;
+    if (apply_entry(entry) == Progress::Blocked) {
+      prefetch_end_index_ =
+          std::max(prefetch_end_index_, applied_index_ + prefetch_extension_entry_count);
+      return;
+    }
     ++applied_index_;
     applied_size_bytes += size_bytes;
     backlog_size_bytes_ -= size_bytes;
