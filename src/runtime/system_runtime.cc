@@ -14,6 +14,22 @@
 namespace hivegraph {
 namespace {
 
+constexpr Duration reactor_time_slice = 500us;
+
+// If the process may use exactly one CPU for each reactor, gives the calling reactor its own. A
+// migration would cost it its processor caches, and two reactors could share a CPU.
+void pin_reactor_thread(size_t reactor_index, size_t reactor_count) {
+  cpu_set_t cpus;
+  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0 ||
+      std::cmp_not_equal(CPU_COUNT(&cpus), reactor_count))
+    return;
+  size_t position = 0;
+  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+    if (CPU_ISSET(cpu, &cpus) && position++ != reactor_index) CPU_CLR(cpu, &cpus);
+  }
+  sched_setaffinity(0, sizeof(cpus), &cpus);
+}
+
 class ThreadedRuntime final : public SystemRuntime {
  public:
   ThreadedRuntime(size_t reactor_count, std::unique_ptr<TlsContext> tls) : tls_(std::move(tls)) {
@@ -60,8 +76,10 @@ class ThreadedRuntime final : public SystemRuntime {
     std::vector<std::jthread> threads;
     threads.reserve(reactors_.size());
     for (const auto& reactor : reactors_) {
-      threads.emplace_back([&reactor] {
+      threads.emplace_back([this, &reactor] {
         set_thread_name(fmt::format("reactor-{}", reactor->get_index()));
+        set_time_slice(reactor_time_slice);
+        pin_reactor_thread(reactor->get_index(), reactors_.size());
         reactor->run_loop();
       });
     }
