@@ -30,6 +30,15 @@ Task<> crash_all_nodes(FaultContext& context, SimulatedNode& /*node*/) {
   co_await restart_nodes(context, nodes);
 }
 
+// Widens the interval between a write and its sync, which a crash at a random time rarely hits.
+Task<> crash_all_before_sync(FaultContext& context, SimulatedNode& node) {
+  const auto nodes = context.cluster.list_nodes();
+  for (SimulatedNode* stalled : nodes) stalled->get_machine().disk.set_stalled(true);
+  co_await context.workload.generate_load(100ms);
+  for (SimulatedNode* stalled : nodes) stalled->get_machine().disk.set_stalled(false);
+  co_await crash_all_nodes(context, node);
+}
+
 Task<> shut_down_node(FaultContext& context, SimulatedNode& node) {
   node.shut_down_process();
   co_await context.cluster.sleep_for({3s, 3s});
@@ -104,6 +113,7 @@ std::span<const Fault> get_process_faults() {
       {"crash", crash_node},
       {"crash during a disk write", crash_during_disk_write},
       {"crash of all nodes", crash_all_nodes},
+      {"crash of all nodes before a sync", crash_all_before_sync},
       {"shutdown", shut_down_node},
       {"interrupted edge write", interrupt_edge_write},
       {"pause during hot reads", pause_during_hot_reads},
