@@ -46,10 +46,8 @@ class Engine {
  public:
   virtual ~Engine() = default;
 
-  // Calls `visit` once for each key, in any order.
-  virtual absl::Status get_values(
-      std::span<const std::string_view> keys,
-      absl::FunctionRef<void(size_t key_index, std::string_view value)> visit) = 0;
+  // Visits `keys` in their order, absent ones included. It is fastest with about 32 keys.
+  virtual absl::Status get_values(std::span<const std::string_view> keys, ScanVisitor visit) = 0;
 
   // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
   // such a batch has deleted it since.

@@ -13,6 +13,7 @@
 #include "storage/engine/compaction_monitor.h"
 #include "storage/engine/garbage_estimator.h"
 #include "storage/engine/key_filter.h"
+#include "storage/engine/nonblocking_reads.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/space_reclaimer.h"
 
@@ -23,6 +24,7 @@ constexpr uint64_t reads_per_cache_fill = 16;
 
 // What an engine shares with its batches.
 struct Database {
+  std::unique_ptr<rocksdb::Env> environment = create_nonblocking_environment();
   rocksdb::Options options;
   std::string staging_directory;
   std::atomic<uint64_t> batch_count = 0;
@@ -137,6 +139,7 @@ class IngestingEngine final : public RocksDbEngine {
  public:
   absl::Status open_database(const RocksDbOptions& options) {
     ASSIGN_OR_RETURN(database_.options, make_database_options(options));
+    database_.options.env = database_.environment.get();
     database_.options.listeners.push_back(database_.monitor);
     database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
     database_.staging_directory = options.directory + "/staging";
@@ -155,8 +158,7 @@ class IngestingEngine final : public RocksDbEngine {
     return absl::OkStatus();
   }
 
-  absl::Status get_values(std::span<const std::string_view> keys,
-                          absl::FunctionRef<void(size_t, std::string_view)> visit) override {
+  absl::Status get_values(std::span<const std::string_view> keys, ScanVisitor visit) override {
     const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
     std::vector<rocksdb::PinnableSlice> values(keys.size());
     std::vector<rocksdb::Status> statuses(keys.size());
@@ -165,11 +167,22 @@ class IngestingEngine final : public RocksDbEngine {
     // governs index and filter blocks, which are read so often that a sample admits them.
     rocksdb::ReadOptions options;
     options.fill_cache = read_count_++ % reads_per_cache_fill == 0;
-    handle.MultiGet(options, handle.DefaultColumnFamily(), keys.size(), slices.data(),
-                    values.data(), statuses.data());
+    const auto read_values = [&](size_t index, size_t count) {
+      for (rocksdb::PinnableSlice& value : std::span(values).subspan(index, count)) value.Reset();
+      handle.MultiGet(options, handle.DefaultColumnFamily(), count, slices.data() + index,
+                      values.data() + index, statuses.data() + index);
+    };
+    ReadScope first_attempt(ReadMode::Nonblocking);
+    read_values(0, keys.size());
+
+    const ReadScope second_attempt(ReadMode::Blocking);
+    if (first_attempt.has_pending_read && !first_attempt.has_large_read)
+      read_values(0, keys.size());
     for (size_t index = 0; index < keys.size(); ++index) {
+      if (first_attempt.has_large_read) read_values(index, 1);
       if (!statuses[index].IsNotFound()) RETURN_IF_ERROR(convert_status(statuses[index]));
-      visit(index, values[index].ToStringView());
+      const rocksdb::PinnableSlice value = std::move(values[index]);
+      if (!visit(keys[index], statuses[index].ok() ? value.ToStringView() : "")) break;
     }
     return absl::OkStatus();
   }

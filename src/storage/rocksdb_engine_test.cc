@@ -1,5 +1,6 @@
 #include "storage/rocksdb_engine.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <filesystem>
@@ -29,9 +30,12 @@ Rows scan_rows(const EngineSnapshot& snapshot, const KeyRange& range = {"a", "z"
 
 absl::StatusOr<std::vector<std::string>> read_values(Engine& engine,
                                                      const std::vector<std::string>& keys) {
-  std::vector<std::string> values(keys.size(), "unvisited");
+  std::vector<std::string> values;
   RETURN_IF_ERROR(engine.get_values(std::vector<std::string_view>(keys.begin(), keys.end()),
-                                    [&](size_t index, auto value) { values[index] = value; }));
+                                    [&](auto /*key*/, auto value) {
+                                      values.emplace_back(value);
+                                      return true;
+                                    }));
   return values;
 }
 
@@ -61,6 +65,15 @@ class RocksDbEngineTest : public testing::Test {
     return false;
   }
 
+  void evict_page_cache() const {
+    for (const auto& entry : fs::directory_iterator(directory_)) {
+      const int descriptor = open(entry.path().c_str(), O_RDONLY | O_CLOEXEC);
+      if (descriptor < 0) continue;  // A compaction has removed the file.
+      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+      close(descriptor);
+    }
+  }
+
   std::string find_table_file() const {
     for (const auto& entry : fs::directory_iterator(directory_)) {
       if (entry.path().extension() == ".sst") return entry.path();
@@ -81,6 +94,43 @@ TEST_F(RocksDbEngineTest, RemovesStagedFiles) {
   write_rows(0, 1, 1);
   EXPECT_TRUE(fs::is_empty(directory_ + "/staging"));
   EXPECT_EQ(scan_rows(*engine_->create_snapshot()), (Rows{{make_key(0), "v"}}));
+}
+
+TEST_F(RocksDbEngineTest, ExcludesOnlyAbsentKeysAfterRestart) {
+  constexpr size_t key_count = 20'000;
+  write_rows(0, key_count / 2, 1);
+  ASSERT_TRUE(reopen_engine().ok());
+  write_rows(key_count / 2, key_count, 1);
+  for (int attempt = 0; attempt < 3000 && engine_->may_contain("absent"); ++attempt) {
+    std::this_thread::sleep_for(10ms);
+  }
+  size_t false_positive_count = 0;
+  for (size_t index = 0; index < key_count; ++index) {
+    ASSERT_TRUE(engine_->may_contain(make_key(index)));
+    false_positive_count += engine_->may_contain(make_key(key_count + index)) ? 1 : 0;
+  }
+  EXPECT_LT(false_positive_count, key_count / 100);
+}
+
+TEST_F(RocksDbEngineTest, ReadsLargeValuesAndBothTableFormatsFromDisk) {
+  constexpr size_t rows_per_file = 10'000;
+  engine_.reset();
+  // Only the first files' index and filter blocks fit.
+  engine_ = *open_rocksdb_engine({directory_, 128 * kibibyte});
+  for (size_t file = 0; file < 8; ++file) {
+    write_rows(file * rows_per_file, (file + 1) * rows_per_file, file + 1);
+  }
+  for (const size_t first_value_size : {size_t{1}, mebibyte}) {
+    write_rows(0, 1, first_value_size);
+    std::vector<std::string> keys;
+    std::vector<std::string> expected;
+    for (size_t index = 0; index < 8 * rows_per_file; index += 2999) {
+      keys.push_back(make_key(index));
+      expected.emplace_back(index == 0 ? first_value_size : (index / rows_per_file) + 1, 'v');
+    }
+    evict_page_cache();
+    EXPECT_TRUE(read_values(*engine_, keys).value() == expected);
+  }
 }
 
 TEST_F(RocksDbEngineTest, ReportsDamagedFilesAsDataLoss) {
@@ -178,7 +228,11 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
       ASSERT_NO_FATAL_FAILURE(commit_random_batch());
       std::vector<std::string> keys(40);
       std::ranges::generate(keys, [this] { return draw_key(); });
+      if (random_.draw_boolean(0.5)) evict_page_cache();
       ASSERT_EQ(read_values(*engine_, keys), read_values(*model_, keys));
+      for (const auto& [key, value] : scan_rows(*model_->create_snapshot())) {
+        ASSERT_TRUE(engine_->may_contain(key)) << key;
+      }
 
       snapshots[random_.draw_below(8)] = {engine_->create_snapshot(), model_->create_snapshot()};
       for (const auto& [actual, expected] : snapshots) {

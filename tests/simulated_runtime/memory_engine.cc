@@ -74,12 +74,11 @@ class MemoryEngine final : public storage::Engine {
       : disk_(disk), inode_(std::move(inode)) {}
 
   absl::Status get_values(std::span<const std::string_view> keys,
-                          absl::FunctionRef<void(size_t, std::string_view)> visit) override {
+                          storage::ScanVisitor visit) override {
     RETURN_IF_ERROR(verify_rows(*inode_));
-    // The reverse order exposes callers that depend on the order of `keys`.
-    for (size_t index = keys.size(); index-- > 0;) {
-      const auto row = inode_->rows->find(keys[index]);
-      visit(index, row == inode_->rows->end() ? std::string_view() : row->second);
+    for (const std::string_view key : keys) {
+      const auto row = inode_->rows->find(key);
+      if (!visit(key, row == inode_->rows->end() ? std::string_view() : row->second)) break;
     }
     return absl::OkStatus();
   }

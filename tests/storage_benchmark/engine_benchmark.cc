@@ -30,11 +30,12 @@ void commit_batch(Engine& engine, std::span<const BenchmarkKey> keys, size_t mea
 
 void read_random_keys(Engine& engine, std::span<const BenchmarkKey> keys,
                       std::minstd_rand& random) {
-  std::array<std::string_view, 4> group;
+  std::array<std::string_view, 32> group;
   for (size_t count = 0; count < reads_per_batch; count += group.size()) {
     for (std::string_view& key : group) key = keys[random() % keys.size()].view();
-    check_ok(engine.get_values(group, [](size_t, std::string_view value) {
+    check_ok(engine.get_values(group, [](std::string_view, std::string_view value) {
       HIVEGRAPH_CHECK(!value.empty(), "a stored key is absent");
+      return true;
     }));
   }
 }

@@ -1,15 +1,13 @@
 #include "storage/cache/cache_loader.h"
 
-#include <array>
+#include <absl/container/inlined_vector.h>
+
 #include <utility>
 
 namespace hivegraph::storage {
 namespace {
 
-// A job reads its keys one after another, so small batches are what keeps the disk's queue deep.
-constexpr size_t max_keys_per_batch = 16;
-// Bounds the excess over `max_buffered_bytes`, because value sizes are unknown before the read.
-constexpr size_t max_keys_per_read = 4;
+constexpr size_t max_keys_per_batch = 32;
 
 }  // namespace
 
@@ -43,27 +41,23 @@ void CacheLoader::submit_batch(std::unique_ptr<LoadBatch> batch) {
 }
 
 absl::Status CacheLoader::read_rows(LoadBatch& batch) {
-  ByteReader reader(batch.keys.view().substr(batch.unread_offset));
-  while (!reader.empty() && buffered_bytes_ <= max_buffered_bytes_) {
-    std::array<std::string_view, max_keys_per_read> keys;
-    size_t key_count = 0;
-    while (key_count < keys.size() && !reader.empty()) keys[key_count++] = reader.read_string();
+  if (buffered_bytes_ > max_buffered_bytes_) return absl::OkStatus();
+  absl::InlinedVector<std::string_view, max_keys_per_batch> keys;
+  for (ByteReader reader(batch.keys.view()); !reader.empty();) keys.push_back(reader.read_string());
+  const auto append_row = [&](std::string_view key, std::string_view value) {
     const size_t previous_size_bytes = batch.rows.size();
-    RETURN_IF_ERROR(
-        engine_.get_values({keys.data(), key_count}, [&](size_t index, std::string_view value) {
-          batch.rows.append_string(keys[index]);
-          batch.rows.append_string(value);
-        }));
-    buffered_bytes_ += batch.rows.size() - previous_size_bytes;
-  }
-  batch.unread_offset = batch.keys.size() - reader.get_remaining().size();
-  return absl::OkStatus();
+    batch.rows.append_string(key);
+    batch.rows.append_string(value);
+    ++batch.read_key_count;
+    return (buffered_bytes_ += batch.rows.size() - previous_size_bytes) <= max_buffered_bytes_;
+  };
+  return engine_.get_values(std::span(keys).subspan(batch.read_key_count), append_row);
 }
 
 void CacheLoader::deliver_rows(std::unique_ptr<LoadBatch> batch) {
   if (!batch->rows.empty()) on_rows_(*batch);
   buffered_bytes_ -= std::exchange(batch->rows, {}).size();
-  if (batch->unread_offset < batch->keys.size()) submit_batch(std::move(batch));
+  if (batch->read_key_count < batch->key_count) submit_batch(std::move(batch));
 }
 
 }  // namespace hivegraph::storage

@@ -14,8 +14,8 @@ struct LoadBatch {
   uint64_t id = 0;
   ByteBuffer keys;  // Length-prefixed.
   size_t key_count = 0;
-  size_t unread_offset = 0;  // In `keys`.
-  ByteBuffer rows;           // The length-prefixed keys and values that the last job read.
+  size_t read_key_count = 0;
+  ByteBuffer rows;  // The length-prefixed keys and values that the last job read.
 };
 
 // Reads keys from an engine in batches, off the reactor.

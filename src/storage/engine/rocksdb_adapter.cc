@@ -1,21 +1,18 @@
 #include "storage/engine/rocksdb_adapter.h"
 
-#include <rocksdb/cache.h>
 #include <rocksdb/convenience.h>
-#include <rocksdb/filter_policy.h>
-#include <rocksdb/table.h>
 
 #include <array>
 #include <climits>
 #include <cstdio>
 
 #include "base/logging.h"
+#include "storage/engine/table_factory.h"
 
 namespace hivegraph::storage {
 namespace {
 
 constexpr size_t memory_bytes_per_open_file = 128 * kibibyte;
-constexpr size_t min_pinning_memory_bytes = 48 * mebibyte;
 
 class WarningLogger final : public rocksdb::Logger {
  public:
@@ -31,27 +28,9 @@ class WarningLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-rocksdb::BlockBasedTableOptions make_table_options(size_t memory_bytes) {
-  rocksdb::BlockBasedTableOptions options;
-  // Values are cached above the engine, so index and filter blocks get most of this cache.
+size_t get_block_cache_bytes(size_t memory_bytes) {
   const size_t buffer_bytes = std::min(memory_bytes / 2, (12 * mebibyte) + (memory_bytes / 8));
-  options.block_cache = rocksdb::NewLRUCache(
-      memory_bytes - buffer_bytes - get_max_key_filter_bytes(memory_bytes), /*num_shard_bits=*/-1,
-      /*strict_capacity_limit=*/false,
-      /*high_pri_pool_ratio=*/0.9);
-  options.cache_index_and_filter_blocks = true;
-  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-  options.partition_filters = true;
-  if (memory_bytes >= min_pinning_memory_bytes) {
-    // Both shorten the filter probe that a read makes in every run.
-    options.pin_l0_filter_and_index_blocks_in_cache = true;
-    options.metadata_block_size = 16 * kibibyte;
-  }
-  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  options.optimize_filters_for_memory = true;
-  options.index_block_restart_interval = 8;  // Enables delta encoding, which shrinks the index.
-  options.checksum = rocksdb::kXXH3;
-  return options;
+  return memory_bytes - buffer_bytes - get_max_key_filter_bytes(memory_bytes);
 }
 
 void configure_compaction(rocksdb::Options& options) {
@@ -101,10 +80,9 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = 256 * kibibyte;
 
-  options.write_buffer_size = 128 * mebibyte;  // Only limits the size of files with pinned blocks.
   options.compression = rocksdb::kNoCompression;
   options.optimize_filters_for_hits = true;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(memory_bytes)));
+  options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));
   configure_compaction(options);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
