@@ -3,6 +3,21 @@
 #include "base/codec.h"
 
 namespace hivegraph::kv {
+namespace {
+
+// A compaction holds one block of each input in memory, so a large state is stored in parts. Their
+// keys end with the part's index. Their number is fixed, so every write replaces all of them.
+void put_machine_state(ShardId shard, absl::Cord state, std::map<std::string, absl::Cord>& values) {
+  constexpr size_t part_count = 16;
+  const size_t part_size_bytes = std::max(16 * kibibyte, (state.size() / part_count) + 1);
+  for (size_t index = 0; index < part_count; ++index) {
+    values[make_local_key(LocalKeyKind::StateMachine, shard) + static_cast<char>(index)] =
+        state.Subcord(0, part_size_bytes);
+    state.RemovePrefix(std::min(state.size(), part_size_bytes));
+  }
+}
+
+}  // namespace
 
 void ReplicaRecord::set_state(ShardState new_state, raft::Position position) {
   if (raft.hard_state.term < position.term) {
@@ -23,18 +38,19 @@ std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view
   ByteReader reader(key.substr(1));
   const auto kind = reader.read_value<LocalKeyKind>();
   const auto shard = reader.read_value<ShardId>();
+  if (kind == LocalKeyKind::StateMachine) reader.read_value<char>();  // The index of the part.
   if (!reader.ok() || !reader.empty()) return std::nullopt;
   return std::pair(kind, shard);
 }
 
 void LocalWrites::put_replica(const ReplicaRecord& record, absl::Cord machine_state) {
   values_[make_local_key(LocalKeyKind::Replica, record.name.shard)] = encode(record);
-  values_[make_local_key(LocalKeyKind::StateMachine, record.name.shard)] = std::move(machine_state);
+  put_machine_state(record.name.shard, std::move(machine_state), values_);
 }
 
 void LocalWrites::remove_replica(ShardId shard, ReplicaId tombstone) {
   values_[make_local_key(LocalKeyKind::Replica, shard)].Clear();
-  values_[make_local_key(LocalKeyKind::StateMachine, shard)].Clear();
+  put_machine_state(shard, {}, values_);
   values_[make_local_key(LocalKeyKind::Tombstone, shard)] = encode(tombstone);
 }
 

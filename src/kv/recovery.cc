@@ -17,7 +17,7 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
       return absl::OkStatus();
     }
     case LocalKeyKind::StateMachine:
-      state.replicas[shard].machine_state = value;
+      state.replicas[shard].machine_state += value;
       return absl::OkStatus();
     case LocalKeyKind::Tombstone: {
       ASSIGN_OR_RETURN(const ReplicaId replica, decode<ReplicaId>(value));

@@ -79,9 +79,9 @@ absl::StatusOr<StoredReplica> read_stored_replica(const storage::EngineSnapshot&
                                                   ShardId shard) {
   const auto read_value = [&](LocalKeyKind kind, std::string& output) {
     const std::string key = make_local_key(kind, shard);
-    return snapshot.scan({key, key + '\0'}, [&](std::string_view, std::string_view value) {
-      output = value;
-      return false;
+    return snapshot.scan({key, key + '\xff'}, [&](std::string_view, std::string_view part) {
+      output += part;
+      return true;
     });
   };
   StoredReplica stored;
