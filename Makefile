@@ -10,6 +10,9 @@ SEED_COUNT ?= $(if $(SEED),1,200)
 PYTHON := /usr/bin/python3
 # An integration test runs a whole cluster, so each worker gets four cores.
 PYTEST = $(PYTHON) -m pytest --quiet --numprocesses $$(( ($(JOBS) + 3) / 4 )) $(PYTEST_ARGS)
+# A fault test spends much of its time waiting, so each worker gets three.
+FAULT_PYTEST = $(PYTHON) -m pytest --quiet --numprocesses $$(( ($(JOBS) + 2) / 3 )) tests/faults \
+	$(PYTEST_ARGS)
 CTEST = ctest --output-on-failure --parallel $(JOBS) --timeout 1200 --test-dir
 INSTALL_PACKAGES := scripts/install_packages.sh
 CONFIGURE := cmake -G Ninja --log-level=WARNING
@@ -36,7 +39,7 @@ test: configure-tests install-test-tools $(NODE_MODULES)
 	$(PYTEST) tests/integration
 
 test-faults: build-fault-tools
-	$(PYTEST) tests/faults
+	$(FAULT_PYTEST)
 
 test-races: build-fault-tools
 	@$(INSTALL_PACKAGES) lint

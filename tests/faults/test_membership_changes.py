@@ -34,7 +34,9 @@ def test_growth_to_nine_nodes_and_back_causes_no_errors(start_run):
         with run.expect_state("available", run.nodes):
             run.nodes = list(run.cluster.nodes)
             run.wait_for_recovery()
-            wait_until(lambda: all(get_replica_counts(run).values()), "all nodes have replicas", 180)
+            wait_until(
+                lambda: all(get_replica_counts(run).values()), "all nodes have replicas", 180
+            )
         # The first nodes leave, so that every replica has moved at least once.
         with run.expect_state("available", run.nodes[6:]):
             for node in run.nodes[:6]:
@@ -57,7 +59,9 @@ def test_shards_fail_over_while_the_metadata_majority_is_down(start_run):
             is_metadata = shard["start"].startswith(METADATA_PREFIX)
             move_replicas(run, shard, run.nodes[:3] if is_metadata else run.nodes[2:])
             if not is_metadata:
-                run.cluster.run("shard", "transfer-leader", shard["id"], "--to", run.nodes[2].address)
+                run.cluster.run(
+                    "shard", "transfer-leader", shard["id"], "--to", run.nodes[2].address
+                )
         with run.expect_state("available", run.nodes[3:]), kill_nodes(run, run.nodes[:2]):
             assert run.nodes[3].try_command("EDGE.CREATETYPE", "block") is None
             with kill_nodes(run, run.nodes[2:3]):

@@ -32,7 +32,11 @@ def test_common_faults_in_sequence(start_run):
 
 
 def test_shard_changes_cause_no_errors(start_run):
-    with start_run(node_count=5) as run, churn_shards(run), run.expect_state("available", run.nodes):
+    with (
+        start_run(node_count=5) as run,
+        churn_shards(run),
+        run.expect_state("available", run.nodes),
+    ):
         time.sleep(15)
         # The replicas of this node learn of each split after its first requests.
         with delay_disks(run, run.choose_minority(), delay_seconds=0.05):
@@ -41,7 +45,9 @@ def test_shard_changes_cause_no_errors(start_run):
         assert run.totals[f"completed ADMIN.{command}"] > 0
 
 
-@pytest.mark.parametrize("inject_fault", [kill_nodes, pause_nodes, isolate_nodes, cut_one_direction])
+@pytest.mark.parametrize(
+    "inject_fault", [kill_nodes, pause_nodes, isolate_nodes, cut_one_direction]
+)
 def test_failover_causes_no_errors_on_other_nodes(start_run, inject_fault):
     with start_run() as run:
         for node in run.nodes:

@@ -42,7 +42,10 @@ def inject_cluster_fault(run):
 
 def kill_majority(run):
     survivors = run.choose_minority()
-    with kill_nodes(run, run.get_other_nodes(survivors)), run.expect_state("no_majority", survivors):
+    with (
+        kill_nodes(run, run.get_other_nodes(survivors)),
+        run.expect_state("no_majority", survivors),
+    ):
         hold_fault(run)
 
 

@@ -12,7 +12,7 @@ namespace {
 
 constexpr uint64_t batches_per_abandoned_batch = 1000;
 constexpr auto reader_timeout = 200ms;
-constexpr auto reconnect_delay = 20ms;
+constexpr auto retry_delay = 20ms;
 constexpr uint16_t final_page_limit = 500;
 constexpr ptrdiff_t final_batch_size = 100;
 
@@ -43,7 +43,7 @@ class Recorder {
     RecordingClient client(options_, node_index, history_);
     for (uint64_t batch_count = 1; !stop_token.stop_requested(); ++batch_count) {
       if (!client.ensure_connected()) {
-        std::this_thread::sleep_for(reconnect_delay);
+        std::this_thread::sleep_for(retry_delay);
         continue;
       }
       Batch batch = workload_.create_batch(role, node_index);
@@ -56,6 +56,10 @@ class Recorder {
         client.execute_batch(batch);
       }
       workload_.finish_batch(batch);
+      // A node that refuses at once would otherwise fill the history with refusals.
+      if (std::ranges::none_of(batch.records, &Record::has_succeeded)) {
+        std::this_thread::sleep_for(retry_delay);
+      }
     }
   }
 
