@@ -14,10 +14,18 @@ constexpr PeerMethod<kv::ShardDescriptor, std::monostate> force_method{
     message_types::force_single_voter, 30s};
 constexpr Duration poll_interval = 50ms;
 constexpr Duration availability_timeout = 30s;
-constexpr Duration full_replication_timeout = 3s;
+constexpr Duration initial_layout_timeout = 3s;
 constexpr size_t concurrent_comparison_count = 4;
 constexpr int max_comparison_attempt_count = 50;
 constexpr Duration comparison_retry_interval = 200ms;
+
+bool has_initial_layout(const ShardReport& shard) {
+  const kv::Route& route = shard.status.route;
+  const bool is_presplit =
+      route.descriptor.range != kv::get_key_space_range(route.descriptor.range.start.front());
+  return !shard.is_under_replicated &&
+         (!is_presplit || route.leader == list_voters(route.descriptor).front());
+}
 
 absl::StatusOr<size_t> find_shard_index(const ClusterStatus& status, ShardId shard) {
   for (size_t index = 0; index < status.shards.size(); ++index) {
@@ -93,8 +101,8 @@ StatusTask Administrator::wait_until_available() {
     if (!is_member()) continue;
     const ClusterStatus status = co_await collector_.collect_status();
     if (status.unavailable_shard_count == 0 &&
-        (status.under_replicated_shard_count == 0 ||
-         context_.reactor.get_time() > start_time + full_replication_timeout)) {
+        (std::ranges::all_of(status.shards, has_initial_layout) ||
+         context_.reactor.get_time() > start_time + initial_layout_timeout)) {
       co_return absl::OkStatus();
     }
   }

@@ -72,8 +72,11 @@ absl::Status DataDirectory::replace_marker() {
   return file_system_.remove_path(previous_marker_path);
 }
 
-absl::Status DataDirectory::invalidate_store(std::string_view reason) const {
-  return file_system_.write_file(get_path(invalidation_file_name), reason);
+absl::Status DataDirectory::invalidate_on_data_loss(absl::Status status) const {
+  if (!absl::IsDataLoss(status)) return status;
+  const std::string reason(status.message());
+  if (!file_system_.write_file(get_path(invalidation_file_name), reason).ok()) return status;
+  return absl::AbortedError(reason);
 }
 
 absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() const {

@@ -22,8 +22,9 @@ class DataDirectory {
   absl::Status open_store(NodeId new_id);
   // Makes the identity durable and binds it to the present files, which then are not a copy.
   absl::Status replace_marker();
-  // Makes the next open_store() return DataLoss.
-  absl::Status invalidate_store(std::string_view reason) const;
+  // If `status` is DataLoss, makes the next open_store() return it and returns Aborted, which asks
+  // for a restart. Otherwise returns `status`.
+  absl::Status invalidate_on_data_loss(absl::Status status) const;
   absl::Status retire_store();
   absl::Status remove_retired_stores() const;
 

@@ -49,21 +49,7 @@ class ClusterNode final : public Node {
 
   absl::Status open() {
     ASSIGN_OR_RETURN(store_, open_local_store(runtime_, directory_, options_));
-    if (directory_.is_copy())
-      log_warning("the store is a copy; its replicas must catch up to vote");
-    RETURN_IF_ERROR(create_transport());
-    RETURN_IF_ERROR(
-        store_.stores->create_stores(transport_->get_endpoints(), directory_.is_copy()));
-    create_components();
-    const absl::Status status = load_membership();
-    if (absl::IsDataLoss(status)) {
-      reactor_.post([this, status] { runtime_.request_stop(status); });
-      return absl::OkStatus();
-    }
-    RETURN_IF_ERROR(status);
-    RETURN_IF_ERROR(directory_.replace_marker());
-    reactor_.post([this] { spawn_task(start()); });
-    return absl::OkStatus();
+    return directory_.invalidate_on_data_loss(assemble_node());
   }
 
   NodeId get_id() const override { return directory_.get_node_id(); }
@@ -88,6 +74,19 @@ class ClusterNode final : public Node {
   }
 
  private:
+  absl::Status assemble_node() {
+    if (directory_.is_copy())
+      log_warning("the store is a copy; its replicas must catch up to vote");
+    RETURN_IF_ERROR(create_transport());
+    RETURN_IF_ERROR(
+        store_.stores->create_stores(transport_->get_endpoints(), directory_.is_copy()));
+    create_components();
+    RETURN_IF_ERROR(load_membership());
+    RETURN_IF_ERROR(directory_.replace_marker());
+    reactor_.post([this] { spawn_task(start()); });
+    return absl::OkStatus();
+  }
+
   absl::Status create_transport() {
     storage::Log& log = store_.stores->get_log();
     rpc::TransportOptions options{

@@ -24,11 +24,7 @@ class RecoveringRuntime final : public Runtime {
 
   // Blocks even on a reactor, which must not run another callback on the invalid store.
   void request_stop(absl::Status reason) override {
-    if (absl::IsDataLoss(reason) &&
-        directory_.invalidate_store(std::string(reason.message())).ok()) {
-      reason = absl::AbortedError(reason.message());
-    }
-    runtime_.request_stop(std::move(reason));
+    runtime_.request_stop(directory_.invalidate_on_data_loss(std::move(reason)));
   }
 
  private:

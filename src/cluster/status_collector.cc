@@ -159,9 +159,13 @@ ClusterStatus StatusCollector::create_status(const ReplicaReports& reports) cons
 }
 
 Task<ClusterStatus> StatusCollector::collect_status() {
-  ClusterStatus status = create_status(co_await collect_reports());
-  if (status.unavailable_shard_count > 0 &&
-      std::ranges::all_of(status.nodes, &NodeStatus::is_live)) {
+  const ReplicaReports reports = co_await collect_reports();
+  ClusterStatus status = create_status(reports);
+  const auto is_electing = [&](const ShardReport& shard) {
+    return !shard.is_available && has_majority(shard.status.route.descriptor,
+                                               [&](NodeId node) { return reports.contains(node); });
+  };
+  if (std::ranges::any_of(status.shards, is_electing)) {
     co_await sleep_for(context_.reactor, confirmation_delay);
     status = create_status(co_await collect_reports());
   }

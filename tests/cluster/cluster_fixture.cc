@@ -78,7 +78,12 @@ absl::Status ClusterFixture::try_start_node(size_t index) {
 }
 
 void ClusterFixture::start_node(size_t index) {
-  ASSERT_EQ(try_start_node(index), absl::OkStatus());
+  absl::Status status = try_start_node(index);
+  if (absl::IsAborted(status)) {
+    crash_node(index);
+    status = try_start_node(index);
+  }
+  ASSERT_EQ(status, absl::OkStatus());
 }
 
 void ClusterFixture::crash_node(size_t index) {

@@ -90,6 +90,46 @@ TEST_F(DiskTest, OldCopyFormsNoMajorityWithALaggingReplica) {
   expect_replacement("new");
 }
 
+// Damage in a block that only a write reads.
+class UnwritableEngine final : public storage::Engine {
+ public:
+  explicit UnwritableEngine(std::unique_ptr<storage::Engine> engine) : engine_(std::move(engine)) {}
+
+  absl::Status get_values(std::span<const std::string_view> keys,
+                          absl::FunctionRef<void(size_t, std::string_view)> visit) override {
+    return engine_->get_values(keys, visit);
+  }
+  std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
+    return engine_->create_snapshot();
+  }
+  std::unique_ptr<storage::BatchWriter> create_batch() override {
+    return std::make_unique<Batch>();
+  }
+
+ private:
+  struct Batch final : storage::BatchWriter {
+    absl::Status put(std::string_view, std::string_view) override { return absl::OkStatus(); }
+    absl::Status delete_range(const KeyRange&) override { return absl::OkStatus(); }
+    absl::Status commit() override { return absl::DataLossError("block checksum mismatch"); }
+  };
+
+  std::unique_ptr<storage::Engine> engine_;
+};
+
+TEST_F(DiskTest, CopyThatProvesDamagedAfterOpeningReplacesThePreviousIdentity) {
+  crash_node(2);
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  bool is_damaged = true;
+  nodes_[2].options.open_engine = [&](const std::string& directory) {
+    auto engine = simulation::open_memory_engine(get_disk(), directory).value();
+    if (std::exchange(is_damaged, false))
+      engine = std::make_unique<UnwritableEngine>(std::move(engine));
+    return engine;
+  };
+  ASSERT_NO_FATAL_FAILURE(start_node(2));
+  expect_replacement("old");
+}
+
 TEST_F(DiskTest, RefusesAnUnknownFormatVersionAndKeepsTheStore) {
   crash_node(2);
   ASSERT_EQ(write_record_file(get_disk(), "/data/store/identity", "", 99), absl::OkStatus());

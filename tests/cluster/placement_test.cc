@@ -10,7 +10,9 @@ namespace {
 // The least and the greatest load, as multiples of the mean.
 using Spread = std::pair<double, double>;
 
-MATCHER_P2(IsWithin, minimum, maximum, "") { return arg.first >= minimum && arg.second <= maximum; }
+MATCHER_P2(is_within, minimum, maximum, "") {
+  return arg.first >= minimum && arg.second <= maximum;
+}
 
 class PlacementTest : public ClusterFixture {
  protected:
@@ -69,8 +71,8 @@ TEST_F(PlacementTest, NewClusterIsExactlyBalancedAndNothingMoves) {
   put_all_keys("value");
   simulation_.run_for(90s);
   EXPECT_EQ(list_routes(), initial_routes);
-  EXPECT_THAT(measure_spread(Role::Voter), IsWithin(0.999, 1.001));
-  EXPECT_THAT(measure_spread(Role::Leader), IsWithin(0.999, 1.001));
+  EXPECT_THAT(measure_spread(Role::Voter), is_within(0.999, 1.001));
+  EXPECT_THAT(measure_spread(Role::Leader), is_within(0.999, 1.001));
 }
 
 TEST_F(PlacementTest, LeadersReturnToExactBalanceAfterRestarts) {
@@ -82,7 +84,7 @@ TEST_F(PlacementTest, LeadersReturnToExactBalanceAfterRestarts) {
     ASSERT_TRUE(wait_until_healthy(5s));
   }
   simulation_.run_for(3s);
-  EXPECT_THAT(measure_spread(Role::Leader), IsWithin(0.999, 1.001));
+  EXPECT_THAT(measure_spread(Role::Leader), is_within(0.999, 1.001));
   for (const kv::Route& route : list_routes()) EXPECT_EQ(route.descriptor.configuration.version, 1);
 }
 
@@ -91,8 +93,8 @@ TEST_F(PlacementTest, GrowsFromThreeNodesToNineAndShrinksBack) {
   put_all_keys("value");
   add_nodes(6);
   ASSERT_TRUE(wait_until_stable(30s));
-  EXPECT_THAT(measure_spread(Role::Voter), IsWithin(0.85, 1.15));
-  EXPECT_THAT(measure_spread(Role::Leader), IsWithin(0.7, 1.15));
+  EXPECT_THAT(measure_spread(Role::Voter), is_within(0.85, 1.15));
+  EXPECT_THAT(measure_spread(Role::Leader), is_within(0.7, 1.15));
   expect_all_keys("value", 8);
 
   for (size_t index = 3; index < 9; ++index) {
@@ -122,7 +124,7 @@ TEST_F(PlacementTest, RebuildsALostDomainInDistinctDomainsAfterTheTimeout) {
   ASSERT_TRUE(
       wait_for_status([](const auto& status) { return status.nodes[2].replica_count > 0; }, 30s));
   ASSERT_TRUE(wait_until_stable(30s));
-  EXPECT_THAT(measure_spread(Role::Voter), IsWithin(0.8, 1.2));
+  EXPECT_THAT(measure_spread(Role::Voter), is_within(0.8, 1.2));
 }
 
 TEST_F(PlacementTest, SpreadsAGroupOverAllNodesAndLeavesHashedShardsInPlace) {
@@ -138,8 +140,8 @@ TEST_F(PlacementTest, SpreadsAGroupOverAllNodesAndLeavesHashedShardsInPlace) {
     for (const size_t index : list_voter_indexes(route.descriptor)) ++replica_counts[index];
   }
   EXPECT_THAT(replica_counts, testing::Each(10));
-  EXPECT_THAT(measure_spread(Role::Voter), IsWithin(0.999, 1.001));
-  EXPECT_THAT(measure_spread(Role::Leader), IsWithin(0.999, 1.001));
+  EXPECT_THAT(measure_spread(Role::Voter), is_within(0.999, 1.001));
+  EXPECT_THAT(measure_spread(Role::Leader), is_within(0.999, 1.001));
 }
 
 TEST_F(PlacementTest, MergesSmallShardsBackToTheInitialBoundaries) {
@@ -159,8 +161,8 @@ TEST_F(PlacementTest, NewNodesOfALargeClusterTakeTheirShare) {
   create_cluster(24);
   add_nodes(6);
   ASSERT_TRUE(wait_until_stable(30s));
-  EXPECT_THAT(measure_spread(Role::Voter), IsWithin(0.6, 1.3));
-  EXPECT_THAT(measure_spread(Role::Leader), IsWithin(0.6, 1.3));
+  EXPECT_THAT(measure_spread(Role::Voter), is_within(0.6, 1.3));
+  EXPECT_THAT(measure_spread(Role::Leader), is_within(0.6, 1.3));
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ void SimulatedNode::start_process() {
   graph_node_ = std::make_unique<graph::GraphNode>(reactor_count, scenario_.graph_options);
   auto node = cluster::open_node(*runtime_, make_options());
   if (!node.ok()) {
-    HIVEGRAPH_CHECK(absl::IsResourceExhausted(node.status()), "{} cannot start: {}", get_host(),
-                    node.status().ToString());
+    HIVEGRAPH_CHECK(absl::IsResourceExhausted(node.status()) || absl::IsAborted(node.status()),
+                    "{} cannot start: {}", get_host(), node.status().ToString());
     on_stopped(node.status());
     return;
   }
