@@ -1,5 +1,7 @@
 #pragma once
 
+#include <mutex>
+
 #include "cluster/data_directory.h"
 #include "runtime/runtime.h"
 
@@ -24,12 +26,15 @@ class RecoveringRuntime final : public Runtime {
 
   // Blocks even on a reactor, which must not run another callback on the invalid store.
   void request_stop(absl::Status reason) override {
+    const std::lock_guard lock(stop_mutex_);
     runtime_.request_stop(directory_.invalidate_on_data_loss(std::move(reason)));
   }
 
  private:
   Runtime& runtime_;
   const DataDirectory& directory_;
+  // Several threads can find the same damage, and concurrent writes of one file fail.
+  std::mutex stop_mutex_;
 };
 
 }  // namespace hivegraph::cluster

@@ -96,9 +96,10 @@ class UnwritableEngine final : public storage::Engine {
   explicit UnwritableEngine(std::unique_ptr<storage::Engine> engine) : engine_(std::move(engine)) {}
 
   absl::Status get_values(std::span<const std::string_view> keys,
-                          absl::FunctionRef<void(size_t, std::string_view)> visit) override {
+                          storage::ScanVisitor visit) override {
     return engine_->get_values(keys, visit);
   }
+  bool may_contain(std::string_view key) const override { return engine_->may_contain(key); }
   std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
     return engine_->create_snapshot();
   }
