@@ -16,6 +16,7 @@
 #include "storage/engine/nonblocking_reads.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/space_reclaimer.h"
+#include "storage/engine/table_factory.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -164,7 +165,7 @@ class IngestingEngine final : public RocksDbEngine {
     std::vector<rocksdb::Status> statuses(keys.size());
     rocksdb::DB& handle = *database_.handle;
     // The caller caches the values, so caching their data blocks is wasted work. The same flag
-    // governs index and filter blocks, which are read so often that a sample admits them.
+    // governs index and filter partitions, which are read so often that a sample admits them.
     rocksdb::ReadOptions options;
     options.fill_cache = read_count_++ % reads_per_cache_fill == 0;
     const auto read_values = [&](size_t index, size_t count) {
@@ -202,8 +203,7 @@ class IngestingEngine final : public RocksDbEngine {
   EngineStatistics get_statistics() const override {
     EngineStatistics statistics = database_.monitor->get_statistics();
     statistics.memory_bytes =
-        database_.options.table_factory->GetOptions<rocksdb::BlockBasedTableOptions>()
-            ->block_cache->GetUsage();
+        static_cast<const BoundedTableFactory&>(*database_.options.table_factory).get_used_bytes();
     return statistics;
   }
 

@@ -21,17 +21,26 @@ size_t get_ordered_key_bytes(std::string_view key) {
   return (sizeof(std::string) * 3 / 2) + round_to_size_class(key.size() + 1);
 }
 
-void prefetch_ahead(std::span<const SortItem> items, size_t index, size_t line_count) {
-  if (index + prefetch_distance < items.size()) {
-    items[index + prefetch_distance].entry->prefetch_lines(line_count);
-  }
+void prefetch_key_ahead(std::span<const SortItem> items, size_t index) {
+  if (index + (2 * prefetch_distance) >= items.size()) return;
+  const CacheEntry* entry = items[index + (2 * prefetch_distance)].entry;
+  __builtin_prefetch(entry);
+  __builtin_prefetch(entry + 1);
+}
+
+// The entry's header, which has the size, has arrived by now.
+void prefetch_value_ahead(std::span<const SortItem> items, size_t index) {
+  constexpr size_t max_line_count = 32;
+  if (index + (prefetch_distance / 2) >= items.size()) return;
+  const CacheEntry& entry = *items[index + (prefetch_distance / 2)].entry;
+  entry.prefetch_lines(std::min((entry.get_used_size() / cache_line_bytes) + 2, max_line_count));
 }
 
 // Sorts keys that are equal before `offset` when padded with zeros, eight bytes at a time.
 void sort_items(std::span<SortItem> items, size_t offset) {
   bool has_remaining_bytes = false;
   for (size_t index = 0; index < items.size(); ++index) {
-    prefetch_ahead(items, index, 1);
+    prefetch_key_ahead(items, index);
     const std::string_view key = items[index].entry->get_key();
     uint64_t word = 0;
     if (offset < key.size()) {
@@ -47,7 +56,9 @@ void sort_items(std::span<SortItem> items, size_t offset) {
       items.begin(), items.end(),
       [](const SortItem& left, const SortItem& right) { return left.key_word < right.key_word; });
   for (size_t start = 0, end = 0; start < items.size(); start = end) {
-    while (end < items.size() && items[end].key_word == items[start].key_word) ++end;
+    while (end < items.size() && items[end].key_word == items[start].key_word) {
+      prefetch_key_ahead(items, end++);
+    }
     if (end - start > 1) sort_items(items.subspan(start, end - start), offset + sizeof(uint64_t));
   }
 }
@@ -60,7 +71,8 @@ absl::Status DirtySet::write_to(BatchWriter& batch) const {
   for (const CacheEntry* entry : entries_) items.push_back({.entry = entry});
   sort_items(items, 0);
   for (size_t index = 0; index < items.size(); ++index) {
-    prefetch_ahead(items, index, 5);
+    prefetch_key_ahead(items, index);
+    prefetch_value_ahead(items, index);
     RETURN_IF_ERROR(batch.put(items[index].entry->get_key(), items[index].entry->get_value()));
   }
   return absl::OkStatus();

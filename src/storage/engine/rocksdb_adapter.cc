@@ -79,6 +79,8 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.bytes_per_sync = mebibyte;
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = 256 * kibibyte;
+  // For each input of a compaction. It replaces a system call for each block.
+  options.compaction_readahead_size = std::min(memory_bytes / 512, 64 * kibibyte);
 
   options.compression = rocksdb::kNoCompression;
   options.optimize_filters_for_hits = true;

@@ -8,7 +8,7 @@
 namespace hivegraph::storage {
 namespace {
 
-// Shares of the block cache. The second matters after a restart with less memory.
+// Shares of `memory_bytes`. The second matters after a restart with less memory.
 constexpr size_t max_pinned_percent_for_new_file = 60;
 constexpr size_t max_pinned_percent = 90;
 
@@ -32,16 +32,13 @@ std::unique_ptr<rocksdb::TableFactory> create_block_based_factory(
 }
 
 // Both factories read both formats.
-class PinningTableFactory final : public rocksdb::TableFactory {
+class PinningTableFactory final : public BoundedTableFactory {
  public:
-  // Values are cached above the engine, so index and filter blocks get most of the block cache.
-  // It has few shards, because each must hold whole index blocks.
-  explicit PinningTableFactory(size_t block_cache_bytes)
-      : block_cache_(rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/2,
-                                          /*strict_capacity_limit=*/false,
-                                          /*high_pri_pool_ratio=*/0.9)),
-        pinning_factory_(create_block_based_factory(block_cache_, /*is_partitioned=*/false)),
-        partitioning_factory_(create_block_based_factory(block_cache_, /*is_partitioned=*/true)) {}
+  explicit PinningTableFactory(size_t memory_bytes) : memory_bytes_(memory_bytes) {}
+
+  size_t get_used_bytes() const override {
+    return pinning_cache_->GetUsage() + evicting_cache_->GetUsage();
+  }
 
   const char* Name() const override { return kBlockBasedTableName(); }
   const Customizable* Inner() const override { return pinning_factory_.get(); }
@@ -56,6 +53,9 @@ class PinningTableFactory final : public rocksdb::TableFactory {
     // RocksDB tolerates some failed reads here, and would keep the incomplete reader.
     const ReadScope scope(ReadMode::Blocking);
     const bool is_pinned = is_pinned_share_below(max_pinned_percent);
+    evicting_cache_->SetCapacity(
+        memory_bytes_ -
+        std::min(pinning_cache_->GetUsage(), memory_bytes_ / 100 * max_pinned_percent));
     return (is_pinned ? pinning_factory_ : partitioning_factory_)
         ->NewTableReader(read_options, options, std::move(file), file_size, reader,
                          is_pinned || prefetches_metadata);
@@ -69,18 +69,26 @@ class PinningTableFactory final : public rocksdb::TableFactory {
 
  private:
   bool is_pinned_share_below(size_t percent) const {
-    return block_cache_->GetPinnedUsage() < block_cache_->GetCapacity() / 100 * percent;
+    return pinning_cache_->GetUsage() < memory_bytes_ / 100 * percent;
   }
 
-  std::shared_ptr<rocksdb::Cache> block_cache_;
-  std::unique_ptr<TableFactory> pinning_factory_;
-  std::unique_ptr<TableFactory> partitioning_factory_;
+  size_t memory_bytes_;
+  // Without capacity it holds only blocks that are in use. Values are cached above the engine, and
+  // the lookup that precedes every read of a data block is fastest in a nearly empty cache.
+  std::shared_ptr<rocksdb::Cache> pinning_cache_ = rocksdb::NewLRUCache(0, /*num_shard_bits=*/4);
+  std::shared_ptr<rocksdb::Cache> evicting_cache_ =
+      rocksdb::NewLRUCache(memory_bytes_, /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
+                           /*high_pri_pool_ratio=*/0.9);
+  std::unique_ptr<rocksdb::TableFactory> pinning_factory_ =
+      create_block_based_factory(pinning_cache_, /*is_partitioned=*/false);
+  std::unique_ptr<rocksdb::TableFactory> partitioning_factory_ =
+      create_block_based_factory(evicting_cache_, /*is_partitioned=*/true);
 };
 
 }  // namespace
 
-std::shared_ptr<rocksdb::TableFactory> create_table_factory(size_t block_cache_bytes) {
-  return std::make_shared<PinningTableFactory>(block_cache_bytes);
+std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes) {
+  return std::make_shared<PinningTableFactory>(memory_bytes);
 }
 
 }  // namespace hivegraph::storage
