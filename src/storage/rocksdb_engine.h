@@ -13,8 +13,9 @@ struct RocksDbOptions {
   std::string directory;
   // Bounds the cached data, index and filter blocks, the open tables and the I/O buffers.
   size_t memory_bytes = 64 * mebibyte;
-  // Obsolete data is reclaimed once writes have nearly stopped for this long.
-  Duration idle_interval = 15s;
+  // Obsolete data is reclaimed once writes have nearly stopped for this long. It exceeds the time
+  // between checkpoints, which would otherwise count as idle.
+  Duration idle_interval = 35s;
   // A RocksDB options string, with which tests and benchmarks vary the settings.
   std::string option_overrides;
 };

@@ -166,6 +166,16 @@ TEST_F(RocksDbEngineTest, ReclaimsFewLargeValuesAmongManySmallOnes) {
   }
 }
 
+TEST_F(RocksDbEngineTest, ReclaimsDeletedValuesWhileWritesContinue) {
+  ASSERT_TRUE(reopen_engine(100ms).ok());
+  write_rows(1000, 3000, 10'000);
+  write_rows(1000, 3000, 0);
+  const std::jthread writer([this](const std::stop_token& stop_token) {
+    while (!stop_token.stop_requested()) write_rows(0, 30, 10'000);
+  });
+  EXPECT_TRUE(wait_for_disk_size_below(10 * mebibyte));
+}
+
 TEST_F(RocksDbEngineTest, ReclaimsDeletedRangeBeforeAndAfterRestart) {
   for (const bool restarts : {true, false}) {
     write_rows(0, 4000, 1000);

@@ -15,6 +15,11 @@ EngineStatistics CompactionMonitor::get_statistics() const {
   return statistics_;
 }
 
+Duration CompactionMonitor::get_time_since_full_compaction() const {
+  const std::lock_guard lock(mutex_);
+  return std::chrono::steady_clock::now() - full_compaction_time_;
+}
+
 void CompactionMonitor::count_files(rocksdb::DB& database) {
   const std::lock_guard counting_lock(counting_mutex_);
   rocksdb::ColumnFamilyMetaData metadata;
@@ -56,6 +61,9 @@ void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
   count_files(*database);
   const std::lock_guard lock(mutex_);
   statistics_.compacted_bytes += job.stats.total_output_bytes;
+  if (job.output_level == database->NumberLevels() - 1) {
+    full_compaction_time_ = std::chrono::steady_clock::now();
+  }
 }
 
 void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,

@@ -15,6 +15,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
  public:
   // Leaves `memory_bytes` zero. Unlike RocksDB's getters, it never waits for the database's mutex.
   EngineStatistics get_statistics() const;
+  // The time since the oldest sorted run was rewritten, or since the database was opened.
+  Duration get_time_since_full_compaction() const;
   void count_files(rocksdb::DB& database);
 
   // Blocks while compaction is far behind, which bounds the number of files and the cost of a read.
@@ -32,6 +34,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;
   EngineStatistics statistics_;
+  std::chrono::steady_clock::time_point full_compaction_time_ = std::chrono::steady_clock::now();
   absl::Status background_error_;
 };
 

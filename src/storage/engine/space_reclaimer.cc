@@ -8,15 +8,18 @@
 namespace hivegraph::storage {
 namespace {
 
-// Both are relative to the size on disk.
+// These are relative to the size on disk.
 constexpr uint64_t max_idle_write_percent = 1;
-constexpr uint64_t max_garbage_percent = 12;
+constexpr uint64_t max_idle_garbage_percent = 12;
+constexpr uint64_t max_busy_garbage_percent = 45;
 // Writes and garbage below this size are negligible at any size on disk.
 constexpr uint64_t negligible_bytes = 256 * kibibyte;
 // Limits the cost under a steady, low write rate to 4% of a core.
 constexpr int wait_to_compaction_ratio = 25;
 // That limit is lifted after this many idle intervals without any write.
-constexpr int quiet_interval_count = 6;
+constexpr int quiet_interval_count = 2;
+// Under continuing writes, RocksDB has this many idle intervals to run a full compaction itself.
+constexpr int busy_interval_count = 4;
 
 bool is_significant(uint64_t size_bytes, uint64_t disk_size_bytes, uint64_t max_percent) {
   return size_bytes > std::max(negligible_bytes, disk_size_bytes / 100 * max_percent);
@@ -51,15 +54,18 @@ void SpaceReclaimer::run_until_stopped(Duration idle_interval) {
       may_have_garbage = true;
       last_write_time = now;
     }
-    if (!may_have_garbage ||
-        is_significant(written_bytes, statistics.disk_size_bytes, max_idle_write_percent) ||
+    const bool is_idle =
+        !is_significant(written_bytes, statistics.disk_size_bytes, max_idle_write_percent);
+    const bool is_overdue =
+        monitor_.get_time_since_full_compaction() > busy_interval_count * idle_interval;
+    if (!may_have_garbage || !(is_idle || is_overdue) ||
         now < std::min(earliest_start_time,
                        last_write_time + (quiet_interval_count * idle_interval))) {
       continue;
     }
-    const absl::StatusOr<bool> has_compacted = reclaim_space(statistics.disk_size_bytes);
+    const absl::StatusOr<bool> has_compacted = reclaim_space(statistics.disk_size_bytes, is_idle);
     // A snapshot can have kept obsolete data through the compaction.
-    may_have_garbage = has_compacted.value_or(false);
+    may_have_garbage = !is_idle || has_compacted.value_or(false);
     if (!has_compacted.ok() && !stop_request_.HasBeenNotified()) {
       log_warning("cannot reclaim disk space: {}", has_compacted.status().ToString());
     }
@@ -67,7 +73,9 @@ void SpaceReclaimer::run_until_stopped(Duration idle_interval) {
   }
 }
 
-absl::StatusOr<bool> SpaceReclaimer::reclaim_space(uint64_t disk_size_bytes) {
+absl::StatusOr<bool> SpaceReclaimer::reclaim_space(uint64_t disk_size_bytes, bool is_idle) {
+  const uint64_t max_garbage_percent =
+      is_idle ? max_idle_garbage_percent : max_busy_garbage_percent;
   ASSIGN_OR_RETURN(const uint64_t garbage_bytes, estimator_.compute_upper_bound(database_));
   if (!is_significant(garbage_bytes, disk_size_bytes, max_garbage_percent)) return false;
   rocksdb::CompactRangeOptions options;

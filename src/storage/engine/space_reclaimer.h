@@ -11,7 +11,8 @@
 namespace hivegraph::storage {
 
 // Runs a full compaction when writes have nearly stopped and much of the data may be obsolete.
-// RocksDB itself compacts only in response to further writes.
+// Under continuing writes it does so less eagerly. RocksDB itself compacts only in response to the
+// volume of further writes.
 class SpaceReclaimer {
  public:
   SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
@@ -22,7 +23,7 @@ class SpaceReclaimer {
  private:
   void run_until_stopped(Duration idle_interval);
   // Returns false if there is too little garbage for a compaction.
-  absl::StatusOr<bool> reclaim_space(uint64_t disk_size_bytes);
+  absl::StatusOr<bool> reclaim_space(uint64_t disk_size_bytes, bool is_idle);
 
   rocksdb::DB& database_;
   const CompactionMonitor& monitor_;
