@@ -24,8 +24,6 @@ class ObjectPool {
     free_objects_.push_back(new (object) T);
   }
 
-  size_t get_capacity() const { return objects_.size(); }
-
  private:
   std::deque<T> objects_;
   std::vector<T*> free_objects_;
