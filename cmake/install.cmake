@@ -7,6 +7,7 @@ write_basic_package_version_file(hivegraph-config-version.cmake COMPATIBILITY Sa
 install(FILES cmake/hivegraph-config.cmake ${CMAKE_BINARY_DIR}/hivegraph-config-version.cmake
   DESTINATION lib/cmake/hivegraph)
 install(FILES LICENSE DESTINATION share/doc/hivegraph RENAME copyright)
+install(FILES packaging/alerts.yml DESTINATION share/hivegraph)
 
 # Only the package installs these, because they have fixed system paths.
 install(FILES packaging/hivegraph.service DESTINATION /lib/systemd/system

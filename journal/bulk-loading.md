@@ -40,6 +40,13 @@ was not timed.
 A batch starts at 512 edges, doubles while replies take under 250 ms and halves above 1 s, so that a
 small or busy cluster stays far from the 5 s write deadline.
 
+## Restore order
+
+Reading a backup's files one after another sends all forward writes to one shard at a time. Restore
+therefore takes one block from each file in turn. With the machine's load average at 50 to 85 this
+showed no gain: 17.4 and 14.7 s before, 19.0 and 15.6 s after, while the same import took 10.1 to
+20.2 s. It is kept because one shard's rate would bound a restore on a cluster of any size.
+
 ## Format detection
 
 - A file whose weight column held `0.5` was read as having times, because an integer part of zero

@@ -119,7 +119,7 @@ absl::Status scan_lists(client::Client& client, const ScanRequest& request,
 absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
                             const BatchVisitor& visit_batch) {
   const size_t partition_count = partitions_per_worker * pool.size();
-  std::atomic<size_t> next_partition_index = 0;
+  std::atomic<size_t> started_count = 0;
   const BatchVisitor visit_unless_cancelled = [&](ScanBatch& batch) {
     return pool.is_cancelled() ? absl::CancelledError() : visit_batch(batch);
   };
@@ -132,7 +132,9 @@ absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
   };
   return pool.run_workers([&](client::Client& client, size_t worker_index) {
     ListScanner scanner(client, worker_index, request);
-    for (size_t index = 0; (index = next_partition_index++) < partition_count;) {
+    for (size_t order = 0; (order = started_count++) < partition_count;) {
+      // Concurrent scans span the whole key space, and so all shards.
+      const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
       uint64_t cursor = 0;
       do {
         cursor = add_vertex_page(

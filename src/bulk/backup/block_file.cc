@@ -1,6 +1,7 @@
 #include "bulk/backup/block_file.h"
 
 #include <array>
+#include <deque>
 
 #include "base/types.h"
 
@@ -9,6 +10,25 @@ namespace {
 
 // A block holds the replies of one round trip, which are far smaller.
 constexpr size_t max_block_size_bytes = 2048 * mebibyte;
+
+absl::Status create_malformed_error(const InputFile& file) {
+  return absl::DataLossError(fmt::format("{} has a malformed block", file.get_name()));
+}
+
+// Returns false at the end of the file.
+absl::StatusOr<bool> read_block(InputFile& file, ByteBuffer& block) {
+  std::array<char, sizeof(uint32_t)> header{};
+  ASSIGN_OR_RETURN(const size_t header_size, file.read(header));
+  if (header_size == 0) return false;
+  const auto block_size = load_value<uint32_t>(header.data());
+  if (header_size < header.size() || block_size > max_block_size_bytes) {
+    return create_malformed_error(file);
+  }
+  block.resize(block_size);
+  ASSIGN_OR_RETURN(const size_t read_size, file.read({block.data(), block.size()}));
+  if (read_size < block_size) return create_malformed_error(file);
+  return true;
+}
 
 }  // namespace
 
@@ -31,25 +51,21 @@ absl::StatusOr<BackupFile> BlockFileWriter::finish() {
   return describe_backup_file(path_, record_count_);
 }
 
-absl::Status read_block_file(const std::filesystem::path& path,
-                             const std::function<absl::Status(ByteReader&)>& visit_block) {
-  ASSIGN_OR_RETURN(InputFile file, InputFile::open(path));
-  const auto malformed_error =
-      absl::DataLossError(fmt::format("{} has a malformed block", path.string()));
-  ByteBuffer block;
-  while (true) {
-    std::array<char, sizeof(uint32_t)> header{};
-    ASSIGN_OR_RETURN(const size_t header_size, file.read(header));
-    if (header_size == 0) return absl::OkStatus();
-    const auto block_size = load_value<uint32_t>(header.data());
-    if (header_size < header.size() || block_size > max_block_size_bytes) return malformed_error;
-    block.resize(block_size);
-    ASSIGN_OR_RETURN(const size_t read_size, file.read({block.data(), block.size()}));
-    if (read_size < block_size) return malformed_error;
+absl::Status read_block_files(const std::filesystem::path& directory,
+                              std::span<const BackupFile> files, const BlockVisitor& visit_block) {
+  std::deque<InputFile> inputs;
+  for (const BackupFile& file : files) {
+    ASSIGN_OR_RETURN(inputs.emplace_back(), InputFile::open(directory / file.name));
+  }
+  for (ByteBuffer block; !inputs.empty(); inputs.pop_front()) {
+    ASSIGN_OR_RETURN(const bool has_block, read_block(inputs.front(), block));
+    if (!has_block) continue;
     ByteReader reader(block.view());
     RETURN_IF_ERROR(visit_block(reader));
-    if (!reader.ok()) return malformed_error;
+    if (!reader.ok()) return create_malformed_error(inputs.front());
+    inputs.push_back(std::move(inputs.front()));
   }
+  return absl::OkStatus();
 }
 
 }  // namespace hivegraph::bulk

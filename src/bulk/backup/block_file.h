@@ -27,8 +27,10 @@ class BlockFileWriter {
   uint64_t record_count_ = 0;
 };
 
-// Calls `visit_block` with each block of `path`, until it returns an error.
-absl::Status read_block_file(const std::filesystem::path& path,
-                             const std::function<absl::Status(ByteReader&)>& visit_block);
+using BlockVisitor = std::function<absl::Status(ByteReader& records)>;
+
+// Calls `visit_block` with one block of each file in turn, until all end or it returns an error.
+absl::Status read_block_files(const std::filesystem::path& directory,
+                              std::span<const BackupFile> files, const BlockVisitor& visit_block);
 
 }  // namespace hivegraph::bulk

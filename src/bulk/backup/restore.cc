@@ -30,15 +30,14 @@ absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
     }
     return absl::OkStatus();
   };
-  for (const BackupFile& file : edge_type.files) {
-    RETURN_IF_ERROR(read_block_file(directory / file.name, load_block));
-  }
+  // A file holds long runs of one key range, so reading one at a time would load only one shard.
+  RETURN_IF_ERROR(read_block_files(directory, edge_type.files, load_block));
   return loader.finish().status();
 }
 
-absl::Status restore_keys(client::Client& client, const fs::path& path,
+absl::Status restore_keys(client::Client& client, const fs::path& directory, const BackupFile& file,
                           ProgressReporter& progress) {
-  return read_block_file(path, [&](ByteReader& reader) {
+  return read_block_files(directory, {&file, 1}, [&](ByteReader& reader) {
     std::vector<client::Command> commands;
     while (!reader.empty()) {
       commands.push_back(
@@ -70,8 +69,7 @@ absl::Status restore_backup(ClientPool& pool, const fs::path& directory, const M
   for (const EdgeTypeBackup& edge_type : manifest.edge_types) {
     RETURN_IF_ERROR(restore_edges(pool, directory, edge_type, progress));
   }
-  return restore_keys(pool.get_control_client(), directory / manifest.key_value_file.name,
-                      progress);
+  return restore_keys(pool.get_control_client(), directory, manifest.key_value_file, progress);
 }
 
 }  // namespace hivegraph::bulk
