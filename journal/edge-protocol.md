@@ -62,7 +62,8 @@ intent for a whole bulk command is the next thing to try.
   It was replaced by one that restarts the replica in the middle of a command.
 - Misrouted and timed-out bulk commits were resent one edge at a time. They are now regrouped.
 - Outcomes grew with the write rate: 38 MB on a node of 128 MiB during an import.
-  `write_state_bytes` now delays bulk writes and then refuses others.
+  `write_state_bytes` now delays bulk writes and then refuses others. Its first version counted a
+  shared generation once for each split, and refused writes to a hub that had just split 30 times.
 - Every retry of a bulk write took the 5 s lifetime instead of 1.5 s, which tripled that memory just
   when it was short. Only a retry after an expiry does now.
 - A bulk add that failed after some edges reported `UNAVAILABLE`, which promises that nothing was

@@ -74,7 +74,6 @@ OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
 }
 
 void OutcomeTable::remove_oldest_generation() {
-  *total_size_bytes_ -= generations_.begin()->second.slots.size_bytes();
   generations_.erase(generations_.begin());
   recent_generation_ = nullptr;
   next_expiry_ = generations_.empty() ? std::nullopt : std::optional(generations_.begin()->first);
@@ -86,8 +85,11 @@ void OutcomeTable::allocate_slots(Generation& generation, size_t slot_count) {
   for (const Slot& slot : generation.slots) {
     if (slot.outcome != 0) find_slot(slots, slot) = slot;
   }
-  *total_size_bytes_ += slots.size_bytes() - generation.slots.size_bytes();
-  generation = {slots, generation.outcome_count, /*is_shared=*/false, std::move(owner)};
+  *total_size_bytes_ += slots.size_bytes();
+  std::shared_ptr<void> charge(
+      nullptr, [total = total_size_bytes_, slots](void*) { *total -= slots.size_bytes(); });
+  generation = {slots, generation.outcome_count, /*is_shared=*/false, std::move(owner),
+                std::move(charge)};
 }
 
 // Makes the slots writable, with a load factor of at most 3/4 after `added_count` insertions.
@@ -134,7 +136,6 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
     if (generation == nullptr) {
       source.is_shared = true;
       create_generation(end) = source;
-      *total_size_bytes_ += source.slots.size_bytes();
       continue;
     }
     reserve_slots(*generation, source.outcome_count);

@@ -33,7 +33,6 @@ class OutcomeTable {
   explicit OutcomeTable(std::shared_ptr<size_t> total_size_bytes)
       : total_size_bytes_(std::move(total_size_bytes)) {}
   OutcomeTable(const OutcomeTable&) = delete;
-  ~OutcomeTable() { remove_expired(ClusterTime::max()); }
 
   void prefetch_outcome(const OutcomeKey& key) const;
   std::optional<Outcome> find_outcome(const OutcomeKey& key) const;
@@ -65,6 +64,8 @@ class OutcomeTable {
     size_t outcome_count = 0;
     bool is_shared = false;  // `slots` must be copied before a write.
     std::shared_ptr<std::vector<Slot>> owner;
+    // Counts `slots` once, however many tables share them. Unlike `owner`, it stays on the reactor.
+    std::shared_ptr<void> memory_charge;
   };
 
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
