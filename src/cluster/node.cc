@@ -155,6 +155,8 @@ class ClusterNode final : public Node {
     }
     components_->gossip.start([this](const NodeRecord& peer) { invite_replacement(peer); });
     co_await wait_for_confirmations();
+    // Without a record a restart cannot count its downtime, and expired writes could still commit.
+    co_await components_->recorder.save_if_changed();
     co_await start_stores();
     advance_phase(NodePhase::Running);
     spawn_task(components_->recorder.save_periodically());

@@ -30,7 +30,8 @@ Task<> ProgressRecorder::save_if_changed() {
                               .peers = context_.transport.get_peer_records(),
                               .cluster_time = context_.endpoint.get_cluster_time(),
                               .wall_time = context_.reactor.get_wall_time()};
-  if (record.log_position == saved_record_.log_position && record.peers == saved_record_.peers) {
+  if (saved_record_.wall_time != WallTime{} && record.log_position == saved_record_.log_position &&
+      record.peers == saved_record_.peers) {
     co_return;
   }
   const absl::Status status = co_await context_.save_record(progress_file_name, record);
