@@ -9,9 +9,10 @@ const NodeRecord* ClusterView::find_node(NodeId id) const {
   return node != nodes.end() && node->id == id ? &*node : nullptr;
 }
 
-absl::StatusOr<NodeId> ClusterView::resolve_node(std::string_view address_or_id) const {
+absl::StatusOr<NodeId> ClusterView::resolve_node(std::string_view address_or_id,
+                                                 bool is_removed) const {
   for (const NodeRecord& node : nodes) {
-    if (node.state == NodeState::Removed) continue;
+    if ((node.state == NodeState::Removed) != is_removed) continue;
     if (node.client_address == address_or_id || node.peer_address == address_or_id ||
         std::to_string(format_as(node.id)) == address_or_id) {
       return node.id;

@@ -31,8 +31,10 @@ struct ClusterView {
   // Returns null if `id` is unknown.
   const NodeRecord* find_node(NodeId id) const;
 
-  // Finds a node that is not removed by its client address, peer address or decimal ID.
-  absl::StatusOr<NodeId> resolve_node(std::string_view address_or_id) const;
+  // Finds a node by its client address, peer address or decimal ID, among the removed nodes if
+  // `is_removed` and otherwise among the others.
+  absl::StatusOr<NodeId> resolve_node(std::string_view address_or_id,
+                                      bool is_removed = false) const;
 };
 
 }  // namespace hivegraph::cluster

@@ -35,13 +35,10 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
   for (const TrackedEdge* edge : edges) {
     batch.push_back({edge->id.source, edge->id.target, model.draw_time()});
   }
-  auto outcome = co_await cluster.send_data_request<uint64_t>(
+  const auto outcome = co_await cluster.send_data_request<uint64_t>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.add_edges({}, batch, deadline, std::move(on_done));
       });
-  if (!outcome.result.ok() && outcome.start_time != Duration::zero()) {
-    outcome.result = absl::UnknownError("a failed bulk write can have added any subset");
-  }
   for (size_t index = 0; index < edges.size(); ++index) {
     History& history = edges[index]->history;
     if (outcome.result.value_or(1) != 0) {
