@@ -75,8 +75,11 @@ absl::Status DataDirectory::replace_marker() {
 absl::Status DataDirectory::invalidate_on_data_loss(absl::Status status) const {
   if (!absl::IsDataLoss(status)) return status;
   const std::string reason(status.message());
-  if (!file_system_.write_file(get_path(invalidation_file_name), reason).ok()) return status;
-  return absl::AbortedError(reason);
+  const absl::Status write_status =
+      file_system_.write_file(get_path(invalidation_file_name), reason);
+  if (write_status.ok()) return absl::AbortedError(reason);
+  return {write_status.code(), fmt::format("{}, and the store cannot be replaced: {}", reason,
+                                           std::string(write_status.message()))};
 }
 
 absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() const {

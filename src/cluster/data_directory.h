@@ -23,7 +23,7 @@ class DataDirectory {
   // Makes the identity durable and binds it to the present files, which then are not a copy.
   absl::Status replace_marker();
   // If `status` is DataLoss, makes the next open_store() return it and returns Aborted, which asks
-  // for a restart. Otherwise returns `status`.
+  // for a restart, or else the error of that write. Otherwise returns `status`.
   absl::Status invalidate_on_data_loss(absl::Status status) const;
   absl::Status retire_store();
   absl::Status remove_retired_stores() const;
