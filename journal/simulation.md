@@ -1,0 +1,62 @@
+# Whole-cluster simulation
+
+## Problem
+
+Tests on real processes reach a few fault schedules a minute and cannot replay them. The defects that
+matter need two or three faults within milliseconds of a split, a restart or an edge write.
+`docs/simulation.md` describes the result.
+
+## Decisions
+
+**One checker for the read promises.** Every edge is a register. A page is a read of every edge of
+its list: present with this time, or not within the interval that the page covers. Agreement of the
+two directions, exact replies, settlement and exactly-once scans then all reduce to linearizability.
+
+**The search.** Keeping every reachable state exceeded 4 s on 8 of 30 seeds, because each
+unacknowledged write doubles the states. A depth-first search for one order did so on 3 of 100. With
+at most five writes in flight for each edge as well, none of several thousand seeds hit the search
+limit, which fails a seed. Fixed sets of 256 and then 1,024 concurrent operations both overflowed.
+
+**Open-loop load.** A fixed set of clients would all be waiting on a paused node within milliseconds.
+
+**A process for each seed,** so that an abort or an endless loop is reported with its seed.
+
+## Sensitivity
+
+Each defect was inserted alone, and 30 seeds were run.
+
+| Inserted defect | Failing seeds |
+|---|--:|
+| A retried write ignores its recorded outcome | 27 |
+| Reads do not confirm leadership | 8 |
+| Prepares and commits ignore fences | 1 |
+| Followers acknowledge before their sync | 0 |
+| The same, after adding a fault that stalls all disks and then cuts the power | 4 |
+
+## Defects found
+
+| Layer | Defect | Fix |
+|---|---|---|
+| graph | A partly applied bulk write returned `UNAVAILABLE`, which promises no effect. | It is `INDETERMINATE`. |
+| kv | On a copied store, a pre-vote that preceded a split created the new replica in quarantine. With another voter lost, the shard never served again. | The split decides from its parent's state. |
+| cluster | A replaced node's registration was announced once. After a partition the other nodes never learned it, and repaired nothing (2 of about 4,000 seeds). | Gossip no longer depends on that announcement. |
+| cluster | Cluster time was first saved after 1 s. Nodes that kept crashing before that counted no downtime, and a write committed 11 s after it began (1 of 4,000). | It is saved before the node serves. |
+| cluster | After a lost reply, repeating a finished decommission always failed (2 of 1,500). | It succeeds. |
+| cluster | A corrupt store on a full disk reported only the corruption, not why it could not rejoin. | The error names both. |
+
+A fix usually shifts the random draws, so the failing seed no longer replays its schedule. The second,
+third and fourth were diagnosed from traces and code, and have not recurred.
+
+## Corrections to the simulator
+
+- It expected a cursor to follow the page's last link. A cursor may skip to a sub-partition's bound,
+  so the checked interval now extends to the cursor.
+- It restored the budget of disk losses once the cluster was healthy. A copied store, though,
+  quarantines every replica that it later receives by snapshot. One seed lost two further disks of
+  five just after a split that the copy had missed, and that shard stayed unavailable. The copy now
+  counts as a failed disk. This limit of the system remains: the node cannot tell a new shard from
+  one that it has forgotten.
+
+## Not covered
+
+Block-level rollback of a disk, `shard recover`, the RESP server, RocksDB and races between threads.
