@@ -75,15 +75,14 @@ def run_pinned(cpus: Sequence[int], *arguments: object) -> str:
     return result.stdout
 
 
-@contextmanager
-def start_hivegraph(
+def start_nodes(
     binary: Path,
     layout: Layout,
     directory: Path,
     base_port: int,
     cluster_arguments: Sequence[object] = (),
-    keeps_running: bool = False,
-) -> Iterator[Deployment]:
+) -> None:
+    """Starts the nodes that are not running, and waits until they serve."""
     arguments = [
         f"--dir={directory}",
         f"--nodes={layout.node_count}",
@@ -93,8 +92,20 @@ def start_hivegraph(
     ]
     if layout.server_cpus != layout.driver_cpus:
         arguments.append("--pin-cpus")
+    run_pinned(layout.server_cpus, binary, "cluster", "up", *arguments)
+
+
+@contextmanager
+def start_hivegraph(
+    binary: Path,
+    layout: Layout,
+    directory: Path,
+    base_port: int,
+    cluster_arguments: Sequence[object] = (),
+    keeps_running: bool = False,
+) -> Iterator[Deployment]:
     try:
-        run_pinned(layout.server_cpus, binary, "cluster", "up", *arguments)
+        start_nodes(binary, layout, directory, base_port, cluster_arguments)
         yield Deployment([binary], range(base_port, base_port + layout.node_count), directory)
     finally:
         if not keeps_running:
