@@ -47,6 +47,8 @@ Each defect was inserted alone, and 30 seeds were run.
 A fix usually shifts the random draws, so the failing seed no longer replays its schedule. The second,
 third and fourth were diagnosed from traces and code, and have not recurred.
 
+On commit 6f21369, which has all these fixes, seeds 1 to 3,484 passed.
+
 ## Corrections to the simulator
 
 - It expected a cursor to follow the page's last link. A cursor may skip to a sub-partition's bound,
