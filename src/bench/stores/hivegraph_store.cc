@@ -69,12 +69,19 @@ class HivegraphSession final : public StoreSession {
  private:
   using Arguments = absl::InlinedVector<std::string_view, 10>;
 
+  // Avoids the connections to a paused node while others answer, as a load balancer does.
   RespConnection* select_connection() {
+    RespConnection* const connection = select_next_connection(/*accepts_silent=*/false);
+    return connection != nullptr ? connection : select_next_connection(/*accepts_silent=*/true);
+  }
+
+  RespConnection* select_next_connection(bool accepts_silent) {
     for (size_t attempt = 0; attempt < connections_.size(); ++attempt) {
       RespConnection& connection = *connections_[next_index_];
       if (++next_index_ == connections_.size()) next_index_ = 0;
       ++unflushed_count_;
-      if (connection.is_open() && connection.get_pending_count() < context_.max_pipeline_depth) {
+      if (connection.is_open() && (accepts_silent || !connection.is_silent()) &&
+          connection.get_pending_count() < context_.max_pipeline_depth) {
         return &connection;
       }
     }

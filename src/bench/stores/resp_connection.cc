@@ -8,6 +8,7 @@ namespace hivegraph::bench {
 namespace {
 
 constexpr Duration reconnect_interval = 100ms;
+constexpr Duration silence_timeout = 500ms;
 constexpr size_t initial_input_capacity = 4 * kibibyte;
 constexpr size_t preferred_input_capacity = 128 * kibibyte;
 constexpr size_t max_header_size = 24;
@@ -56,6 +57,7 @@ void RespConnection::flush_commands() {
 void RespConnection::handle_timer() {
   timer_->schedule_after(reconnect_interval);
   if (pending_.empty()) progress_time_ = reactor_.get_time();
+  is_silent_ = reactor_.get_time() - progress_time_ > silence_timeout;
   const Duration timeout = is_open_ ? options_.reply_timeout : options_.connect_timeout;
   if (reactor_.get_time() - progress_time_ > timeout) close_stream();
   if (!stream_ && !is_connecting_) start_connect();
@@ -91,6 +93,7 @@ void RespConnection::start_read() {
 
 void RespConnection::handle_input(size_t size_bytes) {
   progress_time_ = reactor_.get_time();
+  is_silent_ = false;
   std::string_view input(input_.data(), input_size_ + size_bytes);
   const bool was_full = input.size() == input_.size();
   client::ParseResult result{};

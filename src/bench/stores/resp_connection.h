@@ -39,6 +39,8 @@ class RespConnection {
 
   bool has_finished_first_attempt() const { return has_finished_first_attempt_; }
   bool is_open() const { return is_open_; }
+  // Whether commands have been pending for a while without any reply.
+  bool is_silent() const { return is_silent_; }
   size_t get_pending_count() const { return pending_.size(); }
 
   // Requires is_open(). `operation` is passed to the handler and may be null.
@@ -71,6 +73,7 @@ class RespConnection {
   MonotonicTime progress_time_;
   bool is_connecting_ = false;
   bool is_open_ = false;
+  bool is_silent_ = false;
   bool has_finished_first_attempt_ = false;
 };
 
