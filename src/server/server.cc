@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "runtime/task.h"
 #include "server/allocator.h"
 #include "server/commands/commands.h"
 #include "server/frontend/frontend.h"
@@ -14,13 +15,16 @@
 namespace hivegraph::server {
 namespace {
 
-// Assembles all layers for one run of a runtime.
+constexpr Duration drain_timeout = 5s;  // Every request completes within this time.
+constexpr Duration drain_poll_interval = 2ms;
+
 graph::GraphOptions make_graph_options(const ServerOptions& options) {
   graph::GraphOptions graph = options.graph;
   graph.write_state_bytes = options.memory_mib * mebibyte / 12;
   return graph;
 }
 
+// Assembles all layers for one run of a runtime.
 class Server {
  public:
   Server(SystemRuntime& runtime, const ServerOptions& options)
@@ -43,14 +47,27 @@ class Server {
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
     RETURN_IF_ERROR(start_listeners());
-    runtime_.set_termination_handler([this] {
-      log_info("shutting down");
-      node_->shut_down();
-    });
+    runtime_.set_termination_handler([this] { spawn_task(shut_down()); });
     log_info("hivegraph {} started: node={} listen={} peer={} threads={} memory_mib={}",
              HIVEGRAPH_VERSION, format_as(node_->get_id()), options_.listen_address,
              options_.node.peer_address, options_.reactor_count, options_.memory_mib);
     return absl::OkStatus();
+  }
+
+  // Clients go first, because their requests need a majority when all nodes stop together.
+  Task<> shut_down() {
+    log_info("shutting down");
+    listener_.reset();
+    for (Frontend& frontend : frontends_) {
+      frontend.get_reactor().post([&frontend] { frontend.drain_connections(); });
+    }
+    Reactor& reactor = runtime_.get_reactor(0);
+    const MonotonicTime deadline = reactor.get_time() + drain_timeout;
+    while (reactor.get_time() < deadline &&
+           std::ranges::any_of(frontends_, &Frontend::get_assigned_connection_count)) {
+      co_await sleep_for(reactor, drain_poll_interval);
+    }
+    node_->shut_down();
   }
 
   cluster::NodeOptions make_node_options() {

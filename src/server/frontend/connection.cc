@@ -120,6 +120,7 @@ bool Connection::update_input_delay() {
 void Connection::resume_input() {
   if (state_ != State::Resuming) return;
   state_ = State::Reading;
+  shedder_.record_resumption(frontend_.reactor_.get_time());
   process_input();
 }
 
@@ -206,6 +207,8 @@ void Connection::execute_request(Request& request, std::string_view name) {
         ErrorKind::Invalid,
         fmt::format("wrong number of arguments for '{}': expected {} to {}, got {}", command->name,
                     command->min_argument_count, command->max_argument_count, argument_count));
+  } else if (frontend_.is_draining_ && is_ordered(command)) {
+    request.fail(ErrorKind::Unavailable, "the node is shutting down");
   } else {
     request.run_handler();
   }
@@ -288,7 +291,7 @@ bool Connection::flush_replies() {
     linger_timer_ = frontend_.reactor_.create_timer([this] { set_state(State::Closed); });
     linger_timer_->schedule_after(linger_duration);
   }
-  return state_ != State::Finishing;
+  return state_ != State::Finishing && !frontend_.is_draining_;
 }
 
 void Connection::collect_replies() {
@@ -339,7 +342,8 @@ void Connection::handle_write(const absl::Status& status) {
   adjust_memory(active_output_.size(), 0);
   frontend_.buffer_pool_.release_buffer(active_output_);
   if (!status.ok()) return set_state(State::Closed);
-  if (state_ != State::Reading || !queued_output_.empty()) schedule_flush();
+  if (state_ != State::Reading || !queued_output_.empty() || frontend_.is_draining_)
+    schedule_flush();
 }
 
 void Connection::check_progress() {

@@ -26,6 +26,7 @@ class Connection {
   void reserve_window(Request& request, size_t size_bytes);
   void finish_request(Request& request);
 
+  void schedule_flush();
   // Sends the replies that are ready. Returns false if the connection must now be destroyed.
   bool flush_replies();
   // Continues with the input that had to wait.
@@ -61,7 +62,6 @@ class Connection {
   void prefetch_replies(size_t request_index) const;
   void append_output(std::string_view bytes);
   void handle_write(const absl::Status& status);
-  void schedule_flush();
 
   void release_blocked_reservations(MonotonicTime now);
   void reject_input(ErrorKind kind, std::string_view message);

@@ -39,7 +39,7 @@ void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& targe
 }
 
 void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time) {
-  if (reactor_.get_time() - earliest_input_time >= stale_input_age) {
+  if (is_draining_ || reactor_.get_time() - earliest_input_time >= stale_input_age) {
     ++statistics_.dropped_connection_count;
     --assigned_connection_count_;
     return;
@@ -48,6 +48,11 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earl
   ++statistics_.connection_count;
   connections_[session.id] =
       std::make_unique<Connection>(*this, std::move(stream), session, earliest_input_time);
+}
+
+void Frontend::drain_connections() {
+  is_draining_ = true;
+  for (const auto& [id, connection] : connections_) connection->schedule_flush();
 }
 
 std::unique_ptr<Request> Frontend::allocate_request() {

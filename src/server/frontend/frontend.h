@@ -45,6 +45,9 @@ class Frontend {
   // Hands a stream that this reactor has just accepted to `target`, which may be this frontend.
   void assign_connection(std::unique_ptr<Stream> stream, Frontend& target);
 
+  // Refuses new data commands, and closes each connection once its replies have been sent.
+  void drain_connections();
+
  private:
   friend class Connection;
   friend class Request;
@@ -101,6 +104,7 @@ class Frontend {
   std::atomic<size_t> assigned_connection_count_ = 0;
   size_t executing_request_count_ = 0;
   size_t recent_log_count_ = 0;
+  bool is_draining_ = false;
   std::unique_ptr<Timer> check_timer_;
 };
 

@@ -1,5 +1,6 @@
 #include "server/frontend/load_shedder.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace hivegraph::server {
@@ -9,15 +10,28 @@ namespace {
 constexpr Duration max_progress_interval = 200ms;
 // Refusals empty the socket while the overload lasts, so only their absence shows its end.
 constexpr Duration recovery_duration = 250ms;
+// A cluster at up to 75% of its throughput drains an outage's backlog in this multiple of the
+// outage.
+constexpr int catch_up_factor = 3;
+constexpr Duration max_catch_up_duration = 5s;
 
 }  // namespace
 
 bool LoadShedder::record_full_window(MonotonicTime now) {
   const Duration interval = now - std::exchange(full_window_time_, now);
-  if (interval <= max_progress_interval) backlog_duration_ += interval;
+  if (interval <= max_progress_interval && now >= catch_up_deadline_) backlog_duration_ += interval;
   if (consecutive_write_count_ >= bulk_write_count) backlog_duration_ = {};
   set_backlogged(backlog_duration_ >= min_backlog_duration);
-  return is_backlogged_ && backlogged_connection_count_ >= min_backlogged_connection_count;
+  is_waiting_for_window_ =
+      !is_backlogged_ || backlogged_connection_count_ < min_backlogged_connection_count;
+  return !is_waiting_for_window_;
+}
+
+void LoadShedder::record_resumption(MonotonicTime now) {
+  const Duration wait = now - full_window_time_;
+  if (!std::exchange(is_waiting_for_window_, false) || wait <= max_progress_interval) return;
+  catch_up_deadline_ = std::min(std::max(catch_up_deadline_, now) + catch_up_factor * wait,
+                                now + max_catch_up_duration);
 }
 
 void LoadShedder::record_no_backlog(MonotonicTime now) {

@@ -1,0 +1,42 @@
+#include "server/frontend/load_shedder.h"
+
+#include <gtest/gtest.h>
+
+namespace hivegraph::server {
+namespace {
+
+class LoadShedderTest : public testing::Test {
+ protected:
+  void wait_for_window(Duration duration) {
+    ASSERT_FALSE(shedder.record_full_window(now));
+    shedder.record_resumption(now += duration);
+  }
+
+  Duration measure_time_until_refusal() {
+    const MonotonicTime start_time = now;
+    while (!shedder.record_full_window(now)) shedder.record_resumption(now += 10ms);
+    return now - start_time;
+  }
+
+  std::atomic<size_t> backlogged_count = LoadShedder::min_backlogged_connection_count;
+  LoadShedder shedder{backlogged_count};
+  MonotonicTime now{100s};
+};
+
+TEST_F(LoadShedderTest, RefusesAPersistentBacklog) {
+  EXPECT_EQ(measure_time_until_refusal(), LoadShedder::min_backlog_duration);
+}
+
+TEST_F(LoadShedderTest, LetsTheBacklogOfAnOutageDrain) {
+  wait_for_window(700ms);
+  wait_for_window(300ms);
+  EXPECT_GT(measure_time_until_refusal(), 3s);
+}
+
+TEST_F(LoadShedderTest, BoundsTheCatchUpAfterALongOutage) {
+  wait_for_window(60s);
+  EXPECT_LE(measure_time_until_refusal(), 6s);
+}
+
+}  // namespace
+}  // namespace hivegraph::server
