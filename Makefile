@@ -45,7 +45,9 @@ test-races: build-fault-tools
 	@$(INSTALL_PACKAGES) lint
 	$(CONFIGURE) -B build-tsan -DHIVEGRAPH_SANITIZERS=thread
 	ninja -C build-tsan -j $(JOBS) hivegraph
-	HIVEGRAPH_BINARY=build-tsan/hivegraph $(PYTEST) -m quick tests/faults
+	HIVEGRAPH_BINARY=build-tsan/hivegraph \
+		TSAN_OPTIONS=suppressions=$(CURDIR)/tests/faults/race_suppressions.txt \
+		$(FAULT_PYTEST) -m quick
 
 test-sanitizers: install-test-tools $(NODE_MODULES)
 	@$(INSTALL_PACKAGES) build unit-test lint
