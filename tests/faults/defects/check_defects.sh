@@ -15,6 +15,11 @@ mkdir -p "$scratch"
 git archive HEAD CMakeLists.txt LICENSE cmake packaging src tests | tar --extract --touch -C "$scratch"
 cmake -G Ninja --log-level=WARNING -S "$scratch" -B "$scratch/build" >/dev/null
 
+# With fuzz, a reversed patch can restore a line at another position and leave the defect in.
+apply_patch() {
+  patch --quiet --fuzz 0 --directory "$scratch" --strip 1 "$@"
+}
+
 build_scratch_copy() {
   ninja --quiet -C "$scratch/build" -j "$jobs" hivegraph hivegraph_simulate
 }
@@ -36,9 +41,9 @@ fi
 
 for patch in "${patches[@]}"; do
   defect=$(basename "$patch" .patch)
-  patch --quiet --directory "$scratch" --strip 1 --input "$patch"
+  apply_patch --forward --input "$patch"
   build_scratch_copy
-  patch --quiet --directory "$scratch" --strip 1 --input "$patch" --reverse
+  apply_patch --reverse --input "$patch"
   failed_checks=$(run_checks "$defect")
   echo "$defect is caught by:${failed_checks:- no check}"
   [[ -n $failed_checks ]] || exit_status=1
