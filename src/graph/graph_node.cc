@@ -36,8 +36,7 @@ GraphService& GraphNode::create_service(Reactor& reactor, kv::Router& router,
   ReactorState& state = reactors_.at(reactor.get_index());
   state.context =
       std::make_unique<ReactorContext>(options_, reactors_.size(), reactor, router, endpoint);
-  state.leader_context =
-      std::make_unique<LeaderContext>(*state.context, state.memory->outcome_bytes);
+  state.leader_context = std::make_unique<LeaderContext>(*state.context, *state.memory);
   state.service = create_reactor_service(*state.context);
   return *state.service;
 }

@@ -18,7 +18,7 @@ struct GraphOptions {
   // Replaces `max_write_lifetime` for a bulk write, until an attempt expires, to save that memory.
   Duration bulk_write_lifetime = 1500ms;
   // A node whose replicas hold this many bytes of outcomes and fences refuses new writes. It delays
-  // bulk writes from three quarters of it.
+  // bulk writes from three quarters of it, and while intents take a quarter of it.
   size_t write_state_bytes = 256 * mebibyte;
 
   // A sub-partition is cut when it exceeds this many links.

@@ -24,6 +24,8 @@ class ObjectPool {
     free_objects_.push_back(new (object) T);
   }
 
+  size_t get_acquired_count() const { return objects_.size() - free_objects_.size(); }
+
  private:
   std::deque<T> objects_;
   std::vector<T*> free_objects_;

@@ -7,8 +7,8 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr size_t program_bytes = 38 * mebibyte;
-constexpr size_t reactor_overhead_bytes = 3 * mebibyte;
+constexpr size_t program_bytes = 39 * mebibyte;
+constexpr size_t reactor_overhead_bytes = 4 * mebibyte;
 constexpr size_t max_client_bytes_per_reactor = 64 * mebibyte;
 constexpr size_t idle_connection_bytes = 1536;
 constexpr size_t idle_tls_connection_bytes = 64 * kibibyte;

@@ -5,7 +5,7 @@
 namespace hivegraph::server {
 
 inline constexpr size_t min_memory_mib = 128;
-inline constexpr size_t min_memory_mib_per_reactor = 16;
+inline constexpr size_t min_memory_mib_per_reactor = 32;
 
 // The division of --memory-mib. Sizes are those of the whole node. What they leave is for the
 // program, thread stacks, the state of recent writes, idle connections and the allocator's

@@ -4,9 +4,10 @@ import re
 from pathlib import Path
 
 import pytest
+from harness import run_hivegraph
 
 MEMORY_MIB = 128
-GRAPH = "--scale=0.03"
+GRAPH = "--scale=0.01"
 
 
 def read_peak_resident_mib(node):
@@ -15,9 +16,12 @@ def read_peak_resident_mib(node):
 
 
 @pytest.mark.release_only
-def test_resident_memory_stays_within_limit_during_load_and_standard_workload(start_cluster):
+def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
     cluster = start_cluster(memory_mib=MEMORY_MIB)
-    cluster.run("generate", "--load", GRAPH, timeout_seconds=300)
+    edge_path = tmp_path / "edges.csv"
+    run_hivegraph("generate", edge_path, "--scale=0.02", "--seed=2")
+    cluster.run("import", edge_path, "--type=follow")
+    cluster.run("generate", "--load", GRAPH)
     report = cluster.run_json("bench", GRAPH, "--rate=10000", "--duration=3", "--threads=2")
     assert report["wrong_count"] == 0
     for node in cluster.nodes:

@@ -66,11 +66,15 @@ void Coordinator::receive_write(const kv::Request& request) {
 }
 
 bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
-  const size_t used_bytes = context_.outcome_bytes * context_.common.reactor_count;
-  const size_t limit_bytes = context_.common.options.write_state_bytes;
   // Refusing a retry would leave its outcome unknown.
-  if (used_bytes < limit_bytes / 4 * 3 || request.is_retry) return false;
-  if (request.priority == kv::Priority::Bulk) {
+  if (request.is_retry) return false;
+  const size_t reactor_count = context_.common.reactor_count;
+  const size_t used_bytes = context_.memory.outcome_bytes * reactor_count;
+  const size_t intent_bytes =
+      context_.memory.intents.get_acquired_count() * sizeof(Intent) * reactor_count;
+  const size_t limit_bytes = context_.common.options.write_state_bytes;
+  if (request.priority == kv::Priority::Bulk &&
+      (used_bytes >= limit_bytes / 4 * 3 || intent_bytes >= limit_bytes / 4)) {
     send_stalled_reply(request);
     return true;
   }

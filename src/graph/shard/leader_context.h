@@ -8,6 +8,7 @@
 #include "graph/rate_meter.h"
 #include "graph/reactor_context.h"
 #include "graph/shard/intent_table.h"
+#include "graph/shard/shard_state.h"
 #include "graph/shard/stall_tracker.h"
 
 namespace hivegraph::graph {
@@ -23,11 +24,11 @@ struct StepRequest {
 
 // What the shard leaders of one reactor share.
 struct LeaderContext {
-  LeaderContext(ReactorContext& context, const size_t& reactor_outcome_bytes)
-      : common(context), outcome_bytes(reactor_outcome_bytes), stalls(context) {}
+  LeaderContext(ReactorContext& context, const ReactorMemory& reactor_memory)
+      : common(context), memory(reactor_memory), stalls(context) {}
 
   ReactorContext& common;
-  const size_t& outcome_bytes;  // Of all replicas of the reactor.
+  const ReactorMemory& memory;  // Of all replicas of the reactor.
   StallTracker stalls;
   RateMeter fetch_rates;  // Of hot lists.
   ObjectPool<StepRequest> step_requests;
