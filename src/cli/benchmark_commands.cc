@@ -30,7 +30,7 @@ struct GenerateOptions {
 };
 
 struct BenchOptions : BenchmarkOptions {
-  bool is_packed = false;
+  bench::AccessOptions access;
   bool json = false;
   bool prints_timeline = false;
   std::string output_path;
@@ -76,7 +76,7 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
     const size_t default_count = std::clamp<size_t>(
         load_connections_per_address * options.connection.addresses.size(), 16, 128);
     summary = bench::load_edges(model.get_edge_sets(), options.client,
-                                *open_store(options.connection, /*is_packed=*/false),
+                                *open_store(options.connection, {}),
                                 options.connection_count.value_or(default_count));
   } else {
     ASSIGN_OR_RETURN(summary, bench::write_edge_list(model.get_edge_sets(), options.client,
@@ -106,7 +106,7 @@ absl::Status run_bench(const BenchOptions& options, const StoreFactory& open_sto
   }
   const bench::Report report =
       options.merge_paths.empty()
-          ? bench::run_benchmark(*open_store(options.connection, options.is_packed), options)
+          ? bench::run_benchmark(*open_store(options.connection, options.access), options)
           : bench::merge_report_files(options.merge_paths);
   fmt::print("{}", options.json ? bench::format_json(report)
                                 : bench::format_text(report, options.prints_timeline));
@@ -154,7 +154,8 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
   add_bounded_option(command, "--threads", options.thread_count, 1, 256, "Driver threads");
   add_bounded_option(command, "--connections", options.connection_count, 1, 100'000,
                      "Connections of this client, spread over --address");
-  command.add_flag("--packed", options.is_packed, "Request PACKED pages");
+  command.add_flag("--packed", options.access.is_packed, "Request PACKED pages");
+  command.add_flag("--routed", options.access.is_routed, "Send each operation to its leader");
   add_bounded_option(command, "--tick-us", options.tick_us, 0, 10'000,
                      "Interval at which due operations are sent");
   add_bounded_option(command, "--check-interval", options.check_interval, 1, 1024,

@@ -74,6 +74,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                "Coalesce the reads of a list at this rate on one reactor");
   add_quantity("--relay-fetches-per-second", graph.fetches_per_second_per_relay, 1,
                "Add a relay for each multiple of this rate of fetches of one list");
+  add_quantity("--max-direct-nodes", options.node.max_direct_node_count, 1,
+               "Route requests in two hops in a cluster of more nodes");
   add_quantity("--snapshot-mib-per-second", store.snapshot_bytes_per_second, mebibyte,
                "Rate limit of replica transfers");
   add_quantity("--checkpoint-interval-ms", store.checkpoint_interval, 1ms,

@@ -60,6 +60,20 @@ void MetadataCache::publish_view() {
     context_.runtime.get_reactor(index).post(
         [this, index, view = views_.front()] { views_[index] = view; });
   }
+  publish_grid();
+}
+
+void MetadataCache::publish_grid() {
+  std::vector<NodeId> nodes;
+  for (const NodeRecord& node : views_.front()->nodes) {
+    if (node.state != NodeState::Removed) nodes.push_back(node.id);
+  }
+  if (nodes.size() <= context_.options.max_direct_node_count) nodes.clear();
+  const kv::NodeGrid grid(nodes, context_.self.id);
+  for (size_t index = 0; index < views_.size(); ++index) {
+    context_.runtime.get_reactor(index).post(
+        [this, index, grid] { context_.stores.get_store(index).get_router().set_grid(grid); });
+  }
 }
 
 void MetadataCache::publish_routes(std::vector<kv::Route> routes) {

@@ -34,6 +34,7 @@ class MetadataCache {
  private:
   void publish_membership();
   void publish_view();
+  void publish_grid();
   void publish_routes(std::vector<kv::Route> routes);
   Task<> save_changes();
 

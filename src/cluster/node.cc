@@ -103,7 +103,8 @@ class ClusterNode final : public Node {
                   fmt::format("node {} has seen a later log position of this store", peer)));
             },
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
-        .max_send_queue_size_bytes = options_.max_send_queue_size_bytes};
+        .max_send_queue_size_bytes = options_.max_send_queue_size_bytes,
+        .max_unaggregated_peer_count = options_.max_unaggregated_peer_count};
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
     unconfirmed_peers_.insert(peers.begin(), peers.end());
     ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));

@@ -39,6 +39,9 @@ struct NodeOptions {
   std::string failure_domain;
   std::string peer_secret;
   size_t max_send_queue_size_bytes = 32 * mebibyte;  // For each peer connection.
+  size_t max_unaggregated_peer_count = 8;            // See rpc::TransportOptions.
+  // In a larger cluster, requests take two hops through a kv::NodeGrid.
+  size_t max_direct_node_count = 64;
 
   kv::StoreOptions store;   // The node adds the metadata key space.
   storage::LogOptions log;  // The node sets the directory.

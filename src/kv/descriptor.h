@@ -35,6 +35,12 @@ struct Route {
   NodeId leader{};  // Zero if unknown.
   raft::Term term = 0;
 
+  // Without a known leader, returns the first member, to which leadership tends to return.
+  NodeId get_probable_leader() const {
+    const auto& members = descriptor.configuration.members;
+    return leader != NodeId{} || members.empty() ? leader : members.front().peer.node;
+  }
+
   // `other` must overlap this route.
   bool is_newer_than(const Route& other) const {
     const auto get_rank = [](const Route& route) {

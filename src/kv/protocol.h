@@ -19,6 +19,8 @@ inline constexpr rpc::MessageType redirect{19};         // Redirect
 inline constexpr rpc::MessageType serving_stopped{20};  // ShardId
 inline constexpr rpc::MessageType leader_query{21};     // LeaderQuery
 inline constexpr rpc::MessageType leader_report{22};    // LeaderReport
+// Like `request`, but for the router of the receiver, which sends it on and returns the response.
+inline constexpr rpc::MessageType proxy_request{23};
 }  // namespace message_types
 
 struct RequestHeader {
@@ -84,8 +86,8 @@ struct LeaderReport {
 
 inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
                             size_t size_bytes) {
-  return store_value(endpoint.allocate_message(responder.address, message_types::reply,
-                                               sizeof(responder.attempt_id) + size_bytes),
+  return store_value(endpoint.allocate_unordered_message(responder.address, message_types::reply,
+                                                         sizeof(responder.attempt_id) + size_bytes),
                      responder.attempt_id);
 }
 

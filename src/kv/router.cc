@@ -11,6 +11,10 @@ namespace {
 constexpr uint64_t attempt_increment = uint64_t{1} << 24;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr size_t max_pooled_buffer_size_bytes = 256;
+// A proxy gives up first, so that the sender learns whether a write may have been applied.
+constexpr Duration proxy_deadline_margin = 100ms;
+// A router with more pending requests refuses to act as a proxy.
+constexpr size_t max_proxy_request_count = 65'536;
 
 uint16_t get_timeout_ms(Duration timeout) {
   return static_cast<uint16_t>(
@@ -48,6 +52,8 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
                                [this](rpc::Address source, std::string_view bytes) {
                                  resend_requests(source.node, decode_trusted<ShardId>(bytes));
                                });
+  endpoint.set_message_handler(message_types::proxy_request,
+                               std::bind_front(&Router::receive_proxy_request, this));
   endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
     if (event == rpc::PeerEvent::Down) resend_requests(node, ShardId{});
   });
@@ -55,6 +61,12 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
 
 void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
+  start_attempt(add_request(key, payload, options, std::move(on_response)));
+}
+
+Router::PendingRequest& Router::add_request(std::string_view key, std::string_view payload,
+                                            const RequestOptions& options,
+                                            ResponseCallback on_response) {
   if (free_indexes_.empty()) {
     free_indexes_.push_back(static_cast<uint32_t>(requests_.size()));
     // The random start keeps a reply to this node's previous process from matching.
@@ -71,8 +83,9 @@ void Router::send_request(std::string_view key, std::string_view payload,
   request.start_time = reactor_.get_time();
   request.key_size_bytes = static_cast<uint16_t>(key.size());
   request.has_unanswered_attempt = false;
+  request.may_use_proxy = options.kind != RequestKind::Admin;
   schedule_expiry(options.deadline);
-  start_attempt(request);
+  return request;
 }
 
 Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
@@ -88,6 +101,11 @@ void Router::start_attempt(PendingRequest& request, bool was_redirected) {
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
   request.attempt_id += attempt_increment;
   request.shard = shard;
+  if (route && request.may_use_proxy) {
+    if (const NodeId proxy = select_proxy(*route); proxy != NodeId{}) {
+      return send_attempt(request, {proxy, route->descriptor.lane}, message_types::proxy_request);
+    }
+  }
   if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
       endpoint_.is_peer_down(leader)) [[unlikely]] {
     request.node = NodeId{};
@@ -98,19 +116,53 @@ void Router::start_attempt(PendingRequest& request, bool was_redirected) {
     }
     return;
   }
-  request.node = leader;
+  send_attempt(request, {leader, route->descriptor.lane}, message_types::request);
+}
+
+NodeId Router::select_proxy(const Route& route) {
+  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(route.get_probable_leader())) {
+    for (const NodeId proxy : *proxies) {
+      if (!endpoint_.is_peer_down(proxy)) return proxy;
+    }
+  }
+  return NodeId{};
+}
+
+void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type) {
+  request.node = receiver.node;
   const RequestHeader header{
       .attempt_id = request.attempt_id,
-      .shard = shard,
+      .shard = request.shard,
       .key_size_bytes = request.key_size_bytes,
       .timeout_ms = get_timeout_ms(request.options.deadline - reactor_.get_time()),
       .kind = request.options.kind,
       .priority = request.options.priority,
       .is_retry = request.has_unanswered_attempt};
-  char* message =
-      endpoint_.allocate_message({leader, route->descriptor.lane}, message_types::request,
-                                 sizeof(header) + request.key_and_payload.size());
+  char* message = endpoint_.allocate_unordered_message(
+      receiver, type, sizeof(header) + request.key_and_payload.size());
   store_bytes(store_value(message, header), request.key_and_payload.view());
+}
+
+void Router::receive_proxy_request(rpc::Address source, std::string_view message) {
+  const ReceivedRequest received = parse_request(source, message, reactor_.get_time());
+  const Request& original = received.request;
+  auto respond = [this, responder =
+                            original.responder](const absl::StatusOr<std::string_view>& response) {
+    if (!response.ok()) return send_error(endpoint_, responder, response.status());
+    store_bytes(allocate_reply(endpoint_, responder, response->size()), *response);
+  };
+  if (original.priority != Priority::Critical &&
+      get_pending_request_count() >= max_proxy_request_count) {
+    return respond(absl::ResourceExhaustedError("a proxy has too many pending requests"));
+  }
+  const Duration margin =
+      std::min(proxy_deadline_margin, (received.deadline - received.arrival_time) / 4);
+  PendingRequest& request =
+      add_request(original.key, original.payload,
+                  {received.kind, original.priority, received.deadline - margin}, respond);
+  request.has_unanswered_attempt = original.is_retry;
+  request.may_use_proxy = false;
+  start_attempt(request);
 }
 
 void Router::complete_request(PendingRequest& request,

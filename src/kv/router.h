@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "kv/leader_finder.h"
+#include "kv/node_grid.h"
 #include "kv/request.h"
 #include "kv/route_table.h"
 #include "rpc/endpoint.h"
@@ -39,6 +40,9 @@ class Router {
   void update_route(const Route& route) { routes_.update_route(route); }
   const RouteTable& get_routes() const { return routes_; }
 
+  // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.
+  void set_grid(NodeGrid grid) { grid_ = std::move(grid); }
+
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
@@ -53,13 +57,20 @@ class Router {
     ShardId shard{};
     uint16_t key_size_bytes = 0;
     bool has_unanswered_attempt = false;
+    bool may_use_proxy = false;
 
     std::string_view get_key() const { return key_and_payload.view().substr(0, key_size_bytes); }
   };
 
+  PendingRequest& add_request(std::string_view key, std::string_view payload,
+                              const RequestOptions& options, ResponseCallback on_response);
   PendingRequest* find_request(uint64_t attempt_id);
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
+  // Returns zero if the request should go directly to the leader of `route`.
+  NodeId select_proxy(const Route& route);
+  void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
+  void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
   void fail_request(PendingRequest& request, absl::Status error);
   void receive_redirect(std::string_view message);
@@ -71,6 +82,7 @@ class Router {
   Reactor& reactor_;
   rpc::Endpoint& endpoint_;
   RouteTable routes_;
+  NodeGrid grid_;
   LeaderFinder leader_finder_;
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;

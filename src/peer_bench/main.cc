@@ -16,7 +16,7 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--batch-interval-us", batch_interval_us, "Between sorted-set write transactions")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  cli::add_benchmark_commands(app, [&](const client::ClientOptions& options, bool /*is_packed*/) {
+  cli::add_benchmark_commands(app, [&](const client::ClientOptions& options, bench::AccessOptions) {
     if (store_name == "mariadb") return bench::open_mariadb_store(options);
     return bench::open_sorted_set_store(
         {.connection = options,

@@ -27,6 +27,14 @@ bool Connection::write_frames(ByteBuffer& frames) {
   return true;
 }
 
+Duration Connection::get_round_trip_time(MonotonicTime now) {
+  if (now >= round_trip_expiry_) {
+    round_trip_expiry_ = now + 1s;
+    round_trip_time_ = stream_->get_min_round_trip_time();
+  }
+  return round_trip_time_;
+}
+
 void Connection::start_read() {
   const std::span<char> unused(input_.data() + input_.size(), input_.capacity() - input_.size());
   stream_->read_some(unused, [this](absl::StatusOr<size_t> size_bytes) {

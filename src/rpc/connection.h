@@ -43,10 +43,15 @@ class Connection {
   // Takes the content of `frames` and returns true, unless it is empty or a write is in progress.
   bool write_frames(ByteBuffer& frames);
 
+  // Makes a system call at most once per second.
+  Duration get_round_trip_time(MonotonicTime now);
+
  private:
   void start_read();
   absl::Status consume_input(size_t received_size_bytes);
 
+  Duration round_trip_time_{};
+  MonotonicTime round_trip_expiry_ = MonotonicTime::min();
   ByteBuffer input_;
   ByteBuffer output_;
   std::unique_ptr<Stream> stream_;

@@ -51,6 +51,13 @@ class Endpoint {
   // endpoint. Connects on demand. A message to a peer that is down is dropped.
   virtual char* allocate_message(Address destination, MessageType type, size_t size_bytes) = 0;
 
+  // The same for a message that may overtake others or be overtaken, which lets the reactors of a
+  // node share their batches.
+  virtual char* allocate_unordered_message(Address destination, MessageType type,
+                                           size_t size_bytes) {
+    return allocate_message(destination, type, size_bytes);
+  }
+
   void send_message(Address destination, MessageType type, std::string_view payload) {
     store_bytes(allocate_message(destination, type, payload.size()), payload);
   }

@@ -28,7 +28,8 @@ enum class MessageKind : uint8_t {
   OneWay,
   Request,
   Response,
-  Refusal,  // The receiver dropped a one-way message that needs a shared cluster ID.
+  Refusal,     // The receiver dropped a one-way message that needs a shared cluster ID.
+  Aggregated,  // One-way, on the link of a sibling. The payload starts with the sender's lane.
 };
 
 struct MessageHeader {

@@ -31,6 +31,22 @@ absl::Status validate_payload_size(std::string_view payload) {
                                                 max_message_size_bytes, payload.size()));
 }
 
+// Calls `visit` with each message of a batch from a local reactor, and with its prefix.
+template <typename Prefix>
+void visit_batch(std::string_view batch, auto visit) {
+  size_t prefetch_offset = 0;
+  for (ByteReader reader(batch); !reader.empty();) {
+    // The batch is in another core's cache, and each header locates the next one.
+    const size_t offset = batch.size() - reader.get_remaining().size();
+    const size_t prefetch_end = std::min(offset + prefetch_distance_bytes, batch.size());
+    for (; prefetch_offset < prefetch_end; prefetch_offset += cache_line_size_bytes) {
+      __builtin_prefetch(batch.data() + prefetch_offset);
+    }
+    const auto prefix = reader.read_value<Prefix>();
+    visit(prefix, read_message(reader));
+  }
+}
+
 }  // namespace
 
 ReactorEndpoint::ReactorEndpoint(LocalNode& local, PeerManager& manager, const Siblings& siblings,
@@ -41,7 +57,9 @@ ReactorEndpoint::ReactorEndpoint(LocalNode& local, PeerManager& manager, const S
       reactor_(local.get_runtime().get_reactor(index)),
       index_(index),
       address_{local.get_options().node, static_cast<Lane>(index)},
+      pacing_timer_(reactor_.create_timer([this] { schedule_flush(); })),
       local_batches_(local.get_runtime().get_reactor_count()),
+      outbound_batches_(local_batches_.size()),
       calls_(reactor_, *this) {}
 
 void ReactorEndpoint::set_message_handler(MessageType type,
@@ -76,6 +94,55 @@ char* ReactorEndpoint::allocate_message(Address destination, MessageType type, s
   HIVEGRAPH_CHECK(size_bytes <= max_message_size_bytes, "size_bytes must be at most {}, got {}",
                   max_message_size_bytes, size_bytes);
   return allocate_payload(destination, type, MessageKind::OneWay, Channel::Default, size_bytes);
+}
+
+char* ReactorEndpoint::allocate_unordered_message(Address destination, MessageType type,
+                                                  size_t size_bytes) {
+  // A watched peer already gets a batch from this reactor in most iterations.
+  if (peers_.size() <= local_.get_options().max_unaggregated_peer_count ||
+      destination.node == address_.node || size_bytes > target_frame_size_bytes ||
+      watch_counts_.contains(destination.node)) {
+    return allocate_message(destination, type, size_bytes);
+  }
+  // Both nodes select the same link, so that each direction carries the other's TCP
+  // acknowledgments.
+  Peer& peer = get_peer(destination.node);
+  const Target target{destination.node, peer.state.session_id};
+  const size_t reactor_index = target.session_id / 2 % outbound_batches_.size();
+  if (reactor_index == index_ || target.session_id == 0 || peer.state.is_down) {
+    return allocate_message(destination, type, size_bytes);
+  }
+  peer.last_send_time = reactor_.get_time();
+  schedule_flush();
+  const MessageHeader header{static_cast<uint32_t>(sizeof(Lane) + size_bytes), type,
+                             MessageKind::Aggregated, destination.lane};
+  char* output =
+      outbound_batches_[reactor_index].extend(sizeof(target) + sizeof(header) + header.size_bytes);
+  return store_value(store_value(store_value(output, target), header), address_.lane);
+}
+
+void ReactorEndpoint::post_outbound_batch(size_t reactor_index) {
+  if (outbound_batches_[reactor_index].empty()) return;
+  ReactorEndpoint& sender = *siblings_[reactor_index];
+  sender.reactor_.post([&sender, batch = take_batch(outbound_batches_[reactor_index], sender)] {
+    sender.backlog_size_bytes_ -= batch.size();
+    sender.send_outbound_batch(batch.view());
+  });
+}
+
+void ReactorEndpoint::send_outbound_batch(std::string_view batch) {
+  visit_batch<Target>(batch, [this](const Target& target, const Message& message) {
+    // The sibling can learn of a session before this reactor does, and must learn of the loss.
+    if (get_peer(target.node).state.is_down) [[unlikely]] {
+      manager_.post_task(&PeerManager::report_link_failure, target.node, target.session_id,
+                         absl::UnavailableError("an aggregated message was dropped"));
+      return;
+    }
+    const MessageHeader& header = message.header;
+    store_bytes(allocate_payload({target.node, header.lane}, header.type, header.kind,
+                                 Channel::Default, header.size_bytes),
+                message.payload);
+  });
 }
 
 char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, MessageKind kind,
@@ -150,9 +217,15 @@ void ReactorEndpoint::flush_output() {
   is_flush_scheduled_ = false;
   early_delivery_count_ = 0;
   dropped_payload_ = {};
-  for (size_t index = 0; index < local_batches_.size(); ++index) post_local_batch(index);
+  for (size_t index = 0; index < local_batches_.size(); ++index) {
+    post_local_batch(index);
+    post_outbound_batch(index);
+  }
   if (peers_to_flush_.empty()) return;
 
+  if (reactor_.get_time() < pacer_.get_next_send_time()) {
+    return pacing_timer_->schedule_at(pacer_.get_next_send_time());
+  }
   const SenderStamp stamp = local_.create_stamp(reactor_);
   for (Peer* peer : peers_to_flush_) {
     peer->is_flush_pending = false;
@@ -170,6 +243,8 @@ void ReactorEndpoint::flush_outbox(Peer& peer, size_t channel_index, const Sende
 
   if (outbox.connection) {
     if (!outbox.connection->write_frames(outbox.writer.get_frames())) return;
+    const MonotonicTime now = reactor_.get_time();
+    pacer_.record_batch(now, outbox.connection->get_round_trip_time(now));
     sent_batch_count_.add_value(1);
     sent_size_bytes_.add_value(size_bytes);
     return;
@@ -217,17 +292,19 @@ void ReactorEndpoint::deliver_early() {
   if (delivered_batch_.capacity() > max_retained_capacity_bytes) delivered_batch_ = {};
 }
 
-void ReactorEndpoint::post_local_batch(size_t reactor_index) {
-  ByteBuffer& next_batch = local_batches_[reactor_index];
-  if (next_batch.empty()) return;
+ByteBuffer ReactorEndpoint::take_batch(ByteBuffer& next_batch, ReactorEndpoint& target) {
   ByteBuffer batch = std::exchange(next_batch, {});
   next_batch.reserve(std::min(std::bit_ceil(batch.size() * 3 / 2), target_frame_size_bytes));
-
-  ReactorEndpoint& target = *siblings_[reactor_index];
-  if (&target == this) ++posted_own_batch_count_;
   const size_t backlog_size_bytes = target.backlog_size_bytes_ += batch.size();
   has_seen_backlog_ |= backlog_size_bytes > get_max_backlog_size(local_);
-  target.reactor_.post([this, &target, batch = std::move(batch)] {
+  return batch;
+}
+
+void ReactorEndpoint::post_local_batch(size_t reactor_index) {
+  if (local_batches_[reactor_index].empty()) return;
+  ReactorEndpoint& target = *siblings_[reactor_index];
+  if (&target == this) ++posted_own_batch_count_;
+  target.reactor_.post([this, &target, batch = take_batch(local_batches_[reactor_index], target)] {
     if (&target == this) --posted_own_batch_count_;
     target.backlog_size_bytes_ -= batch.size();
     target.dispatch_local_batch(batch.view());
@@ -248,23 +325,14 @@ absl::Status ReactorEndpoint::check_sibling_backlogs() {
 
 void ReactorEndpoint::dispatch_local_batch(std::string_view batch) {
   uint64_t open_session_id = 0;
-  size_t prefetch_offset = 0;
-  for (ByteReader reader(batch); !reader.empty();) {
-    // The batch is in another core's cache, and each header locates the next one.
-    const size_t offset = batch.size() - reader.get_remaining().size();
-    const size_t prefetch_end = std::min(offset + prefetch_distance_bytes, batch.size());
-    for (; prefetch_offset < prefetch_end; prefetch_offset += cache_line_size_bytes) {
-      __builtin_prefetch(batch.data() + prefetch_offset);
-    }
-    const auto origin = reader.read_value<Origin>();
-    const Message message = read_message(reader);
+  visit_batch<Origin>(batch, [&](const Origin& origin, const Message& message) {
     if (origin.session_id != 0 && origin.session_id != open_session_id) {
       // No message of a session may follow its Down event.
-      if (get_peer(origin.node).state.session_id != origin.session_id) continue;
+      if (get_peer(origin.node).state.session_id != origin.session_id) return;
       open_session_id = origin.session_id;
     }
     dispatch_message(origin, message);
-  }
+  });
 }
 
 // Receiving.
@@ -309,7 +377,14 @@ absl::Status ReactorEndpoint::receive_frame(Origin origin, const Frame& frame) {
   return absl::OkStatus();
 }
 
-void ReactorEndpoint::dispatch_message(const Origin& origin, const Message& message) {
+void ReactorEndpoint::dispatch_message(Origin origin, Message message) {
+  if (message.header.kind == MessageKind::Aggregated) {
+    ByteReader reader(message.payload);
+    origin.lane = reader.read_value<Lane>();
+    if (!reader.ok()) return;
+    message.header.kind = MessageKind::OneWay;
+    message.payload = reader.get_remaining();
+  }
   const Address source{origin.node, origin.lane};
   const MessageType type = message.header.type;
   const bool is_permitted = origin.is_member || !requires_membership(type);

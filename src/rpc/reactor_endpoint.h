@@ -9,6 +9,7 @@
 
 #include "rpc/call_table.h"
 #include "rpc/peer_manager.h"
+#include "rpc/send_pacer.h"
 
 namespace hivegraph::rpc {
 
@@ -23,6 +24,8 @@ class ReactorEndpoint final : public Endpoint {
 
   Address get_local_address() const override { return address_; }
   char* allocate_message(Address destination, MessageType type, size_t size_bytes) override;
+  char* allocate_unordered_message(Address destination, MessageType type,
+                                   size_t size_bytes) override;
   void set_message_handler(MessageType type, Callback<Address, std::string_view> handler) override;
   void call(Address destination, MessageType type, std::string_view request, Duration timeout,
             Channel channel, Callback<CallTable::Response> on_response) override;
@@ -71,6 +74,12 @@ class ReactorEndpoint final : public Endpoint {
     uint32_t padding = 0;
   };
 
+  // Precedes a message that a sibling sends on this reactor's link.
+  struct Target {
+    NodeId node{};
+    uint64_t session_id = 0;
+  };
+
   Peer& get_peer(NodeId node);
   char* allocate_payload(Address destination, MessageType type, MessageKind kind, Channel channel,
                          size_t size_bytes);
@@ -80,6 +89,9 @@ class ReactorEndpoint final : public Endpoint {
   void send_call_message(Address destination, MessageType type, MessageKind kind, CallHeader header,
                          std::string_view payload);
 
+  void post_outbound_batch(size_t reactor_index);
+  void send_outbound_batch(std::string_view batch);
+
   void schedule_flush();
   void schedule_peer_flush(Peer& peer);
   void flush_output();
@@ -88,12 +100,14 @@ class ReactorEndpoint final : public Endpoint {
   char* allocate_local_message(const Origin& origin, MessageHeader header);
   void schedule_early_delivery();
   void deliver_early();
+  // Empties `next_batch` and adds its size to the backlog of `target`.
+  ByteBuffer take_batch(ByteBuffer& next_batch, ReactorEndpoint& target);
   void post_local_batch(size_t reactor_index);
   void dispatch_local_batch(std::string_view batch);
   absl::Status check_sibling_backlogs();
 
   absl::Status receive_frame(Origin origin, const Frame& frame);
-  void dispatch_message(const Origin& origin, const Message& message);
+  void dispatch_message(Origin origin, Message message);
   void dispatch_call_message(Address source, const Message& message, bool is_permitted);
   void handle_refusal(NodeId node);
   void notify_listeners(NodeId node, PeerEvent event);
@@ -109,8 +123,11 @@ class ReactorEndpoint final : public Endpoint {
   std::vector<Peer*> peers_to_flush_;
   bool is_flush_scheduled_ = false;
   ByteBuffer dropped_payload_;
+  std::unique_ptr<Timer> pacing_timer_;
+  SendPacer pacer_;
 
-  std::vector<ByteBuffer> local_batches_;  // By destination reactor.
+  std::vector<ByteBuffer> local_batches_;     // By destination reactor.
+  std::vector<ByteBuffer> outbound_batches_;  // By sending reactor.
   ByteBuffer delivered_batch_;
   bool is_early_delivery_scheduled_ = false;
   bool has_messages_to_forward_ = false;

@@ -60,6 +60,10 @@ struct TransportOptions {
   // A connection that still has more unsent bytes when a message is added is reset, as is one that
   // receives while another local reactor has more undelivered bytes.
   size_t max_send_queue_size_bytes = 32 * mebibyte;
+
+  // With more peers than this, unordered messages to a peer that their reactor does not watch leave
+  // through one reactor for each peer. See journal/scaling.md.
+  size_t max_unaggregated_peer_count = 8;
 };
 
 struct TransportStatistics {

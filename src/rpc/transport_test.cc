@@ -46,7 +46,8 @@ struct TestNode {
         .peer_records = peer_records,
         .on_store_old = [this](NodeId peer) { objecting_peers.push_back(peer); },
         .on_store_confirmed = [this](NodeId peer) { confirming_peers.push_back(peer); },
-        .max_send_queue_size_bytes = mebibyte};
+        .max_send_queue_size_bytes = mebibyte,
+        .max_unaggregated_peer_count = 0};
     transport = create_transport(*runtime, std::move(options)).value();
     get_endpoint().add_peer_listener([this](NodeId, PeerEvent event) { events.push_back(event); });
     for (size_t index = 0; index < reactor_count; ++index) set_handlers(index);
@@ -196,6 +197,31 @@ TEST_P(TransportTest, RoutesByLaneAndReportsSource) {
   ASSERT_EQ(first.messages.size(), 1);
   EXPECT_EQ(first.messages[0].source, (Address{second.id, Lane{2}}));
   EXPECT_EQ(first.messages[0].reactor_index, 1);
+}
+
+TEST_P(TransportTest, AggregatesUnorderedMessagesAndKeepsTheirSources) {
+  watch_second_node();
+  for (size_t index = 0; index < second.reactor_count; ++index) {
+    Endpoint& endpoint = second.get_endpoint(index);
+    *endpoint.allocate_unordered_message({first.id, Lane{1}}, member_type, 1) = 'x';
+    simulation.run_for(100ms);
+    ASSERT_EQ(first.messages.size(), index + 1);
+    EXPECT_EQ(first.messages[index].source, endpoint.get_local_address());
+    EXPECT_EQ(first.messages[index].reactor_index, 1);
+    EXPECT_EQ(first.messages[index].payload, "x");
+  }
+}
+
+TEST_P(TransportTest, SendsFewerBatchesOnASlowNetwork) {
+  simulation.get_network().set_delay({1ms, 1ms});
+  watch_second_node();
+  for (int index = 0; index < 2000; ++index) {
+    first.get_endpoint().send_message({second.id, Lane{0}}, member_type, "");
+    simulation.run_for(100us);
+  }
+  simulation.run_for(20ms);
+  EXPECT_EQ(second.messages.size(), 2000);
+  EXPECT_LT(first.transport->get_statistics().sent_batch_count, 450);
 }
 
 TEST_P(TransportTest, CallReturnsResponseErrorOrTimeout) {

@@ -26,6 +26,9 @@ class Stream {
   // Starts sending before it returns.
   virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;
 
+  // The shortest round trip that the transport protocol has measured recently; zero if unknown.
+  virtual Duration get_min_round_trip_time() const { return {}; }
+
   virtual std::string get_remote_address() const = 0;
 };
 

@@ -6,6 +6,8 @@
 #include <cerrno>
 #include <system_error>
 
+#include "runtime/tcp_statistics.h"
+
 namespace hivegraph {
 namespace {
 
@@ -37,6 +39,10 @@ std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
   HIVEGRAPH_CHECK(!on_read_ && !on_written_, "a stream with an operation in progress cannot move");
   registration_.release();
   return std::move(socket_);
+}
+
+Duration SocketStream::get_min_round_trip_time() const {
+  return read_min_round_trip_time(socket_->descriptor);
 }
 
 void SocketStream::discard_callbacks() {

@@ -30,6 +30,7 @@ def loaded_cluster(shared_cluster):
     [
         ["standard", "--check-interval=1"],
         ["standard", "--check-interval=1", "--packed"],
+        ["standard", "--check-interval=1", "--routed"],
         ["unloaded"],
         ["hot-hub", "--lookup-share=0.2", "--add-share=0.1"],
         ["scan"],

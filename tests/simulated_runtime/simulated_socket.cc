@@ -36,6 +36,7 @@ class SimulatedSocket::SocketStream final : public Stream {
     socket_->schedule_completions();
   }
 
+  Duration get_min_round_trip_time() const override { return 2 * socket_->link_.delay.min; }
   std::string get_remote_address() const override { return socket_->remote_address_; }
 
  private:

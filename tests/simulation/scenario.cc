@@ -40,6 +40,8 @@ Scenario draw_scenario(Scheduler& scheduler) {
   options.dead_node_timeout = draw_choice<Duration>(scheduler, {2s, 5s, 60s});
   options.merge_delay = draw_choice<Duration>(scheduler, {0s, 2s, 20s});
   options.is_balancing_enabled = scheduler.draw_boolean(0.8);
+  options.max_unaggregated_peer_count = draw_choice<size_t>(scheduler, {0, 8});
+  options.max_direct_node_count = draw_choice<size_t>(scheduler, {1, 64, 64});
   return scenario;
 }
 

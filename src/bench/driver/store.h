@@ -13,6 +13,13 @@
 
 namespace hivegraph::bench {
 
+// How a Hivegraph cluster is accessed. Other stores ignore it.
+struct AccessOptions {
+  bool is_packed = false;  // Requests PACKED pages.
+  // Each thread connects once to each leader, by the routes at the start of a run.
+  bool is_routed = false;
+};
+
 // The connections of one driver thread, which open in the background.
 class StoreSession {
  public:

@@ -12,6 +12,7 @@
 #include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
 #include "hivegraph/bulk_writer.h"
+#include "hivegraph/routing.h"
 
 namespace hivegraph::bench {
 namespace {
@@ -22,13 +23,21 @@ using client::RespToken;
 
 class HivegraphSession final : public StoreSession {
  public:
-  HivegraphSession(SessionContext context, const client::ClientOptions& options, bool is_packed)
-      : context_(std::move(context)), is_packed_(is_packed) {
+  HivegraphSession(SessionContext context, const client::ClientOptions& options, bool is_packed,
+                   std::optional<client::RouteMap> routes)
+      : context_(std::move(context)), is_packed_(is_packed), routes_(std::move(routes)) {
+    const auto add_connection = [&](const std::string& address) {
+      connections_.push_back(
+          std::make_unique<RespConnection>(context_.reactor, address, options,
+                                           std::bind_front(&HivegraphSession::handle_reply, this)));
+    };
+    if (routes_) {
+      std::ranges::for_each(routes_->get_addresses(), add_connection);
+      return;
+    }
     for (size_t offset = 0; offset < context_.connection_count; ++offset) {
       const size_t index = (context_.first_connection_index + offset) % options.addresses.size();
-      connections_.push_back(
-          std::make_unique<RespConnection>(context_.reactor, options.addresses[index], options,
-                                           std::bind_front(&HivegraphSession::handle_reply, this)));
+      add_connection(options.addresses[index]);
     }
   }
 
@@ -37,7 +46,7 @@ class HivegraphSession final : public StoreSession {
   }
 
   void submit_operation(Operation& operation) override {
-    RespConnection* const connection = select_connection();
+    RespConnection* const connection = select_connection(operation);
     if (connection == nullptr) {
       return context_.on_completed(operation, {.error = "DISCONNECTED no connection is open"});
     }
@@ -70,7 +79,14 @@ class HivegraphSession final : public StoreSession {
   using Arguments = absl::InlinedVector<std::string_view, 10>;
 
   // Avoids the connections to a paused node while others answer, as a load balancer does.
-  RespConnection* select_connection() {
+  RespConnection* select_connection(const Operation& operation) {
+    if (routes_ && operation.kind != OperationKind::Raw) {
+      const bool is_page = operation.kind == OperationKind::Page;
+      RespConnection& connection = *connections_[routes_->find_address_index(
+          is_page ? operation.list.vertex : operation.edge.source)];
+      unflushed_count_ = connections_.size();
+      if (connection.is_open() && !connection.is_silent()) return &connection;
+    }
     RespConnection* const connection = select_next_connection(/*accepts_silent=*/false);
     return connection != nullptr ? connection : select_next_connection(/*accepts_silent=*/true);
   }
@@ -143,6 +159,7 @@ class HivegraphSession final : public StoreSession {
 
   SessionContext context_;
   bool is_packed_;
+  std::optional<client::RouteMap> routes_;
   DecimalText limit_{page_limit};
   std::vector<std::unique_ptr<RespConnection>> connections_;
   size_t next_index_ = 0;
@@ -168,11 +185,14 @@ class HivegraphSink final : public EdgeSink {
 
 class HivegraphStore final : public Store {
  public:
-  HivegraphStore(client::ClientOptions options, bool is_packed)
-      : options_(std::move(options)), is_packed_(is_packed), client_(options_) {}
+  HivegraphStore(client::ClientOptions options, AccessOptions access)
+      : options_(std::move(options)), access_(access), client_(options_) {}
 
   std::unique_ptr<StoreSession> open_session(SessionContext context) override {
-    return std::make_unique<HivegraphSession>(std::move(context), options_, is_packed_);
+    std::optional<client::RouteMap> routes;
+    if (access_.is_routed) routes.emplace(client_.execute({"EDGE.ROUTES"}, client::Retry::Always));
+    return std::make_unique<HivegraphSession>(std::move(context), options_, access_.is_packed,
+                                              std::move(routes));
   }
 
   std::unique_ptr<EdgeSink> open_sink() override {
@@ -203,15 +223,15 @@ class HivegraphStore final : public Store {
 
  private:
   client::ClientOptions options_;
-  bool is_packed_;
+  AccessOptions access_;
   client::Client client_;
   size_t sink_count_ = 0;
 };
 
 }  // namespace
 
-std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options, bool is_packed) {
-  return std::make_unique<HivegraphStore>(std::move(options), is_packed);
+std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options, AccessOptions access) {
+  return std::make_unique<HivegraphStore>(std::move(options), access);
 }
 
 client::ClientOptions rotate_addresses(client::ClientOptions options, size_t index) {

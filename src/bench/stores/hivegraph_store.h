@@ -9,8 +9,9 @@
 namespace hivegraph::bench {
 
 // Connections are spread evenly over the addresses, and operations over the open connections,
-// without routing. Server CPU time covers those addresses. `is_packed` requests PACKED pages.
-std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options, bool is_packed = false);
+// unless `access` is routed. Server CPU time covers those addresses.
+std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options,
+                                            AccessOptions access = {});
 
 // Returns options whose client starts at the address with `index`, modulo their count.
 client::ClientOptions rotate_addresses(client::ClientOptions options, size_t index);

@@ -14,6 +14,7 @@
 #include <string_view>
 
 #include "base/key_range.h"
+#include "base/mix_bits.h"
 #include "graph/types.h"
 
 namespace hivegraph::graph {
@@ -21,13 +22,6 @@ namespace hivegraph::graph {
 inline constexpr size_t section_key_size_bytes = 12;
 inline constexpr size_t position_key_size_bytes = section_key_size_bytes + link_size_bytes;
 inline constexpr size_t properties_key_size_bytes = position_key_size_bytes + 1;
-
-// A bijection that spreads consecutive values evenly: the finalizer of SplitMix64.
-constexpr uint64_t mix_bits(uint64_t value) {
-  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
-  value = (value ^ value >> 27) * 0x94d049bb133111eb;
-  return value ^ value >> 31;
-}
 
 constexpr uint64_t hash_vertex(VertexId vertex) { return mix_bits(static_cast<uint64_t>(vertex)); }
 VertexId invert_vertex_hash(uint64_t hash);

@@ -21,6 +21,7 @@ constexpr CommandSpec commands[] = {
     {"EDGE.ADDMANY", 2, 2, Role::Write, Bulk, add_many_edges},
     {"EDGE.REPAIR", 4, 4, Role::Admin, Keyed, repair_edge},
     {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},
+    {"EDGE.ROUTES", 0, 0, Role::Read, Local, list_routes},
     {"EDGE.CREATETYPE", 1, 1, Role::Admin, Exclusive, create_type},
 
     {"KV.GET", 1, 1, Role::Read, Keyed, get_value},

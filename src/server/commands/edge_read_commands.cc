@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "graph/cursor.h"
+#include "graph/vertex_routes.h"
 #include "server/commands/commands.h"
 #include "server/commands/edge_arguments.h"
 #include "server/monitoring/cluster_json.h"
@@ -226,6 +227,27 @@ void list_types(Request& request, ArgumentReader& /*arguments*/) {
       writer.write_array_header(names.size());
       for (const std::string& name : names) writer.write_bulk_string(name);
     });
+  });
+}
+
+void list_routes(Request& request, ArgumentReader& /*arguments*/) {
+  if (!require_cluster(request)) return;
+  const Services& services = request.get_services();
+  const cluster::ClusterView& view = services.get_view();
+  std::vector<graph::VertexRoute> routes = graph::list_vertex_routes(
+      services.node.get_router(services.reactor.get_index()).get_routes());
+  // A route can name a node of which the view has not yet learned.
+  std::erase_if(routes, [&](const auto& route) { return view.find_node(route.node) == nullptr; });
+  if (routes.empty())
+    return request.complete_with_status(absl::UnavailableError("no route is known"));
+  routes.front().first_hash = 0;
+  request.complete([&](ReplyWriter& writer) {
+    writer.write_array_header(routes.size());
+    for (const graph::VertexRoute& route : routes) {
+      writer.write_array_header(2);
+      writer.write_bulk_decimal(route.first_hash);
+      writer.write_bulk_string(view.find_node(route.node)->client_address);
+    }
   });
 }
 

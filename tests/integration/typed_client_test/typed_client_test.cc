@@ -1,6 +1,7 @@
 // Usage: typed_client_test HOST:PORT EDGE_TYPE
 #include <gtest/gtest.h>
 #include <hivegraph/graph.h>
+#include <hivegraph/routing.h>
 
 namespace hivegraph::client {
 namespace {
@@ -38,6 +39,18 @@ TEST_F(GraphTest, PagesWithinTimeBounds) {
   const Page last_page = graph_.read_page(Direction::Out, 7, options);
   EXPECT_EQ(last_page.links, (Links{{2, 2}}));
   EXPECT_TRUE(last_page.is_last());
+}
+
+TEST_F(GraphTest, RoutesMostVerticesToTheirLeaders) {
+  RoutingClient router(client_.get_options());
+  int match_count = 0;
+  for (uint64_t vertex = 0; vertex < 200; ++vertex) {
+    Client& client = router.get_client(vertex);
+    const Reply parts = client.execute({"EDGE.LOCATE", "follow", "OUT", std::to_string(vertex)});
+    match_count += parts.get_element(0).get_element(2).get_string() == client.get_address();
+  }
+  // Routes are hints, and leaders can move during the test.
+  EXPECT_GT(match_count, 120);
 }
 
 TEST_F(GraphTest, ThrowsForUnknownType) {

@@ -60,6 +60,8 @@ class Client {
   ~Client();
 
   const ClientOptions& get_options() const { return options_; }
+  // Returns the address that the next command goes to.
+  const std::string& get_address() const { return options_.addresses[address_index_]; }
   // Returns how many times a command has been sent again.
   uint64_t get_retry_count() const { return retry_count_; }
 

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "kv/route_table.h"
+
+namespace hivegraph::graph {
+
+// The probable leader of the vertices whose hashes are from `first_hash` up to the next route's.
+struct VertexRoute {
+  uint64_t first_hash = 0;
+  NodeId node{};
+};
+
+// Returns ascending routes from hash zero. A vertex that spans several shards has the route of the
+// one that holds its first keys.
+std::vector<VertexRoute> list_vertex_routes(const kv::RouteTable& routes);
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,11 @@
+// Separate from socket_stream.cc because <linux/tcp.h> conflicts with Asio's <netinet/tcp.h>.
+#pragma once
+
+#include "base/types.h"
+
+namespace hivegraph {
+
+// Returns zero if the kernel has no sample for the TCP socket `descriptor`.
+Duration read_min_round_trip_time(int descriptor);
+
+}  // namespace hivegraph
