@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <ctime>
 
+#include "runtime/thread_scheduling.h"
+
 namespace hivegraph {
 
 SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
@@ -59,6 +61,7 @@ void SystemReactor::request_stop() {
 void SystemReactor::run_loop() {
   const auto work_guard = boost::asio::make_work_guard(io_context_);
   is_running_ = true;
+  set_reactor_awake(true);
   while (!is_stopping_) {
     poll_events();
     run_ready_events();
@@ -69,11 +72,14 @@ void SystemReactor::run_loop() {
     // Completes the writes of the Flush phase, which would otherwise need one more iteration.
     run_ready_events();
   }
+  set_reactor_awake(false);
 }
 
 void SystemReactor::poll_events() {
   if (prepare_to_sleep()) {
+    set_reactor_awake(false);
     io_context_.run_one();
+    set_reactor_awake(true);
     const std::lock_guard lock(post_mutex_);
     is_sleeping_ = false;
   }

@@ -9,26 +9,11 @@
 #include "runtime/system_network.h"
 #include "runtime/system_reactor.h"
 #include "runtime/thread_pool.h"
+#include "runtime/thread_scheduling.h"
 #include "runtime/tls.h"
 
 namespace hivegraph {
 namespace {
-
-constexpr Duration reactor_time_slice = 500us;
-
-// If the process may use exactly one CPU for each reactor, gives the calling reactor its own. A
-// migration would cost it its processor caches, and two reactors could share a CPU.
-void pin_reactor_thread(size_t reactor_index, size_t reactor_count) {
-  cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0 ||
-      std::cmp_not_equal(CPU_COUNT(&cpus), reactor_count))
-    return;
-  size_t position = 0;
-  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpus) && position++ != reactor_index) CPU_CLR(cpu, &cpus);
-  }
-  sched_setaffinity(0, sizeof(cpus), &cpus);
-}
 
 class ThreadedRuntime final : public SystemRuntime {
  public:
@@ -77,9 +62,7 @@ class ThreadedRuntime final : public SystemRuntime {
     threads.reserve(reactors_.size());
     for (const auto& reactor : reactors_) {
       threads.emplace_back([this, &reactor] {
-        set_thread_name(fmt::format("reactor-{}", reactor->get_index()));
-        set_time_slice(reactor_time_slice);
-        pin_reactor_thread(reactor->get_index(), reactors_.size());
+        set_up_reactor_thread(reactor->get_index(), reactors_.size());
         reactor->run_loop();
       });
     }

@@ -1,52 +1,14 @@
 #include "runtime/thread_pool.h"
 
-#include <pthread.h>
-#include <sys/resource.h>
-#include <sys/syscall.h>
-#include <unistd.h>
+#include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
-namespace {
-
-// Gives a background thread a quarter of a core that it shares with a busy reactor.
-constexpr int background_nice_increment = 5;
-constexpr size_t max_thread_name_length = 15;
-// A thread with the shorter slice preempts at its wake-up, and gives the core back sooner.
-constexpr Duration executor_time_slice = 100us;
-
-}  // namespace
-
-void set_time_slice(Duration time_slice) {
-  // struct sched_attr, which glibc 2.36 does not declare.
-  struct {
-    uint32_t size, policy;
-    uint64_t flags;
-    int32_t nice;
-    uint32_t priority;
-    uint64_t runtime_ns, deadline_ns, period_ns;
-  } attributes{};
-  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
-  attributes.runtime_ns = time_slice.count();
-  syscall(SYS_sched_setattr, 0, &attributes, 0);
-}
-
-void set_thread_name(const std::string& name) {
-  pthread_setname_np(pthread_self(), name.substr(0, max_thread_name_length).c_str());
-}
-
-void set_background_priority() {
-  set_time_slice(executor_time_slice);
-  // On Linux the nice value belongs to a thread.
-  setpriority(PRIO_PROCESS, gettid(),
-              getpriority(PRIO_PROCESS, getpid()) + background_nice_increment);
-}
 
 ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
                        Runtime::JobPriority priority) {
   for (size_t index = 0; index < thread_count; ++index) {
     threads_.emplace_back([this, name, priority] {
-      set_thread_name(name);
-      set_time_slice(executor_time_slice);
+      set_up_executor_thread(name);
       if (priority == Runtime::JobPriority::Background) set_background_priority();
       while (Callback<> job = wait_for_job()) job();
     });

@@ -11,15 +11,6 @@
 
 namespace hivegraph {
 
-// Truncates `name` to the kernel's limit.
-void set_thread_name(const std::string& name);
-
-// Makes the calling thread yield the processor to the main thread's priority. Idempotent.
-void set_background_priority();
-
-// Suggests a scheduler time slice for the calling thread. Linux ignores it before version 6.12.
-void set_time_slice(Duration time_slice);
-
 // Its threads start at construction.
 class ThreadPool final : public Executor {
  public:

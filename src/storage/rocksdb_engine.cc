@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "runtime/system_runtime.h"
+#include "runtime/thread_scheduling.h"
 #include "storage/engine/compaction_monitor.h"
 #include "storage/engine/garbage_estimator.h"
 #include "storage/engine/key_filter.h"
@@ -58,8 +59,10 @@ class Snapshot final : public EngineSnapshot {
     options.fill_cache = false;
     const std::unique_ptr<rocksdb::Iterator> row(database_.NewIterator(options));
     row->Seek(range.start);
-    while (row->Valid() && visit(row->key().ToStringView(), row->value().ToStringView()))
+    while (row->Valid() && visit(row->key().ToStringView(), row->value().ToStringView())) {
+      yield_to_reactors(estimate_row_work_ns(row->value().size()));
       row->Next();
+    }
     return convert_status(row->status());
   }
 

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "runtime/thread_scheduling.h"
+
 namespace hivegraph::storage {
 namespace {
 
@@ -41,6 +43,7 @@ void sort_items(std::span<SortItem> items, size_t offset) {
   bool has_remaining_bytes = false;
   for (size_t index = 0; index < items.size(); ++index) {
     prefetch_key_ahead(items, index);
+    yield_to_reactors(/*work_ns=*/50);
     const std::string_view key = items[index].entry->get_key();
     uint64_t word = 0;
     if (offset < key.size()) {
@@ -52,9 +55,11 @@ void sort_items(std::span<SortItem> items, size_t offset) {
   if (!has_remaining_bytes) {
     for (SortItem& item : items) item.key_word = item.entry->key_size;
   }
-  boost::sort::pdqsort_branchless(
-      items.begin(), items.end(),
-      [](const SortItem& left, const SortItem& right) { return left.key_word < right.key_word; });
+  boost::sort::pdqsort_branchless(items.begin(), items.end(),
+                                  [](const SortItem& left, const SortItem& right) {
+                                    yield_to_reactors(/*work_ns=*/3);
+                                    return left.key_word < right.key_word;
+                                  });
   for (size_t start = 0, end = 0; start < items.size(); start = end) {
     while (end < items.size() && items[end].key_word == items[start].key_word) {
       prefetch_key_ahead(items, end++);

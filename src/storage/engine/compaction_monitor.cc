@@ -1,6 +1,6 @@
 #include "storage/engine/compaction_monitor.h"
 
-#include "runtime/thread_pool.h"
+#include "runtime/thread_scheduling.h"
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {

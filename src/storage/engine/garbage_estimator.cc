@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/bytes.h"
+#include "runtime/thread_scheduling.h"
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
@@ -25,6 +26,8 @@ class SizeCollector final : public rocksdb::TablePropertiesCollector {
                              rocksdb::EntryType /*type*/, rocksdb::SequenceNumber /*sequence*/,
                              uint64_t /*file_size*/) override {
     const uint32_t size_bytes = key.size() + value.size();
+    // Every checkpoint and compaction passes through here.
+    yield_to_reactors(estimate_row_work_ns(size_bytes));
     SizeBucket& bucket = histogram_[std::countl_zero(size_bytes)];
     ++bucket.entry_count;
     bucket.size_bytes += size_bytes;

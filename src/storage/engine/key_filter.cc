@@ -5,7 +5,7 @@
 
 #include <utility>
 
-#include "runtime/thread_pool.h"
+#include "runtime/thread_scheduling.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -53,7 +53,7 @@ KeyFilter::KeyFilter(rocksdb::DB& database, size_t max_size_bytes)
              /*uses_huge_pages=*/true) {
   if (estimate_key_count(database) > words_.size() * max_keys_per_byte) return;
   scan_thread_ = std::jthread([this, &database](const std::stop_token& stop_token) {
-    set_thread_name("key-filter");
+    set_up_executor_thread("key-filter");
     set_background_priority();
     add_existing_keys(database, stop_token);
   });

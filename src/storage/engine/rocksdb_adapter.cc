@@ -36,7 +36,7 @@ size_t get_block_cache_bytes(size_t memory_bytes) {
 void configure_compaction(rocksdb::Options& options) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
-  options.compaction_options_universal.max_size_amplification_percent = 75;
+  options.compaction_options_universal.max_size_amplification_percent = 150;
   options.compaction_options_universal.size_ratio = 50;
   // Only a run with a level of its own is divided into files.
   options.num_levels = compaction_trigger_run_count;

@@ -10,6 +10,9 @@ namespace hivegraph::storage {
 // Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
 inline constexpr int compaction_trigger_run_count = 16;
 
+// The approximate cost of reading or writing a row in key order.
+constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_bytes; }
+
 constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_bytes / 8; }
 
 absl::Status convert_status(const rocksdb::Status& status);
