@@ -1,6 +1,6 @@
 // Loaded into a server with LD_PRELOAD, to slow its disk and to shift its wall clock. The fault
 // injector changes the settings at run time, in the file that HIVEGRAPH_FAULT_FILE names.
-// libfaketime is not used because its initialization and that of jemalloc call each other.
+// libfaketime hangs in the server, which calls clock_gettime during that library's initialization.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>

@@ -1,0 +1,72 @@
+# Fault testing on real processes
+
+The simulator replaces sockets, threads, RocksDB and the RESP front end, so it cannot show that those
+keep the promises. The fault suite checks them from outside. Its promises and checks were written
+from the user documentation, not from the server's source.
+
+## Choices
+
+| Question | Options | Decision |
+|---|---|---|
+| Linearizability search | Debian packages no checker. Porcupine needs a Go toolchain. | The register search of the simulator. The projection of requests onto registers is separate, and has its own unit tests. |
+| Omissions from hub pages | Exact: up to 4,000 observations for each page. | Exact for the 16 busiest edges. The others are checked once for each complete scan, which is what the promise says. |
+| Telling nodes apart in the packet filter | A namespace for each node needs non-loopback addresses, and so credentials. | One namespace. Each node runs with its own group ID, which becomes the conntrack mark of its connections. |
+| Clock jumps | libfaketime hung `hivegraph --version`, reporting recursive `clock_gettime` calls during its initialization. | A wrapper in the library that already delays the disk. |
+
+## Runs
+
+No run found a wrong answer or a lost write. Operations include refused and abandoned requests.
+
+| Run | Schedules | Operations | Acknowledged writes | Faults |
+|---|--:|--:|--:|--:|
+| Suite, 3 or 4 clusters at a time on each 8-core machine | 134 random, 2 x 20 fixed | 280,343,837 | 66,156,974 | 2,430 |
+| Power loss on 5 machines | 1 | 1,133,647 | 148,889 | 19 |
+| The same without `O_DIRECT` | 1 | 1,109,446 | 132,557 | 19 |
+| Quick subset under ThreadSanitizer | 3 | 500,220 | 41,684 | 20 |
+
+The first row counts the schedules that passed, of seeds 1 to 138. Seeds 25, 119 and 133 met the
+checker defect below, and seed 104 the corrupt-block defect. The row includes 36,547 complete hub
+scans and, besides the automatic ones, 5,635 splits, 11,940 merges, 4,459 moves and 8,907 leader
+transfers. Six random schedules took 184 to 242 s on 8 cores. A check takes seconds.
+
+Each power-loss run cut all nodes 8 times and one node 8 times, and had 3 partitions. The power loss
+was emulated by dropping unsynced writes, which spares `O_DIRECT` writes. Only the second run, in
+which a preloaded `fcntl` refused that flag, therefore tests the log's `fdatasync`.
+
+ThreadSanitizer reported only races between RocksDB's frees and its comparators. That library is not
+instrumented, so reports with a RocksDB frame are suppressed.
+
+Each fuzzer ran for 45 s without a finding: commands 1.4M inputs, replies 0.8M, cursors 1.8M, peer
+frames 0.3M, log frames 0.6M, and edge lists only 9,334.
+
+## Defects found
+
+| Symptom | Cause | Regression test |
+|---|---|---|
+| Without a majority, replies came after 5.9 s. | Each group of reads behind a full request window got a new timeout. | `DoesNotExtendTheDeadlineOfReadsBehindABlockedWindow` |
+| A node with a corrupt data block exited instead of rejoining (seed 104). | Two threads reported the damage through one temporary file. The loser's rename failed, and it stopped the node first. | `RestartsWhenManyThreadsReportDamageAtOnce` |
+| Two segmentation faults and a silent node, in the first 25 schedules. | A coroutine could continue on the wrong reactor's thread. It was found and fixed independently, and neither symptom has returned. | `make test-races` |
+
+Two defects were in the tests:
+
+- The checker ordered the reads of a pipeline with each other, which is not promised. Two of them may
+  see an unacknowledged write in either order. The three histories pass the corrected checker, which
+  still orders every write (`LetsTheReadsOfAPipelineRunConcurrently`, `RejectsAReorderedPipeline`).
+- A reversed patch applied with fuzz and left a planted defect in the scratch copy, so later defects
+  seemed caught and the clean build seemed broken. The script now applies patches exactly and first
+  runs without any. The affected rows below were measured again.
+
+## Planted defects
+
+| Defect | Failing simulator seeds, of 40 | Quick subset | Power loss |
+|---|--:|---|---|
+| Acknowledging before the sync | 27 | Missed: a kill keeps the page cache | Caught: no store survived the first cut |
+| Skipping read confirmation | 10 | Linearizability, degree, refusal | |
+| Never retrying an intent | 40 | Recovery | |
+| Ignoring a fence | 0; 2 at an earlier commit | Linearizability | |
+| Sharing a fetch that was already sent | 2 | Missed | |
+| A cursor that is off by one at a split | 19 | Omission from a scan | |
+| Voting from an old disk | 0 | A Raft assertion, and no recovery | |
+
+The quick subset first missed the skipped confirmation. Ten pauses under shard changes catch it, so
+that test joined the subset. Neither the simulator nor the suite catches everything at this volume.
