@@ -46,6 +46,7 @@ frames 0.3M, log frames 0.6M, and edge lists only 9,334.
 | Without a majority, replies came after 5.9 s. | Each group of reads behind a full request window got a new timeout. | `DoesNotExtendTheDeadlineOfReadsBehindABlockedWindow` |
 | A node with a corrupt data block exited instead of rejoining (seed 104). | Two threads reported the damage through one temporary file. The loser's rename failed, and it stopped the node first. | `RestartsWhenManyThreadsReportDamageAtOnce` |
 | Two segmentation faults and a silent node, in the first 25 schedules. | A coroutine could continue on the wrong reactor's thread. It was found and fixed independently, and neither symptom has returned. | `make test-races` |
+| Open: a node whose disk was full for 0.7 s exited more than 1 s after space was back (seed 145, one of 11 schedules at a later commit). | A compaction failed, and RocksDB returned that stored error to a later write. | `test_random_faults` |
 
 Two defects were in the tests:
 

@@ -58,7 +58,10 @@ def test_failover_causes_no_errors_on_other_nodes(start_run, inject_fault):
             time.sleep(2)
 
 
-@pytest.mark.parametrize("inject_fault", [pytest.param(pause_nodes, marks=pytest.mark.quick), isolate_nodes, cut_some_links])
+@pytest.mark.parametrize(
+    "inject_fault",
+    [pytest.param(pause_nodes, marks=pytest.mark.quick), isolate_nodes, cut_some_links],
+)
 def test_deposed_leaders_serve_no_stale_reads(start_run, inject_fault):
     """A node is cut off during transfers, splits and merges, and its clients keep reading."""
     with start_run() as run, churn_shards(run):
