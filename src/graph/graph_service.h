@@ -40,6 +40,7 @@ struct PageRequest {
   LinkRange range;  // From LinkRange::from_times() or decode_cursor().
   uint32_t limit = 100;
   bool with_properties = false;
+  const void* callback_object = nullptr;  // Prefetched before the callback runs.
 };
 
 struct Page {

@@ -9,6 +9,9 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr uint64_t attempt_increment = uint64_t{1} << 24;
+constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
+constexpr size_t callback_prefetch_distance = 4;
+constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr size_t max_pooled_buffer_size_bytes = 256;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
@@ -33,12 +36,8 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
                        }
                      }),
       expiry_timer_(reactor.create_timer([this] { expire_requests(); })) {
-  endpoint.set_message_handler(message_types::reply, [this](rpc::Address, std::string_view bytes) {
-    ByteReader reader(bytes);
-    if (PendingRequest* request = find_request(reader.read_value<uint64_t>())) {
-      complete_request(*request, reader.get_remaining());
-    }
-  });
+  endpoint.set_message_handler(
+      message_types::reply, [this](rpc::Address, std::string_view bytes) { receive_reply(bytes); });
   endpoint.set_message_handler(message_types::error, [this](rpc::Address, std::string_view bytes) {
     const auto error = decode_trusted<ErrorReply>(bytes);
     if (PendingRequest* request = find_request(error.attempt_id)) {
@@ -186,6 +185,38 @@ void Router::fail_request(PendingRequest& request, absl::Status error) {
   complete_request(request, std::move(error));
 }
 
+// A request's state has left the processor's cache by the time of its reply. Delivering the replies
+// of a reactor iteration together lets the misses of one overlap with the work on others.
+void Router::receive_reply(std::string_view message) {
+  if (received_replies_.empty()) reactor_.defer(Phase::Process, [this] { deliver_replies(); });
+  received_replies_.append_string(message);
+  const size_t index = ByteReader(message).read_value<uint64_t>() % attempt_increment;
+  if (index < requests_.size()) prefetch_bytes(&requests_[index], sizeof(PendingRequest));
+  if (received_replies_.size() > max_undelivered_size_bytes) deliver_replies();
+}
+
+void Router::deliver_replies() {
+  ByteReader upcoming(received_replies_.view());
+  const auto prefetch_next_callback = [&] {
+    if (upcoming.empty()) return;
+    const PendingRequest* request =
+        find_request(ByteReader(upcoming.read_string()).read_value<uint64_t>());
+    if (!request) return;
+    for (const void* object : request->options.callback_objects) {
+      if (object) prefetch_bytes(object, callback_prefetch_size_bytes);
+    }
+  };
+  for (size_t count = 0; count < callback_prefetch_distance; ++count) prefetch_next_callback();
+  for (ByteReader replies(received_replies_.view()); !replies.empty(); prefetch_next_callback()) {
+    ByteReader reply(replies.read_string());
+    if (PendingRequest* request = find_request(reply.read_value<uint64_t>())) {
+      complete_request(*request, reply.get_remaining());
+    }
+  }
+  received_replies_.clear();
+  if (received_replies_.capacity() > 4 * max_undelivered_size_bytes) received_replies_ = {};
+}
+
 void Router::receive_redirect(std::string_view message) {
   const auto redirect = decode_trusted<Redirect>(message);
   if (redirect.route) routes_.update_route(*redirect.route);
@@ -195,6 +226,7 @@ void Router::receive_redirect(std::string_view message) {
 }
 
 void Router::resend_requests(NodeId node, ShardId shard) {
+  deliver_replies();
   for (PendingRequest& request : requests_) {
     if (request.node != node) continue;
     // A leader answers its administrative requests even after it has stopped serving.

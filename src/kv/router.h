@@ -1,9 +1,11 @@
 #pragma once
 
+#include <array>
 #include <memory>
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "kv/leader_finder.h"
 #include "kv/node_grid.h"
 #include "kv/request.h"
@@ -13,10 +15,14 @@
 
 namespace hivegraph::kv {
 
+// Objects that a response callback uses, or null. Their first cache lines are prefetched for it.
+using CallbackObjects = std::array<const void*, 2>;
+
 struct RequestOptions {
   RequestKind kind = RequestKind::Read;
   Priority priority = Priority::Interactive;
   MonotonicTime deadline;
+  CallbackObjects callback_objects{};
 };
 
 // The payload is valid during the call. An error is the state machine's own, or Unavailable or
@@ -46,7 +52,7 @@ class Router {
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
-  struct PendingRequest {
+  struct alignas(cache_line_size_bytes) PendingRequest {
     // The index in `requests_` in the low bits; the high bits rise with each attempt.
     uint64_t attempt_id = 0;
     ResponseCallback on_response;  // Null if the element is free.
@@ -73,6 +79,8 @@ class Router {
   void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
   void fail_request(PendingRequest& request, absl::Status error);
+  void receive_reply(std::string_view message);
+  void deliver_replies();
   void receive_redirect(std::string_view message);
   // Resends the requests whose current attempt went to `node`, for any shard if `shard` is zero.
   void resend_requests(NodeId node, ShardId shard);
@@ -86,6 +94,7 @@ class Router {
   LeaderFinder leader_finder_;
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;
+  ByteBuffer received_replies_;  // Length-prefixed messages.
   std::unique_ptr<Timer> expiry_timer_;
   MonotonicTime next_expiry_time_ = MonotonicTime::max();
 };

@@ -42,23 +42,24 @@ std::vector<HotList> Fetcher::get_hot_lists(size_t max_list_count) {
 }
 
 void Fetcher::fetch(const ReadRequest& request, MonotonicTime deadline,
-                    kv::ResponseCallback on_reply) {
+                    kv::ResponseCallback on_reply, kv::CallbackObjects objects) {
   // A coalesced read can wait for two fetches.
   const Duration max_wait = 2 * (context_.options.relay_timeout + shared_fetch_timeout) + 50ms;
   if (is_hot(request.get_list()) && deadline > context_.reactor.get_time() + max_wait) {
     join_group(request, /*is_relayed=*/false, {deadline, std::move(on_reply)});
   } else {
-    send_to_leader(request, deadline, std::move(on_reply));
+    send_to_leader(request, deadline, std::move(on_reply), objects);
   }
 }
 
 void Fetcher::send_to_leader(const ReadRequest& request, MonotonicTime deadline,
-                             kv::ResponseCallback on_reply) {
+                             kv::ResponseCallback on_reply, kv::CallbackObjects objects) {
   const bool is_deep_scan =
       request.limit > max_interactive_limit && request.range.newest != max_link;
   const kv::Priority priority = is_deep_scan ? kv::Priority::Bulk : kv::Priority::Interactive;
   context_.router.send_request(request.get_key().view(), view_bytes(request),
-                               {kv::RequestKind::Read, priority, deadline}, std::move(on_reply));
+                               {kv::RequestKind::Read, priority, deadline, objects},
+                               std::move(on_reply));
 }
 
 void Fetcher::relay_fetch(std::string_view payload, rpc::CallResponder responder) {

@@ -28,7 +28,8 @@ class Fetcher {
   }
 
   // `on_reply` is called as by kv::Router.
-  void fetch(const ReadRequest& request, MonotonicTime deadline, kv::ResponseCallback on_reply);
+  void fetch(const ReadRequest& request, MonotonicTime deadline, kv::ResponseCallback on_reply,
+             kv::CallbackObjects objects = {});
 
   std::vector<HotList> get_hot_lists(size_t max_list_count);
 
@@ -55,7 +56,7 @@ class Fetcher {
   void sample_read(const ListId& list);
   bool is_hot(const ListId& list) const;
   void send_to_leader(const ReadRequest& request, MonotonicTime deadline,
-                      kv::ResponseCallback on_reply);
+                      kv::ResponseCallback on_reply, kv::CallbackObjects objects = {});
   void relay_fetch(std::string_view payload, rpc::CallResponder responder);
   void join_group(ReadRequest request, bool is_relayed, Waiter waiter);
   void start_fetch(Group& group);

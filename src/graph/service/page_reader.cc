@@ -24,7 +24,8 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
                    } else {
                      finish_operation(operation, reply.status());
                    }
-                 });
+                 },
+                 {&operation, request.callback_object});
 }
 
 void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply) {

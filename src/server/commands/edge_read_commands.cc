@@ -105,8 +105,8 @@ void read_page(Request& request, ArgumentReader& arguments) {
   }
   const PageContext context{list->type, list->direction, options.format};
   request.get_services().graph.read_page(
-      {*list, range, options.limit, options.format.with_properties}, request.get_deadline(),
-      [&request, context](const absl::StatusOr<graph::Page>& page) {
+      {*list, range, options.limit, options.format.with_properties, &request},
+      request.get_deadline(), [&request, context](const absl::StatusOr<graph::Page>& page) {
         complete_page(request, context, page);
       });
 }

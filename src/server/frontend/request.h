@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "server/frontend/command_table.h"
 #include "server/frontend/conflict_table.h"
 #include "server/frontend/reply_arena.h"
@@ -14,14 +15,6 @@ namespace hivegraph::server {
 class Connection;
 class Frontend;
 struct Services;
-
-inline constexpr size_t cache_line_size_bytes = 64;
-
-inline void prefetch_bytes(const void* start, size_t size_bytes) {
-  for (size_t offset = 0; offset < size_bytes; offset += cache_line_size_bytes) {
-    __builtin_prefetch(static_cast<const char*>(start) + offset);
-  }
-}
 
 // The state of a connection that commands read and change.
 struct Session {
