@@ -14,6 +14,8 @@ constexpr double min_rate = 500;
 double find_max_rate(double initial_rate, const RateTrial& run_trial) {
   double passing_rate = 0;
   double failing_rate = 0;
+  // The first increase is small, because a step far above capacity disturbs the following ones.
+  double growth_factor = 1.3;
   bool has_repeated = false;
   for (double rate = initial_rate; failing_rate == 0 || failing_rate > resolution * passing_rate;) {
     const RunResult step = run_trial(rate, false);
@@ -25,7 +27,8 @@ double find_max_rate(double initial_rate, const RateTrial& run_trial) {
     if (has_repeated) continue;
     (step.meets_latency_target() ? passing_rate : failing_rate) = rate;
     if (failing_rate == 0) {
-      rate *= 2;
+      rate = std::round(rate * growth_factor);
+      growth_factor = 2;
     } else {
       rate = std::round(passing_rate == 0 ? rate / 2 : std::sqrt(passing_rate * failing_rate));
     }
