@@ -76,6 +76,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                "Add a relay for each multiple of this rate of fetches of one list");
   add_quantity("--max-direct-nodes", options.node.max_direct_node_count, 1,
                "Route requests in two hops in a cluster of more nodes");
+  add_quantity("--bulk-queue-delay-ms", graph.bulk_queue_delay, 1ms,
+               "Queueing delay that bulk writes may cause beside interactive requests");
   add_quantity("--snapshot-mib-per-second", store.snapshot_bytes_per_second, mebibyte,
                "Rate limit of replica transfers");
   add_quantity("--checkpoint-interval-ms", store.checkpoint_interval, 1ms,

@@ -1,6 +1,7 @@
 #include "graph/service/reactor_service.h"
 
 #include "base/codec.h"
+#include "graph/service/bulk_pacer.h"
 #include "graph/service/degree_reader.h"
 #include "graph/service/edge_reader.h"
 #include "graph/service/edge_writer.h"
@@ -27,6 +28,7 @@ class ReactorService final : public GraphService {
   explicit ReactorService(ReactorContext& context)
       : context_(context),
         writer_(context),
+        bulk_pacer_(context, writer_),
         fetcher_(context),
         pages_(fetcher_, context.router.get_routes()),
         degrees_(context, fetcher_) {}
@@ -64,15 +66,10 @@ class ReactorService final : public GraphService {
       complete_later<uint64_t>(on_done, 0);
       return;
     }
-    std::vector<EdgeRecord> records;
-    records.reserve(edges.size());
     for (const BulkEdge& edge : edges) {
       if (!validate_argument("time_ms", edge.time_ms, 0, max_time_ms, on_done)) return;
-      records.push_back({edge.source, edge.target, edge.time_ms, records.size()});
     }
-    writer_.write_edges(
-        {.is_add = 1, .type = type}, records, {}, kv::Priority::Bulk, deadline,
-        EdgeWriter::Completion(std::in_place_type<ResultCallback<uint64_t>>, std::move(on_done)));
+    bulk_pacer_.add_edges(type, edges, deadline, std::move(on_done));
   }
 
   void get_edge(const EdgeId& edge, MonotonicTime deadline,
@@ -194,6 +191,7 @@ class ReactorService final : public GraphService {
 
   ReactorContext& context_;
   EdgeWriter writer_;
+  BulkPacer bulk_pacer_;
   Fetcher fetcher_;
   PageReader pages_;
   DegreeReader degrees_;

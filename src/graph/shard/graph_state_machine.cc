@@ -122,6 +122,7 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
     vertex_scanner_->start_scan(request);
     return kv::Progress::Done;
   }
+  count_request(request);
   const uint8_t relay_count = update_relay_count(load_value<ReadRequest>(request.payload.data()));
   const ReadResult result = ReadExecutor(state_, request, relay_count, local_node_).execute_read();
   if (result == ReadResult::NeedsOutcome) ++context_->common.statistics.intent_wait_count;
@@ -138,7 +139,12 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 }
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
+  count_request(request);
   coordinator_->receive_write(request);
+}
+
+void GraphStateMachine::count_request(const kv::Request& request) {
+  if (request.priority == kv::Priority::Interactive) ++context_->common.interactive_request_count;
 }
 
 std::string GraphStateMachine::choose_split_key(std::string_view key) {
