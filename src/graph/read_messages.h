@@ -21,6 +21,16 @@ enum class ReadKind : uint8_t {
   GetEdge,    // Like CheckEdge, followed by the properties.
   Probe,      // Nothing.
   Vertices,   // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
+  // The links of a forward list as one string, then a string of properties for each link, newest
+  // first, unless all are empty. Nothing if the caller must use Page and GetEdge instead.
+  PropertyPage,
+  CheckEdges,  // The request is followed by neighbor IDs. An EdgePresence for each.
+};
+
+enum class EdgePresence : uint8_t {
+  Absent,
+  Present,
+  Undetermined,  // The edge is in another shard, or its read must wait: use CheckEdge.
 };
 
 // Reads the sub-partition that holds `range.newest`, or the edge to `range.newest.neighbor`.

@@ -131,6 +131,22 @@ class CommandTimer {
                 {build_page, is_right_page});
   }
 
+  void time_neighbor_checks(bool is_hub) {
+    const auto build_check = [&](uint64_t index) {
+      Command command = build_list_command("EDGE.EXISTS", is_hub, index);
+      for (uint64_t offset = index * list_size; offset < (index + 1) * list_size; ++offset) {
+        command.push_back(
+            to_string(is_hub ? get_edge(offset * list_size).source : get_edge(offset).target));
+      }
+      return command;
+    };
+    const auto are_all_present = [](uint64_t, const Reply& reply) {
+      return std::ranges::count(reply.get_array(), 1, &Reply::integer) == list_size;
+    };
+    time_script(fmt::format("EDGE.EXISTS of {}{}", list_size, is_hub ? " hub" : ""),
+                {build_check, are_all_present});
+  }
+
   void time_list_commands(bool is_hub) {
     for (const Command& options : {Command{}, Command{"WITHTIMES"}, Command{"PACKED"}}) {
       time_pages(is_hub, options);
@@ -151,6 +167,7 @@ class CommandTimer {
     time_command("EDGE.EXISTS", get_neighbor, [](uint64_t, const Reply& reply) {
       return reply.get_element(0).get_integer() == 1;
     });
+    time_neighbor_checks(is_hub);
     time_command("EDGE.DEGREE", get_no_arguments,
                  expect_integer(is_hub ? source_count_ : list_size));
     time_command("EDGE.CURSORS", get_cursor_count, has_elements);

@@ -29,6 +29,8 @@ class ForwardList {
   const BlockList& get_links() const { return links_; }
   const BlockList& get_index() const { return index_; }
 
+  bool is_undivided() const { return is_undivided_; }
+
   // Returns which records of the edge with `link` lie in the shard.
   ForwardRecords get_local_records(Link link) const;
 

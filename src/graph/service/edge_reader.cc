@@ -4,8 +4,11 @@
 
 #include <algorithm>
 #include <memory>
+#include <numeric>
 #include <string>
 #include <vector>
+
+#include "graph/write_messages.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -29,6 +32,43 @@ class PropertyPageReader : public std::enable_shared_from_this<PropertyPageReade
         deadline_(deadline),
         on_done_(std::move(on_done)) {}
 
+  void read_page() {
+    if (request_.list.direction == Direction::In) {
+      start_round(request_.range);
+      return;
+    }
+    fetcher_.fetch(ReadRequest::for_list(ReadKind::PropertyPage, request_.list, request_.range,
+                                         request_.limit),
+                   deadline_,
+                   [self = shared_from_this()](const absl::StatusOr<std::string_view>& reply) {
+                     if (reply.ok()) {
+                       self->handle_property_page(ReadReply(*reply));
+                     } else {
+                       self->on_done_(reply.status());
+                     }
+                   });
+  }
+
+ private:
+  struct Element {
+    Link link;
+    bool is_present = false;
+    std::string properties;
+  };
+
+  void handle_property_page(const ReadReply& reply) {
+    ByteReader body(reply.body);
+    if (body.empty()) {
+      start_round(request_.range);
+      return;
+    }
+    const LinkSpan links(body.read_string());
+    absl::InlinedVector<std::string_view, max_round_link_count> properties(links.size());
+    for (size_t index = 0; !body.empty(); ++index) properties[index] = body.read_string();
+    if (reply.next) remaining_range_ = LinkRange{*reply.next, request_.range.oldest};
+    on_done_(Page{links, properties, remaining_range_});
+  }
+
   void start_round(const LinkRange& range) {
     const size_t limit = std::min(request_.limit - elements_.size(), max_round_link_count);
     pages_.read_page({request_.list, range, static_cast<uint32_t>(limit)}, deadline_,
@@ -40,13 +80,6 @@ class PropertyPageReader : public std::enable_shared_from_this<PropertyPageReade
                        }
                      });
   }
-
- private:
-  struct Element {
-    Link link;
-    bool is_present = false;
-    std::string properties;
-  };
 
   void read_properties(const Page& page) {
     remaining_range_ = page.remaining_range;
@@ -116,6 +149,94 @@ class PropertyPageReader : public std::enable_shared_from_this<PropertyPageReade
   absl::Status error_;
 };
 
+// Sends one request to each shard, and then one for each edge that its shard left undetermined.
+class NeighborChecker : public std::enable_shared_from_this<NeighborChecker> {
+ public:
+  NeighborChecker(Fetcher& fetcher, const ListId& list, std::span<const VertexId> neighbors,
+                  MonotonicTime deadline, ResultCallback<std::span<const uint8_t>> on_done)
+      : fetcher_(fetcher),
+        list_(list),
+        neighbors_(neighbors.begin(), neighbors.end()),
+        deadline_(deadline),
+        on_done_(std::move(on_done)),
+        results_(neighbors.size()) {}
+
+  void send_requests(kv::Router& router) {
+    if (neighbors_.size() == 1) {
+      check_edge(0);
+      return;
+    }
+    std::vector<size_t> indexes(neighbors_.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    const auto get_key = [&](size_t index) { return make_edge_request(index).get_key(); };
+    for (auto& [shard, group] : group_by_shard(router.get_routes(), indexes, get_key)) {
+      if (group.size() == 1) {
+        check_edge(group.front());
+      } else {
+        check_group(router, std::move(group));
+      }
+    }
+  }
+
+ private:
+  ReadRequest make_edge_request(size_t index) const {
+    return ReadRequest::for_edge(ReadKind::CheckEdge, get_list_edge(list_, neighbors_[index]));
+  }
+
+  void check_edge(size_t index) {
+    ++pending_count_;
+    fetcher_.fetch(
+        make_edge_request(index), deadline_,
+        [self = shared_from_this(), index](const absl::StatusOr<std::string_view>& reply) {
+          if (reply.ok() && parse_edge_reply(*reply)) self->results_[index] = 1;
+          self->finish_request(reply.status());
+        });
+  }
+
+  void check_group(kv::Router& router, std::vector<size_t> indexes) {
+    ByteBuffer payload;
+    payload.append_value(ReadRequest::for_list(ReadKind::CheckEdges, list_));
+    for (const size_t index : indexes) payload.append_value(neighbors_[index]);
+    const Key key = make_edge_request(indexes.front()).get_key();
+    ++pending_count_;
+    router.send_request(
+        key.view(), payload.view(), {kv::RequestKind::Read, kv::Priority::Interactive, deadline_},
+        [self = shared_from_this(),
+         indexes = std::move(indexes)](const absl::StatusOr<std::string_view>& reply) {
+          if (reply.ok()) self->store_presences(indexes, ReadReply(*reply).body);
+          self->finish_request(reply.status());
+        });
+  }
+
+  void store_presences(std::span<const size_t> indexes, std::string_view body) {
+    ByteReader presences(body);
+    for (const size_t index : indexes) {
+      const auto presence = presences.read_value<EdgePresence>();
+      if (presence == EdgePresence::Present) results_[index] = 1;
+      if (presence == EdgePresence::Undetermined) check_edge(index);
+    }
+  }
+
+  void finish_request(const absl::Status& status) {
+    error_.Update(status);
+    if (--pending_count_ > 0) return;
+    if (error_.ok()) {
+      on_done_(std::span<const uint8_t>(results_));
+    } else {
+      on_done_(error_);
+    }
+  }
+
+  Fetcher& fetcher_;
+  ListId list_;
+  absl::InlinedVector<VertexId, 4> neighbors_;
+  MonotonicTime deadline_;
+  ResultCallback<std::span<const uint8_t>> on_done_;
+  absl::InlinedVector<uint8_t, 32> results_;
+  size_t pending_count_ = 0;
+  absl::Status error_;
+};
+
 }  // namespace
 
 void read_edge(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
@@ -131,36 +252,17 @@ void read_edge(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
       });
 }
 
-void check_neighbors(Fetcher& fetcher, const ListId& list, std::span<const VertexId> neighbors,
-                     MonotonicTime deadline, ResultCallback<std::span<const uint8_t>> on_done) {
-  struct Operation {
-    ResultCallback<std::span<const uint8_t>> on_done;
-    size_t pending_count = 0;
-    absl::InlinedVector<uint8_t, 32> results;
-    absl::Status error;
-  };
-  const auto operation = std::make_shared<Operation>(std::move(on_done), neighbors.size());
-  operation->results.resize(neighbors.size());
-  for (size_t index = 0; index < neighbors.size(); ++index) {
-    const EdgeId edge = get_list_edge(list, neighbors[index]);
-    fetcher.fetch(ReadRequest::for_edge(ReadKind::CheckEdge, edge), deadline,
-                  [operation, index](const absl::StatusOr<std::string_view>& reply) {
-                    operation->error.Update(reply.status());
-                    if (reply.ok() && parse_edge_reply(*reply)) operation->results[index] = 1;
-                    if (--operation->pending_count > 0) return;
-                    if (operation->error.ok()) {
-                      operation->on_done(std::span<const uint8_t>(operation->results));
-                    } else {
-                      operation->on_done(operation->error);
-                    }
-                  });
-  }
+void check_neighbors(Fetcher& fetcher, kv::Router& router, const ListId& list,
+                     std::span<const VertexId> neighbors, MonotonicTime deadline,
+                     ResultCallback<std::span<const uint8_t>> on_done) {
+  std::make_shared<NeighborChecker>(fetcher, list, neighbors, deadline, std::move(on_done))
+      ->send_requests(router);
 }
 
 void read_page_with_properties(Fetcher& fetcher, PageReader& pages, const PageRequest& request,
                                MonotonicTime deadline, ResultCallback<Page> on_done) {
   std::make_shared<PropertyPageReader>(fetcher, pages, request, deadline, std::move(on_done))
-      ->start_round(request.range);
+      ->read_page();
 }
 
 }  // namespace hivegraph::graph

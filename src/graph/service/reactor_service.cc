@@ -85,7 +85,7 @@ class ReactorService final : public GraphService {
       return;
     }
     fetcher_.record_read(list);
-    check_neighbors(fetcher_, list, neighbors, deadline, std::move(on_done));
+    check_neighbors(fetcher_, context_.router, list, neighbors, deadline, std::move(on_done));
   }
 
   void read_page(const PageRequest& request, MonotonicTime deadline,

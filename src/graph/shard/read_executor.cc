@@ -10,6 +10,8 @@
 namespace hivegraph::graph {
 namespace {
 
+constexpr size_t max_reply_properties_bytes = 256 * kibibyte;
+
 bool is_undecided(const Intent& intent) {
   return intent.phase != IntentPhase::Committed && !intent.is_repair;
 }
@@ -39,6 +41,7 @@ ReadExecutor::ReadExecutor(ShardState& state, const kv::Request& request, uint8_
     : state_(state),
       storage_(state.get_storage()),
       request_(load_value<ReadRequest>(request.payload.data())),
+      neighbor_bytes_(request.payload.substr(sizeof(ReadRequest))),
       responder_(request.responder),
       read_index_(request.read_index),
       relay_count_(relay_count),
@@ -47,10 +50,9 @@ ReadExecutor::ReadExecutor(ShardState& state, const kv::Request& request, uint8_
 ReadResult ReadExecutor::execute_read() {
   if (request_.kind == ReadKind::CheckEdge || request_.kind == ReadKind::GetEdge)
     return read_edge();
-  if (request_.kind == ReadKind::Probe) {
-    allocate_reply(std::nullopt, 0);
-    return ReadResult::Replied;
-  }
+  if (request_.kind == ReadKind::Probe) return send_empty_reply();
+  if (request_.kind == ReadKind::PropertyPage) return read_property_page();
+  if (request_.kind == ReadKind::CheckEdges) return check_edges();
   BlockList list(storage_, Section(request_.get_list()));
   if (!list.load_header()) return ReadResult::NeedsLoad;
   if (request_.kind == ReadKind::Page) return read_page(list);
@@ -80,25 +82,70 @@ char* ReadExecutor::allocate_reply(std::optional<Link> next, size_t body_size_by
                      header);
 }
 
+ReadResult ReadExecutor::send_empty_reply() {
+  allocate_reply(std::nullopt, 0);
+  return ReadResult::Replied;
+}
+
+char* ReadExecutor::StoredPage::store_links(char* output) const {
+  for (size_t index = spans.size(); index > 0; --index) {
+    output = store_bytes(output, spans[index - 1].get_bytes());
+  }
+  return output;
+}
+
+bool ReadExecutor::find_page(const BlockList& list, StoredPage& page) const {
+  // One more link than the limit shows whether the scan continues.
+  BlockList::Spans& spans = page.spans;
+  const size_t limit = request_.limit;
+  const std::optional<size_t> link_count = list.read_links(request_.range, limit + 1, spans);
+  if (!link_count) return false;
+  if (*link_count > limit) {
+    spans.back() = spans.back().slice(1, spans.back().size());
+    if (spans.back().empty()) spans.pop_back();
+    page.next = get_predecessor(spans.back()[0]);
+  } else {
+    page.next = find_next_part(list);
+  }
+  page.size_bytes = std::min(*link_count, limit) * link_size_bytes;
+  return true;
+}
+
 ReadResult ReadExecutor::read_page(const BlockList& list) {
   if (const UndecidedIntents intents = find_undecided_intents(); !intents.empty()) {
     return read_page_with_intents(list, intents);
   }
-  // One more link than the limit shows whether the scan continues.
-  BlockList::Spans spans;
-  const size_t limit = request_.limit;
-  const std::optional<size_t> link_count = list.read_links(request_.range, limit + 1, spans);
-  if (!link_count) return ReadResult::NeedsLoad;
-  std::optional<Link> next;
-  if (*link_count > limit) {
-    spans.back() = spans.back().slice(1, spans.back().size());
-    if (spans.back().empty()) spans.pop_back();
-    next = get_predecessor(spans.back()[0]);
-  } else {
-    next = find_next_part(list);
+  StoredPage page;
+  if (!find_page(list, page)) return ReadResult::NeedsLoad;
+  page.store_links(allocate_reply(page.next, page.size_bytes));
+  return ReadResult::Replied;
+}
+
+// Waiting for uncached properties could starve, because a small cache may never hold them all.
+bool ReadExecutor::find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const {
+  for (const LinkSpan& span : spans) {
+    for (size_t index = span.size(); index > 0; --index) {
+      const EdgeId edge{request_.type, request_.vertex, span[index - 1].neighbor};
+      const auto value = storage_.data.find(get_properties_key(edge).view());
+      if (!value || properties.size() + value->size() > max_reply_properties_bytes) return false;
+      properties.append_string(*value);
+    }
   }
-  char* output = allocate_reply(next, std::min(*link_count, limit) * link_size_bytes);
-  for (; !spans.empty(); spans.pop_back()) output = store_bytes(output, spans.back().get_bytes());
+  return true;
+}
+
+ReadResult ReadExecutor::read_property_page() {
+  ForwardList list(storage_, Section(request_.get_list()));
+  if (!list.is_undivided() || !find_undecided_intents().empty()) return send_empty_reply();
+  StoredPage page;
+  if (!list.load_headers() || !find_page(list.get_links(), page)) return ReadResult::NeedsLoad;
+  ByteBuffer properties;
+  if (list.may_have_properties() && !find_properties(page.spans, properties)) {
+    return send_empty_reply();
+  }
+  char* output = allocate_reply(page.next, sizeof(uint32_t) + page.size_bytes + properties.size());
+  output = store_value(output, static_cast<uint32_t>(page.size_bytes));
+  store_bytes(page.store_links(output), properties.view());
   return ReadResult::Replied;
 }
 
@@ -158,34 +205,53 @@ ReadResult ReadExecutor::describe_part(const BlockList& list) {
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::read_edge() {
-  const EdgeId edge = request_.get_edge();
+ReadResult ReadExecutor::find_index_entry(const EdgeId& edge, IndexEntry& entry) const {
   const Intent* intent = state_.intents.find_intent(edge, [](const Intent& candidate) {
     return candidate.records.index_entry && is_undecided(candidate);
   });
-  std::optional<uint64_t> time_ms;
-  bool may_have_properties = false;
   if (intent == nullptr) {
     ForwardList list(storage_, Section(edge.get_forward_list()));
-    if (!list.load_headers() || !list.find_time(edge.target, time_ms)) return ReadResult::NeedsLoad;
-    may_have_properties = list.may_have_properties();
+    if (!list.load_headers() || !list.find_time(edge.target, entry.time_ms)) {
+      return ReadResult::NeedsLoad;
+    }
+    entry.may_have_properties = list.may_have_properties();
   } else if (must_wait_for(*intent)) {
     return ReadResult::NeedsOutcome;
   } else if (!intent->is_add) {
-    time_ms = intent->time_ms;
-    may_have_properties = intent->has_properties;
+    entry = {intent->time_ms, intent->has_properties};
   }
-  if (!time_ms) {
-    allocate_reply(std::nullopt, 0);
-    return ReadResult::Replied;
-  }
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::read_edge() {
+  const EdgeId edge = request_.get_edge();
+  IndexEntry entry;
+  const ReadResult result = find_index_entry(edge, entry);
+  if (result != ReadResult::Replied) return result;
+  if (!entry.time_ms) return send_empty_reply();
   std::optional<std::string_view> properties = std::string_view();
-  if (request_.kind == ReadKind::GetEdge && may_have_properties) {
+  if (request_.kind == ReadKind::GetEdge && entry.may_have_properties) {
     properties = storage_.data.find(get_properties_key(edge).view());
   }
   if (!properties) return ReadResult::NeedsLoad;
   char* output = allocate_reply(std::nullopt, sizeof(uint64_t) + properties->size());
-  store_bytes(store_value(output, *time_ms), *properties);
+  store_bytes(store_value(output, *entry.time_ms), *properties);
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::check_edges() {
+  char* output = allocate_reply(std::nullopt, neighbor_bytes_.size() / sizeof(VertexId));
+  for (ByteReader neighbors(neighbor_bytes_); !neighbors.empty();) {
+    const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
+    const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
+    IndexEntry entry;
+    EdgePresence presence = EdgePresence::Undetermined;
+    if (index.is_position_inside({.neighbor = edge.target}, storage_.range) &&
+        find_index_entry(edge, entry) == ReadResult::Replied) {
+      presence = entry.time_ms ? EdgePresence::Present : EdgePresence::Absent;
+    }
+    output = store_value(output, presence);
+  }
   return ReadResult::Replied;
 }
 

@@ -27,11 +27,35 @@ class ReadExecutor {
  private:
   using UndecidedIntents = absl::InlinedVector<const Intent*, 4>;
 
+  struct IndexEntry {
+    std::optional<uint64_t> time_ms;  // Nullopt if the edge is absent.
+    bool may_have_properties = false;
+  };
+
+  struct StoredPage {
+    BlockList::Spans spans;
+    size_t size_bytes = 0;
+    std::optional<Link> next;
+
+    // Returns the address that follows the links.
+    char* store_links(char* output) const;
+  };
+
+  // Returns false while blocks load.
+  bool find_page(const BlockList& list, StoredPage& page) const;
   ReadResult read_page(const BlockList& list);
   ReadResult read_page_with_intents(const BlockList& list, const UndecidedIntents& intents);
   ReadResult count_links(const BlockList& list);
   ReadResult describe_part(const BlockList& list);
   ReadResult read_edge();
+  ReadResult read_property_page();
+  ReadResult check_edges();
+  ReadResult send_empty_reply();
+
+  // Fills `entry` if it returns Replied.
+  ReadResult find_index_entry(const EdgeId& edge, IndexEntry& entry) const;
+  // Returns false if the properties of `spans` are too large for one reply, or not cached.
+  bool find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const;
 
   UndecidedIntents find_undecided_intents() const;
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
@@ -43,6 +67,7 @@ class ReadExecutor {
   ShardState& state_;
   ListStorage storage_;
   ReadRequest request_;
+  std::string_view neighbor_bytes_;
   const kv::Responder& responder_;
   raft::Index read_index_;
   uint8_t relay_count_;
