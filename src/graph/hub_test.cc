@@ -129,6 +129,35 @@ TEST_P(HubTest, PagesAcrossEmptyPartsWhichThenMerge) {
   EXPECT_EQ(scan_list(hub, 2), links);
 }
 
+TEST_P(HubTest, RepeatedFirstPageReadsEmptyPartsInOneRound) {
+  remove_newest_links(link_count / 2);
+  size_t page_count = 0;
+  const auto read_first_page = [&] {
+    get_service(0).read_page({hub, {}, 1}, get_deadline(), [&](const absl::StatusOr<Page>& page) {
+      EXPECT_EQ(page.value().get_link(0), links.front());
+      ++page_count;
+    });
+  };
+  read_first_page();
+  wait_until([&] { return page_count == 1; });
+
+  TestShard& first = find_shard(Section(hub).get_start_key());
+  const TestShard& last = find_shard(Section(hub).get_position_key(links.front()).view());
+  bool has_read_last_part = false;
+  request_filter = [&](const kv::ReceivedRequest& request) {
+    has_read_last_part |= request.shard == last.route.descriptor.id;
+    return true;
+  };
+  first.is_paused = true;
+  read_first_page();
+  simulation.run_for(100ms);
+  EXPECT_TRUE(has_read_last_part);
+  EXPECT_EQ(page_count, 1) << "the page must wait for the empty part";
+  first.is_paused = false;
+  first.wake_reads();
+  wait_until([&] { return page_count == 2; });
+}
+
 TEST_P(HubTest, FullSubPartitionsDoNotMerge) {
   const Key key = Section(hub).get_position_key(links[link_count / 2]);
   EXPECT_EQ(find_shard(key.view()).machine->get_merge_limit_bytes(mebibyte), 0);

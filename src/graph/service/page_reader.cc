@@ -17,6 +17,11 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
       ReadRequest::for_list(ReadKind::Page, request.list, request.range, request.limit);
   operation.deadline = deadline;
   operation.on_done = std::move(on_done);
+  const SpanHint& hint = get_span_hint(request.list);
+  if (hint.part_count > 1 && hint.list == request.list && request.range.newest == max_link) {
+    walk_parts(operation, max_link, hint.part_count);
+    return;
+  }
   fetcher_.fetch(operation.request, deadline,
                  [this, &operation](const absl::StatusOr<std::string_view>& reply) {
                    if (reply.ok()) {
@@ -35,18 +40,27 @@ void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply
     return;
   }
   operation.links = reply.body;
+  operation.part_count = 1;
+  walk_parts(operation, *reply.next, links.empty() ? width_after_empty_part : 1);
+}
+
+void PageReader::walk_parts(Operation& operation, Link newest, size_t initial_width) {
   ReadRequest rest = operation.request;
-  rest.range.newest = *reply.next;
-  rest.limit -= links.size();
+  rest.range.newest = newest;
+  rest.limit -= LinkSpan(operation.links).size();
   walk_list(
       fetcher_, routes_,
       {.request = rest,
        .deadline = operation.deadline,
-       .initial_width = links.empty() ? width_after_empty_part : 1,
+       .initial_width = initial_width,
        .visit_reply = [&operation](const ReadReply& part) { return add_links(operation, part); },
        .on_done =
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
+               if (operation.request.range.newest == max_link) {
+                 const ListId list = operation.request.get_list();
+                 get_span_hint(list) = {list, operation.part_count};
+               }
                complete_page(operation, LinkSpan(operation.links), operation.next);
              } else {
                finish_operation(operation, status);
@@ -57,6 +71,7 @@ void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply
 bool PageReader::add_links(Operation& operation, const ReadReply& reply) {
   const size_t missing_count = operation.request.limit - LinkSpan(operation.links).size();
   LinkSpan links(reply.body);
+  ++operation.part_count;
   operation.next = reply.next;
   if (links.size() > missing_count) {
     links = links.slice(links.size() - missing_count, links.size());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <string>
 
@@ -24,8 +25,21 @@ class PageReader {
     // For a page that spans sub-partitions.
     std::string links;
     std::optional<Link> next;
+    size_t part_count = 0;
   };
 
+  // The number of sub-partitions that the last first page of a list spanned. After a purge of the
+  // newest links, the next one reads them all at once and so still takes one round trip.
+  struct SpanHint {
+    ListId list;
+    size_t part_count = 0;
+  };
+
+  SpanHint& get_span_hint(const ListId& list) {
+    return span_hints_[hash_vertex(list.vertex) % span_hints_.size()];
+  }
+  // Reads the links that `operation` lacks, from `newest` down.
+  void walk_parts(Operation& operation, Link newest, size_t initial_width);
   void handle_first_reply(Operation& operation, const ReadReply& reply);
   // Returns whether the page needs more links.
   static bool add_links(Operation& operation, const ReadReply& reply);
@@ -35,6 +49,7 @@ class PageReader {
   Fetcher& fetcher_;
   const kv::RouteTable& routes_;
   ObjectPool<Operation> operations_;
+  std::array<SpanHint, 32> span_hints_;
 };
 
 }  // namespace hivegraph::graph
