@@ -10,6 +10,8 @@ namespace {
 constexpr size_t max_concurrent_action_count = 6;
 constexpr size_t max_concurrent_merge_count = 4;
 constexpr Duration action_retry_delay = 1s;
+// Until the outcomes of bulk writes expire, they can be ten times the size of a new sub-partition.
+constexpr Duration move_delay_after_split = 2500ms;
 // A round takes microseconds for each replica, so this bounds an idle node's processor use.
 constexpr Duration idle_interval_per_replica = 2ms;
 constexpr int busy_rounds_per_interval = 10;
@@ -82,6 +84,7 @@ void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_s
     // A shard that has just absorbed one neighbor need not wait to absorb the next.
     const bool has_merged = !history.range_end.empty() && descriptor.range.end > history.range_end;
     history.next_merge_time = has_merged ? now : now + context_.options.merge_delay;
+    history.range_change_time = now;
     history.range_end = descriptor.range.end;
   }
 }
@@ -110,6 +113,9 @@ PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_sh
     shard.weight = compute_shard_weight(descriptor, context_.options.key_space_policies);
     shard.weight.load_factor = tracker_.update_load_factor(id, compute_load_ratio(shard, input));
     shard.is_published = cache_.get_metadata().includes_descriptor(descriptor);
+    shard.is_recently_split =
+        !shard.weight.is_hashed &&
+        context_.reactor.get_time() < histories_[id].range_change_time + move_delay_after_split;
   }
   return input;
 }

@@ -19,6 +19,7 @@ class PlacementDriver {
  private:
   struct ShardHistory {
     std::string range_end;
+    MonotonicTime range_change_time;
     MonotonicTime next_action_time;
     MonotonicTime next_merge_time;
   };

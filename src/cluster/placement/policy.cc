@@ -152,7 +152,7 @@ class Planner {
     const auto is_healthy = [&](NodeId voter) {
       return get_node(voter).health == NodeHealth::Healthy;
     };
-    if (!shard.is_published || !shard.status.lagging_nodes.empty() ||
+    if (!shard.is_published || shard.is_recently_split || !shard.status.lagging_nodes.empty() ||
         !std::ranges::all_of(voters, is_healthy)) {
       return std::nullopt;
     }

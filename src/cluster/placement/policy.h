@@ -31,6 +31,8 @@ struct PlacementShard {
   ShardWeight weight;
   // The directory has the descriptor. Otherwise further moves could make the shard unreachable.
   bool is_published = true;
+  // A sub-partition whose snapshot could still carry the recent write state of its parent.
+  bool is_recently_split = false;
 };
 
 struct PlacementInput {

@@ -122,6 +122,8 @@ TEST_F(PolicyTest, MovesNoReplicaWhileAVoterIsSuspectOrTheShardIsUnpublished) {
   nodes_[NodeId{3}].health = NodeHealth::Healthy;
   for (PlacementShard& shard : shards_) shard.is_published = false;
   ASSERT_TRUE(run_until_converged());
+  for (PlacementShard& shard : shards_) shard.is_published = shard.is_recently_split = true;
+  ASSERT_TRUE(run_until_converged());
   EXPECT_THAT(measure_nodes()[NodeId{4}].load.groups, IsEmpty());
 }
 
