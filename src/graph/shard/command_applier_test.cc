@@ -25,6 +25,7 @@ auto apply_bulk_command(bool is_interrupted) {
   const auto wait_for_loads = [&] {
     cluster.wait_until([&] { return cluster.cache.get_statistics().pending_load_count == 0; });
   };
+  size_t restart_count = 0;
   while (!apply_command()) {
     wait_for_loads();
     if (apply_command()) break;
@@ -32,8 +33,10 @@ auto apply_bulk_command(bool is_interrupted) {
       wait_for_loads();  // evict_keys() would invalidate a load in progress.
       cluster.evict_keys();
       cluster.replace_leader(get_shard());
+      ++restart_count;
     }
   }
+  EXPECT_EQ(restart_count > 0, is_interrupted);
   return std::pair(cluster.read_rows(kv::get_key_space_range(key_space_prefix)),
                    std::string(get_shard().machine->save_state()));
 }
