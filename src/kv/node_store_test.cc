@@ -127,6 +127,27 @@ class NodeStoreTest : public testing::Test {
   size_t write_count_ = 0;
 };
 
+TEST_F(NodeStoreTest, RefusesInteractiveWritesOnlyForInteractiveBacklog) {
+  options_.raft_log_size_bytes = 4 * mebibyte;  // The queue limit is 256 KiB.
+  start_cluster();
+  put_rows(1);
+  const std::string value(32 * kibibyte, 'v');
+  uint64_t nonce = 0;
+  const auto write_behind_backlog = [&](Priority priority) {
+    return wait_for_result<bool>([&](TestNode& client, MonotonicTime deadline, auto on_done) {
+      const ClusterTime expiry = client.transport->get_endpoint(0).get_cluster_time() + 5s;
+      for (int count = 0; count < 12; ++count) {
+        client.get_store().get_router().send_request(
+            "ka", encode(KeyValueCommand{expiry, ++nonce, {.key = "ka", .value = value}}),
+            {RequestKind::Write, priority, deadline}, [](const auto&) {});
+      }
+      client.service->write_value({.key = "b", .value = "1"}, deadline, on_done);
+    });
+  };
+  EXPECT_EQ(write_behind_backlog(Priority::Critical).status(), absl::OkStatus());
+  EXPECT_TRUE(absl::IsResourceExhausted(write_behind_backlog(Priority::Interactive).status()));
+}
+
 TEST_F(NodeStoreTest, EvaluatesWriteConditions) {
   using enum KeyValueOperation;
   start_cluster();

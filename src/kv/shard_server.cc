@@ -30,12 +30,16 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
     write.request.push_request(received);
     bulk_size_bytes_ += write.request.get_size_bytes();
   } else if (priority != Priority::Critical &&
-             (is_read ? reads_.get_size_bytes() : unapplied_size_bytes_) > queue_limit_bytes_) {
+             (is_read ? reads_.get_size_bytes() : interactive_size_bytes_) > queue_limit_bytes_) {
     refuse_request(received);
   } else if (is_read) {
     reads_.add_read(received);
   } else {
+    const size_t old_size_bytes = unapplied_size_bytes_;
     replica_.get_state_machine().receive_write(received.request);
+    if (priority != Priority::Interactive) return;
+    interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
+    new_interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
   }
 }
 
@@ -109,7 +113,8 @@ void ShardServer::propose_command(std::string_view command, const Responder* res
 void ShardServer::propose_entry() {
   if (new_commands_.empty()) return;
   proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
-                        new_commands_.size(), new_responders_});
+                        new_commands_.size(), std::exchange(new_interactive_size_bytes_, 0),
+                        new_responders_});
   new_responders_.clear();
   new_commands_.clear();
   if (new_commands_.capacity() > bulk_window_bytes / 4) new_commands_ = {};
@@ -124,6 +129,7 @@ void ShardServer::on_entry_applied(raft::Index index) {
   reads_.wake_reads();
   if (proposals_.empty() || proposals_.front().index != index) return;
   unapplied_size_bytes_ -= proposals_.front().size_bytes;
+  interactive_size_bytes_ -= proposals_.front().interactive_size_bytes;
   proposals_.pop_front();
 }
 

@@ -41,6 +41,7 @@ class ShardServer {
   struct Proposal {
     raft::Index index;
     size_t size_bytes;
+    size_t interactive_size_bytes;
     std::vector<Responder> responders;
   };
   struct BulkWrite {
@@ -63,6 +64,10 @@ class ShardServer {
   std::vector<Responder> new_responders_;
   std::deque<Proposal> proposals_;
   size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.
+  // The part of that which interactive requests proposed. Only it counts toward refusing them,
+  // because the critical steps of bulk writes from many shards can exceed the limit by themselves.
+  size_t interactive_size_bytes_ = 0;
+  size_t new_interactive_size_bytes_ = 0;
 
   std::deque<BulkWrite> bulk_writes_;
   size_t bulk_size_bytes_ = 0;
