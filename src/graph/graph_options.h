@@ -21,7 +21,7 @@ struct GraphOptions {
   // bulk writes from three quarters of it, and while intents take a quarter of it.
   size_t write_state_bytes = 256 * mebibyte;
   // The queueing delay that bulk writes may cause while there are interactive requests.
-  Duration bulk_queue_delay = 8ms;
+  Duration bulk_queue_delay = 12ms;
 
   // A sub-partition is cut when it exceeds this many links.
   uint32_t split_link_count = 256 * 1024;
