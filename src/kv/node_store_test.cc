@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "kv/key_value_service.h"
 #include "rpc/transport.h"
 #include "simulated_runtime/memory_engine.h"
