@@ -38,7 +38,7 @@ The RocksDB figures are from the storage study that preceded the implementation 
 ## Hubs
 
 A sub-partition is cut at its middle block when it exceeds 262,144 links (3.7 MB, and a directory of
-16 to 32 KB). The threshold is the starting value and has not been tuned.
+16 to 32 KB). [hub-layout.md](hub-layout.md) compares thresholds, and time ranges with hash stripes.
 
 The plan was to isolate a hub in a shard of its own first. That is two more splits, each of which
 stops serving, and leaves small shards beside the hub. Without it only the newest and the oldest
@@ -46,8 +46,6 @@ part share a shard with other lists.
 
 The merge rule counts links and not bytes for the same reason: the newest part can be empty in a
 shard that other lists fill, and a limit on the shard's size would never let it merge.
-
-Hash striping was not built. It would spread adds, but a first page would read every stripe.
 
 ## Mistakes
 

@@ -1,0 +1,87 @@
+# Hub layout
+
+## Problem
+
+A list of 60M links must spread over the cluster. Cutting it by time keeps the order, but sends every
+new link to one shard. Striping it by the hash of the follower spreads the adds, but every page must
+merge all stripes.
+
+All runs used 9 pinned nodes of 2 threads on one 32-vCPU AMD EPYC virtual machine with one disk. Other
+jobs kept its load average near 60, and steal time was 1 to 5%. A single figure is a single run.
+
+## Time ranges against hash stripes
+
+`experiments/hub_striping` stripes a hub of 3.8M followers over k ordinary lists in the client, and
+checks the order of what it reads. A first page asks each stripe for its share plus three standard
+deviations, not for 100 links. The layouts ran alternately; a time limit cut the third round short.
+
+| Per second | Time ranges | 4 stripes | 16 stripes |
+|---|---|---|---|
+| Bulk adds | 550k, 568k, 511k | 925k, 881k | 1,392k, 1,194k |
+| Single adds, pipelined | 206k, 158k, 156k | 214k, 223k | 423k, 288k |
+| First pages, 64 clients | 68k, 61k, 74k | 39k, 36k | 53k, 52k |
+| Server CPU for one of those, µs | 80, 91, 84 | 213, 264 | 265, 289 |
+| Links of an ordered scan | 7.8M, 6.4M, 5.9M | 5.4M, 5.1M | 5.4M, 5.3M |
+
+The latency of a lone first page was 0.4 to 0.8 ms for time ranges and 0.6 to 0.8 ms for stripes,
+which is within the noise of the moves that were still running. The emulation overstates the cost of
+stripes by one RESP command each, and its stripes are still cut by time.
+
+**Time ranges stay.** Stripes more than double the rate of adds, and triple the CPU of a first page.
+The hottest hub is specified at 8,000 adds and 500,000 pages a second, and time ranges already take
+20 times those adds. Stripes would also need a count that grows with the list, and changing it moves
+every link. Only the import of a single huge list would gain.
+
+## Split threshold
+
+`bench hub-growth --scale 0.02 --hub-followers 4000000 --rate 10000`, without pacing or the move delay
+below. Disk writes are the whole machine's.
+
+| `split-link-count` | Shards added | Links/s | p99 of the mix | Disk writes |
+|--:|--:|--:|--:|--:|
+| 65,536 | 106 | 336k | 170 ms | 9.8 GB |
+| 262,144 | 28 | 519k | 105 ms | 4.7 GB |
+| 1,048,576 | 6 | 559k | 94 ms | 3.0 GB |
+| Never by count | 0 | 617k | 87 ms | 2.2 GB |
+
+A split cost 70 to 120 MB of disk writes, although a new part of the default size holds 1.8 MB. Both
+halves keep all the parent's unexpired fences, and each checkpoint and snapshot of each half stores
+them. Delaying the first move of a new part by 2.5 s, when bulk fences have expired, cut the writes
+from 4.7 to 3.6 GB. It did not raise the rate (499k). Dividing the fences would need a position in
+each 16-byte slot, which is half as much memory again for every write; that was not built.
+
+**262,144 stays.** Four times as much loads 8% faster and makes a quarter of the shards, but a first
+page that misses the cache would read a header of up to 128 KB, and a hub of a million followers would
+stay on three nodes. A cluster with thousands of hubs of over 5M followers should raise it.
+
+## Bulk loads beside interactive requests
+
+Eight connections with 8,192 edges each put 65,000 commits into the queue of the hub's newest shard.
+Replies are ordered on a connection, so every request waited behind that shard. The existing limit on
+bulk bytes applies at the sources' shards, of which none was busy, and the hub's shard must not delay
+a commit. So the sender now cuts a bulk add into slices, and sizes them to keep their latency within
+`bulk-queue-delay-ms` of its recent minimum.
+
+| Delay | Mix | Links/s | p50 | p99 |
+|---|--:|--:|--:|--:|
+| Unlimited | 50,000/s | 377k, 409k | 40 ms | 176, 186 ms |
+| 8 ms | 50,000/s | 190k | 5.1 ms | 34 ms |
+| 4 ms | 50,000/s | 120k | timed out | |
+| Unlimited | 10,000/s | 499k | 10.9 ms | 110 ms |
+| **12 ms** | 10,000/s | 316k | 2.3 ms | 27 ms |
+| 8 ms | 10,000/s | 242k | 2.3 ms | 22 ms |
+
+Pacing costs 40 to 50% of the rate. The controller cannot tell its own queueing from a slow sync, so
+it yields more than necessary on a busy disk: the server cores were over a third idle in the run of
+60M links. Nothing is paced on a reactor that sees no interactive requests.
+
+One request of the unpaced run at 10,000/s failed at once, and its error was not recorded. By reading
+the code, the commits filled the shard's 2 MiB queue, which then refused an interactive write. A unit
+test covers that case, and only interactive bytes now count toward such a refusal.
+
+## First pages after a purge
+
+Removing the newest 90% of a hub leaves empty parts in front. The last of them never merges with a
+full neighbor, so every first page took at least two round trips, and its p50 was 1.76 times that
+before the purge. A reactor now remembers how many parts a list's last first page spanned, and reads
+that many at once. `docs/performance-hubs.md` has the result.
