@@ -104,6 +104,7 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
       continue;
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
+    statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
   }
   return statuses;
 }

@@ -89,6 +89,7 @@ class Replica final : public Shard {
     if (!std::exchange(is_scheduled_, true)) host_.schedule_replica(name_.shard);
   }
   void process_events();
+  size_t get_unapplied_size_bytes() const { return backlog_size_bytes_; }
   bool has_unapplied_commits() const { return applied_index_ < raft_.get_commit_index(); }
 
   // For a leader. Stamps and proposes an entry.

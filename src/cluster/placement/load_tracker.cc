@@ -11,6 +11,10 @@ namespace {
 constexpr int max_incoming_replica_count = 4;
 // How long the outcome of a completed action can take to reach the local replica.
 constexpr Duration propagation_timeout = 1s;
+// A shard pauses while its new leader applies its backlog, so a node that is catching up takes no
+// leaders. See journal/failover.md.
+constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
+constexpr Duration min_caught_up_duration = 1s;
 
 }  // namespace
 
@@ -37,6 +41,9 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
       load_factors_.insert(previous_factors.extract(shard));
     }
     add_replica(replica);
+    if (replica.unapplied_size_bytes > max_unapplied_size_bytes) {
+      catch_up_time_ = context_.reactor.get_time();
+    }
   }
   for (const auto& [shard, grant] : grants_) {
     load_.add_role(grant.reservation.weight, grant.reservation.role);
@@ -85,6 +92,10 @@ ResultTask<LoadReport> LoadTracker::report_load(uint64_t known_fingerprint) {
 }
 
 absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
+  if (reservation.role.is_leader &&
+      context_.reactor.get_time() < catch_up_time_ + min_caught_up_duration) {
+    return absl::ResourceExhaustedError("the node is catching up");
+  }
   if (!reservation.needs_snapshot) return absl::OkStatus();
   const auto incoming_count = std::ranges::count_if(
       grants_, [](const auto& entry) { return entry.second.reservation.needs_snapshot; });

@@ -63,6 +63,7 @@ class LoadTracker {
   NodeContext& context_;
   NodeLoad load_;
   bool has_measured_ = false;
+  MonotonicTime catch_up_time_;  // When a replica last had many entries to apply.
   std::optional<uint64_t> fingerprint_;
   absl::btree_map<ShardId, Grant> grants_;
   absl::btree_map<ShardId, LoadFactorFilter> load_factors_;
