@@ -156,6 +156,8 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
                      "Connections of this client, spread over --address");
   command.add_flag("--packed", options.access.is_packed, "Request PACKED pages");
   command.add_flag("--routed", options.access.is_routed, "Send each operation to its leader");
+  command.add_flag("--separate-writes", options.separates_writes,
+                   "Send the writes of each driver thread on a connection of their own");
   add_bounded_option(command, "--tick-us", options.tick_us, 0, 10'000,
                      "Interval at which due operations are sent");
   add_bounded_option(command, "--check-interval", options.check_interval, 1, 1024,

@@ -31,6 +31,7 @@ DriverThread::DriverThread(Reactor& reactor, Store& store, OperationSource& sour
        .first_connection_index = first_index,
        .connection_count = connection_count_,
        .max_pipeline_depth = options.pipeline_depth > 0 ? options.pipeline_depth : SIZE_MAX,
+       .separates_writes = options.separates_writes,
        .on_completed = std::bind_front(&DriverThread::complete_operation, this)});
   timer_->schedule_after(idle_tick);
 }

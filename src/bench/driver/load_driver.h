@@ -25,6 +25,7 @@ struct RunOptions {
   double warmup_seconds = 0;
   // If not zero, a closed loop instead, with this many operations outstanding per connection.
   size_t pipeline_depth = 0;
+  bool separates_writes = false;
   size_t connection_count = 64;
   // The operations that fall due within one tick are sent together. The wait counts as latency.
   Duration tick = 500us;

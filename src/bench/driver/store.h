@@ -39,6 +39,7 @@ struct SessionContext {
   size_t first_connection_index;
   size_t connection_count;
   size_t max_pipeline_depth;
+  bool separates_writes;  // Writes and reads should use different connections.
   std::function<void(Operation&, const Outcome&)> on_completed;
 };
 

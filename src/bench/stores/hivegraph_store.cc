@@ -39,6 +39,8 @@ class HivegraphSession final : public StoreSession {
       const size_t index = (context_.first_connection_index + offset) % options.addresses.size();
       add_connection(options.addresses[index]);
     }
+    if (context_.separates_writes && connections_.size() > 1)
+      write_connection_ = connections_.front().get();
   }
 
   bool is_ready() const override {
@@ -69,6 +71,7 @@ class HivegraphSession final : public StoreSession {
   }
 
   void flush_operations() override {
+    if (write_connection_ != nullptr) write_connection_->flush_commands();
     const size_t size = connections_.size();
     for (size_t age = std::min(std::exchange(unflushed_count_, 0), size); age > 0; --age) {
       connections_[(next_index_ + size - age) % size]->flush_commands();
@@ -87,6 +90,10 @@ class HivegraphSession final : public StoreSession {
       unflushed_count_ = connections_.size();
       if (connection.is_open() && !connection.is_silent()) return &connection;
     }
+    const bool is_write =
+        operation.kind == OperationKind::Add || operation.kind == OperationKind::Remove;
+    if (is_write && write_connection_ != nullptr && write_connection_->is_open())
+      return write_connection_;
     RespConnection* const connection = select_next_connection(/*accepts_silent=*/false);
     return connection != nullptr ? connection : select_next_connection(/*accepts_silent=*/true);
   }
@@ -96,7 +103,8 @@ class HivegraphSession final : public StoreSession {
       RespConnection& connection = *connections_[next_index_];
       if (++next_index_ == connections_.size()) next_index_ = 0;
       ++unflushed_count_;
-      if (connection.is_open() && (accepts_silent || !connection.is_silent()) &&
+      if (&connection != write_connection_ && connection.is_open() &&
+          (accepts_silent || !connection.is_silent()) &&
           connection.get_pending_count() < context_.max_pipeline_depth) {
         return &connection;
       }
@@ -162,6 +170,7 @@ class HivegraphSession final : public StoreSession {
   std::optional<client::RouteMap> routes_;
   DecimalText limit_{page_limit};
   std::vector<std::unique_ptr<RespConnection>> connections_;
+  RespConnection* write_connection_ = nullptr;
   size_t next_index_ = 0;
   size_t unflushed_count_ = 0;  // Of the connections that precede next_index_.
   std::vector<uint64_t> neighbors_;

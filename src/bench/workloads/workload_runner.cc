@@ -39,6 +39,7 @@ RunOptions WorkloadRunner::create_open_loop(std::string name, double rate,
   return {.name = std::move(name),
           .phases = {{rate, duration_seconds}},
           .warmup_seconds = options_.warmup_seconds,
+          .separates_writes = options_.separates_writes,
           .connection_count = options_.connection_count,
           .tick = std::chrono::microseconds(options_.tick_us)};
 }
