@@ -9,9 +9,10 @@
 namespace hivegraph::raft {
 
 // An Append exceeds this size only if it has a single entry.
-inline constexpr size_t max_append_size_bytes = mebibyte;
-// No further entries are sent to a follower that has not acknowledged this much.
-inline constexpr size_t max_in_flight_bytes = 4 * mebibyte;
+inline constexpr size_t max_append_size_bytes = 128 * kibibyte;
+// No further entries are sent to a follower that has not acknowledged this much. A follower
+// that catches up receives it at once for every shard, ahead of the replies to its own requests.
+inline constexpr size_t max_in_flight_bytes = 512 * kibibyte;
 
 // The leader's replication to one follower: log matching, flow control and retransmission.
 //

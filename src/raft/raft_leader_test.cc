@@ -54,6 +54,7 @@ TEST_F(LeaderTest, BoundsMessageSizeAndBytesInFlight) {
   group_.run_for(900ms);
   EXPECT_GE(sent_bytes, max_in_flight_bytes);
   EXPECT_LE(sent_bytes, max_in_flight_bytes + max_append_size_bytes);
+  group_.sync_delay = 10ms;  // The rest takes one sync for each window.
   EXPECT_TRUE(wait_until_idle(10s));
   EXPECT_EQ(sent_bytes, 200 * entry_size_bytes);
 }
