@@ -16,7 +16,7 @@ Checkpointer::Checkpointer(StoreContext& context, ReplicaSet& replicas)
 
 void Checkpointer::on_changes(size_t logged_size_bytes) {
   logged_size_bytes_ += logged_size_bytes;
-  if (is_writing_ || !context_.is_running) return;
+  if (is_writing_ || context_.is_replaying) return;
   const StoreOptions& options = context_.options;
   const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
   const MonotonicTime now = context_.reactor.get_time();

@@ -8,6 +8,15 @@ namespace {
 
 constexpr Duration poll_interval = 5ms;
 constexpr Duration drain_timeout = 2s;
+constexpr Duration replay_poll_interval = 1ms;
+// First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
+constexpr Duration first_voter_election_lead = 300ms;
+constexpr size_t min_long_replay_bytes = 256 * kibibyte;
+
+bool is_first_voter(const Replica& replica) {
+  const auto& members = replica.get_descriptor().configuration.members;
+  return !members.empty() && members.front().peer.replica == replica.get_name().replica;
+}
 
 }  // namespace
 
@@ -60,7 +69,7 @@ void ReactorStore::start(Callback<> on_started) {
 }
 
 Task<> ReactorStore::finish_replay() {
-  while (std::ranges::any_of(replicas_.list_replicas(), &Replica::has_unapplied_commits)) {
+  while (!std::ranges::all_of(replicas_.list_replicas(), &Replica::has_only_commands_to_replay)) {
     co_await sleep_for(context_.reactor, poll_interval);
   }
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
@@ -72,10 +81,35 @@ Task<> ReactorStore::finish_replay() {
   }
   context_.is_running = true;
   for (Replica* replica : replicas_.list_replicas()) {
+    if (replica->get_unapplied_size_bytes() > min_long_replay_bytes && !is_first_voter(*replica)) {
+      replica->get_raft().postpone_election(first_voter_election_lead);
+    }
     replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
   }
   spawn_task(collector_.check_periodically());
+  co_await replay_commands();
+  context_.is_replaying = false;
+  checkpointer_.on_changes(0);
   co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
+}
+
+// A shard serves once its leader has replayed, so leaders go first. See journal/failover.md.
+Task<> ReactorStore::replay_commands() {
+  const auto get_priority = [](Replica* replica) {
+    const raft::Raft& raft = replica->get_raft();
+    return std::tuple(raft.is_leader(), raft.get_leader_node() == NodeId{},
+                      is_first_voter(*replica));
+  };
+  while (true) {
+    std::vector<Replica*> replicas;
+    std::ranges::copy_if(replicas_.list_replicas(), std::back_inserter(replicas),
+                         &Replica::is_replaying);
+    if (replicas.empty()) co_return;
+    Replica* next = std::ranges::max(replicas, {}, get_priority);
+    context_.replaying_shard = next->get_name().shard;
+    next->schedule_processing();
+    co_await sleep_for(context_.reactor, replay_poll_interval);
+  }
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,

@@ -58,6 +58,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
 
   void process_replicas();
   Task<> finish_replay();
+  Task<> replay_commands();
   Task<> wait_until_drained();
 
   Router router_;

@@ -20,6 +20,8 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       raft_(context.raft_environment, {name_.replica, context.get_node()}, std::move(record.raft)),
       data_(context.cache),
       backlog_end_index_(applied_index_),
+      replay_end_index_(context.is_running ? 0 : raft_.get_commit_index()),
+      replay_control_index_(find_last_control_index()),
       timer_(context.reactor.create_timer([this] {
         timer_deadline_ = MonotonicTime::max();
         if (context_.is_running) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
@@ -67,7 +69,8 @@ void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
 // A replica that cannot apply as fast as it appends withholds its acknowledgments, which stops the
 // leader's pipeline and so bounds the memory of the unapplied entries.
 void Replica::release_persisted_write() {
-  if (withheld_write_sequence_ == 0 || backlog_size_bytes_ > context_.get_queue_limit_bytes()) {
+  if (withheld_write_sequence_ == 0 ||
+      backlog_size_bytes_ - replay_size_bytes_ > context_.get_queue_limit_bytes()) {
     return;
   }
   deliver_to_raft(

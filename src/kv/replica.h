@@ -90,6 +90,9 @@ class Replica final : public Shard {
   }
   void process_events();
   size_t get_unapplied_size_bytes() const { return backlog_size_bytes_; }
+  // These two concern the entries that were committed before the node restarted.
+  bool is_replaying() const { return applied_index_ < replay_end_index_ && !is_suspended_; }
+  bool has_only_commands_to_replay() const { return applied_index_ >= replay_control_index_; }
   bool has_unapplied_commits() const { return applied_index_ < raft_.get_commit_index(); }
 
   // For a leader. Stamps and proposes an entry.
@@ -131,6 +134,8 @@ class Replica final : public Shard {
   void publish_route();
 
   // Defined in replica_apply.cc.
+  raft::Index find_last_control_index() const;
+  bool is_replay_deferred() const;
   void prefetch_entries();
   void apply_entries();
   Progress apply_entry(const raft::Entry& entry);
@@ -157,6 +162,9 @@ class Replica final : public Shard {
   // The payload size of the committed entries in (applied_index_, backlog_end_index_].
   size_t backlog_size_bytes_ = 0;
   raft::Index backlog_end_index_;
+  raft::Index replay_end_index_;
+  raft::Index replay_control_index_;  // Of the last control or configuration entry to replay.
+  size_t replay_size_bytes_ = 0;      // The part of the backlog up to `replay_end_index_`.
   uint64_t withheld_write_sequence_ = 0;
   raft::Index prefetched_index_ = 0;
   raft::Index prefetch_end_index_ = 0;  // Prefetching stops once this index is applied.

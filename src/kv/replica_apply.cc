@@ -21,16 +21,32 @@ size_t get_payload_size(const raft::Entry& entry) {
 // Dirty values cannot be evicted, so applying waits for the checkpoint before they fill the cache.
 bool is_cache_too_dirty(const StoreContext& context) {
   const storage::CacheStatistics& cache = context.cache.get_statistics();
-  return context.is_running &&
-         cache.dirty_bytes + cache.checkpoint_bytes >
-             context.get_reactor_share(context.options.cache_size_bytes) / 4 * 3;
+  return cache.dirty_bytes + cache.checkpoint_bytes >
+         context.get_reactor_share(context.options.cache_size_bytes) / 4 * 3;
 }
 
 }  // namespace
 
+raft::Index Replica::find_last_control_index() const {
+  for (raft::Index index = replay_end_index_; index > applied_index_; --index) {
+    const raft::Entry& entry = raft_.get_entry(index);
+    if (entry.kind == raft::EntryKind::Configuration ||
+        (entry.kind == raft::EntryKind::Command &&
+         parse_entry_payload(*entry.payload).kind == PayloadKind::Control)) {
+      return index;
+    }
+  }
+  return 0;
+}
+
+bool Replica::is_replay_deferred() const {
+  return replay_size_bytes_ > max_applied_bytes_per_iteration && context_.is_running &&
+         context_.replaying_shard != name_.shard;
+}
+
 // Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.
 void Replica::prefetch_entries() {
-  if (applied_index_ >= prefetch_end_index_) return;
+  if (applied_index_ >= prefetch_end_index_ || is_replay_deferred()) return;
   const raft::Index last_index =
       std::min(raft_.get_last_index(), applied_index_ + max_prefetched_entry_count);
   for (prefetched_index_ = std::max(prefetched_index_, applied_index_);
@@ -51,10 +67,14 @@ void Replica::prefetch_entries() {
 
 void Replica::apply_entries() {
   while (backlog_end_index_ < raft_.get_commit_index()) {
-    backlog_size_bytes_ += get_payload_size(raft_.get_entry(++backlog_end_index_));
+    const size_t size_bytes = get_payload_size(raft_.get_entry(++backlog_end_index_));
+    backlog_size_bytes_ += size_bytes;
+    if (backlog_end_index_ <= replay_end_index_) replay_size_bytes_ += size_bytes;
   }
+  if (is_replay_deferred()) return;
   size_t applied_size_bytes = 0;
-  while (applied_index_ < backlog_end_index_ && !is_cache_too_dirty(context_)) {
+  while (applied_index_ < backlog_end_index_ &&
+         (!context_.is_running || is_replaying() || !is_cache_too_dirty(context_))) {
     if (applied_size_bytes >= max_applied_bytes_per_iteration) {
       schedule_timer(context_.reactor.get_time());
       return;
@@ -70,6 +90,7 @@ void Replica::apply_entries() {
     ++applied_index_;
     applied_size_bytes += size_bytes;
     backlog_size_bytes_ -= size_bytes;
+    if (applied_index_ <= replay_end_index_) replay_size_bytes_ -= size_bytes;
     if (ShardServer* server = find_server()) server->on_entry_applied(applied_index_);
   }
 }

@@ -31,9 +31,12 @@ struct StoreContext : NodeResources {
   Executor& commit_executor;
 
   StoreStatistics statistics;
-  bool is_copy = false;      // New replicas are quarantined.
-  bool is_running = false;   // The logs are replayed, and replicas exchange messages.
-  bool is_draining = false;  // Leaders hand over.
+  bool is_copy = false;  // New replicas are quarantined.
+  // The logged splits, merges and configurations are replayed, and replicas exchange messages.
+  bool is_running = false;
+  bool is_replaying = true;   // Logged commands remain to be applied.
+  ShardId replaying_shard{};  // While running, the only replica that may replay a long log.
+  bool is_draining = false;   // Leaders hand over.
 
   NodeId get_node() const { return endpoint.get_local_address().node; }
   size_t get_reactor_share(size_t node_total) const {

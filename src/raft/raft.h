@@ -68,6 +68,8 @@ class Raft {
   // Starts a pre-vote at once and repeats it at short intervals, for the preferred first leader of
   // a group. Other replicas leave it time to win before they campaign.
   void campaign();
+  // Starts no pre-vote on a timeout within `delay`, so that a preferred replica can win.
+  void postpone_election(Duration delay);
 
   // For a leader with no transfer in progress. Returns the entry's index.
   Index propose(std::shared_ptr<const std::string> payload);
@@ -162,6 +164,7 @@ class Raft {
     // The next probe if the leader is known, and otherwise the next pre-vote.
     MonotonicTime deadline = no_deadline;
     MonotonicTime backoff_start;
+    MonotonicTime earliest_time;
     MonotonicTime leader_contact_time;
     int probe_count = 0;
     uint64_t tie_breaker = 0;

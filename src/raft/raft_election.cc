@@ -12,6 +12,10 @@ void Raft::campaign() {
   start_pre_vote();
 }
 
+void Raft::postpone_election(Duration delay) {
+  election_.earliest_time = environment_.get_time() + delay + draw_duration(failover_window);
+}
+
 bool Raft::can_campaign() const {
   const Member* member = get_configuration().find_member(self_.replica);
   return member != nullptr && member->role != MemberRole::Learner &&
@@ -65,7 +69,9 @@ void Raft::start_failover() {
 }
 
 void Raft::on_election_deadline() {
-  if (leader_ == Peer{}) {
+  if (leader_ == Peer{} && environment_.get_time() < election_.earliest_time) {
+    election_.deadline = election_.earliest_time;
+  } else if (leader_ == Peer{}) {
     start_pre_vote();
   } else if (election_.probe_count < max_leader_probe_count &&
              !environment_.is_node_down(leader_.node)) {
