@@ -120,7 +120,6 @@ bool Connection::update_input_delay() {
 void Connection::resume_input() {
   if (state_ != State::Resuming) return;
   state_ = State::Reading;
-  shedder_.record_resumption(frontend_.reactor_.get_time());
   process_input();
 }
 
@@ -224,6 +223,7 @@ void Connection::refuse_command() {
 }
 
 Request& Connection::append_request(const CommandSpec* command, size_t size_bytes) {
+  if (requests_.empty()) shedder_.record_first_request(frontend_.reactor_.get_time());
   Request& request = *requests_.emplace_back(frontend_.allocate_request());
   request.connection_ = this;
   request.command_ = command;
@@ -307,6 +307,7 @@ void Connection::collect_replies() {
     replies_.release_reply(request->reply_);
     frontend_.release_request(std::move(request));
   }
+  if (count != 0) shedder_.record_replies(frontend_.reactor_.get_time());
   requests_.erase(requests_.begin(), requests_.begin() + count);
   adjust_memory(previous_arena_bytes, replies_.get_size_bytes());
 }

@@ -19,17 +19,16 @@ constexpr Duration max_catch_up_duration = 5s;
 
 bool LoadShedder::record_full_window(MonotonicTime now) {
   const Duration interval = now - std::exchange(full_window_time_, now);
-  if (interval <= max_progress_interval && now >= catch_up_deadline_) backlog_duration_ += interval;
+  const bool is_progressing = std::max(interval, now - progress_time_) <= max_progress_interval;
+  if (is_progressing && now >= catch_up_deadline_) backlog_duration_ += interval;
   if (consecutive_write_count_ >= bulk_write_count) backlog_duration_ = {};
   set_backlogged(backlog_duration_ >= min_backlog_duration);
-  is_waiting_for_window_ =
-      !is_backlogged_ || backlogged_connection_count_ < min_backlogged_connection_count;
-  return !is_waiting_for_window_;
+  return is_backlogged_ && backlogged_connection_count_ >= min_backlogged_connection_count;
 }
 
-void LoadShedder::record_resumption(MonotonicTime now) {
-  const Duration wait = now - full_window_time_;
-  if (!std::exchange(is_waiting_for_window_, false) || wait <= max_progress_interval) return;
+void LoadShedder::record_replies(MonotonicTime now) {
+  const Duration wait = now - std::exchange(progress_time_, now);
+  if (wait <= max_progress_interval) return;
   catch_up_deadline_ = std::min(std::max(catch_up_deadline_, now) + catch_up_factor * wait,
                                 now + max_catch_up_duration);
 }

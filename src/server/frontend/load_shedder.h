@@ -33,8 +33,10 @@ class LoadShedder {
   // A command found the window full. Returns whether to refuse it.
   bool record_full_window(MonotonicTime now);
 
-  // The input continues after a wait.
-  void record_resumption(MonotonicTime now);
+  // A request starts while no other awaits its reply.
+  void record_first_request(MonotonicTime now) { progress_time_ = now; }
+  // The oldest request has completed.
+  void record_replies(MonotonicTime now);
 
   // All input has been consumed, or the connection is waiting for its client.
   void record_no_backlog(MonotonicTime now);
@@ -46,10 +48,10 @@ class LoadShedder {
 
   std::atomic<size_t>& backlogged_connection_count_;
   MonotonicTime full_window_time_;
+  MonotonicTime progress_time_;
   MonotonicTime catch_up_deadline_;  // Until then a backlog is attributed to an outage.
   Duration backlog_duration_{};
   uint64_t consecutive_write_count_ = 0;
-  bool is_waiting_for_window_ = false;
   bool is_backlogged_ = false;
 };
 

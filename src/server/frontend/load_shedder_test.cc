@@ -7,14 +7,16 @@ namespace {
 
 class LoadShedderTest : public testing::Test {
  protected:
+  LoadShedderTest() { shedder.record_first_request(now); }
+
   void wait_for_window(Duration duration) {
     ASSERT_FALSE(shedder.record_full_window(now));
-    shedder.record_resumption(now += duration);
+    shedder.record_replies(now += duration);
   }
 
   Duration measure_time_until_refusal() {
     const MonotonicTime start_time = now;
-    while (!shedder.record_full_window(now)) shedder.record_resumption(now += 10ms);
+    while (!shedder.record_full_window(now)) shedder.record_replies(now += 10ms);
     return now - start_time;
   }
 
@@ -31,6 +33,10 @@ TEST_F(LoadShedderTest, LetsTheBacklogOfAnOutageDrain) {
   wait_for_window(700ms);
   wait_for_window(300ms);
   EXPECT_GT(measure_time_until_refusal(), 3s);
+}
+
+TEST_F(LoadShedderTest, RefusesNothingWhileTheOldestRequestIsBlocked) {
+  for (int count = 0; count < 400; ++count) ASSERT_FALSE(shedder.record_full_window(now += 10ms));
 }
 
 TEST_F(LoadShedderTest, BoundsTheCatchUpAfterALongOutage) {
