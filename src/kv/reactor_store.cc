@@ -70,7 +70,8 @@ void ReactorStore::start(Callback<> on_started) {
 
 Task<> ReactorStore::finish_replay() {
   while (!std::ranges::all_of(replicas_.list_replicas(), &Replica::has_only_commands_to_replay)) {
-    co_await sleep_for(context_.reactor, poll_interval);
+    choose_replaying_shard();
+    co_await sleep_for(context_.reactor, replay_poll_interval);
   }
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {
@@ -87,29 +88,28 @@ Task<> ReactorStore::finish_replay() {
     replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
   }
   spawn_task(collector_.check_periodically());
-  co_await replay_commands();
+  while (choose_replaying_shard()) co_await sleep_for(context_.reactor, replay_poll_interval);
   context_.is_replaying = false;
   checkpointer_.on_changes(0);
   co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
 }
 
 // A shard serves once its leader has replayed, so leaders go first. See journal/failover.md.
-Task<> ReactorStore::replay_commands() {
+bool ReactorStore::choose_replaying_shard() {
   const auto get_priority = [](Replica* replica) {
     const raft::Raft& raft = replica->get_raft();
-    return std::tuple(raft.is_leader(), raft.get_leader_node() == NodeId{},
-                      is_first_voter(*replica));
+    // A replica with control entries is never deferred, and its merge can wait for one that is.
+    return std::tuple(replica->has_only_commands_to_replay(), raft.is_leader(),
+                      raft.get_leader_node() == NodeId{}, is_first_voter(*replica));
   };
-  while (true) {
-    std::vector<Replica*> replicas;
-    std::ranges::copy_if(replicas_.list_replicas(), std::back_inserter(replicas),
-                         &Replica::is_replaying);
-    if (replicas.empty()) co_return;
-    Replica* next = std::ranges::max(replicas, {}, get_priority);
-    context_.replaying_shard = next->get_name().shard;
-    next->schedule_processing();
-    co_await sleep_for(context_.reactor, replay_poll_interval);
-  }
+  std::vector<Replica*> replicas;
+  std::ranges::copy_if(replicas_.list_replicas(), std::back_inserter(replicas),
+                       &Replica::is_replaying);
+  if (replicas.empty()) return false;
+  Replica* next = std::ranges::max(replicas, {}, get_priority);
+  context_.replaying_shard = next->get_name().shard;
+  next->schedule_processing();
+  return true;
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,

@@ -58,7 +58,8 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
 
   void process_replicas();
   Task<> finish_replay();
-  Task<> replay_commands();
+  // Returns false if no replica has entries to replay.
+  bool choose_replaying_shard();
   Task<> wait_until_drained();
 
   Router router_;

@@ -40,8 +40,8 @@ raft::Index Replica::find_last_control_index() const {
 }
 
 bool Replica::is_replay_deferred() const {
-  return replay_size_bytes_ > max_applied_bytes_per_iteration && context_.is_running &&
-         context_.replaying_shard != name_.shard;
+  return replay_size_bytes_ > max_applied_bytes_per_iteration && has_only_commands_to_replay() &&
+         context_.replaying_shard.value_or(name_.shard) != name_.shard;
 }
 
 // Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.

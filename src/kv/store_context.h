@@ -34,9 +34,9 @@ struct StoreContext : NodeResources {
   bool is_copy = false;  // New replicas are quarantined.
   // The logged splits, merges and configurations are replayed, and replicas exchange messages.
   bool is_running = false;
-  bool is_replaying = true;   // Logged commands remain to be applied.
-  ShardId replaying_shard{};  // While running, the only replica that may replay a long log.
-  bool is_draining = false;   // Leaders hand over.
+  bool is_replaying = true;                // Logged commands remain to be applied.
+  std::optional<ShardId> replaying_shard;  // If set, other replicas defer long replays of commands.
+  bool is_draining = false;                // Leaders hand over.
 
   NodeId get_node() const { return endpoint.get_local_address().node; }
   size_t get_reactor_share(size_t node_total) const {
