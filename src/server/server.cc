@@ -17,6 +17,8 @@ namespace {
 
 constexpr Duration drain_timeout = 5s;  // Every request completes within this time.
 constexpr Duration drain_poll_interval = 2ms;
+// A reactor replays about 10 MiB a second. See journal/failover.md.
+constexpr size_t max_replay_bytes_per_reactor = 44 * mebibyte;
 
 graph::GraphOptions make_graph_options(const ServerOptions& options) {
   graph::GraphOptions graph = options.graph;
@@ -83,7 +85,8 @@ class Server {
     node.max_send_queue_size_bytes = std::max(budget_.transport_bytes, rpc::max_message_size_bytes);
     // A restart holds the log since the last checkpoint in memory.
     node.store.checkpoint_log_size_bytes =
-        std::min(node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2);
+        std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
+                  options_.reactor_count * max_replay_bytes_per_reactor});
     node.open_engine = [this](const std::string& directory) {
       auto engine = storage::open_rocksdb_engine({directory, budget_.engine_bytes});
       if (engine.ok()) engine_ = engine->get();
