@@ -19,10 +19,12 @@ size_t get_payload_size(const raft::Entry& entry) {
 }
 
 // Dirty values cannot be evicted, so applying waits for the checkpoint before they fill the cache.
+// A replay cannot wait, and can add the three quarters that were dirty before the restart.
 bool is_cache_too_dirty(const StoreContext& context) {
   const storage::CacheStatistics& cache = context.cache.get_statistics();
   return cache.dirty_bytes + cache.checkpoint_bytes >
-         context.get_reactor_share(context.options.cache_size_bytes) / 4 * 3;
+         context.get_reactor_share(context.options.cache_size_bytes) / 4 *
+             (context.is_replaying ? 1 : 3);
 }
 
 }  // namespace
