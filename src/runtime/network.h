@@ -26,6 +26,9 @@ class Stream {
   // Starts sending before it returns.
   virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;
 
+  // Signals the end of the output, if the transport can. No write may be in progress or follow.
+  virtual void close_output() {}
+
   // The shortest round trip that the transport protocol has measured recently; zero if unknown.
   virtual Duration get_min_round_trip_time() const { return {}; }
 

@@ -41,6 +41,8 @@ std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
   return std::move(socket_);
 }
 
+void SocketStream::close_output() { shutdown(socket_->descriptor, SHUT_WR); }
+
 Duration SocketStream::get_min_round_trip_time() const {
   return read_min_round_trip_time(socket_->descriptor);
 }

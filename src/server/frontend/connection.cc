@@ -288,6 +288,7 @@ bool Connection::flush_replies() {
   }
   if (!requests_.empty() || !active_output_.empty()) return true;
   if (state_ == State::Discarding && !linger_timer_) {
+    stream_->close_output();
     linger_timer_ = frontend_.reactor_.create_timer([this] { set_state(State::Closed); });
     linger_timer_->schedule_after(linger_duration);
   }
