@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "runtime/thread_scheduling.h"
+#include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -79,6 +80,7 @@ void KeyFilter::add_existing_keys(rocksdb::DB& database, const std::stop_token& 
   for (row->SeekToFirst(); row->Valid(); row->Next()) {
     if (stop_token.stop_requested()) return;
     inserter.add_key(row->key().ToStringView());
+    yield_to_reactors(estimate_row_work_ns(row->value().size()));
   }
   inserter.flush_keys();
   // After an error all reads go to the database, which reports it to their callers.
