@@ -7,13 +7,19 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr Duration window_duration = 400ms;
+constexpr double window_seconds = std::chrono::duration<double>(window_duration).count();
 constexpr ptrdiff_t max_busiest_list_count = 64;
+constexpr uint64_t min_early_event_count = 512;  // Keeps `rates_` small.
 
 }  // namespace
 
 void RateMeter::add_events(const ListId& list, uint64_t event_count, MonotonicTime now) {
   advance_window(now);
-  event_counts_[list] += event_count;
+  const uint64_t count = event_counts_[list] += event_count;
+  if (count < min_early_event_count) return;
+  double& rate = rates_[list];
+  rate = std::max(rate, static_cast<double>(count) / window_seconds);
+  max_rate_ = std::max(max_rate_, rate);
 }
 
 void RateMeter::advance_window(MonotonicTime now) {
@@ -32,6 +38,7 @@ void RateMeter::advance_window(MonotonicTime now) {
            std::tie(right.reads_per_second, right.list);
   });
   busiest_.erase(end, busiest_.end());
+  max_rate_ = busiest_.empty() ? 0 : busiest_.front().reads_per_second;
   rates_.clear();
   for (const HotList& entry : busiest_) rates_[entry.list] = entry.reads_per_second;
 }

@@ -17,8 +17,9 @@ class RateMeter {
   void advance_window(MonotonicTime now);
 
   // These describe the last complete window. A list that is not among the busiest has rate zero.
+  // The first two also rise as soon as the current window is certain to have a higher rate.
   double get_rate(const ListId& list) const;
-  double get_max_rate() const { return busiest_.empty() ? 0 : busiest_.front().reads_per_second; }
+  double get_max_rate() const { return max_rate_; }
   const std::vector<HotList>& get_busiest_lists() const { return busiest_; }
 
  private:
@@ -26,6 +27,7 @@ class RateMeter {
   absl::flat_hash_map<ListId, uint64_t> event_counts_;
   std::vector<HotList> busiest_;  // By descending rate.
   absl::flat_hash_map<ListId, double> rates_;
+  double max_rate_ = 0;
 };
 
 }  // namespace hivegraph::graph
