@@ -25,24 +25,29 @@ of the command, an increment and a copy of a constant reply.
 
 ## Measurement
 
-`bench overload --rate 170000 --scale 0.03` on three nodes of one reactor, one run on a machine with a
-load average of 56 on 32 vCPUs:
+`bench overload --scale 0.25 --duration 8` on six nodes of one core:
 
-| Phase | Offered a second | Completed a second | Read p99 |
-|---|--:|--:|--:|
-| Before | 102,000 | All | 55 to 180 ms |
-| 8 s of overload | 510,000 | 195,000 to 292,000 | Refusals |
-| First second after | 102,000 | All but 688 | 94 ms |
-| Then | 102,000 | All | 29 to 42 ms |
+| Offered a second | Completed a second | Write p99 before | In each of the 3 s after |
+|--:|--:|--:|--:|
+| 900,000 | 395,000 to 635,000 | 16 to 19 ms | 44, 10, 17 ms |
+| 2,100,000 | 420,000 to 654,000 | 26 to 99 ms | 141, 113, 41 ms |
 
-No checked answer was wrong. The machine was too busy for a p99 under 20 ms in any phase, so this
-shows a return to the earlier latency within 2 s, not the absolute target.
+Offering 2.3 times as much did not lower the throughput, so refusals are cheap enough. No shard held
+an election. A first attempt on 18 server cores seemed to need 8 s to recover with no refusals. Its
+driver had 8 shared cores for 2.7M operations a second, and was probably behind its own schedule.
+
+## The backlog of an outage
+
+An outage leaves a backlog that looks like overload but drains by itself. A connection whose oldest
+request waited over 200 ms is therefore exempt for three times that wait, up to 5 s. The first version
+measured the wait for the window instead. Replies from the available shards kept that wait short, and
+a restart of all nodes under load refused 260,000 requests.
 
 ## Costs
 
 - An overload that consists only of writes, or that arrives on fewer than four connections of a node,
   is slowed down instead of refused, and its backlog drains at the node's capacity.
-- The backlog after a long failover is refused in part if it takes over a second to drain.
+- The backlog after a long failover is refused in part if it takes over 6 s to drain.
 
 ## Stale input
 
