@@ -171,6 +171,7 @@ TEST_P(EdgeProtocolTest, RefusesWritesForStalledShardWithoutLoggingIntents) {
          &find_owner(SectionKind::Index)) {
     merge_with_next(find_owner(SectionKind::Index));
   }
+  simulation.run_for(10ms);  // As in the constructor.
   EXPECT_TRUE(absl::IsUnavailable(add_edge(other, time_ms).status()));
   EXPECT_EQ(get_degree(other.get_forward_list()), 0);
 
