@@ -13,7 +13,7 @@ Duration get_monotonic_time() { return std::chrono::steady_clock::now().time_sin
 std::string_view get_action_name(Action action) {
   static constexpr auto names =
       std::to_array<std::string_view>({"add", "remove", "put", "put if absent", "compare and set",
-                                       "get", "exists", "page", "degree"});
+                                       "get", "exists", "page", "degree", "cursors"});
   return names.at(static_cast<size_t>(action));
 }
 

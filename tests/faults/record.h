@@ -27,6 +27,7 @@ enum class Action : uint8_t {
   Exists,  // Asks for the list's head.
   Page,
   Degree,
+  Cursors,  // Divides a scan into ranges, which are then read in order.
 };
 
 enum class Outcome : uint8_t {
@@ -47,6 +48,10 @@ struct Link {
   auto operator<=>(const Link&) const = default;
 };
 
+// Results other than 0 and 1.
+inline constexpr int32_t unknown_bulk_result = 2;  // EDGE.ADDMANY created only some of its edges.
+inline constexpr int32_t range_end_result = 2;     // A page ends a range but not its scan.
+
 struct Record {
   Action action = Action::Get;
   Outcome outcome = Outcome::Succeeded;
@@ -62,6 +67,7 @@ struct Record {
   uint64_t expected_value = 0;
   uint32_t scan_id = 0;  // Shared by the pages of one scan. 0 for a first page that stands alone.
   uint16_t limit = 0;
+  uint16_t timeout_ms = 0;  // If nonzero, an edge write has a DEADLINE this long after its start.
 
   int32_t result = 0;  // A write's 0 or 1, a degree, a bit mask for Exists, or 1 for a last page.
   std::vector<Link> links;

@@ -123,6 +123,34 @@ TEST_F(CheckerTest, RequiresEachEdgeOfAHubOnceInAScan) {
   EXPECT_THAT(get_violations(), testing::Contains("scan order"));
 }
 
+TEST_F(CheckerTest, RequiresTheRangesOfAScanToCoverTheList) {
+  const uint32_t hub = data_.hubs[0];
+  const uint32_t edge = data_.lists[hub].members[100];
+  add_edge(edge, 7);
+  read_page(hub, {}).result = range_end_result;
+  Record& last_range = read_page(hub, {{7, data_.registers[edge].target}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  last_range.links = {};
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RequiresEachEdgeOfABulkWriteToExist) {
+  add_edge(edge_, 7).result = unknown_bulk_result;
+  Record& page = read_page(in_list_, {{7, 0}});
+  EXPECT_THAT(get_violations(), IsEmpty());
+  page.links = {};
+  EXPECT_THAT(get_violations(), ElementsAre("linearizability"));
+}
+
+TEST_F(CheckerTest, RejectsARefusalBeforeTheDeadline) {
+  const NodeInterval available{NodeInterval::State::Available, 0, 0s, 1s};
+  Record& write = add_edge(edge_, 7, Outcome::Refused);
+  write.timeout_ms = 10;
+  EXPECT_THAT(get_violations({available}), ElementsAre("availability"));
+  write.end_time += 10ms;
+  EXPECT_THAT(get_violations({available}), IsEmpty());
+}
+
 TEST_F(CheckerTest, RequiresAnExactDegreeWithoutConcurrentWrites) {
   add_edge(edge_, 7);
   read_page(in_list_, {{7, 0}});

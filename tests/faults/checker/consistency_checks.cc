@@ -31,7 +31,7 @@ class RegisterHistory : public simulation::History {
   // A read must be added after the writes that precede it in its pipeline.
   void add_request(const Record& record, Operation operation) {
     operation.name = get_action_name(record.action);
-    operation.is_optional = record.has_unknown_outcome();
+    operation.is_optional |= record.has_unknown_outcome();
     operation.start_time = record.start_time;
     operation.end_time = get_latest_effect_time(record);
     if (record.pipeline_position != 0) {
@@ -75,6 +75,12 @@ void add_register_request(RegisterHistory& history, const Record& record) {
     return history.add_request(record, {.condition = expect_value(record.value),
                                         .expected_properties = record.properties});
   }
+  if (record.result == unknown_bulk_result) {
+    Operation creation = create_effective_write(record);
+    creation.is_optional = true;
+    history.add_request(record, creation);
+    return history.add_request(record, {.condition = expect_presence(true)});
+  }
   const bool is_unknown = record.has_unknown_outcome();
   if (is_unknown || record.result == 1) history.add_request(record, create_effective_write(record));
   if (is_unknown ? record.properties != 0 : record.result == 0) {
@@ -103,7 +109,7 @@ class ConsistencyChecker {
     if (!record.has_succeeded() && !may_have_written) return;
     if (record.is_list_read()) return add_list_read(record);
     registers_[record.subject].requests.push_back(&record);
-    if (!may_have_written && !(record.is_write() && record.result == 1)) return;
+    if (!may_have_written && !(record.is_write() && record.result != 0)) return;
     for (const uint32_t list_index : data_.registers[record.subject].lists) {
       lists_[list_index].add_change(record.start_time, get_latest_effect_time(record));
     }

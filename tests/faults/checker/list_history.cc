@@ -13,7 +13,8 @@ constexpr Duration max_split_degree_age = 1s;
 
 void ListHistory::add_read(const Record& record, Report& report) {
   if (record.action == Action::Page) return add_page(record, report);
-  (record.action == Action::Degree ? degree_reads_ : existence_reads_).push_back(&record);
+  if (record.action == Action::Degree) degree_reads_.push_back(&record);
+  if (record.action == Action::Exists) existence_reads_.push_back(&record);
 }
 
 void ListHistory::add_change(Duration start_time, Duration end_time) {
@@ -24,7 +25,10 @@ void ListHistory::add_change(Duration start_time, Duration end_time) {
 void ListHistory::add_page(const Record& record, Report& report) {
   auto open_scan = open_scans_.extract(record.scan_id);
   Scan scan = open_scan ? std::move(open_scan.mapped()) : Scan{.start_time = record.start_time};
-  const Link upper_bound = scan.last_link;
+  Link upper_bound = scan.last_link;
+  // The boundary between two ranges is unknown, so only the links of a page show what it covers.
+  if (scan.is_between_ranges) upper_bound = record.links.empty() ? Link{1, 0} : record.links[0];
+  scan.is_between_ranges = record.result == range_end_result;
   for (const Link& link : record.links) {
     const bool is_ordered = link < scan.last_link || list_->kind == ListKind::Keys;
     if (!is_ordered || link.time == 0 || !list_->members_by_neighbor.contains(link.neighbor)) {
@@ -40,7 +44,8 @@ void ListHistory::add_page(const Record& record, Report& report) {
   scan.end_time = record.end_time;
 
   const bool is_last = record.result == 1;
-  if (record.links.size() > record.limit || (!is_last && record.links.size() < record.limit)) {
+  if (record.links.size() > record.limit ||
+      (record.result == 0 && record.links.size() < record.limit)) {
     report.add_violation("full pages", fmt::format("{} links for LIMIT {}: {}", record.links.size(),
                                                    record.limit, describe_record(record)));
   }

@@ -19,12 +19,13 @@ class ListHistory {
     Link upper_bound;
   };
 
-  // The pages from cursor 0 to cursor 0.
+  // The pages from cursor 0 to cursor 0, or of all ranges of one EDGE.CURSORS.
   struct Scan {
     Duration start_time{};
     Duration end_time{};
     int64_t link_count = 0;
     Link last_link{UINT64_MAX, 0};
+    bool is_between_ranges = false;
     std::vector<uint64_t> neighbors;  // Of a hub only. Sorted once the scan is complete.
   };
 

@@ -12,6 +12,12 @@ using State = NodeInterval::State;
 // The promised 5 s, and 1 s for the scheduling of the node and the recorder.
 constexpr Duration max_reply_latency = 6s;
 
+// DEADLINE has a resolution of 1 ms.
+bool may_have_expired(const Record& record) {
+  return record.timeout_ms != 0 &&
+         record.end_time - record.start_time >= (record.timeout_ms - 1) * 1ms;
+}
+
 void check_reply(const Record& record, std::span<const NodeInterval> intervals, Report& report) {
   if (record.outcome == Outcome::Invalid)
     report.add_violation("valid reply", describe_record(record));
@@ -24,7 +30,7 @@ void check_reply(const Record& record, std::span<const NodeInterval> intervals, 
     }
     if (state == State::Unresponsive) is_late = false;
     if (record.start_time < start_time || record.end_time > end_time) continue;
-    if (state == State::Available && !record.has_succeeded()) {
+    if (state == State::Available && !record.has_succeeded() && !may_have_expired(record)) {
       report.add_violation("availability", describe_record(record));
     }
     // A node may reuse a split list's degree for 1 s.

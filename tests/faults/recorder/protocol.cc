@@ -33,6 +33,10 @@ Command build_key_command(const Record& record, const Register& item) {
 Command build_edge_command(const Record& record, const Register& edge) {
   Command command = {"EDGE.GET", "follow", to_string(edge.source), to_string(edge.target)};
   if (record.action == Action::Remove) command[0] = "EDGE.REMOVE";
+  if (record.timeout_ms != 0) {
+    const auto now_ms = std::chrono::system_clock::now().time_since_epoch() / 1ms;
+    command.insert(command.end(), {"DEADLINE", to_string(now_ms + record.timeout_ms)});
+  }
   if (record.action != Action::Add) return command;
   command[0] = "EDGE.ADD";
   command.insert(command.end(), {"TIME", to_string(record.value)});
@@ -59,11 +63,19 @@ Command build_list_command(const Record& record, const List& list, const std::st
     command.insert(command.end(),
                    {"LIMIT", to_string(record.limit), "CURSOR", cursor, "WITHTIMES"});
     if (record.limit % 2 == 0) command.emplace_back("PACKED");
+  } else if (record.action == Action::Cursors) {
+    command[0] = "EDGE.CURSORS";
+    command.push_back(to_string(record.limit));
   }
   return command;
 }
 
-void store_page(const Reply& reply, Record& record, std::string& cursor) {
+void start_next_range(ScanPosition& position) {
+  position.cursor = position.later_range_cursors.at(0);
+  position.later_range_cursors.pop_front();
+}
+
+void store_page(const Reply& reply, Record& record, ScanPosition& position) {
   const Reply& page = reply.get_element(1);
   if (page.type == ReplyType::String) {
     for (ByteReader reader(page.text); !reader.empty();) {
@@ -76,8 +88,12 @@ void store_page(const Reply& reply, Record& record, std::string& cursor) {
           {link.get_element(1).get_unsigned(), link.get_element(0).get_unsigned()});
     }
   }
-  cursor = reply.get_element(0).get_string();
-  record.result = cursor == "0";
+  position.cursor = reply.get_element(0).get_string();
+  record.result = position.cursor == "0";
+  if (record.result == 1 && !position.later_range_cursors.empty()) {
+    record.result = range_end_result;
+    start_next_range(position);
+  }
 }
 
 void store_rows(const Reply& reply, Record& record) {
@@ -100,7 +116,7 @@ void store_value(const Reply& reply, Record& record) {
   if (!properties.get_string().empty()) record.properties = properties.get_unsigned();
 }
 
-void store_results(const Reply& reply, Record& record, std::string& cursor) {
+void store_results(const Reply& reply, Record& record, ScanPosition& position) {
   switch (record.action) {
     case Action::Put:
     case Action::PutIfAbsent:
@@ -119,7 +135,13 @@ void store_results(const Reply& reply, Record& record, std::string& cursor) {
     case Action::Page:
       return get_data_set().lists[record.subject].kind == ListKind::Keys
                  ? store_rows(reply, record)
-                 : store_page(reply, record, cursor);
+                 : store_page(reply, record, position);
+    case Action::Cursors:
+      if (reply.get_array().size() > record.limit) throw std::runtime_error("too many cursors");
+      for (const Reply& cursor : reply.get_array()) {
+        position.later_range_cursors.push_back(cursor.get_string());
+      }
+      return start_next_range(position);
     default:
       record.result = static_cast<int32_t>(reply.get_integer());
       if (record.result < 0 || (record.is_write() && record.result > 1)) {
@@ -142,25 +164,54 @@ Outcome classify_error(std::string_view error) {
 
 }  // namespace
 
-Command build_command(const Record& record, const std::string& cursor) {
+Command build_command(const Record& record, const ScanPosition& position) {
   const DataSet& data = get_data_set();
-  if (record.is_list_read()) return build_list_command(record, data.lists[record.subject], cursor);
+  if (record.is_list_read()) {
+    return build_list_command(record, data.lists[record.subject], position.cursor);
+  }
   const Register& item = data.registers[record.subject];
   return item.is_key() ? build_key_command(record, item) : build_edge_command(record, item);
 }
 
-void store_reply(const Reply& reply, Record& record, std::string& cursor) {
+void store_reply(const Reply& reply, Record& record, ScanPosition& position) {
   if (reply.type == ReplyType::Error) {
     record.outcome = classify_error(reply.text);
     record.error = reply.text;
     return;
   }
   try {
-    store_results(reply, record, cursor);
+    store_results(reply, record, position);
     record.outcome = Outcome::Succeeded;
   } catch (const std::exception& error) {
     record.outcome = Outcome::Invalid;
     record.error = error.what();
+  }
+}
+
+Command build_bulk_command(std::span<const Record> records) {
+  ByteBuffer edges;
+  for (const Record& record : records) {
+    const Register& edge = get_data_set().registers[record.subject];
+    for (const uint64_t value : {edge.source, edge.target, record.value}) edges.append_value(value);
+  }
+  return {"EDGE.ADDMANY", "follow", std::string(edges.view())};
+}
+
+void store_bulk_reply(const Reply& reply, std::span<Record> records) {
+  const int64_t edge_count = std::ssize(records);
+  for (Record& record : records) {
+    if (reply.type == ReplyType::Error) {
+      // A refused command may have been applied in part.
+      const bool is_valid = classify_error(reply.text) != Outcome::Invalid;
+      record.outcome = is_valid ? Outcome::Indeterminate : Outcome::Invalid;
+      record.error = reply.text;
+    } else if (reply.type != ReplyType::Integer || reply.integer < 0 ||
+               reply.integer > edge_count) {
+      record.outcome = Outcome::Invalid;
+      record.error = "expected an integer of at most " + to_string(edge_count);
+    } else if (reply.integer != 0) {
+      record.result = reply.integer == edge_count ? 1 : unknown_bulk_result;
+    }
   }
 }
 

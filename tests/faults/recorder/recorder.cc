@@ -87,7 +87,7 @@ class Recorder {
     for (size_t index = 0; index < max_page_count && client.ensure_connected(); ++index) {
       batch.records = {request};
       client.execute_batch(batch);
-      if (!batch.records[0].has_succeeded() || batch.scan_cursor == "0") return;
+      if (!batch.records[0].has_succeeded() || batch.scan_position.cursor == "0") return;
     }
   }
 

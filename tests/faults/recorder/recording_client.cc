@@ -1,7 +1,6 @@
 #include "faults/recorder/recording_client.h"
 
 #include "client/resp.h"
-#include "faults/recorder/protocol.h"
 
 namespace hivegraph::faults {
 
@@ -28,10 +27,15 @@ void RecordingClient::execute_batch(Batch& batch, std::chrono::milliseconds repl
     connection_->send_requests(encode_batch(batch));
     for (; !unanswered.empty(); unanswered = unanswered.subspan(1)) {
       const client::Reply reply = connection_->receive_reply(reply_timeout);
+      if (batch.is_bulk) {
+        for (Record& record : batch.records) record.end_time = get_monotonic_time();
+        store_bulk_reply(reply, batch.records);
+        break;
+      }
       Record& record = unanswered.front();
       record.end_time = get_monotonic_time();
-      std::string unused_cursor;
-      store_reply(reply, record, record.scan_id != 0 ? batch.scan_cursor : unused_cursor);
+      ScanPosition unused_position;
+      store_reply(reply, record, record.scan_id != 0 ? batch.scan_position : unused_position);
     }
   } catch (const client::Error& error) {
     Outcome outcome =
@@ -53,15 +57,20 @@ void RecordingClient::abandon_batch(Batch& batch) {
 }
 
 std::string RecordingClient::encode_batch(Batch& batch) const {
-  std::string requests;
-  for (const Record& record : batch.records) {
-    client::append_command(build_command(record, record.scan_id != 0 ? batch.scan_cursor : "0"),
-                           requests);
-  }
   const Duration now = get_monotonic_time();
   for (Record& record : batch.records) {
     record.node_index = node_index_;
     record.start_time = now;
+  }
+  std::string requests;
+  if (batch.is_bulk) {
+    client::append_command(build_bulk_command(batch.records), requests);
+  } else {
+    const ScanPosition first_page;
+    for (const Record& record : batch.records) {
+      client::append_command(
+          build_command(record, record.scan_id != 0 ? batch.scan_position : first_page), requests);
+    }
   }
   return requests;
 }

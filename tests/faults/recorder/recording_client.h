@@ -6,14 +6,15 @@
 #include <vector>
 
 #include "client/connection.h"
-#include "faults/record.h"
+#include "faults/recorder/protocol.h"
 
 namespace hivegraph::faults {
 
 // Requests that are sent as one pipeline.
 struct Batch {
   std::vector<Record> records;
-  std::string scan_cursor = "0";  // Of the one record that may have a scan ID.
+  ScanPosition scan_position;  // Of the one record that may have a scan ID.
+  bool is_bulk = false;        // The records form one EDGE.ADDMANY.
 };
 
 // Not thread-safe.

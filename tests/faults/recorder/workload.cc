@@ -11,6 +11,11 @@ namespace {
 
 constexpr uint64_t max_batch_size = 96;
 constexpr uint64_t max_ordered_batch_size = 12;
+constexpr uint64_t batches_per_bulk_batch = 8;
+constexpr uint64_t hub_writes_per_deadline = 32;
+// Near the latency of a write, so that deadlines pass at each of its steps.
+constexpr uint64_t max_write_timeout_ms = 30;
+constexpr uint64_t max_range_count = 12;
 // The cost of the linearizability search is exponential in this number.
 constexpr uint8_t max_unsettled_write_count = 8;
 constexpr uint64_t max_hub_tail_time = 1'000'000;
@@ -37,6 +42,9 @@ Batch Workload::create_batch(Role role, uint8_t node_index) {
     --unsettled_write_counts_[unsettled.extract(unsettled.begin()).mapped()];
   }
 
+  if (role == Role::Mixed && draw_below(batches_per_bulk_batch) == 0) {
+    if (Batch batch = create_bulk_batch(); !batch.records.empty()) return batch;
+  }
   Batch batch;
   const size_t size =
       1 + draw_below(role == Role::Ordered ? max_ordered_batch_size : max_batch_size);
@@ -58,9 +66,9 @@ void Workload::finish_batch(const Batch& batch) {
   for (const Record& record : batch.records) {
     if (record.scan_id != 0) {
       Scan& scan = *std::ranges::find(scans_, record.scan_id, &Scan::id);
-      scan.cursor = batch.scan_cursor;
+      scan.position = batch.scan_position;
       scan.next_page_time = record.end_time + scan.page_interval;
-      if (scan.cursor == "0") scan.id = ++last_scan_id_;
+      if (scan.position.cursor == "0") scan.id = ++last_scan_id_;
     } else if (record.is_write() && record.has_unknown_outcome()) {
       registers_by_settlement_time_.emplace(record.start_time + simulation::settlement_timeout,
                                             record.subject);
@@ -86,6 +94,21 @@ uint32_t Workload::draw_skewed(std::span<const uint32_t> values) {
   return values[static_cast<size_t>(rank) - 1];
 }
 
+// Keeps those requests of a mixed batch that EDGE.ADDMANY can express.
+Batch Workload::create_bulk_batch() {
+  Batch batch{.is_bulk = true};
+  for (uint64_t count = draw_below(max_batch_size); count > 0; --count) {
+    Record record = create_request(Role::Mixed, /*node_index=*/0);
+    if (record.action != Action::Add || record.properties != 0) continue;
+    // Every error leaves these writes unsettled, so half of the bound is reserved for others.
+    if (unsettled_write_counts_[record.subject] >= max_unsettled_write_count / 2) continue;
+    ++unsettled_write_counts_[record.subject];
+    record.timeout_ms = 0;
+    batch.records.push_back(std::move(record));
+  }
+  return batch;
+}
+
 Record Workload::create_request(Role role, uint8_t node_index) {
   const List& hub = data_.lists[draw_uniform(data_.hubs)];
   const bool is_write = role != Role::Reader && draw_below(2) == 0;
@@ -99,9 +122,14 @@ Record Workload::create_request(Role role, uint8_t node_index) {
     register_index = draw_skewed(data_.keys);
   } else if (percentile < 65) {
     register_index = draw_uniform(hub.get_head());
+  } else if (is_write) {
+    Record record = create_hub_tail_write(hub);
+    if (draw_below(hub_writes_per_deadline) == 0) {
+      record.timeout_ms = 1 + draw_below(max_write_timeout_ms);
+    }
+    return record;
   } else {
-    return is_write ? create_hub_tail_write(hub)
-                    : Record{.action = Action::Get, .subject = draw_uniform(hub.members)};
+    return {.action = Action::Get, .subject = draw_uniform(hub.members)};
   }
   return is_write ? create_write(register_index) : create_read(register_index);
 }
@@ -150,11 +178,13 @@ void Workload::add_scan_page(Batch& batch) {
   Scan& scan = scans_[draw_below(scans_.size())];
   if (scan.next_page_time > now_) return;
   scan.next_page_time = Duration::max();
-  batch.scan_cursor = scan.cursor;
-  batch.records.push_back({.action = Action::Page,
+  batch.scan_position = scan.position;
+  const bool divides_scan = scan.position.cursor == "0" && draw_below(2) == 0;
+  const uint64_t max_limit = divides_scan ? max_range_count : 200;
+  batch.records.push_back({.action = divides_scan ? Action::Cursors : Action::Page,
                            .subject = scan.list_index,
                            .scan_id = scan.id,
-                           .limit = static_cast<uint16_t>(1 + draw_below(200))});
+                           .limit = static_cast<uint16_t>(1 + draw_below(max_limit))});
 }
 
 }  // namespace hivegraph::faults

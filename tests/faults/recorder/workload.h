@@ -11,7 +11,7 @@
 namespace hivegraph::faults {
 
 enum class Role : uint8_t {
-  Mixed,    // Skewed reads and writes of shared registers, and pages of shared scans.
+  Mixed,    // Skewed reads and writes of shared registers, bulk writes, and pages of shared scans.
   Reader,   // Reads with a short timeout, so that a paused or isolated node keeps getting new ones.
   Ordered,  // Pipelines on private registers, which must take effect in request order.
 };
@@ -33,7 +33,7 @@ class Workload {
     uint32_t list_index = 0;
     Duration page_interval{};
     uint32_t id = 0;
-    std::string cursor = "0";
+    ScanPosition position;
     Duration next_page_time{};  // The maximum while a page is in progress.
   };
 
@@ -41,6 +41,7 @@ class Workload {
   uint32_t draw_uniform(std::span<const uint32_t> values);
   uint32_t draw_skewed(std::span<const uint32_t> values);
 
+  Batch create_bulk_batch();
   Record create_request(Role role, uint8_t node_index);
   Record create_read(uint32_t register_index);
   Record create_write(uint32_t register_index);
