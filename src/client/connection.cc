@@ -90,6 +90,7 @@ class AsioConnection final : public Connection {
       const ParseResult result = framer_.find_reply(input, reply_size);
       if (result == ParseResult::Complete) {
         input_offset_ += reply_size;
+        has_replied_ = true;
         return decode_reply(input);
       }
       if (result == ParseResult::Malformed) {
@@ -172,8 +173,9 @@ class AsioConnection final : public Connection {
   void throw_if_failed() const {
     if (!error_) return;
     const bool closed = error_ == asio::error::eof;
-    throw Error(ErrorCode::Unreachable,
-                fmt::format("{}: {}", address_, closed ? "Connection closed" : error_.message()));
+    std::string reason = closed ? "Connection closed" : error_.message();
+    if (closed && !has_replied_ && !tls_context_) reason += " (the node may require TLS)";
+    throw Error(ErrorCode::Unreachable, fmt::format("{}: {}", address_, reason));
   }
 
   std::string address_;
@@ -182,6 +184,7 @@ class AsioConnection final : public Connection {
   std::optional<asio::ssl::context> tls_context_;
   std::optional<asio::ssl::stream<tcp::socket&>> tls_stream_;
   error_code error_;
+  bool has_replied_ = false;
   bool operation_pending_ = false;  // A connect, handshake or write; a read is always pending.
   std::string output_;
   std::array<char, 65536> read_buffer_{};
