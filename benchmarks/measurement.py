@@ -22,7 +22,7 @@ from deployment import (
 )
 
 # Where each search starts, which affects only its number of steps.
-INITIAL_RATES_PER_CORE = {"hivegraph": 30_000, "valkey": 10_000, "kvrocks": 1000, "mariadb": 1000}
+INITIAL_RATES_PER_CORE = {"hivegraph": 80_000, "valkey": 45_000, "kvrocks": 6000, "mariadb": 2500}
 
 
 @dataclass(frozen=True)

@@ -38,6 +38,7 @@ class PeerLauncher:
     base_port: int
     cache_mib: int  # For each copy of the graph.
     shard_count: int | None
+    syncs_primary: bool  # Valkey only.
     cleanup: ExitStack  # Stops the servers.
 
     def start_server(self, port: int, *command: object) -> None:
@@ -94,7 +95,7 @@ def start_sorted_set_shards(
 
 def start_valkey(launcher: PeerLauncher) -> Deployment:
     # Commands and syncs run on one thread, so only shards can use more cores.
-    shard_count = launcher.shard_count or len(launcher.layout.server_cpus)
+    shard_count = launcher.shard_count or max(1, len(launcher.layout.server_cpus) * 2 // 3)
     settings = {
         "appendonly": "yes",
         "appendfsync": "always",
@@ -107,12 +108,20 @@ def start_valkey(launcher: PeerLauncher) -> Deployment:
         "latency-tracking": "no",
     }
     command: list[object] = [PEER_PROGRAMS / "valkey-server"]
-    return start_sorted_set_shards(launcher, "valkey", command, shard_count, settings)
+    deployment = start_sorted_set_shards(launcher, "valkey", command, shard_count, settings)
+    if launcher.syncs_primary:
+        deployment.driver_command.append("--sync-primary")
+    else:
+        # A write waits for both replicas' syncs, so no sync blocks the thread that serves reads.
+        for port in deployment.ports:
+            with redis.Redis(HOST, port) as client:
+                client.config_set("appendfsync", "everysec")
+    return deployment
 
 
 def start_kvrocks(launcher: PeerLauncher) -> Deployment:
     # EXEC excludes every other command of its server during the sync, so shards help here too.
-    shard_count = launcher.shard_count or max(1, len(launcher.layout.server_cpus) // 2)
+    shard_count = launcher.shard_count or len(launcher.layout.server_cpus)
     settings = {
         "workers": 4,
         "rocksdb.write_options.sync": "yes",
