@@ -19,10 +19,11 @@ connection.
 | A node takes no leader until no replica has had 128 KiB unapplied for 1 s | The stall above. A transfer now takes 6 to 13 ms. |
 | 512 KiB in flight to a follower instead of 4 MiB | All shards sent their backlog at once, ahead of the replies to the node's own clients. That second had a p99 of 370 ms. |
 | One replica of a reactor replays at a time | Iterations stay short, and fewer loads compete with the reactor. |
-| The key filter's startup scan pauses like other background work | It takes about 2 s of CPU while the node already serves. |
+| The key filter's startup scan pauses like other background work | It takes about 2 s of CPU while the node already serves. Two alternating cold starts with and without the pauses showed no difference. |
 
 The first three together lowered the worst second's p99 from 1,737 ms to 80 ms (the latter at 396,000
-operations a second). They were not measured separately.
+operations a second). They were not measured separately. What remains is probably the cold cache: at 130,000
+operations a second, six newly started nodes of one core have a p99 of 30 ms, and 20 ms after 8 s.
 
 A resumed node discards its stale connections, and lingered on them for 250 ms while clients kept
 sending. Closing its side at once cut the failures of that second from 4.6% to 0.2% of the requests.

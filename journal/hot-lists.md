@@ -60,7 +60,8 @@ Beside 500,000 pages a second, that gave a p99 of 46 ms, 279 ms and refusals in 
 ## Mistakes
 
 At first a list became hot only at the end of a window. When a hot spot of 513,000 operations a second
-moved, its new leader received every read for up to 400 ms: p99.9 was 463 ms and 7,557 reads were refused.
+moved, its new leader received every read for up to 400 ms: p99.9 was 463 ms and 7,557 reads were
+refused. With early detection it is 29 ms, with no refusal.
 
 At first a timeout only excluded the failed relay. With every relay silent, a read waited for the
 timeout of the fetch before it and then for its own: 43.7 ms in `SilentRelayCostsOneTimeout`. A timeout
