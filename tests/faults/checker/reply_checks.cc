@@ -11,11 +11,12 @@ using State = NodeInterval::State;
 
 // The promised 5 s, and 1 s for the scheduling of the node and the recorder.
 constexpr Duration max_reply_latency = 6s;
+// A node may give up this long before a DEADLINE, whose resolution is 1 ms.
+constexpr Duration max_deadline_margin = 150ms + 1ms;
 
-// DEADLINE has a resolution of 1 ms.
 bool may_have_expired(const Record& record) {
   return record.timeout_ms != 0 &&
-         record.end_time - record.start_time >= (record.timeout_ms - 1) * 1ms;
+         record.end_time - record.start_time >= record.timeout_ms * 1ms - max_deadline_margin;
 }
 
 void check_reply(const Record& record, std::span<const NodeInterval> intervals, Report& report) {

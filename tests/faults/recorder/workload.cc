@@ -12,9 +12,9 @@ namespace {
 constexpr uint64_t max_batch_size = 96;
 constexpr uint64_t max_ordered_batch_size = 12;
 constexpr uint64_t batches_per_bulk_batch = 8;
-constexpr uint64_t hub_writes_per_deadline = 32;
-// Near the latency of a write, so that deadlines pass at each of its steps.
-constexpr uint64_t max_write_timeout_ms = 30;
+constexpr uint64_t hub_writes_per_deadline = 16;
+// Near the latency of a write and of a failover, so that deadlines pass at each of their steps.
+constexpr std::array<uint32_t, 2> max_write_timeouts_ms = {30, 2000};
 constexpr uint64_t max_range_count = 12;
 // The cost of the linearizability search is exponential in this number.
 constexpr uint8_t max_unsettled_write_count = 8;
@@ -125,7 +125,7 @@ Record Workload::create_request(Role role, uint8_t node_index) {
   } else if (is_write) {
     Record record = create_hub_tail_write(hub);
     if (draw_below(hub_writes_per_deadline) == 0) {
-      record.timeout_ms = 1 + draw_below(max_write_timeout_ms);
+      record.timeout_ms = 1 + draw_below(draw_uniform(max_write_timeouts_ms));
     }
     return record;
   } else {
