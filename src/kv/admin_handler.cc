@@ -135,7 +135,7 @@ ShardStatus AdminHandler::get_status() {
           .requests_per_second = split_controller_.get_request_rate(),
           .is_changing = runner_.is_busy() || state.merge_phase != MergePhase::None,
           .lagging_nodes = runner_.list_lagging_nodes(),
-          .freeze_index = state.freeze_index};
+          .freeze_position = state.freeze_position};
 }
 
 }  // namespace hivegraph::kv

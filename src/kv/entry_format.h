@@ -17,7 +17,7 @@ enum class PayloadKind : uint8_t { Commands, Control };
 enum class ControlKind : uint8_t {
   Split,        // `split_key`, `right_shard`
   BeginMerge,   // `right_epoch`
-  CommitMerge,  // `right_shard`, `freeze_index`
+  CommitMerge,  // `right_shard`, `freeze_position`
   AbortMerge,
   EndMerge,  // Follows AbortMerge once the right shard can no longer be frozen for this merge.
   Freeze,
@@ -30,7 +30,7 @@ struct ControlCommand {
   std::string split_key;
   ShardId right_shard{};
   uint64_t right_epoch = 0;
-  raft::Index freeze_index = 0;
+  raft::Position freeze_position;
   NodeId report_node{};
 };
 

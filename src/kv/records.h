@@ -32,7 +32,7 @@ struct ShardState {
   ClusterTime shard_time;
   MergePhase merge_phase = MergePhase::None;
   uint64_t merge_right_epoch = 0;  // While preparing or aborting.
-  raft::Index freeze_index = 0;    // While frozen.
+  raft::Position freeze_position;  // While frozen.
   // An estimate that may differ between replicas.
   int64_t size_bytes = 0;
   bool is_size_measured = true;

@@ -160,7 +160,7 @@ Progress Replica::apply_control(const ControlCommand& command) {
       break;
     case ControlKind::Freeze:
       state_.merge_phase = MergePhase::Frozen;
-      state_.freeze_index = get_applying_index();
+      state_.freeze_position = raft_.get_entry(get_applying_index()).position;
       break;
     case ControlKind::Unfreeze:
       if (state_.merge_phase == MergePhase::Frozen) state_.merge_phase = MergePhase::None;
@@ -219,16 +219,18 @@ Progress Replica::apply_split(const ControlCommand& command) {
 
 Progress Replica::apply_merge(const ControlCommand& command) {
   Replica* right = host_.find_replica(command.right_shard);
-  const bool holds_freeze = right && right->raft_.get_last_index() >= command.freeze_index;
+  const bool holds_freeze = right && right->raft_.contains_position(command.freeze_position);
   if (holds_freeze && !right->is_suspended_) {
-    right->raft_.advance_commit_index(command.freeze_index);
+    right->raft_.advance_commit_index(command.freeze_position.index);
     right->apply_entries();
   } else if (!holds_freeze && context_.is_running) {
     // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
-    context_.runtime.request_stop(absl::DataLossError(fmt::format(
-        "shard {} lacks entry {} for its merge", command.right_shard, command.freeze_index)));
+    context_.runtime.request_stop(
+        absl::DataLossError(fmt::format("shard {} lacks entry {} for its merge",
+                                        command.right_shard, command.freeze_position.index)));
   }
-  if (!holds_freeze || right->is_suspended_ || right->applied_index_ < command.freeze_index) {
+  if (!holds_freeze || right->is_suspended_ ||
+      right->applied_index_ < command.freeze_position.index) {
     schedule_timer(context_.reactor.get_time() + merge_poll_interval);
     return Progress::Blocked;
   }

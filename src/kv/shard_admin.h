@@ -20,7 +20,7 @@ struct ShardStatus {
   double requests_per_second = 0;
   bool is_changing = false;           // A split, merge, move or leader transfer is in progress.
   std::vector<NodeId> lagging_nodes;  // Members that are down or far behind.
-  raft::Index freeze_index = 0;       // Of the last Freeze entry.
+  raft::Position freeze_position;     // Of the last Freeze entry.
   raft::Position last_position;       // Of the log. Set by Store::list_replicas, on any replica.
   uint64_t unapplied_size_bytes = 0;  // Of the committed entries. Set likewise.
 };

@@ -52,8 +52,8 @@ Task<absl::Status> commit_on_all_replicas(OperationRunner& runner, ControlComman
       fmt::format("shard {} has a lagging replica", runner.get_replica().get_name().shard));
 }
 
-// Returns the index of the right shard's Freeze entry.
-Task<absl::StatusOr<raft::Index>> prepare_merge(OperationRunner& runner, ShardDescriptor right) {
+// Returns the position of the right shard's Freeze entry.
+Task<absl::StatusOr<raft::Position>> prepare_merge(OperationRunner& runner, ShardDescriptor right) {
   CO_RETURN_IF_ERROR(co_await commit_on_all_replicas(
       runner, {.kind = ControlKind::BeginMerge, .right_epoch = right.epoch}));
   const absl::StatusOr<ShardStatus> frozen =
@@ -61,7 +61,7 @@ Task<absl::StatusOr<raft::Index>> prepare_merge(OperationRunner& runner, ShardDe
                                          .epoch = right.epoch,
                                          .nodes = list_sorted_nodes(right)});
   CO_RETURN_IF_ERROR(frozen.status());
-  co_return frozen->freeze_index;
+  co_return frozen->freeze_position;
 }
 
 }  // namespace
@@ -81,13 +81,14 @@ Task<absl::Status> merge_following_shard(OperationRunner& runner) {
   }
   CO_RETURN_IF_ERROR(check_participant(runner, list_sorted_nodes(right)));
 
-  const absl::StatusOr<raft::Index> freeze_index = co_await prepare_merge(runner, right);
-  if (!freeze_index.ok()) {
+  const absl::StatusOr<raft::Position> freeze_position = co_await prepare_merge(runner, right);
+  if (!freeze_position.ok()) {
     (co_await abort_merge(runner)).IgnoreError();  // The leader repeats it until it succeeds.
-    co_return freeze_index.status();
+    co_return freeze_position.status();
   }
-  co_await runner.commit_control(
-      {.kind = ControlKind::CommitMerge, .right_shard = right.id, .freeze_index = *freeze_index});
+  co_await runner.commit_control({.kind = ControlKind::CommitMerge,
+                                  .right_shard = right.id,
+                                  .freeze_position = *freeze_position});
   co_return absl::OkStatus();
 }
 
