@@ -45,6 +45,9 @@ get a lead of 300 ms in these elections, to spread the urgent work. The spread i
 first voter with a shorter log cannot win: in one run a node led 9 of 36 shards and another 2.
 Checkpoints wait for the replay, since they would copy the unapplied entries.
 
+Four restarts at 396,000 to 600,000 operations a second now served after 3.3 to 3.9 s, against 5.1 s in
+both earlier runs.
+
 ## Mistakes
 
 - The first version replayed all shards together until the control entries were applied, and one run
