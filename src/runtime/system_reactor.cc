@@ -9,6 +9,15 @@
 #include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
+namespace {
+
+MonotonicTime read_monotonic_clock() {
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+}  // namespace
 
 SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
     : index_(index), random_(random_seed) {}
@@ -16,16 +25,17 @@ SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
 SystemReactor::~SystemReactor() = default;
 
 MonotonicTime SystemReactor::get_time() const {
-  if (!time_ || !is_running_) {
-    timespec time{};
-    clock_gettime(CLOCK_BOOTTIME, &time);
-    time_.emplace(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-  }
+  if (!time_ || !is_running_) time_ = read_monotonic_clock();
   return *time_;
 }
 
 WallTime SystemReactor::get_wall_time() const {
-  if (!wall_time_ || !is_running_) wall_time_ = std::chrono::system_clock::now();
+  if (!wall_time_ || !is_running_) {
+    // Both cached times must denote one instant, because callers convert deadlines between them.
+    const MonotonicTime time = get_time();
+    wall_time_ = std::chrono::system_clock::now();
+    *wall_time_ -= read_monotonic_clock() - time;
+  }
   return *wall_time_;
 }
 

@@ -7,9 +7,17 @@ namespace {
 
 constexpr Duration max_busy_backoff = 8ms;
 constexpr Duration max_stalled_backoff = 100ms;
-// No retry starts this close to the deadline, where it would turn a certain failure into an unknown
-// outcome.
-constexpr Duration min_retry_time = 50ms;
+// No retry starts in this last part of a write's time, where it would turn a certain failure into
+// an unknown outcome.
+constexpr int retry_margin_percent = 1;
+
+MonotonicTime get_retry_deadline(MonotonicTime start_time, MonotonicTime deadline) {
+  return deadline - (deadline - start_time) / 100 * retry_margin_percent;
+}
+
+absl::Status create_expiry_error() {
+  return absl::UnavailableError("the write expired before its shards completed it");
+}
 
 }  // namespace
 
@@ -124,10 +132,8 @@ void EdgeWriter::finish_round(Operation& operation) {
   const auto max_backoff_ns = static_cast<uint64_t>(
       std::min(round.max_backoff, 1ms + (now - operation.start_time) / 2).count());
   const Duration backoff(context_.reactor.generate_random() % (max_backoff_ns + 1));
-  if ((round.is_uncertain && round.has_expired) ||
-      now + backoff + min_retry_time > operation.options.deadline) {
-    fail_operation(operation,
-                   absl::UnavailableError("the write expired before its shards completed it"));
+  if (round.is_uncertain && round.has_expired) {
+    fail_operation(operation, create_expiry_error());
     return;
   }
   if (!operation.retry_timer) {
@@ -135,10 +141,17 @@ void EdgeWriter::finish_round(Operation& operation) {
     operation.retry_timer =
         context_.reactor.create_timer([this, &operation] { retry_remaining(operation); });
   }
-  operation.retry_timer->schedule_after(backoff);
+  operation.retry_timer->schedule_at(std::min(
+      now + backoff,
+      std::max(now, get_retry_deadline(operation.start_time, operation.options.deadline))));
 }
 
 void EdgeWriter::retry_remaining(Operation& operation) {
+  if (context_.reactor.get_time() >=
+      get_retry_deadline(operation.start_time, operation.options.deadline)) {
+    fail_operation(operation, create_expiry_error());
+    return;
+  }
   operation.was_uncertain = operation.round.is_uncertain;
   if (operation.round.has_expired) operation.lifetime = context_.options.max_write_lifetime;
   operation.round = {};

@@ -145,7 +145,7 @@ TEST_F(CheckerTest, RequiresEachEdgeOfABulkWriteToExist) {
 TEST_F(CheckerTest, RejectsARefusalBeforeTheDeadline) {
   const NodeInterval available{NodeInterval::State::Available, 0, 0s, 1s};
   Record& write = add_edge(edge_, 7, Outcome::Refused);
-  write.timeout_ms = 160;
+  write.timeout_ms = 10;
   EXPECT_THAT(get_violations({available}), ElementsAre("availability"));
   write.end_time += 10ms;
   EXPECT_THAT(get_violations({available}), IsEmpty());

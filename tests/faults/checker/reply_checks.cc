@@ -11,12 +11,11 @@ using State = NodeInterval::State;
 
 // The promised 5 s, and 1 s for the scheduling of the node and the recorder.
 constexpr Duration max_reply_latency = 6s;
-// A node may give up this long before a DEADLINE, whose resolution is 1 ms.
-constexpr Duration max_deadline_margin = 150ms + 1ms;
 
+// A node retries for 99% of the time until a DEADLINE, whose resolution is 1 ms.
 bool may_have_expired(const Record& record) {
   return record.timeout_ms != 0 &&
-         record.end_time - record.start_time >= record.timeout_ms * 1ms - max_deadline_margin;
+         record.end_time - record.start_time >= record.timeout_ms * 990us - 1ms;
 }
 
 void check_reply(const Record& record, std::span<const NodeInterval> intervals, Report& report) {
