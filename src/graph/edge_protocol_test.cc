@@ -214,6 +214,28 @@ TEST_P(EdgeProtocolTest, RepairRestoresLostLinksAndRemovesStaleOnes) {
   expect_edge_time(edge, time_ms);
 }
 
+TEST_P(EdgeProtocolTest, RepairLeavesRemovedEdgeAbsent) {
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  EXPECT_TRUE(remove_edge(edge).value());
+  repair_edge(time_ms);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_P(EdgeProtocolTest, RepairLeavesEdgeAbsentWhenRemovalOvertakesIt) {
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  request_filter = [this](const kv::ReceivedRequest& request) {
+    if (!is_step(request, WriteStep::Begin)) return true;
+    deliver_later(request, 1s);
+    return false;
+  };
+  draw_service().repair_edge(edge, time_ms, get_deadline(), [](const absl::Status&) {});
+  simulation.run_for(100ms);
+  request_filter = nullptr;
+  EXPECT_TRUE(remove_edge(edge).value());
+  simulation.run_for(6s);
+  expect_edge_time(edge, std::nullopt);
+}
+
 class WriteMemoryTest : public GraphFixture {
  protected:
   WriteMemoryTest() : GraphFixture({.write_state_bytes = 12 * kibibyte}) {}

@@ -145,9 +145,9 @@ class GraphService {
   virtual void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
                              ResultCallback<VertexPage> on_done) = 0;
 
-  // Makes the index entry and both links of `edge` agree, given that one of its lists holds it with
-  // `time_ms`. The edge is restored with that time, unless the index has another time, in which
-  // case the links with `time_ms` are removed. For use after a shard has lost data.
+  // Makes the index entry of `edge` and its two links with `time_ms` agree. They are restored if
+  // the index has that time, or has no entry while the reverse link exists. Otherwise the links are
+  // removed. For use after a shard has lost data; it never undoes a concurrent write.
   virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
                            Callback<const absl::Status&> on_done) = 0;
 

@@ -47,10 +47,11 @@ enum class Outcome : uint8_t {
 struct WriteHeader {
   WriteStep step{};
   uint8_t is_add : 1 = 0;
-  uint8_t is_repair : 1 = 0;
+  uint8_t is_repair : 1 = 0;  // For Begin, `is_add` then says whether the reverse link was seen.
   uint8_t has_properties : 1 = 0;
-  uint8_t is_retry : 1 = 0;  // Set by the leader from kv::Request.
-  uint8_t reserved : 4 = 0;
+  uint8_t is_retry : 1 = 0;    // Set by the leader from kv::Request.
+  uint8_t is_restore : 1 = 0;  // See IntentRecord.
+  uint8_t reserved : 3 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.

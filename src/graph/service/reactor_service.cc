@@ -56,7 +56,13 @@ class ReactorService final : public GraphService {
       on_done(result.status());
     };
     if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
-    write_edge({.is_add = 1, .is_repair = 1}, edge, time_ms, {}, deadline, std::move(on_written));
+    const Link link{time_ms, edge.source};
+    pages_.read_page({edge.get_reverse_list(), {link, link}, 1}, deadline,
+                     [=, this, on_written = std::move(on_written)](const auto& page) mutable {
+                       if (!page.ok()) return on_written(page.status());
+                       write_edge({.is_add = static_cast<uint8_t>(page->size()), .is_repair = 1},
+                                  edge, time_ms, {}, deadline, std::move(on_written));
+                     });
   }
 
   void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,

@@ -112,8 +112,12 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
   std::optional<uint64_t> stored_time_ms;
   if (!list.load_headers() || !list.find_time(intent.edge.target, stored_time_ms)) return {};
   const std::string_view properties = command.get_properties();
-  if (intent.is_repair) {
-    intent.is_add = !stored_time_ms || *stored_time_ms == intent.time_ms;
+  if (intent.is_repair && stored_time_ms) {
+    intent.is_add = *stored_time_ms == intent.time_ms;
+  } else if (intent.is_repair) {
+    // A client can have removed the edge since its reverse link was seen.
+    intent.is_restore = intent.is_add;
+    intent.is_repair = !intent.is_add;
   } else if (intent.is_add == stored_time_ms.has_value()) {
     if (command.get_header().has_properties != 0) store_properties(intent.edge, properties, list);
     return Outcome::Unchanged;
@@ -171,6 +175,7 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
                             .records = {.link = true},
                             .is_add = header.is_add != 0,
                             .is_repair = header.is_repair != 0,
+                            .is_restore = header.is_restore != 0,
                             .is_prepared = true};
   if (!list.load_headers() || log_intent(intent, list) == nullptr) return std::nullopt;
   state_.outcomes.record_outcome(fence, Outcome::Applied);
@@ -188,10 +193,12 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   BlockList list(storage_, section);
   if (!list.load_header()) return std::nullopt;
   const bool is_add = header.is_add != 0;
-  if (header.expiry < progress_.horizon) {
+  const bool has_expired = header.expiry < progress_.horizon;
+  if (has_expired || header.is_restore != 0) {
     const auto position = list.find_link(link);
     if (!position) return std::nullopt;
-    return position->is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
+    if (has_expired) return position->is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
+    if (!position->is_found) return Outcome::Busy;  // A write may abort only once it has expired.
   }
   if (header.step == WriteStep::Query) return Outcome::Busy;
   if (!list.set_presence(link, is_add)) return std::nullopt;

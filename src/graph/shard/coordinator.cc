@@ -14,6 +14,7 @@ WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_c
   return {.step = step,
           .is_add = static_cast<uint8_t>(intent.is_add),
           .is_repair = static_cast<uint8_t>(intent.is_repair),
+          .is_restore = static_cast<uint8_t>(intent.is_restore),
           .type = intent.edge.type,
           .edge_count = static_cast<uint32_t>(edge_count),
           .version = intent.version,

@@ -22,6 +22,7 @@ struct IntentRecord {
   ForwardRecords records;
   bool is_add = false;
   bool is_repair = false;       // The change is final, whatever the outcome.
+  bool is_restore = false;      // An add that commits only if the reverse link is present already.
   bool is_prepared = false;     // The log shows that the forward link took the intent.
   bool has_properties = false;  // Their key must be deleted if the edge ends up absent.
 
