@@ -134,6 +134,28 @@ TEST_P(EdgeProtocolTest, CompletesWriteWhenClusterTimeJumpsPastItsExpiry) {
   }
 }
 
+TEST_P(EdgeProtocolTest, MergeDoesNotReportAbortedWriteAsApplied) {
+  drop_requests(WriteStep::Commit);
+  PendingResult<bool> result;
+  start_add(result);
+  simulation.run_for(50ms);
+  TestShard& left = find_owner(SectionKind::Index);
+  request_filter = [](const kv::ReceivedRequest&) { return false; };
+  split_shard(Section(edge.get_forward_list()).get_sibling(SectionKind::Index).get_start_key());
+  // The left half keeps the provisional outcome, while the right one aborts and expires it.
+  left.is_paused = true;
+  network.cluster_time_offset += 1min;
+  drop_requests(WriteStep::Begin);
+  resend_requests(find_owner(SectionKind::Reverse));
+  simulation.run_for(2s);
+
+  request_filter = nullptr;
+  left.is_paused = false;
+  merge_with_next(left);
+  EXPECT_TRUE(absl::IsUnknown(wait_for_result(result).status()));
+  expect_edge_time(edge, std::nullopt);
+}
+
 TEST_P(EdgeProtocolTest, ForwardLinkLearnsOutcomeWithoutConfirmation) {
   drop_requests(WriteStep::Confirm);
   EXPECT_TRUE(add_edge(edge, time_ms).value());

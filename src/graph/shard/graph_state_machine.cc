@@ -98,6 +98,8 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   }
   state_.outcomes.add_outcomes(other.state_.outcomes);
   state_.last_version = std::max(state_.last_version, other.state_.last_version);
+  // One half can still hold a provisional outcome whose abort has expired in the other.
+  state_.outcomes.remove_expired(state_.get_horizon());
   split_policy_.add_candidates(other.split_policy_, right_range);
   return kv::Progress::Done;
 }

@@ -65,9 +65,9 @@ class TestCluster : public TestStorage {
     TestShard& right = *next->second;
     stop_shard(left);
     stop_shard(right);
+    left.shard_time = std::max(left.shard_time, right.shard_time);
     wait_until([&] { return left.machine->merge(*right.machine) == kv::Progress::Done; });
     left.route.descriptor.range.end = right.route.descriptor.range.end;
-    left.shard_time = std::max(left.shard_time, right.shard_time);
     shards_.erase(next);
     start_shard(left);
   }
