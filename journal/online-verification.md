@@ -16,8 +16,11 @@ Only the last was built; the costs of the others are estimates.
 | An invertible Bloom lookup table | Needs no second pass, but decodes nothing once concurrent writes exceed its size. |
 | A table of hash sums, then probes | Chosen. |
 
-The first pass adds each forward link's hash to one of 4M buckets (32 MiB) and subtracts each reverse
-link's. If every bucket is zero, the directions agree. Otherwise a second pass probes the links in
+The first pass adds the hash of each forward link, reverse link and index entry to one of 4M buckets
+(32 MiB), with the weights 3, -2 and -1. If every bucket is zero, the three agree. An earlier version
+looked up each forward link with `EDGE.EXISTS` instead of scanning the index, and so missed an entry
+without links or with another time; the measurements below are of that version.
+Otherwise a second pass probes the links in
 non-zero buckets as it meets them. Memory is constant; under heavy writes the cost rises toward that
 of probing every link.
 

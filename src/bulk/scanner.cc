@@ -49,12 +49,20 @@ class ListScanner {
     uint64_t scanned_link_count = 0;
   };
 
+  client::Command build_page_command(const PendingList& list) const {
+    if (request_.reads_index) {
+      return {"EDGE.INDEX", request_.edge_type, std::to_string(list.vertex), list.next_page.cursor,
+              std::to_string(list.next_page.limit)};
+    }
+    return client::Graph(client_, request_.edge_type)
+        .build_page_command(request_.direction, list.vertex, list.next_page);
+  }
+
   std::vector<client::Command> build_page_commands() const {
-    const client::Graph graph(client_, request_.edge_type);
     std::vector<client::Command> commands;
     size_t requested_link_count = 0;
     for (const PendingList& list : pending_lists_) {
-      commands.push_back(graph.build_page_command(request_.direction, list.vertex, list.next_page));
+      commands.push_back(build_page_command(list));
       requested_link_count += list.next_page.limit;
       if (commands.size() == pipeline_depth_ || requested_link_count >= max_requested_link_count) {
         break;

@@ -16,6 +16,7 @@ struct ScanRequest {
   std::string edge_type;
   client::Direction direction = client::Direction::Out;
   bool with_properties = false;
+  bool reads_index = false;  // Scans the edge index of each forward list instead of its links.
 };
 
 struct ScannedPage {

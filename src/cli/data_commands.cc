@@ -125,6 +125,8 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
                              summary.shard_count);
   if (const uint64_t count = summary.finding_count - summary.repaired_count; count > 0) {
     report.status = absl::DataLossError(fmt::format("{} inconsistencies remain", count));
+  } else if (!summary.checksum_error.empty()) {
+    report.status = absl::UnavailableError("the replicas were not compared");
   }
   return report;
 }

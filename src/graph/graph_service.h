@@ -145,6 +145,12 @@ class GraphService {
   virtual void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
                              ResultCallback<VertexPage> on_done) = 0;
 
+  // Returns up to `limit` entries of an edge index as links, by descending target from that of
+  // `first_edge`. The page can be short, and `remaining_range->newest` has the next target.
+  // Undecided writes are visible, so it serves only to find suspect edges.
+  virtual void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,
+                          ResultCallback<Page> on_done) = 0;
+
   // Makes the index entry of `edge` and its two links with `time_ms` agree. They are restored if
   // the index has that time, or has no entry while the reverse link exists. Otherwise the links are
   // removed. For use after a shard has lost data; it never undoes a concurrent write.

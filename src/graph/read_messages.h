@@ -19,6 +19,7 @@ enum class ReadKind : uint8_t {
   Describe,   // An encoded PartDescription.
   CheckEdge,  // Nothing if the edge is absent, or else its 64-bit time.
   GetEdge,    // Like CheckEdge, followed by the properties.
+  Index,      // Index entries as links, from the edge's target down, least target first.
   Probe,      // Nothing.
   Vertices,   // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
   // The links of a forward list as one string, then a string of properties for each link, newest
@@ -56,7 +57,7 @@ struct ReadRequest {
   ListId get_list() const { return {type, direction, vertex}; }
   EdgeId get_edge() const { return {type, vertex, range.newest.neighbor}; }
   Key get_key() const {
-    if (kind == ReadKind::CheckEdge || kind == ReadKind::GetEdge) {
+    if (kind == ReadKind::CheckEdge || kind == ReadKind::GetEdge || kind == ReadKind::Index) {
       return get_edge_key(get_edge(), /*time_ms=*/0, SectionKind::Index);
     }
     return Section(get_list()).get_position_key(range.newest);

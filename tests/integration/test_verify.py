@@ -45,12 +45,13 @@ class FakeGraph:
                 vertices = {link[0] for link in self.links[direction] if link[0] % count == index}
                 return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
             case ["EDGE.PAGE", _, direction, vertex, *_]:
-                links = self.get_list(direction, vertex)
-                return [b"0", b"".join(struct.pack("<QQ", *link) for link in links)]
+                return encode_page(self.get_list(direction, vertex))
             case ["EDGE.DEGREE", _, direction, vertex]:
                 return len(self.get_list(direction, vertex)) + self.degree_errors.get(vertex, 0)
-            case ["EDGE.EXISTS", _, "OUT", source, *targets]:
-                return [int((source, target) in self.index) for target in targets]
+            case ["EDGE.INDEX", _, source, 0, _]:
+                return encode_page(
+                    (edge[1], time_ms) for edge, time_ms in self.index.items() if edge[0] == source
+                )
             case ["EDGE.HASLINK", _, direction, *link]:
                 return int(tuple(link) in self.links[direction])
             case ["EDGE.GET", _, *edge]:
@@ -59,6 +60,10 @@ class FakeGraph:
                 self.repairs.append(tuple(edge))
                 return b"OK"
         raise AssertionError(f"unexpected command {command}")
+
+
+def encode_page(links):
+    return [b"0", b"".join(struct.pack("<QQ", *link) for link in links)]
 
 
 def encode_reply(value):
@@ -116,7 +121,10 @@ def test_repair_restores_edges_from_surviving_direction(start_cluster):
     edges = generate_edges(1000)
     lagging_node.kill()
     import_edges(cluster, "follow", edges)
-    assert "did not report" in cluster.run_json("verify")["checksum_error"]
+    result = cluster.run("verify", "--json", check=False)
+    summary = json.loads(result.stdout)
+    assert "did not report" in summary["checksum_error"]
+    assert (result.returncode, summary["findings"]) == (1, [])
     for node in lost_nodes:
         node.delete_data()
     lagging_node.start()
@@ -155,6 +163,33 @@ def test_reports_each_inconsistent_edge_once(repair):
     ]
     expected_repairs = [(2, 1, 100), (3, 1, 100), (4, 1, 100), (5, 1, 100), (6, 1, 99)]
     assert (exit_status, sorted(graph.repairs)) == ((0, expected_repairs) if repair else (1, []))
+
+
+def test_reports_index_entry_without_links():
+    graph = FakeGraph()
+    graph.index[2, 7] = 100
+    state = "forward link missing, reverse link missing, index entry has time 100"
+    assert run_verify(graph) == (1, [f"follow 2 -> 7 at time 100: {state}"])
+
+
+def test_index_scan_returns_each_entry_of_short_and_split_lists(start_cluster):
+    cluster = start_cluster(3, server_arguments=["--split-link-count=1000", "--merge-link-count=100"])
+    client = cluster.connect()
+    client.execute_command("EDGE.CREATETYPE", "follow")
+    for source, target_count in [(1, 150), (2, 5000)]:
+        expected_entries = [(2**64 - 1, 1)] + [(n, n % 7) for n in reversed(range(target_count))]
+        triples = b"".join(struct.pack("<3Q", source, *entry) for entry in expected_entries)
+        client.execute_command("EDGE.ADDMANY", "follow", triples)
+        if source == 2:
+            wait_until(
+                lambda: len(client.execute_command("EDGE.LOCATE", "follow", "OUT", 2)) > 4,
+                "the list is split",
+            )
+        cursor, entries = None, []
+        while cursor != b"0":
+            cursor, packed = client.execute_command("EDGE.INDEX", "follow", source, cursor or 0, 70)
+            entries += struct.iter_unpack("<QQ", packed)
+        assert entries == expected_entries
 
 
 def test_reports_wrong_degree_and_divergent_replicas():

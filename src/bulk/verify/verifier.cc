@@ -11,7 +11,6 @@
 #include "bulk/scanner.h"
 #include "bulk/verify/degree_probe.h"
 #include "bulk/verify/edge_probe.h"
-#include "graph/graph_service.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -21,13 +20,24 @@ using client::Direction;
 constexpr size_t max_listed_finding_count = 100;
 constexpr size_t max_suspect_list_count = 4096;  // For each worker.
 
-// Sums of edge hashes, to which a forward link adds and from which a reverse link subtracts. An
-// edge that only one direction holds leaves its bucket non-zero. Thread-safe.
+enum class EdgeCopy : uint8_t { ForwardLink, ReverseLink, IndexEntry };
+
+constexpr std::array edge_copies{EdgeCopy::ForwardLink, EdgeCopy::ReverseLink,
+                                 EdgeCopy::IndexEntry};
+
+EdgeCopy get_first_present_copy(const EdgeState& state) {
+  if (state.has_forward_link) return EdgeCopy::ForwardLink;
+  return state.has_reverse_link ? EdgeCopy::ReverseLink : EdgeCopy::IndexEntry;
+}
+
+// Weighted sums of edge hashes. The weights of an edge's three copies sum to zero and those of one
+// or two do not, so an incomplete edge leaves its bucket non-zero. Thread-safe.
 class BalanceTable {
  public:
-  void add_link(const TimedEdge& edge, Direction direction) {
+  void add_copy(const TimedEdge& edge, EdgeCopy copy) {
+    constexpr std::array<int64_t, edge_copies.size()> weights{3, -2, -1};
     const auto [bucket_hash, value] = hash_edge(edge);
-    sums_[bucket_hash % bucket_count].fetch_add(direction == Direction::Out ? value : -value,
+    sums_[bucket_hash % bucket_count].fetch_add(value * weights[static_cast<size_t>(copy)],
                                                 std::memory_order_relaxed);
   }
 
@@ -62,38 +72,45 @@ class TypeVerifier {
       : pool_(pool), edge_type_(std::move(edge_type)), repair_(repair), summary_(summary) {}
 
   absl::Status verify_edges() {
-    RETURN_IF_ERROR(summarize_lists({edge_type_, Direction::Out}));
-    RETURN_IF_ERROR(summarize_lists({edge_type_, Direction::In}));
+    for (const EdgeCopy copy : edge_copies) RETURN_IF_ERROR(summarize_lists(copy));
     if (balances_.is_balanced()) return absl::OkStatus();
-    RETURN_IF_ERROR(probe_suspect_links({edge_type_, Direction::Out}));
-    return probe_suspect_links({edge_type_, Direction::In});
+    for (const EdgeCopy copy : edge_copies) RETURN_IF_ERROR(probe_suspect_edges(copy));
+    return absl::OkStatus();
   }
 
  private:
-  // The first pass fills the balance table, and checks index entries and degrees.
-  absl::Status summarize_lists(const ScanRequest& request) {
+  ScanRequest make_scan_request(EdgeCopy copy) const {
+    return {.edge_type = edge_type_,
+            .direction = copy == EdgeCopy::ReverseLink ? Direction::In : Direction::Out,
+            .reads_index = copy == EdgeCopy::IndexEntry};
+  }
+
+  // The first pass fills the balance table and checks degrees.
+  absl::Status summarize_lists(EdgeCopy copy) {
+    const ScanRequest request = make_scan_request(copy);
     ProgressReporter progress(format_label("verify", request), "links");
     std::vector<std::vector<uint64_t>> suspect_lists(pool_.size());
     RETURN_IF_ERROR(scan_all_lists(pool_, request, [&](const ScanBatch& batch) {
       for (const ScannedPage& page : batch.pages) {
-        for (const auto& link : page.links) balances_.add_link(page.get_edge(link), page.direction);
+        for (const auto& link : page.links) balances_.add_copy(page.get_edge(link), copy);
       }
-      if (request.direction == Direction::Out) check_index_entries(batch);
       progress.add_count(batch.link_count);
+      if (request.reads_index) return absl::OkStatus();
       std::vector<uint64_t>& vertices = suspect_lists[batch.worker_index];
       find_suspect_degrees(request, batch, vertices);
       if (vertices.size() < max_suspect_list_count) return absl::OkStatus();
       return report_wrong_degrees(batch.client, request, std::exchange(vertices, {}));
     }));
-    (request.direction == Direction::Out ? summary_.forward_link_count
-                                         : summary_.reverse_link_count) += progress.get_count();
+    if (copy == EdgeCopy::ForwardLink) summary_.forward_link_count += progress.get_count();
+    if (copy == EdgeCopy::ReverseLink) summary_.reverse_link_count += progress.get_count();
     return pool_.run_workers([&](client::Client& client, size_t worker_index) {
       return report_wrong_degrees(client, request, std::move(suspect_lists[worker_index]));
     });
   }
 
-  // The second pass probes each link whose bucket is unbalanced.
-  absl::Status probe_suspect_links(const ScanRequest& request) {
+  // The second pass probes each edge whose bucket is unbalanced.
+  absl::Status probe_suspect_edges(EdgeCopy copy) {
+    const ScanRequest request = make_scan_request(copy);
     ProgressReporter progress(format_label("recheck", request), "links");
     return scan_all_lists(pool_, request, [&](const ScanBatch& batch) {
       std::vector<TimedEdge> edges;
@@ -102,44 +119,18 @@ class TypeVerifier {
           if (balances_.is_suspect(page.get_edge(link))) edges.push_back(page.get_edge(link));
         }
       }
-      report_inconsistent_edges(batch.client, edges, /*one_sided=*/true);
+      report_inconsistent_edges(batch.client, edges, copy);
       progress.add_count(batch.link_count);
       return absl::OkStatus();
     });
   }
 
-  void check_index_entries(const ScanBatch& batch) {
-    const client::Graph graph(batch.client, edge_type_);
-    std::vector<client::Command> commands;
-    std::vector<TimedEdge> edges;
-    std::vector<uint64_t> targets;
-    for (const ScannedPage& page : batch.pages) {
-      for (const client::Link& link : page.links) {
-        edges.push_back(page.get_edge(link));
-        targets.push_back(link.neighbor);
-        if (targets.size() < graph::max_exists_neighbor_count && &link != &page.links.back())
-          continue;
-        commands.push_back(graph.build_exists_command(Direction::Out, page.vertex, targets));
-        targets.clear();
-      }
-    }
-    std::vector<TimedEdge> unindexed_edges;
-    auto edge = edges.begin();
-    for (const client::Reply& reply : execute_all(batch.client, commands)) {
-      for (const client::Reply& exists : reply.get_array()) {
-        if (exists.get_integer() == 0) unindexed_edges.push_back(*edge);
-        ++edge;
-      }
-    }
-    report_inconsistent_edges(batch.client, unindexed_edges, /*one_sided=*/false);
-  }
-
-  // Each pass reports one kind, so that no edge is reported twice.
+  // Only the scan of an edge's first present copy reports it, so that no edge is reported twice.
   void report_inconsistent_edges(client::Client& client, std::span<const TimedEdge> edges,
-                                 bool one_sided) {
+                                 EdgeCopy scanned_copy) {
     std::vector<client::Command> repairs;
     for (const EdgeState& state : find_inconsistent_edges(client, edge_type_, edges)) {
-      if ((state.has_forward_link != state.has_reverse_link) != one_sided) continue;
+      if (get_first_present_copy(state) != scanned_copy) continue;
       repairs.push_back({"EDGE.REPAIR", edge_type_, std::to_string(state.edge.source),
                          std::to_string(state.edge.target), std::to_string(state.edge.time_ms)});
       const std::lock_guard lock(summary_mutex_);
@@ -181,7 +172,7 @@ class TypeVerifier {
 
   static std::string format_label(std::string_view action, const ScanRequest& request) {
     return fmt::format("{} {} {}", action, request.edge_type,
-                       get_direction_name(request.direction));
+                       request.reads_index ? "index" : get_direction_name(request.direction));
   }
 
   ClientPool& pool_;

@@ -54,6 +54,22 @@ bool ForwardList::find_time(VertexId target, std::optional<uint64_t>& time_ms) c
   return true;
 }
 
+std::optional<std::vector<Link>> ForwardList::read_index_entries(VertexId max_target,
+                                                                 size_t limit) const {
+  std::vector<Link> entries;
+  if (is_indexed_) {
+    BlockList::Spans spans;
+    if (!index_.read_links({.newest = {.neighbor = max_target}}, limit, spans)) return std::nullopt;
+    for (const LinkSpan& span : spans) span.append_reversed(entries);
+    return entries;
+  }
+  links_.get_newest_block().append_reversed(entries);
+  std::erase_if(entries, [&](Link link) { return link.neighbor > max_target; });
+  std::ranges::sort(entries, std::greater(), &Link::neighbor);
+  entries.resize(std::min(entries.size(), limit));
+  return entries;
+}
+
 bool ForwardList::set_presence(Link link, ForwardRecords records, bool is_present) {
   if (!is_indexed_) {
     if (!links_.set_presence(link, is_present)) return false;

@@ -37,6 +37,9 @@ class ForwardList {
   // Sets `time_ms` to the time in the index entry of `target`, which must be local, or to nullopt.
   [[nodiscard]] bool find_time(VertexId target, std::optional<uint64_t>& time_ms) const;
 
+  // Returns up to `limit` local index entries from `max_target` down, or nullopt while they load.
+  std::optional<std::vector<Link>> read_index_entries(VertexId max_target, size_t limit) const;
+
   // Inserts or removes `records`, which must be local.
   [[nodiscard]] bool set_presence(Link link, ForwardRecords records, bool is_present);
 

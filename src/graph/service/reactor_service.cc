@@ -159,6 +159,22 @@ class ReactorService final : public GraphService {
                                  map_result(std::move(on_done), decode<VertexPage>));
   }
 
+  void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,
+                  ResultCallback<Page> on_done) override {
+    if (!validate_argument("limit", limit, 1, max_page_limit, on_done)) return;
+    ReadRequest request = ReadRequest::for_edge(ReadKind::Index, first_edge);
+    request.limit = static_cast<uint16_t>(limit);
+    const auto parse_page = [](std::string_view bytes) {
+      const ReadReply reply(bytes);
+      Page page{.oldest_first_links = LinkSpan(reply.body)};
+      if (reply.next) page.remaining_range = LinkRange{.newest = *reply.next};
+      return page;
+    };
+    context_.router.send_request(request.get_key().view(), view_bytes(request),
+                                 {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
+                                 map_result(std::move(on_done), parse_page));
+  }
+
   std::vector<HotList> get_hot_lists(size_t max_list_count) override {
     return fetcher_.get_hot_lists(max_list_count);
   }

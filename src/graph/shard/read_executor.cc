@@ -53,6 +53,7 @@ ReadResult ReadExecutor::execute_read() {
   if (request_.kind == ReadKind::Probe) return send_empty_reply();
   if (request_.kind == ReadKind::PropertyPage) return read_property_page();
   if (request_.kind == ReadKind::CheckEdges) return check_edges();
+  if (request_.kind == ReadKind::Index) return read_index();
   BlockList list(storage_, Section(request_.get_list()));
   if (!list.load_header()) return ReadResult::NeedsLoad;
   if (request_.kind == ReadKind::Page) return read_page(list);
@@ -163,10 +164,8 @@ ReadResult ReadExecutor::read_page_with_intents(const BlockList& list,
     if (links.size() < limit || intent->get_link() >= links.back()) return ReadResult::NeedsOutcome;
     has_more = true;
   }
-  char* output = allocate_reply(has_more ? get_predecessor(links.back()) : find_next_part(list),
-                                links.size() * link_size_bytes);
-  for (; !links.empty(); links.pop_back()) output = store_link(output, links.back());
-  return ReadResult::Replied;
+  const auto next = has_more ? get_predecessor(links.back()) : find_next_part(list);
+  return send_links(next, std::move(links));
 }
 
 // The range starts inside the sub-partition if that has merged with one that was already counted.
@@ -202,6 +201,26 @@ ReadResult ReadExecutor::describe_part(const BlockList& list) {
   std::reverse(description.samples.begin(), description.samples.end());
   const std::string body = encode(description);
   store_bytes(allocate_reply(find_next_part(list), body.size()), body);
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::read_index() {
+  ForwardList list(storage_, Section(request_.get_list()));
+  if (!list.load_headers()) return ReadResult::NeedsLoad;
+  auto entries = list.read_index_entries(request_.get_edge().target, request_.limit + 1);
+  if (!entries) return ReadResult::NeedsLoad;
+  std::optional<Link> next = find_next_part(list.get_index());
+  if (entries->size() > request_.limit) {
+    next = entries->back();
+    entries->pop_back();
+  }
+  return send_links(next, *std::move(entries));
+}
+
+ReadResult ReadExecutor::send_links(std::optional<Link> next, std::vector<Link> links) {
+  char* output = allocate_reply(next, links.size() * link_size_bytes);
+  std::ranges::reverse(links);
+  for (const Link link : links) output = store_link(output, link);
   return ReadResult::Replied;
 }
 

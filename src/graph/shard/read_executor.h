@@ -50,6 +50,9 @@ class ReadExecutor {
   ReadResult read_edge();
   ReadResult read_property_page();
   ReadResult check_edges();
+  ReadResult read_index();
+  // `links` are in descending order.
+  ReadResult send_links(std::optional<Link> next, std::vector<Link> links);
   ReadResult send_empty_reply();
 
   // Fills `entry` if it returns Replied.

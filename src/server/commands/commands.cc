@@ -18,6 +18,7 @@ constexpr CommandSpec commands[] = {
     {"EDGE.CURSORS", 4, 4, Role::Read, Keyed, get_cursors},
     {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
     {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
+    {"EDGE.INDEX", 4, 4, Role::Read, Keyed, read_index},
     {"EDGE.ADDMANY", 2, 2, Role::Write, Bulk, add_many_edges},
     {"EDGE.REPAIR", 4, 4, Role::Admin, Keyed, repair_edge},
     {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},

@@ -218,6 +218,26 @@ void list_vertices(Request& request, ArgumentReader& arguments) {
                                              request.make_completion(write_vertices));
 }
 
+// The cursor is the next target plus one, modulo 2^64.
+void read_index(Request& request, ArgumentReader& arguments) {
+  const ListName name{arguments.read_string("type"), graph::Direction::Out,
+                      graph::VertexId{arguments.read_integer("source")}};
+  const graph::VertexId max_target{arguments.read_integer("cursor") - 1};
+  const uint32_t limit = arguments.read_integer("limit", 1, graph::max_page_limit);
+  request.reserve_window(limit * estimated_link_reply_bytes);
+  const auto list = claim_list_for_read(request, arguments, name);
+  if (!list) return;
+  const auto write_entries = [](ReplyWriter& writer, const graph::Page& page) {
+    const auto& remaining = page.remaining_range;
+    writer.write_array_header(2);
+    writer.write_bulk_decimal(remaining ? format_as(remaining->newest.neighbor) + 1 : 0);
+    write_page_links(writer, page, {.with_times = true, .is_packed = true});
+  };
+  request.get_services().graph.read_index(get_list_edge(*list, max_target), limit,
+                                          request.get_deadline(),
+                                          request.make_completion(write_entries));
+}
+
 void list_types(Request& request, ArgumentReader& /*arguments*/) {
   if (!require_cluster(request)) return;
   request.get_services().get_administration().refresh_view([&request](absl::Status status) {
