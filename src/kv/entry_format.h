@@ -55,6 +55,11 @@ inline EntryPayload parse_entry_payload(std::string_view bytes) {
   return {stamp, kind, reader.get_remaining()};
 }
 
+inline bool is_control_entry(const raft::Entry& entry) {
+  return entry.kind == raft::EntryKind::Command &&
+         parse_entry_payload(*entry.payload).kind == PayloadKind::Control;
+}
+
 // Replaces the elements of `commands` with those of a Commands payload.
 inline void parse_commands(std::string_view body, std::vector<std::string_view>& commands) {
   commands.clear();

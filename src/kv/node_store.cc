@@ -9,8 +9,6 @@ namespace {
 
 // Loads wait for the disk, so their threads outnumber the cores.
 constexpr size_t load_threads_per_reactor = 4;
-// By then every group that the copied files had forgotten has contacted this node or replaced it.
-constexpr Duration copy_flag_duration = 10min;
 
 class RecoveredNodeStore final : public NodeStore {
  public:
@@ -54,7 +52,6 @@ class RecoveredNodeStore final : public NodeStore {
       stores_.push_back(std::make_unique<ReactorStore>(
           resources, runtime_.get_reactor(index), *endpoints[index], std::move(shares[index])));
     }
-    if (recovered_.has_copy_flag) spawn_task(clear_copy_flag_later(resources.bulk_executor));
     recovered_ = {};
     return absl::OkStatus();
   }
@@ -74,23 +71,12 @@ class RecoveredNodeStore final : public NodeStore {
   absl::Status quarantine_replicas() {
     LocalWrites writes;
     recovered_.has_copy_flag = true;
-    writes.set_copy_flag(true);
+    writes.set_copy_flag();
     for (auto& [shard, stored] : recovered_.replicas) {
       stored.record.raft.hard_state.is_quarantined = true;
       writes.put_replica(stored.record, absl::Cord(stored.machine_state));
     }
     return writes.commit(*engine_.create_batch());
-  }
-
-  Task<> clear_copy_flag_later(Executor& executor) {
-    Reactor& reactor = runtime_.get_reactor(0);
-    co_await sleep_for(reactor, copy_flag_duration);
-    const absl::Status status = co_await run_job(executor, reactor, [this] {
-      LocalWrites writes;
-      writes.set_copy_flag(false);
-      return writes.commit(*engine_.create_batch());
-    });
-    if (!status.ok()) runtime_.request_stop(status);
   }
 
   Runtime& runtime_;

@@ -73,7 +73,7 @@ class NodeStore {
 
   // Creates the stores, before the runtime runs. `endpoints` has one element for each reactor.
   // If `is_copy`, the files may be older than what this node once acknowledged, and every replica
-  // is quarantined (see raft::HardState), as are those that are created while the process runs. The
+  // is quarantined (see raft::HardState), as are later ones unless ShardLineage clears them. The
   // quarantine of the recovered replicas is durable on return.
   virtual absl::Status create_stores(const std::vector<rpc::Endpoint*>& endpoints,
                                      bool is_copy) = 0;

@@ -17,7 +17,7 @@ NodeId get_node_id(size_t index) { return NodeId{index + 1}; }
 std::string get_host(size_t index) { return fmt::format("host{}", index); }
 
 struct TestNode {
-  TestNode(simulation::Machine& machine, size_t index, const StoreOptions& options)
+  TestNode(simulation::Machine& machine, size_t index, const StoreOptions& options, bool is_copy)
       : runtime(machine, /*reactor_count=*/2),
         engine(*simulation::open_memory_engine(machine.disk, "/engine")),
         node_store(*open_node_store(runtime, *engine, {"/log", 64 * kibibyte}, options)),
@@ -28,7 +28,7 @@ struct TestNode {
       transport->set_peer_address(get_node_id(peer), get_host(peer) + ":1");
     }
     transport->get_endpoint(0).observe_cluster_time(node_store->get_recovered_time());
-    EXPECT_TRUE(node_store->create_stores(transport->get_endpoints(), /*is_copy=*/false).ok());
+    EXPECT_TRUE(node_store->create_stores(transport->get_endpoints(), is_copy).ok());
     node_store->get_store(0).start([] {});
     node_store->get_store(1).start([] {});
     service.emplace(runtime.get_reactor(0), transport->get_endpoint(0), get_store().get_router());
@@ -61,8 +61,8 @@ class NodeStoreTest : public testing::Test {
     }
   }
 
-  void start_node(size_t index) {
-    nodes_[index] = std::make_unique<TestNode>(*machines_[index], index, options_);
+  void start_node(size_t index, bool is_copy = false) {
+    nodes_[index] = std::make_unique<TestNode>(*machines_[index], index, options_, is_copy);
   }
   void restart_servers() {
     for (size_t index = 0; index + 1 < node_count; ++index) nodes_[index].reset();
@@ -208,6 +208,60 @@ TEST_F(NodeStoreTest, CatchesUpBySnapshotAfterMissingSplit) {
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
   nodes_[0].reset();
   put_rows(30);
+  expect_all_rows();
+}
+
+// Node 2 runs on a copied store.
+class CopiedStoreTest : public NodeStoreTest {
+ protected:
+  void restart_as_copy() {
+    nodes_[2].reset();
+    start_node(2, /*is_copy=*/true);
+    simulation_.run_for(2s);
+  }
+
+  void expect_majority_after_missed_split(size_t missed_row_count) {
+    start_cluster();
+    put_rows(10);
+    restart_as_copy();
+    nodes_[2].reset();
+    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+    put_rows(missed_row_count);
+    simulation_.run_for(1s);
+    nodes_[0].reset();
+    start_node(2);
+    simulation_.run_for(10s);
+    expect_all_rows();
+  }
+};
+
+TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesByLog) {
+  expect_majority_after_missed_split(/*missed_row_count=*/0);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+}
+
+TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
+  options_.raft_log_size_bytes = 4 * kibibyte;
+  expect_majority_after_missed_split(/*missed_row_count=*/200);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
+}
+
+TEST_F(CopiedStoreTest, DoesNotVoteInSplitThatItHasForgotten) {
+  start_cluster();
+  put_rows(10);
+  const simulation::DiskImage image = machines_[2]->disk.copy_image();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  simulation_.run_for(1s);
+  nodes_[1].reset();
+  put_rows(30);
+  nodes_[0].reset();
+  nodes_[2].reset();
+  machines_[2]->disk.restore_image(image, simulation::RestoreLevel::File);
+  start_node(1);
+  restart_as_copy();
+  EXPECT_FALSE(write_value({.key = "refused"}).ok());
+  start_node(0);
+  simulation_.run_for(5s);
   expect_all_rows();
 }
 

@@ -39,7 +39,8 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replicas_(std::move(recovered.tombstones)),
       checkpointer_(context_, replicas_),
       scanner_(context_, checkpointer_),
-      replacer_(context_, *this, replicas_, checkpointer_),
+      lineage_(replicas_),
+      replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
       snapshot_sender_(context_, replicas_, checkpointer_),
       snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_),
@@ -298,8 +299,13 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
   const ReplicaId local_replica = replica->get_name().replica;
   if (local_replica == name.replica) [[likely]] {
     replica->discard_replicated_entries(envelope.replicated_index);
-    replica->deliver_to_raft(
-        [&](raft::Raft& raft) { raft.receive_message(std::move(envelope.message)); });
+    replica->deliver_to_raft([&](raft::Raft& raft) {
+      if (envelope.descriptor && raft.get_hard_state().is_quarantined &&
+          lineage_.is_newer_than_restore(*envelope.descriptor)) {
+        raft.end_quarantine();
+      }
+      raft.receive_message(std::move(envelope.message));
+    });
   } else if (local_replica < name.replica) {
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);

@@ -68,6 +68,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   ReplicaSet replicas_;
   Checkpointer checkpointer_;
   ShardScanner scanner_;
+  ShardLineage lineage_;
   ReplicaReplacer replacer_;
   ReplicaCollector collector_;
   SnapshotSender snapshot_sender_;

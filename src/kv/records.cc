@@ -54,8 +54,8 @@ void LocalWrites::remove_replica(ShardId shard, ReplicaId tombstone) {
   values_[make_local_key(LocalKeyKind::Tombstone, shard)] = encode(tombstone);
 }
 
-void LocalWrites::set_copy_flag(bool is_set) {
-  values_[make_local_key(LocalKeyKind::CopyFlag, ShardId{})] = is_set ? encode(true) : "";
+void LocalWrites::set_copy_flag() {
+  values_[make_local_key(LocalKeyKind::CopyFlag, ShardId{})] = encode(true);
 }
 
 absl::Status LocalWrites::commit(storage::BatchWriter& batch) {

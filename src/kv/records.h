@@ -65,7 +65,7 @@ struct LogRecord {
 };
 
 enum class LocalKeyKind : char {
-  CopyFlag = 'c',      // Present while new replicas must be quarantined. Its shard ID is zero.
+  CopyFlag = 'c',      // Present if the store was ever a copy. Its shard ID is zero.
   Replica = 'r',       // ReplicaRecord
   StateMachine = 's',  // The result of StateMachine::save_state
   Tombstone = 't',     // The greatest ReplicaId of the shard that this node has destroyed
@@ -82,7 +82,7 @@ class LocalWrites {
  public:
   void put_replica(const ReplicaRecord& record, absl::Cord machine_state);
   void remove_replica(ShardId shard, ReplicaId tombstone);
-  void set_copy_flag(bool is_set);
+  void set_copy_flag();
 
   // Adds the records to `batch`, after its replicated keys, and commits it. Blocks.
   absl::Status commit(storage::BatchWriter& batch);

@@ -137,8 +137,10 @@ void Replica::flush_raft_output(bool force_log_record) {
   raft::Output output = raft_.take_output();
   const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
   for (raft::Message& message : output.messages) {
-    send_raft_message(context_.endpoint,
-                      {name_.shard, name_.lane, std::move(message), replicated_index});
+    RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
+    if (envelope.message.kind == raft::MessageKind::PreVote)
+      envelope.descriptor = state_.descriptor;
+    send_raft_message(context_.endpoint, envelope);
   }
   if (output.write_sequence != 0 || force_log_record) {
     if (!output.entries.empty()) {

@@ -11,10 +11,9 @@
 namespace hivegraph::kv {
 
 namespace message_types {
-inline constexpr rpc::MessageType raft{32};  // RaftEnvelope
-inline constexpr rpc::MessageType replica_removed{
-    33};                                               // ReplicaName, once the removal is committed
-inline constexpr rpc::MessageType snapshot_chunk{34};  // A call with a SnapshotChunk
+inline constexpr rpc::MessageType raft{32};             // RaftEnvelope
+inline constexpr rpc::MessageType replica_removed{33};  // ReplicaName, after the commit
+inline constexpr rpc::MessageType snapshot_chunk{34};   // A call with a SnapshotChunk
 inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
 }  // namespace message_types
 
@@ -23,6 +22,7 @@ struct RaftEnvelope {
   Lane lane{};
   raft::Message message;
   raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
+  std::optional<ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
 };
 
 struct SnapshotHeader {

@@ -6,6 +6,7 @@
 
 #include "kv/checkpointer.h"
 #include "kv/replica_protocol.h"
+#include "kv/shard_lineage.h"
 
 namespace hivegraph::kv {
 
@@ -15,8 +16,12 @@ namespace hivegraph::kv {
 class ReplicaReplacer {
  public:
   ReplicaReplacer(StoreContext& context, ReplicaHost& host, ReplicaSet& replicas,
-                  Checkpointer& checkpointer)
-      : context_(context), host_(host), replicas_(replicas), checkpointer_(checkpointer) {}
+                  Checkpointer& checkpointer, ShardLineage& lineage)
+      : context_(context),
+        host_(host),
+        replicas_(replicas),
+        checkpointer_(checkpointer),
+        lineage_(lineage) {}
 
   // Creates a replica whose keys, if it has any, are all in the engine.
   Replica& add_replica(ReplicaRecord record, std::string_view machine_state = "");
@@ -49,7 +54,7 @@ class ReplicaReplacer {
     std::shared_ptr<storage::BatchWriter> batch;
   };
 
-  static void retire_replica(Replica& replica, Replacement& replacement);
+  void retire_replica(Replica& replica, Replacement& replacement);
   void remove_replica(Replica& replica, ReplicaId tombstone, Replacement& replacement);
   Task<> commit_replacement(Replacement replacement);
 
@@ -57,6 +62,7 @@ class ReplicaReplacer {
   ReplicaHost& host_;
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
+  ShardLineage& lineage_;
   std::list<std::vector<KeyRange>> reserved_ranges_;
 };
 

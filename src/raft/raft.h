@@ -70,6 +70,8 @@ class Raft {
   void campaign();
   // Starts no pre-vote on a timeout within `delay`, so that a preferred replica can win.
   void postpone_election(Duration delay);
+  // The caller knows that this quarantined replica has forgotten nothing.
+  void end_quarantine();
 
   // For a leader with no transfer in progress. Returns the entry's index.
   Index propose(std::shared_ptr<const std::string> payload);

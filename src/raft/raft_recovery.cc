@@ -38,11 +38,15 @@ void Raft::continue_quarantine() {
     }
     return;
   }
-  quarantine_.reset();
-  hard_state_.is_quarantined = false;
   hard_state_.vote_floor = std::max(hard_state_.vote_floor, *vote_floor);
   // The term is at least that of every report, and the replica may have voted in it.
   hard_state_.vote = self_.replica;
+  end_quarantine();
+}
+
+void Raft::end_quarantine() {
+  quarantine_.reset();
+  hard_state_.is_quarantined = false;
   mark_hard_state_changed();
   if (leader_ == Peer{}) {
     election_.backoff_start = environment_.get_time();  // on_persisted() schedules the election.

@@ -8,7 +8,6 @@ namespace {
 bool prepare_disk_loss(FaultContext& context, SimulatedNode& node) {
   if (context.disk_loss_budget == 0) return false;
   --context.disk_loss_budget;
-  context.impaired_stores.insert(node.get_id());
   log_info("the disk of {} loses data", node.get_host());
   node.crash_process();
   return true;
@@ -55,7 +54,6 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
   if (context.cluster.draw_boolean(0.5)) nodes = context.cluster.list_nodes();
   for (SimulatedNode* copied : nodes) {
     log_info("the disk of {} is replaced by a current copy", copied->get_host());
-    context.impaired_stores.insert(copied->get_id());
     copied->crash_process();
     SimulatedDisk& disk = copied->get_machine().disk;
     disk.restore_image(disk.copy_image(), RestoreLevel::File);
@@ -65,6 +63,7 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
 
 Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
   if (!prepare_disk_loss(context, node)) co_return;
+  ++context.corrupted_disk_count;
   node.get_machine().disk.corrupt_file(SimulatedNode::data_directory);
   co_await crash_node(context, node);
 }

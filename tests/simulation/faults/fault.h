@@ -1,6 +1,5 @@
 #pragma once
 
-#include <set>
 #include <span>
 #include <string_view>
 
@@ -14,9 +13,8 @@ struct FaultContext {
   Workload& workload;
   // How many more disks can lose data before a repair, with every shard keeping a majority.
   uint32_t disk_loss_budget = 0;
-  // Identities that use up the budget for as long as they exist: a corruption can be undetected,
-  // and a copied store quarantines the replicas that it creates later.
-  std::set<NodeId> impaired_stores;
+  // A corruption can stay undetected, so its share of the budget is never restored.
+  uint32_t corrupted_disk_count = 0;
   bool has_decommissioned_node = false;
 
   // Waits for the duration of a fault, which is below or above the timeouts that detect it.

@@ -18,11 +18,8 @@ FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
 
 Task<> FaultInjector::inject_faults(Duration duration) {
   SimulatedCluster& cluster = context_.cluster;
-  context_.disk_loss_budget = cluster.get_scenario().replication_factor / 2;
-  for (const NodeId id : context_.impaired_stores) {
-    if (cluster.find_node(id) != nullptr && context_.disk_loss_budget > 0)
-      --context_.disk_loss_budget;
-  }
+  context_.disk_loss_budget =
+      (cluster.get_scenario().replication_factor / 2) - context_.corrupted_disk_count;
   const Duration end_time = cluster.get_elapsed_time() + duration;
   start_task(repeat_faults(enabled_faults_, draw_choice<Duration>(cluster, {500ms, 1500ms, 3s}),
                            end_time));
