@@ -131,6 +131,23 @@ TEST_F(DiskTest, CopyThatProvesDamagedAfterOpeningReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
+TEST_F(DiskTest, CorruptStoreOnAFullDiskReportsBothCauses) {
+  crash_node(2);
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/metadata"));
+  get_disk().set_full(true);
+  EXPECT_THAT(try_start_node(2).ToString(), testing::ContainsRegex("metadata.*cannot be replaced"));
+}
+
+TEST_F(DiskTest, NodeThatCrashesAsSoonAsItServesCountsItsDowntime) {
+  add_nodes(1);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[3].node->is_serving(); }, 10s));
+  const ClusterTime crash_time = nodes_[3].node->get_endpoint(0).get_cluster_time();
+  crash_node(3);
+  simulation_.run_for(4s);
+  start_node(3);
+  EXPECT_GT(nodes_[3].node->get_endpoint(0).get_cluster_time(), crash_time + 3s);
+}
+
 TEST_F(DiskTest, RefusesAnUnknownFormatVersionAndKeepsTheStore) {
   crash_node(2);
   ASSERT_EQ(write_record_file(get_disk(), "/data/store/identity", "", 99), absl::OkStatus());

@@ -112,6 +112,14 @@ TEST_F(MembershipTest, ShardsDependOnANodeOnlyWhileAnotherIsDown) {
   EXPECT_EQ(list_dependent_shards(1).size(), status.shards.size());
 }
 
+TEST_F(MembershipTest, RepeatedDecommissionOfARemovedNodeSucceeds) {
+  create_cluster(4);
+  decommission_node(3);
+  EXPECT_EQ(
+      administer<absl::StatusOr<uint64_t>>(0, &Administration::decommission_node, get_address(3)),
+      absl::StatusOr<uint64_t>(0));
+}
+
 TEST_F(MembershipTest, RefusesToDecommissionBelowTheReplicationFactor) {
   create_cluster(3);
   const auto result =
