@@ -2,8 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/containers.h"
 #include "base/logging.h"
-#include "cluster/containers.h"
 #include "cluster/initializer.h"
 #include "cluster/shard_operations.h"
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
 #include "base/logging.h"
-#include "cluster/containers.h"
 #include "cluster/record_file.h"
 
 namespace hivegraph::cluster {

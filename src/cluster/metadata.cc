@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "cluster/containers.h"
+#include "base/containers.h"
 
 namespace hivegraph::cluster {
 

@@ -4,9 +4,9 @@
 
 #include <numeric>
 
+#include "base/containers.h"
 #include "base/logging.h"
 #include "cluster/administrator.h"
-#include "cluster/containers.h"
 #include "cluster/local_store.h"
 #include "cluster/membership_keeper.h"
 #include "cluster/metadata_state_machine.h"

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
-#include "cluster/containers.h"
+#include "base/containers.h"
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
 #include "cluster/shard_operations.h"

@@ -1,14 +1,12 @@
 #include "kv/shard_move.h"
 
+#include "base/containers.h"
+
 namespace hivegraph::kv {
 namespace {
 
 // Covers the wait for a turn among the node's rate-limited snapshots.
 constexpr Duration catch_up_timeout = 2min;
-
-bool contains_node(const std::vector<NodeId>& nodes, NodeId node) {
-  return std::ranges::find(nodes, node) != nodes.end();
-}
 
 Task<bool> wait_for_configuration(OperationRunner& runner) {
   return runner.wait_until([&replica = runner.get_replica()] {
@@ -31,7 +29,7 @@ Task<absl::Status> wait_for_learners(OperationRunner& runner) {
             return true;
           }
           if (raft.get_match_index(peer.replica) < start_index ||
-              contains_node(runner.list_lagging_nodes(), peer.node)) {
+              contains(runner.list_lagging_nodes(), peer.node)) {
             status = absl::FailedPreconditionError("a new replica did not catch up");
           }
         }
@@ -67,7 +65,7 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
   CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
 
   const auto lagging_count = std::ranges::count_if(
-      runner.list_lagging_nodes(), [&](NodeId node) { return contains_node(nodes, node); });
+      runner.list_lagging_nodes(), [&](NodeId node) { return contains(nodes, node); });
   if (2 * lagging_count >= std::ssize(nodes)) {
     co_return absl::FailedPreconditionError(
         fmt::format("{} of the {} nodes are down or lagging", lagging_count, nodes.size()));
@@ -81,7 +79,7 @@ Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> 
   raft::Raft& raft = runner.get_replica().get_raft();
   const std::vector<raft::Member> members = raft.get_configuration().members;
   for (const auto& [peer, role] : members) {
-    if (role != raft::MemberRole::Learner || contains_node(retained_nodes, peer.node)) continue;
+    if (role != raft::MemberRole::Learner || contains(retained_nodes, peer.node)) continue;
     CO_RETURN_IF_ERROR(raft.remove_learner(peer.node));
     co_await wait_for_configuration(runner);
   }
@@ -90,7 +88,7 @@ Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> 
 
 Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node) {
   if (node == runner.get_context().get_node()) co_return absl::OkStatus();
-  if (contains_node(runner.list_lagging_nodes(), node)) {
+  if (contains(runner.list_lagging_nodes(), node)) {
     co_return absl::FailedPreconditionError(fmt::format("node {} is down or lagging", node));
   }
   raft::Raft& raft = runner.get_replica().get_raft();
@@ -105,7 +103,7 @@ NodeId choose_successor(OperationRunner& runner) {
   std::vector<NodeId> candidates;
   for (const auto& [peer, role] : raft.get_configuration().members) {
     if ((role == raft::MemberRole::Voter || role == raft::MemberRole::IncomingVoter) &&
-        peer.node != runner.get_context().get_node() && !contains_node(lagging_nodes, peer.node)) {
+        peer.node != runner.get_context().get_node() && !contains(lagging_nodes, peer.node)) {
       candidates.push_back(peer.node);
     }
   }

@@ -1,6 +1,7 @@
 #include "kv/snapshot_sender.h"
 
 #include "base/codec.h"
+#include "base/containers.h"
 #include "base/logging.h"
 
 namespace hivegraph::kv {
@@ -18,9 +19,7 @@ void SnapshotSender::send_snapshot(Replica& replica, raft::Peer receiver) {
   context_.reactor.post([this] { start_transfers(); });
 }
 
-bool SnapshotSender::is_sending(ShardId shard) const {
-  return std::ranges::find(sending_shards_, shard) != sending_shards_.end();
-}
+bool SnapshotSender::is_sending(ShardId shard) const { return contains(sending_shards_, shard); }
 
 Replica* SnapshotSender::find_sender(const Transfer& transfer) const {
   Replica* replica = replicas_.find_replica(transfer.sender.shard);

@@ -1,6 +1,7 @@
 // Pre-votes and elections: sections 3.4 and 9.6 of the Raft dissertation.
 #include <algorithm>
 
+#include "base/containers.h"
 #include "raft/quorum.h"
 #include "raft/raft.h"
 
@@ -38,7 +39,7 @@ Position Raft::get_vote_threshold() const {
 bool Raft::is_quorum(const std::vector<Peer>& peers) const {
   const Configuration& configuration = get_configuration();
   return has_quorum(configuration, [&](size_t index) {
-    return std::ranges::find(peers, configuration.members[index].peer) != peers.end();
+    return contains(peers, configuration.members[index].peer);
   });
 }
 

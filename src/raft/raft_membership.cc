@@ -1,6 +1,7 @@
 // Configuration changes and leader transfer: sections 4.3 and 3.10 of the Raft dissertation.
 #include <algorithm>
 
+#include "base/containers.h"
 #include "raft/quorum.h"
 #include "raft/raft.h"
 
@@ -67,7 +68,7 @@ absl::Status Raft::change_voters(const std::vector<NodeId>& nodes) {
     }
   }
   for (Member& member : configuration.members) {
-    const bool is_listed = std::ranges::find(nodes, member.peer.node) != nodes.end();
+    const bool is_listed = contains(nodes, member.peer.node);
     if (is_listed && member.role == MemberRole::Learner) member.role = MemberRole::IncomingVoter;
     if (!is_listed && member.role == MemberRole::Voter) member.role = MemberRole::OutgoingVoter;
   }

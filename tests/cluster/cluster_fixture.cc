@@ -1,7 +1,7 @@
 #include "cluster/cluster_fixture.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
-#include "cluster/containers.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {

@@ -43,16 +43,6 @@ void SimulatedNetwork::set_link_blocked(const std::string& source, const std::st
   get_link(source, target).is_blocked = is_blocked;
 }
 
-void SimulatedNetwork::partition_hosts(const std::vector<std::string>& first,
-                                       const std::vector<std::string>& second) {
-  for (const std::string& first_host : first) {
-    for (const std::string& second_host : second) {
-      set_link_blocked(first_host, second_host, true);
-      set_link_blocked(second_host, first_host, true);
-    }
-  }
-}
-
 void SimulatedNetwork::heal_partitions() {
   for (auto& [hosts, link] : links_) link.is_blocked = false;
 }

@@ -24,9 +24,6 @@ class SimulatedNetwork {
 
   // Affects only the bytes that `source` sends to `target`, and new connections between them.
   void set_link_blocked(const std::string& source, const std::string& target, bool is_blocked);
-  // Blocks both directions between every host of `first` and every host of `second`.
-  void partition_hosts(const std::vector<std::string>& first,
-                       const std::vector<std::string>& second);
   void heal_partitions();
 
   // Both ends of every connection between the two hosts fail at once.

@@ -8,6 +8,7 @@
 #include <initializer_list>
 #include <regex>
 
+#include "base/containers.h"
 #include "bulk/edge_record.h"
 
 namespace hivegraph::bulk {
@@ -16,7 +17,7 @@ namespace {
 constexpr uint64_t min_inferable_number = 100'000'000;  // March 1973, in seconds.
 
 bool is_any_of(std::string_view text, std::initializer_list<std::string_view> candidates) {
-  return std::ranges::find(candidates, text) != candidates.end();
+  return contains(candidates, text);
 }
 
 // Combines each date pattern with every way to write a time of day and a zone.

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "cluster/containers.h"
+#include "base/containers.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {

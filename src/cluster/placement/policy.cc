@@ -5,7 +5,7 @@
 #include <optional>
 #include <tuple>
 
-#include "cluster/containers.h"
+#include "base/containers.h"
 #include "cluster/initial_layout.h"
 #include "cluster/shard_operations.h"
 

@@ -2,11 +2,11 @@
 
 #include <algorithm>
 
-namespace hivegraph::cluster {
+namespace hivegraph {
 
 // std::ranges::contains needs C++23.
 bool contains(const auto& range, const auto& value) {
   return std::find(range.begin(), range.end(), value) != range.end();
 }
 
-}  // namespace hivegraph::cluster
+}  // namespace hivegraph
