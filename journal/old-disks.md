@@ -44,6 +44,12 @@ real processes that replaces a wiped node and then an old copy, under writes, to
   replicas a second time, and cloned machine images would share an ID.
 - A wiped node whose `--join` lists only itself cannot find the cluster. Members that list its address
   contact it when its old identity stops answering.
+- A copy cannot tell a new shard from one that it has forgotten, so it quarantines every replica that
+  a message creates. That left the new half of a missed split unavailable after one more failure.
+  `ShardLineage` now proves from the parent's vote floor that the split followed the restore, and a
+  pre-vote carries the descriptor for that proof, because without a leader no snapshot arrives.
+- The copy flag used to expire after ten minutes. A copy that was cut off for that long could then
+  vote for a replica that it had forgotten, so the flag is now permanent.
 - A restored store whose identity has already been replaced keeps voting until no shard depends on
   it, and then retires.
 

@@ -45,19 +45,20 @@ Each defect was inserted alone, and 30 seeds were run.
 | cluster | A corrupt store on a full disk reported only the corruption, not why it could not rejoin. | The error names both. |
 
 A fix usually shifts the random draws, so the failing seed no longer replays its schedule. The second,
-third and fourth were diagnosed from traces and code, and have not recurred.
+third and fourth were diagnosed from traces and code, and have not recurred. `node_store_test.cc` and
+`tests/cluster` have regression tests of the kv and cluster defects.
 
 On commit 6f21369, which has all these fixes, seeds 1 to 3,484 passed.
 
 ## Corrections to the simulator
 
-- It expected a cursor to follow the page's last link. A cursor may skip to a sub-partition's bound,
-  so the checked interval now extends to the cursor.
-- It restored the budget of disk losses once the cluster was healthy. A copied store, though,
-  quarantines every replica that it later receives by snapshot. One seed lost two further disks of
-  five just after a split that the copy had missed, and that shard stayed unavailable. The copy now
-  counts as a failed disk. This limit of the system remains: the node cannot tell a new shard from
-  one that it has forgotten.
+A model that wrote neither the simulator nor these changes reviewed them.
+
+| Change | Verdict |
+|---|---|
+| A cursor had to follow the page's last link. It may now skip to a sub-partition's bound. | As strict. The old check refused valid cursors. The skipped interval now counts as read and empty, so a skipped link fails linearizability, and a repeated one still fails. |
+| At most five writes are in flight for each edge. | The checks are as strict and the workload is lighter: during an outage an edge gets no sixth write, so long queues of retries are untested here. Kept, because the search otherwise gives no verdict. `edge_protocol_test.cc` runs 20 concurrent adds. |
+| A copied store counted as a failed disk for as long as it kept its identity. | Weaker, and reverted. It hid a defect: the copy quarantined the new half of any split that it received by snapshot, so one seed lost a shard for good after two further disk losses of five. `old-disks.md` describes the fix. |
 
 ## Not covered
 
