@@ -66,9 +66,15 @@ void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
   }
 }
 
-void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason /*reason*/,
+void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
                                           rocksdb::Status* error) {
   const std::lock_guard lock(mutex_);
+  // A stored error would stop the node at its next checkpoint, although space may be back by then.
+  // The next ingestion repeats the compaction, unless it has to wait for this one.
+  if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace() &&
+      statistics_.sorted_run_count < max_sorted_run_count) {
+    *error = rocksdb::Status::OK();
+  }
   background_error_.Update(convert_status(*error));
   state_changed_.notify_all();
 }

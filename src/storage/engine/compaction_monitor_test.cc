@@ -1,0 +1,21 @@
+#include "storage/engine/compaction_monitor.h"
+
+#include <gtest/gtest.h>
+
+namespace hivegraph::storage {
+namespace {
+
+TEST(CompactionMonitorTest, SuppressesFullDiskButNotCorruption) {
+  CompactionMonitor monitor;
+  rocksdb::Status error = rocksdb::Status::NoSpace();
+  monitor.OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
+  EXPECT_TRUE(error.ok());
+  EXPECT_EQ(monitor.wait_for_capacity(), absl::OkStatus());
+
+  error = rocksdb::Status::Corruption();
+  monitor.OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
+  EXPECT_TRUE(absl::IsDataLoss(monitor.wait_for_capacity()));
+}
+
+}  // namespace
+}  // namespace hivegraph::storage
