@@ -2,13 +2,14 @@
 
 #include "runtime/task.h"
 
+#include "base/prefetch.h"
+
 namespace hivegraph::rpc {
 namespace {
 
 // A request to this reactor and its response complete within one iteration, while a longer chain
 // of local messages cannot starve the sockets.
 constexpr size_t max_early_delivery_count = 4;
-constexpr size_t cache_line_size_bytes = 64;
 constexpr size_t prefetch_distance_bytes = 1536;
 constexpr Duration reconnect_demand_interval = 1s;
 // A message sent this long before an idle session was closed cannot have been lost.

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "graph/layout/keys.h"
 #include "kv/state_machine.h"
 
@@ -13,10 +14,7 @@ namespace hivegraph::graph {
 // Requests all of `bytes` at once. A search would otherwise take its cache misses one after
 // another.
 inline void prefetch_bytes(std::string_view bytes) {
-  constexpr size_t cache_line_size_bytes = 64;
-  for (size_t offset = 0; offset < bytes.size(); offset += cache_line_size_bytes) {
-    __builtin_prefetch(&bytes[offset]);
-  }
+  hivegraph::prefetch_bytes(bytes.data(), bytes.size());
   if (!bytes.empty()) __builtin_prefetch(&bytes.back());
 }
 

@@ -6,12 +6,12 @@
 #include <span>
 #include <string_view>
 
+#include "base/prefetch.h"
+
 namespace hivegraph::storage {
 
 // Orders cached values relative to changes that bypassed the cache, such as a received snapshot.
 using CacheGeneration = uint32_t;
-
-inline constexpr size_t cache_line_bytes = 64;
 
 // Rounds up to jemalloc's size classes: multiples of 16, and four classes for each doubling.
 constexpr size_t round_to_size_class(size_t size_bytes) {
@@ -41,9 +41,8 @@ struct CacheEntry {
   }
 
   void prefetch_lines(size_t line_count, size_t first_line = 0) const {
-    for (size_t line = first_line; line < first_line + line_count; ++line) {
-      __builtin_prefetch(reinterpret_cast<const char*>(this) + (line * cache_line_bytes));
-    }
+    prefetch_bytes(reinterpret_cast<const char*>(this) + (first_line * cache_line_size_bytes),
+                   line_count * cache_line_size_bytes);
   }
 };
 

@@ -30,8 +30,9 @@ struct [[gnu::packed]] alignas(4) CacheSlot {
 
   // Must follow each change of the entry's address or size.
   void update_line_count() {
-    const size_t end_offset = (get_address() % cache_line_bytes) + get_entry().get_used_size();
-    line_count = std::min(max_line_count, (end_offset + cache_line_bytes - 1) / cache_line_bytes);
+    const size_t end_offset = (get_address() % cache_line_size_bytes) + get_entry().get_used_size();
+    line_count =
+        std::min(max_line_count, (end_offset + cache_line_size_bytes - 1) / cache_line_size_bytes);
   }
 };
 

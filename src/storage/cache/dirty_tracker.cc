@@ -35,7 +35,8 @@ void prefetch_value_ahead(std::span<const SortItem> items, size_t index) {
   constexpr size_t max_line_count = 32;
   if (index + (prefetch_distance / 2) >= items.size()) return;
   const CacheEntry& entry = *items[index + (prefetch_distance / 2)].entry;
-  entry.prefetch_lines(std::min((entry.get_used_size() / cache_line_bytes) + 2, max_line_count));
+  entry.prefetch_lines(
+      std::min((entry.get_used_size() / cache_line_size_bytes) + 2, max_line_count));
 }
 
 // Sorts keys that are equal before `offset` when padded with zeros, eight bytes at a time.
