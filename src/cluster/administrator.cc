@@ -240,8 +240,7 @@ ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
                         co_await describe_shard(context_, range.start));
     const absl::Status status = co_await compare_checksums(context_, shard.route.descriptor);
-    if (absl::IsFailedPrecondition(status) && shard.lagging_nodes.empty() &&
-        attempt_count < max_comparison_attempt_count) {
+    if (absl::IsFailedPrecondition(status) && attempt_count < max_comparison_attempt_count) {
       co_await sleep_for(context_.reactor, comparison_retry_interval);
       continue;
     }

@@ -135,6 +135,9 @@ def test_repair_restores_edges_from_surviving_direction(start_cluster):
         ),
         "every shard is recovered",
     )
+    for node in lost_nodes:
+        node.start()
+    cluster.wait_until_healthy()
 
     assert cluster.run_json("verify", check=False)["finding_count"] > 0
     cluster.run("verify", "--repair")
@@ -173,7 +176,9 @@ def test_reports_index_entry_without_links():
 
 
 def test_index_scan_returns_each_entry_of_short_and_split_lists(start_cluster):
-    cluster = start_cluster(3, server_arguments=["--split-link-count=1000", "--merge-link-count=100"])
+    cluster = start_cluster(
+        3, server_arguments=["--split-link-count=1000", "--merge-link-count=100"]
+    )
     client = cluster.connect()
     client.execute_command("EDGE.CREATETYPE", "follow")
     for source, target_count in [(1, 150), (2, 5000)]:
