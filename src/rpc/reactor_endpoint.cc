@@ -1,8 +1,7 @@
 #include "rpc/reactor_endpoint.h"
 
-#include "runtime/task.h"
-
 #include "base/prefetch.h"
+#include "runtime/task.h"
 
 namespace hivegraph::rpc {
 namespace {
