@@ -85,3 +85,10 @@ Removing the newest 90% of a hub leaves empty parts in front. The last of them n
 full neighbor, so every first page took at least two round trips, and its p50 was 1.76 times that
 before the purge. A reactor now remembers how many parts a list's last first page spanned, and reads
 that many at once. `docs/performance-hubs.md` has the result.
+
+## Pages with properties
+
+Answering a forward page and its properties in one request raised pipelined pages of 20 links from
+404k to 1,443k a second without properties, and from 244k to 739k with 100 bytes each (6 nodes of 3
+threads; plain pages ran at 1,504k and 1,564k in those two runs). A hub's `IN` page still needs a read
+for each link. Avoiding that would send every property update to the reverse shard too; it was not built.
