@@ -32,9 +32,7 @@ bool is_cache_too_dirty(const StoreContext& context) {
 raft::Index Replica::find_last_control_index() const {
   for (raft::Index index = replay_end_index_; index > applied_index_; --index) {
     const raft::Entry& entry = raft_.get_entry(index);
-    if (entry.kind == raft::EntryKind::Configuration ||
-        (entry.kind == raft::EntryKind::Command &&
-         parse_entry_payload(*entry.payload).kind == PayloadKind::Control)) {
+    if (entry.kind == raft::EntryKind::Configuration || is_control_entry(entry)) {
       return index;
     }
   }
