@@ -94,8 +94,15 @@ loaded 2.12M to 2.36M edges/s against 1.92M to 2.03M. It is not in the build: it
 second compilation and a training cluster in every build, or a committed 1.6 MB profile that goes
 stale and that must also cover the importer, scans and recovery.
 
+## One budget for all background threads
+
+A node's reactors checkpoint at about the same moment, and the per-second p99 doubles then. Longer
+pauses that hold all background threads to a fifth of the node's cores should spread that work
+(`experiments/shared-background-budget.patch`). On the development guest, at scale 0.3 and 1.1M
+operations/s, the first second after the load improved (p99 29 to 33 ms, from 49 to 58), but the later
+ones got worse (mostly 13 to 22 ms, from 10 to 18), and so did the p50 (4.7 to 5.6 ms, from 4.5 to 4.8).
+Not kept.
+
 ## Not tried
 
-- A node's reactors checkpoint at the same moment, and the per-second p99 doubles then. A budget for
-  all background threads together would spread that work.
-- Asio makes one `epoll_ctl` call for every read, about 2% of CPU.
+Asio makes one `epoll_ctl` call for every read, about 2% of CPU.
