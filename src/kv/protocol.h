@@ -86,8 +86,8 @@ struct LeaderReport {
 
 inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
                             size_t size_bytes) {
-  return store_value(endpoint.allocate_unordered_message(responder.address, message_types::reply,
-                                                         sizeof(responder.attempt_id) + size_bytes),
+  return store_value(endpoint.allocate_message(responder.address, message_types::reply,
+                                               sizeof(responder.attempt_id) + size_bytes),
                      responder.attempt_id);
 }
 

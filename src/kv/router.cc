@@ -137,8 +137,8 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
       .kind = request.options.kind,
       .priority = request.options.priority,
       .is_retry = request.has_unanswered_attempt};
-  char* message = endpoint_.allocate_unordered_message(
-      receiver, type, sizeof(header) + request.key_and_payload.size());
+  char* message =
+      endpoint_.allocate_message(receiver, type, sizeof(header) + request.key_and_payload.size());
   store_bytes(store_value(message, header), request.key_and_payload.view());
 }
 

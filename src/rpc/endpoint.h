@@ -38,9 +38,10 @@ using CallResponder = Callback<absl::StatusOr<std::string>>;
 
 // One reactor's interface to the peer transport. Not thread-safe.
 //
-// Messages are batched until the reactor's Flush phase. Between two reactors they arrive in order
-// and at most once. They can be lost, and then both nodes see PeerEvent::Down. No handler or
-// completion runs inside the call that sends. A received view is valid during its callback.
+// Messages are batched until the reactor's Flush phase. Between two reactors they arrive in order,
+// except relative to calls, and at most once. They can be lost, and then both nodes see
+// PeerEvent::Down. No handler or completion runs inside the call that sends. A received view is
+// valid during its callback.
 class Endpoint {
  public:
   virtual ~Endpoint() = default;
@@ -50,13 +51,6 @@ class Endpoint {
   // Queues a message and returns its payload, which the caller fills before its next call of this
   // endpoint. Connects on demand. A message to a peer that is down is dropped.
   virtual char* allocate_message(Address destination, MessageType type, size_t size_bytes) = 0;
-
-  // The same for a message that may overtake others or be overtaken, which lets the reactors of a
-  // node share their batches.
-  virtual char* allocate_unordered_message(Address destination, MessageType type,
-                                           size_t size_bytes) {
-    return allocate_message(destination, type, size_bytes);
-  }
 
   void send_message(Address destination, MessageType type, std::string_view payload) {
     store_bytes(allocate_message(destination, type, payload.size()), payload);

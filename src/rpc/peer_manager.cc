@@ -79,6 +79,7 @@ void PeerManager::identify_peer(const std::string& address,
 void PeerManager::set_peer_address(NodeId node, std::string address) {
   Peer& peer = get_peer(node);
   peer.configured_address = std::move(address);
+  known_peer_count_.set_value(peers_.size());
   if (is_needed(peer)) connect_peer(peer);
 }
 

@@ -51,6 +51,7 @@ class PeerManager {
   void reset_peer(NodeId node, const absl::Status& reason);
 
   void add_statistics(TransportStatistics& statistics) const;
+  size_t get_known_peer_count() const { return known_peer_count_.get_value(); }
 
  private:
   struct Peer {
@@ -105,6 +106,7 @@ class PeerManager {
   Ticks next_refusal_log_tick_{};
   LogStallDetector stall_detector_;
   SharedCounter peer_down_count_;
+  SharedCounter known_peer_count_;
   SharedCounter connected_peer_count_;
 };
 

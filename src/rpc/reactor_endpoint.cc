@@ -1,5 +1,6 @@
 #include "rpc/reactor_endpoint.h"
 
+#include "base/mix_bits.h"
 #include "base/prefetch.h"
 #include "runtime/task.h"
 
@@ -93,31 +94,31 @@ ReactorEndpoint::Peer& ReactorEndpoint::get_peer(NodeId node) {
 char* ReactorEndpoint::allocate_message(Address destination, MessageType type, size_t size_bytes) {
   HIVEGRAPH_CHECK(size_bytes <= max_message_size_bytes, "size_bytes must be at most {}, got {}",
                   max_message_size_bytes, size_bytes);
+  if (destination.node != address_.node) {
+    Peer& peer = get_peer(destination.node);
+    if (!peer.sender_index) peer.sender_index = select_sender_index(destination.node);
+    if (*peer.sender_index != index_ && !peer.state.is_down) {
+      return allocate_aggregated_message(peer, {static_cast<uint32_t>(sizeof(Lane) + size_bytes),
+                                                type, MessageKind::Aggregated, destination.lane});
+    }
+  }
   return allocate_payload(destination, type, MessageKind::OneWay, Channel::Default, size_bytes);
 }
 
-char* ReactorEndpoint::allocate_unordered_message(Address destination, MessageType type,
-                                                  size_t size_bytes) {
-  // A watched peer already gets a batch from this reactor in most iterations.
-  if (peers_.size() <= local_.get_options().max_unaggregated_peer_count ||
-      destination.node == address_.node || size_bytes > target_frame_size_bytes ||
-      watch_counts_.contains(destination.node)) {
-    return allocate_message(destination, type, size_bytes);
-  }
-  // Both nodes select the same link, so that each direction carries the other's TCP
-  // acknowledgments.
-  Peer& peer = get_peer(destination.node);
-  const Target target{destination.node, peer.state.session_id};
-  const size_t reactor_index = target.session_id / 2 % outbound_batches_.size();
-  if (reactor_index == index_ || target.session_id == 0 || peer.state.is_down) {
-    return allocate_message(destination, type, size_bytes);
-  }
+// Both nodes select the same link, so that each direction carries the other's TCP acknowledgments.
+size_t ReactorEndpoint::select_sender_index(NodeId node) const {
+  if (manager_.get_known_peer_count() <= local_.get_options().max_unaggregated_peer_count)
+    return index_;
+  return mix_bits(static_cast<uint64_t>(node) ^ static_cast<uint64_t>(address_.node)) %
+         outbound_batches_.size();
+}
+
+char* ReactorEndpoint::allocate_aggregated_message(Peer& peer, MessageHeader header) {
   peer.last_send_time = reactor_.get_time();
   schedule_flush();
-  const MessageHeader header{static_cast<uint32_t>(sizeof(Lane) + size_bytes), type,
-                             MessageKind::Aggregated, destination.lane};
-  char* output =
-      outbound_batches_[reactor_index].extend(sizeof(target) + sizeof(header) + header.size_bytes);
+  const Target target{peer.state.node, peer.state.session_id};
+  char* output = outbound_batches_[*peer.sender_index].extend(sizeof(target) + sizeof(header) +
+                                                              header.size_bytes);
   return store_value(store_value(store_value(output, target), header), address_.lane);
 }
 
@@ -458,6 +459,7 @@ void ReactorEndpoint::apply_peer_state(PeerState state) {
   if (state.is_down) {
     peer.outboxes = {};
     peer.connections.clear();
+    peer.sender_index.reset();
     peer.has_overflowed = false;
     if (!was_down) notify_listeners(state.node, PeerEvent::Down);
     calls_.fail_calls(state.node);

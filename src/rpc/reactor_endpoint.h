@@ -24,8 +24,6 @@ class ReactorEndpoint final : public Endpoint {
 
   Address get_local_address() const override { return address_; }
   char* allocate_message(Address destination, MessageType type, size_t size_bytes) override;
-  char* allocate_unordered_message(Address destination, MessageType type,
-                                   size_t size_bytes) override;
   void set_message_handler(MessageType type, Callback<Address, std::string_view> handler) override;
   void call(Address destination, MessageType type, std::string_view request, Duration timeout,
             Channel channel, Callback<CallTable::Response> on_response) override;
@@ -57,6 +55,8 @@ class ReactorEndpoint final : public Endpoint {
   struct Peer {
     std::array<Outbox, channel_count> outboxes;
     PeerState state;
+    // The reactor whose link carries this one's messages. It changes only after a loss.
+    std::optional<size_t> sender_index;
     bool is_flush_pending = false;
     bool has_overflowed = false;
     bool is_refusal_pending = false;
@@ -81,6 +81,8 @@ class ReactorEndpoint final : public Endpoint {
   };
 
   Peer& get_peer(NodeId node);
+  size_t select_sender_index(NodeId node) const;
+  char* allocate_aggregated_message(Peer& peer, MessageHeader header);
   char* allocate_payload(Address destination, MessageType type, MessageKind kind, Channel channel,
                          size_t size_bytes);
   // Returns false if the message must be dropped.

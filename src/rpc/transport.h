@@ -61,8 +61,8 @@ struct TransportOptions {
   // receives while another local reactor has more undelivered bytes.
   size_t max_send_queue_size_bytes = 32 * mebibyte;
 
-  // With more peers than this, unordered messages to a peer that their reactor does not watch leave
-  // through one reactor for each peer. See journal/scaling.md.
+  // With more peers than this, all messages to one peer leave through one reactor, in shared
+  // batches. See journal/scaling.md.
   size_t max_unaggregated_peer_count = 8;
 };
 

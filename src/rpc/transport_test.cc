@@ -47,7 +47,7 @@ struct TestNode {
         .on_store_old = [this](NodeId peer) { objecting_peers.push_back(peer); },
         .on_store_confirmed = [this](NodeId peer) { confirming_peers.push_back(peer); },
         .max_send_queue_size_bytes = mebibyte,
-        .max_unaggregated_peer_count = 0};
+        .max_unaggregated_peer_count = max_unaggregated_peer_count};
     transport = create_transport(*runtime, std::move(options)).value();
     get_endpoint().add_peer_listener([this](NodeId, PeerEvent event) { events.push_back(event); });
     for (size_t index = 0; index < reactor_count; ++index) set_handlers(index);
@@ -70,6 +70,7 @@ struct TestNode {
   size_t reactor_count = 1;
   ClusterId cluster_id = test_cluster_id;
   std::string secret = "secret";
+  size_t max_unaggregated_peer_count = 8;
   LogProgress log;
   std::vector<PeerRecord> peer_records;
   std::unique_ptr<SimulatedRuntime> runtime;
@@ -95,6 +96,7 @@ class TransportTest : public testing::TestWithParam<int> {
   }
 
   void restart_node(TestNode& node) {
+    if (GetParam() % 2 == 0) node.max_unaggregated_peer_count = 0;
     node.restart_process();
     for (const TestNode& peer : nodes)
       node.transport->set_peer_address(peer.id, peer.get_address());
@@ -199,11 +201,11 @@ TEST_P(TransportTest, RoutesByLaneAndReportsSource) {
   EXPECT_EQ(first.messages[0].reactor_index, 1);
 }
 
-TEST_P(TransportTest, AggregatesUnorderedMessagesAndKeepsTheirSources) {
+TEST_P(TransportTest, AggregatedMessagesKeepTheirSources) {
   watch_second_node();
   for (size_t index = 0; index < second.reactor_count; ++index) {
     Endpoint& endpoint = second.get_endpoint(index);
-    *endpoint.allocate_unordered_message({first.id, Lane{1}}, member_type, 1) = 'x';
+    *endpoint.allocate_message({first.id, Lane{1}}, member_type, 1) = 'x';
     simulation.run_for(100ms);
     ASSERT_EQ(first.messages.size(), index + 1);
     EXPECT_EQ(first.messages[index].source, endpoint.get_local_address());
