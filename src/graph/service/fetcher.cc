@@ -6,7 +6,7 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr rpc::MessageType relay_message_type{96};
-// When a shared fetch fails or takes this long, its reads go on alone, each to its own deadline.
+// When a shared fetch fails or takes this long, its reads retry without delaying later ones.
 constexpr Duration shared_fetch_timeout = 250ms;
 // A larger page that continues a scan yields to interactive requests.
 constexpr size_t max_interactive_limit = 1000;
@@ -136,17 +136,35 @@ void Fetcher::send_shared_fetch(Group& group, const ReadRequest& request) {
                  });
 }
 
+// The retry is shared too: one for each read would keep a leader overloaded once it has been slow.
+void Fetcher::retry_fetch(const ReadRequest& request, std::vector<Waiter> waiters) {
+  const MonotonicTime deadline = std::ranges::min_element(waiters, {}, &Waiter::deadline)->deadline;
+  auto on_reply = [this, request, deadline, waiters = std::move(waiters)](
+                      const absl::StatusOr<std::string_view>& reply) mutable {
+    const MonotonicTime now = context_.reactor.get_time();
+    const bool has_expired = !reply.ok() && now >= deadline;
+    std::vector<Waiter> remaining_waiters;
+    for (Waiter& waiter : waiters) {
+      if (has_expired && waiter.deadline > now) {
+        remaining_waiters.push_back(std::move(waiter));
+      } else {
+        waiter.on_reply(reply);
+      }
+    }
+    if (!remaining_waiters.empty()) retry_fetch(request, std::move(remaining_waiters));
+  };
+  send_to_leader(request, deadline, std::move(on_reply));
+}
+
 void Fetcher::finish_fetch(Group& group, const absl::StatusOr<std::string_view>& reply) {
   if (reply.ok() && group.is_common) {
     relays_.set_relay_count(group.request.get_list(), ReadReply(*reply).relay_count);
   }
   // A callback can join this group again, which changes only `waiting`.
-  for (Waiter& waiter : group.sharing) {
-    if (reply.ok() || group.is_relayed) {
-      waiter.on_reply(reply);
-    } else {
-      send_to_leader(group.request, waiter.deadline, std::move(waiter.on_reply));
-    }
+  if (reply.ok() || group.is_relayed) {
+    for (Waiter& waiter : group.sharing) waiter.on_reply(reply);
+  } else {
+    retry_fetch(group.request, std::move(group.sharing));
   }
   group.sharing.clear();
   if (group.waiting.empty()) {

@@ -61,6 +61,7 @@ class Fetcher {
   void join_group(ReadRequest request, bool is_relayed, Waiter waiter);
   void start_fetch(Group& group);
   void send_shared_fetch(Group& group, const ReadRequest& request);
+  void retry_fetch(const ReadRequest& request, std::vector<Waiter> waiters);
   void finish_fetch(Group& group, const absl::StatusOr<std::string_view>& reply);
 
   ReactorContext& context_;
