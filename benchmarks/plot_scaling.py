@@ -1,0 +1,65 @@
+#!/usr/bin/env python3
+"""Draws the figures of docs/scaling.md from benchmarks/results. Needs python3-matplotlib."""
+
+import csv
+from pathlib import Path
+
+import matplotlib
+from matplotlib.figure import Figure
+
+RESULT_DIRECTORY = Path(__file__).parent / "results"
+IMAGE_DIRECTORY = Path(__file__).parent.parent / "docs" / "images"
+CORES_PER_MACHINE = 4
+
+
+def read_rows(name: str) -> list[dict[str, float]]:
+    with (RESULT_DIRECTORY / f"{name}.csv").open() as file:
+        return [{key: float(value) for key, value in row.items()} for row in csv.DictReader(file)]
+
+
+def save_figure(figure: Figure, name: str) -> None:
+    with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": name}):
+        figure.savefig(IMAGE_DIRECTORY / f"{name}.svg", metadata={"Date": None})
+
+
+def plot_scaling() -> None:
+    rates: dict[int, float] = {}
+    for row in read_rows("scaling"):
+        if row["failure_count"] == 0:
+            count = int(row["machine_count"])
+            rates[count] = max(rates.get(count, 0), row["completed_rate"] / 1e6)
+    counts = sorted(rates)
+    linear_rates = [rates[counts[0]] * count / counts[0] for count in counts]
+    figure = Figure(figsize=(7, 3.8), layout="constrained")
+    axes = figure.subplots()
+    axes.plot(counts, linear_rates, ":", color="gray", label="Linear")
+    axes.plot(counts, [0.8 * rate for rate in linear_rates], "--", color="gray", label="80% of it")
+    axes.plot(counts, [rates[count] for count in counts], "o-", label="Measured")
+    axes.set(xticks=counts, xlabel=f"Machines of {CORES_PER_MACHINE} cores", ylim=0)
+    axes.set(ylabel="Million operations/s", title="Highest rate without a failure (tunneled network)")
+    axes.legend()
+    save_figure(figure, "scaling")
+
+
+def plot_timeline(name: str, title: str) -> None:
+    rows = read_rows(name)
+    seconds = [row["second"] for row in rows]
+    figure = Figure(figsize=(7, 4.6), layout="constrained")
+    latency_axes, rate_axes = figure.subplots(2, sharex=True, height_ratios=[2, 1])
+    labels = {"read_p50_ms": "Read p50", "read_p99_ms": "Read p99", "write_p99_ms": "Write p99"}
+    for column, label in labels.items():
+        latency_axes.plot(seconds, [row[column] for row in rows], ".-", label=label)
+    latency_axes.set(yscale="log", ylabel="Latency, ms (gap: over 1% failed)", title=title)
+    for column, label in {"completed_count": "Completed", "failure_count": "Failed"}.items():
+        rate_axes.plot(seconds, [row[column] / 1000 for row in rows], label=label)
+    rate_axes.set(xlabel="Seconds after the fault", ylabel="Thousand ops/s", ylim=0)
+    for axes in (latency_axes, rate_axes):
+        axes.axvline(0, color="gray", linestyle=":")
+        axes.legend()
+    save_figure(figure, name)
+
+
+if __name__ == "__main__":
+    plot_scaling()
+    plot_timeline("power-loss", "One of 48 machines loses power (tunneled network)")
+    plot_timeline("domain-loss", "A tenth of the machines is lost (tunneled network)")
