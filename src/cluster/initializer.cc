@@ -13,6 +13,9 @@ namespace {
 constexpr Duration survey_interval = 300ms;
 // How long the node at a known address may take to start listening.
 constexpr Duration node_start_timeout = 1500ms;
+// A proposal grows with the cluster. Sent to all nodes at once, it delays heartbeats until they
+// expire.
+constexpr size_t proposal_batch_size = 16;
 
 struct Survey {
   absl::btree_map<NodeId, NodeRecord> nodes;
@@ -75,6 +78,21 @@ absl::Status validate_domains(const std::vector<NodeRecord>& nodes, uint32_t rep
                   domains.size(), nodes.size(), fmt::join(domains, ", ")));
 }
 
+StatusTask send_proposal(NodeContext& context, const ClusterProposal& proposal,
+                         std::vector<NodeRecord> nodes) {
+  const auto votes = co_await run_concurrently<absl::StatusOr<bool>>(
+      nodes,
+      [&](const NodeRecord& node) { return context.call_peer(node.id, propose_method, proposal); });
+  for (size_t index = 0; index < nodes.size(); ++index) {
+    if (votes[index].value_or(false)) continue;
+    co_return absl::UnavailableError(
+        fmt::format("node {} did not accept the new cluster: {}", nodes[index].client_address,
+                    votes[index].ok() ? "another initialization is running"
+                                      : votes[index].status().ToString()));
+  }
+  co_return absl::OkStatus();
+}
+
 }  // namespace
 
 StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t replication_factor) {
@@ -99,15 +117,9 @@ StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t r
   proposal.token = token;
   ++proposal.number;
 
-  const auto votes = co_await run_concurrently<absl::StatusOr<bool>>(
-      nodes,
-      [&](const NodeRecord& node) { return context.call_peer(node.id, propose_method, proposal); });
-  for (size_t index = 0; index < nodes.size(); ++index) {
-    if (votes[index].value_or(false)) continue;
-    co_return absl::UnavailableError(
-        fmt::format("node {} did not accept the new cluster: {}", nodes[index].client_address,
-                    votes[index].ok() ? "another initialization is running"
-                                      : votes[index].status().ToString()));
+  for (size_t index = 0; index < nodes.size(); index += proposal_batch_size) {
+    const auto end = nodes.begin() + std::min(index + proposal_batch_size, nodes.size());
+    CO_RETURN_IF_ERROR(co_await send_proposal(context, proposal, {nodes.begin() + index, end}));
   }
 
   const rpc::ClusterId cluster_id = proposal.metadata.settings->cluster_id;
