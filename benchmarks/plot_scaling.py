@@ -36,7 +36,7 @@ def plot_scaling() -> None:
     axes.plot(counts, [0.8 * rate for rate in linear_rates], "--", color="gray", label="80% of it")
     axes.plot(counts, [rates[count] for count in counts], "o-", label="Measured")
     axes.set(xticks=counts, xlabel=f"Machines of {CORES_PER_MACHINE} cores", ylim=0)
-    axes.set(ylabel="Million operations/s", title="Highest rate without a failure (tunneled network)")
+    axes.set(ylabel="Million ops/s", title="Highest rate without a failure (tunneled network)")
     axes.legend()
     save_figure(figure, "scaling")
 
@@ -49,7 +49,7 @@ def plot_timeline(name: str, title: str) -> None:
     labels = {"read_p50_ms": "Read p50", "read_p99_ms": "Read p99", "write_p99_ms": "Write p99"}
     for column, label in labels.items():
         latency_axes.plot(seconds, [row[column] for row in rows], ".-", label=label)
-    latency_axes.set(yscale="log", ylabel="Latency, ms (gap: over 1% failed)", title=title)
+    latency_axes.set(ylim=0, ylabel="Latency, ms (gap: over 1% failed)", title=title)
     for column, label in {"completed_count": "Completed", "failure_count": "Failed"}.items():
         rate_axes.plot(seconds, [row[column] / 1000 for row in rows], label=label)
     rate_axes.set(xlabel="Seconds after the fault", ylabel="Thousand ops/s", ylim=0)

@@ -83,6 +83,8 @@ intervals, and both slow down clients that keep few requests in flight. CPU use 
 therefore overstates the cost of an operation: the same reactors that use 93% of a core at 60,000
 requests/s reach 120,000. Reconsider if reactors turn out to starve the log thread of CPU.
 
+On a slow network this choice failed, and sends are now paced by the round trip; see `scaling.md`.
+
 ## The event loop
 
 Asio's `poll()` runs until no handler is ready, so a socket that stays readable would postpone the
