@@ -8,6 +8,17 @@ namespace {
 constexpr size_t max_transfer_count = 6;
 constexpr Duration transfer_timeout = 10s;
 
+// A shard keeps its start key for life, so another, newer shard covers that key only after a merge.
+bool is_superseded(const ShardDescriptor& local, const ShardDescriptor& received,
+                   const ReplicaSet& replicas) {
+  if (local.epoch >= received.epoch) return false;
+  if (local.range.start != received.range.start) return local.range.start > received.range.start;
+  // The preceding replica needs this one until it is past the merge. The collector cannot decide
+  // that while the received shard has no majority without this node.
+  const Replica* preceding = replicas.find_preceding_replica(local.range.start);
+  return preceding != nullptr && preceding->get_descriptor().epoch >= received.epoch;
+}
+
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
@@ -72,12 +83,8 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   std::vector<Replica*> others = replicas_.list_overlapping_replicas(descriptor.range);
   std::erase(others, receiver);
   for (Replica* other : others) {
-    // A shard keeps its start key for life, so a newer shard that covers that key has absorbed it.
     const ShardDescriptor& overlapping = other->get_descriptor();
-    if (!other->is_suspended() && overlapping.epoch < descriptor.epoch &&
-        overlapping.range.start > descriptor.range.start) {
-      continue;
-    }
+    if (!other->is_suspended() && is_superseded(overlapping, descriptor, replicas_)) continue;
     collector_.check_replica(*other);
     return absl::UnavailableError(fmt::format("shard {} still overlaps it", overlapping.id));
   }
