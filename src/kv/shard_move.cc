@@ -28,7 +28,8 @@ Task<absl::Status> wait_for_learners(OperationRunner& runner) {
             status = absl::FailedPreconditionError(fmt::format("node {} is down", peer.node));
             return true;
           }
-          if (raft.get_match_index(peer.replica) < start_index ||
+          // A quarantined voter could not take part in the joint quorum.
+          if (raft.get_counted_index(peer.replica) < start_index ||
               contains(runner.list_lagging_nodes(), peer.node)) {
             status = absl::FailedPreconditionError("a new replica did not catch up");
           }

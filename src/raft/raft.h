@@ -130,6 +130,8 @@ class Raft {
   // For a leader: the index of its term's first entry, and the last index durable on a member.
   Index get_term_start_index() const { return leadership_.term_start_index; }
   Index get_match_index(ReplicaId replica) const;
+  // For a leader: the part of a follower's match index that counts toward a quorum.
+  Index get_counted_index(ReplicaId replica) const;
 
  private:
   // The leader's state for one member.

@@ -44,6 +44,13 @@ Index Raft::get_match_index(ReplicaId replica) const {
   return 0;
 }
 
+Index Raft::get_counted_index(ReplicaId replica) const {
+  for (const Follower& follower : leadership_.followers) {
+    if (follower.member.peer.replica == replica) return follower.progress.get_counted_index();
+  }
+  return 0;
+}
+
 void Raft::become_leader() {
   forget_leader();
   leader_ = self_;
