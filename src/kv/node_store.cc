@@ -43,7 +43,8 @@ class RecoveredNodeStore final : public NodeStore {
         runtime_.create_executor("bulk", reactor_count + 1, Background)};
 
     std::vector<RecoveredState> shares(reactor_count, {.tombstones = recovered_.tombstones,
-                                                       .has_copy_flag = recovered_.has_copy_flag});
+                                                       .has_copy_flag = recovered_.has_copy_flag,
+                                                       .ancestors = recovered_.ancestors});
     for (auto& [shard, stored] : recovered_.replicas) {
       shares[get_reactor_index(stored.record.name.lane, reactor_count)].replicas.emplace(
           shard, std::move(stored));
@@ -72,6 +73,10 @@ class RecoveredNodeStore final : public NodeStore {
     LocalWrites writes;
     recovered_.has_copy_flag = true;
     writes.set_copy_flag();
+    // These descriptors were current after an earlier restore only.
+    for (const auto& entry : std::exchange(recovered_.ancestors, {})) {
+      writes.remove_ancestor(entry.first);
+    }
     for (auto& [shard, stored] : recovered_.replicas) {
       stored.record.raft.hard_state.is_quarantined = true;
       writes.put_replica(stored.record, absl::Cord(stored.machine_state));

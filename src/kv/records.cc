@@ -58,6 +58,14 @@ void LocalWrites::set_copy_flag() {
   values_[make_local_key(LocalKeyKind::CopyFlag, ShardId{})] = encode(true);
 }
 
+void LocalWrites::put_ancestor(const ShardDescriptor& descriptor) {
+  values_[make_local_key(LocalKeyKind::Ancestor, descriptor.id)] = encode(descriptor);
+}
+
+void LocalWrites::remove_ancestor(ShardId shard) {
+  values_[make_local_key(LocalKeyKind::Ancestor, shard)].Clear();
+}
+
 absl::Status LocalWrites::commit(storage::BatchWriter& batch) {
   for (const auto& [key, value] : values_) RETURN_IF_ERROR(batch.put(key, std::string(value)));
   return batch.commit();

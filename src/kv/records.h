@@ -65,6 +65,7 @@ struct LogRecord {
 };
 
 enum class LocalKeyKind : char {
+  Ancestor = 'a',      // A ShardDescriptor that ShardLineage has recorded
   CopyFlag = 'c',      // Present if the store was ever a copy. Its shard ID is zero.
   Replica = 'r',       // ReplicaRecord
   StateMachine = 's',  // The result of StateMachine::save_state
@@ -83,6 +84,8 @@ class LocalWrites {
   void put_replica(const ReplicaRecord& record, absl::Cord machine_state);
   void remove_replica(ShardId shard, ReplicaId tombstone);
   void set_copy_flag();
+  void put_ancestor(const ShardDescriptor& descriptor);
+  void remove_ancestor(ShardId shard);
 
   // Adds the records to `batch`, after its replicated keys, and commits it. Blocks.
   absl::Status commit(storage::BatchWriter& batch);

@@ -9,6 +9,10 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
                                RecoveredState& state) {
   const auto [kind, shard] = parse_local_key(key).value_or(std::pair<LocalKeyKind, ShardId>());
   switch (kind) {
+    case LocalKeyKind::Ancestor: {
+      ASSIGN_OR_RETURN(state.ancestors[shard], decode<ShardDescriptor>(value));
+      return absl::OkStatus();
+    }
     case LocalKeyKind::CopyFlag:
       state.has_copy_flag = true;
       return absl::OkStatus();

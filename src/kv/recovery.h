@@ -11,6 +11,7 @@ struct RecoveredState {
   absl::btree_map<ShardId, StoredReplica> replicas;
   Tombstones tombstones;
   bool has_copy_flag = false;
+  absl::btree_map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
 };
 
 // Blocks.

@@ -21,7 +21,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   replica.suspend();
   replacement.old_shards.push_back(replica.get_name().shard);
   if (!replica.is_initialized()) return;
-  if (context_.is_copy) lineage_.record_replica(replica);
+  if (context_.is_copy) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
   replacement.may_have_dirty_keys = true;
 }

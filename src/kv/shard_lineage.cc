@@ -24,6 +24,12 @@ void ShardLineage::record_replica(Replica& replica) {
   ancestors_.try_emplace(replica.get_name().shard, replica.get_descriptor());
 }
 
+void ShardLineage::save_replica(Replica& replica, LocalWrites& writes) {
+  record_replica(replica);
+  const auto ancestor = ancestors_.find(replica.get_name().shard);
+  if (ancestor != ancestors_.end()) writes.put_ancestor(ancestor->second);
+}
+
 bool ShardLineage::is_newer_than_restore(const ShardDescriptor& descriptor) {
   for (Replica* replica : replicas_.list_overlapping_replicas(descriptor.range)) {
     record_replica(*replica);

@@ -13,14 +13,17 @@ namespace hivegraph::kv {
 // applied those, a newer shard that starts inside its range comes from a later split.
 class ShardLineage {
  public:
-  explicit ShardLineage(const ReplicaSet& replicas) : replicas_(replicas) {}
+  ShardLineage(const ReplicaSet& replicas, absl::btree_map<ShardId, ShardDescriptor> ancestors)
+      : replicas_(replicas), ancestors_(std::move(ancestors)) {}
 
-  // Keeps what `replica` proves, before it is destroyed or a snapshot replaces it.
-  void record_replica(Replica& replica);
+  // Adds what `replica` proves to the `writes` that destroy it or replace it with a snapshot.
+  void save_replica(Replica& replica, LocalWrites& writes);
 
   bool is_newer_than_restore(const ShardDescriptor& descriptor);
 
  private:
+  void record_replica(Replica& replica);
+
   const ReplicaSet& replicas_;
   // The earliest descriptor of each shard that is known to have been current after the restore.
   absl::btree_map<ShardId, ShardDescriptor> ancestors_;
