@@ -220,6 +220,39 @@ class CopiedStoreTest : public NodeStoreTest {
     simulation_.run_for(2s);
   }
 
+  void start_with_stopped_copy() {
+    options_.raft_log_size_bytes = 4 * kibibyte;
+    start_cluster();
+    put_rows(10);
+    restart_as_copy();
+    nodes_[2].reset();
+  }
+
+  void install_first_snapshot() {
+    put_rows(200);
+    simulation_.run_for(1s);
+    start_node(2);
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return get_statistics(2).installed_snapshot_count > 0; }));
+  }
+
+  void expect_no_vote_in_forgotten_split() {
+    const simulation::DiskImage image = machines_[2]->disk.copy_image();
+    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+    simulation_.run_for(1s);
+    nodes_[1].reset();
+    put_rows(30);
+    nodes_[0].reset();
+    nodes_[2].reset();
+    machines_[2]->disk.restore_image(image, simulation::RestoreLevel::File);
+    start_node(1);
+    restart_as_copy();
+    EXPECT_FALSE(write_value({.key = "refused"}).ok());
+    start_node(0);
+    simulation_.run_for(5s);
+    expect_all_rows();
+  }
+
   void expect_majority_after_missed_split(size_t missed_row_count) {
     start_cluster();
     put_rows(10);
@@ -249,19 +282,45 @@ TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
 TEST_F(CopiedStoreTest, DoesNotVoteInSplitThatItHasForgotten) {
   start_cluster();
   put_rows(10);
-  const simulation::DiskImage image = machines_[2]->disk.copy_image();
+  expect_no_vote_in_forgotten_split();
+}
+
+TEST_F(CopiedStoreTest, KeepsLineageAcrossRestart) {
+  start_with_stopped_copy();
   expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
-  simulation_.run_for(1s);
-  nodes_[1].reset();
-  put_rows(30);
+  install_first_snapshot();
   nodes_[0].reset();
   nodes_[2].reset();
-  machines_[2]->disk.restore_image(image, simulation::RestoreLevel::File);
-  start_node(1);
-  restart_as_copy();
-  EXPECT_FALSE(write_value({.key = "refused"}).ok());
-  start_node(0);
-  simulation_.run_for(5s);
+  start_node(2);
+  simulation_.run_for(10s);
+  expect_all_rows();
+}
+
+TEST_F(CopiedStoreTest, DiscardsLineageAtSecondRestore) {
+  start_with_stopped_copy();
+  install_first_snapshot();
+  expect_no_vote_in_forgotten_split();
+}
+
+TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
+  options_.raft_log_size_bytes = 4 * kibibyte;
+  start_cluster();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  put_rows(30);
+  Reactor& reactor = nodes_[0]->runtime.get_reactor(0);
+  reactor.post([&] {
+    send_admin_request(nodes_[0]->get_store().get_router(), "k",
+                       {.operation = AdminOperation::Merge}, reactor.get_time() + 5s,
+                       [](const auto&) {});
+  });
+  ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(0).merge_count > 0; }));
+  nodes_[2].reset();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  put_rows(200);
+  simulation_.run_for(1s);
+  nodes_[0].reset();
+  start_node(2);
+  simulation_.run_for(10s);
   expect_all_rows();
 }
 
