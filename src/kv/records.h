@@ -31,8 +31,9 @@ struct ShardState {
   uint32_t applied_command_count = 0;
   ClusterTime shard_time;
   MergePhase merge_phase = MergePhase::None;
-  uint64_t merge_right_epoch = 0;  // While preparing or aborting.
-  raft::Position freeze_position;  // While frozen.
+  uint64_t merge_right_epoch = 0;                      // While preparing or aborting.
+  raft::Position freeze_position;                      // While frozen.
+  std::vector<raft::Position> recent_split_positions;  // Oldest first.
   // An estimate that may differ between replicas.
   int64_t size_bytes = 0;
   bool is_size_measured = true;

@@ -8,6 +8,7 @@
 namespace hivegraph::kv {
 namespace {
 
+constexpr size_t max_recent_split_count = 64;
 // A replica that is catching up yields the reactor after this much.
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
 constexpr raft::Index max_prefetched_entry_count = 32;
@@ -183,6 +184,10 @@ Progress Replica::apply_split(const ControlCommand& command) {
   left_state.descriptor.range.end = command.split_key;
   right_state.descriptor.range.start = command.split_key;
   right_state.descriptor.id = command.right_shard;
+  right_state.recent_split_positions.clear();
+  std::vector<raft::Position>& positions = left_state.recent_split_positions;
+  if (positions.size() == max_recent_split_count) positions.erase(positions.begin());
+  positions.push_back(raft_.get_entry(get_applying_index()).position);
 
   ReplicaRecord record =
       host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});

@@ -19,6 +19,21 @@ bool is_superseded(const ShardDescriptor& local, const ShardDescriptor& received
   return preceding != nullptr && preceding->get_descriptor().epoch >= received.epoch;
 }
 
+// A snapshot from after a split deletes the right half. The majority that logged the split must
+// apply it instead, or that half could be left on one disk. Returns whether one is still unapplied.
+bool commit_logged_splits(Replica& receiver, const ShardState& received) {
+  bool has_unapplied_split = false;
+  for (const raft::Position position : received.recent_split_positions) {
+    if (position.index < receiver.get_applying_index() ||
+        !receiver.get_raft().contains_position(position)) {
+      continue;
+    }
+    receiver.deliver_to_raft([&](raft::Raft& raft) { raft.advance_commit_index(position.index); });
+    has_unapplied_split = true;
+  }
+  return has_unapplied_split;
+}
+
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
@@ -79,6 +94,9 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   if (!context_.is_running || !receiver || receiver->get_name().replica != header.receiver ||
       receiver->is_suspended() || replacer_.is_range_reserved(descriptor.range)) {
     return absl::UnavailableError("the receiving replica is not ready");
+  }
+  if (commit_logged_splits(*receiver, header.state)) {
+    return absl::UnavailableError("the receiving replica must first apply a split");
   }
   std::vector<Replica*> others = replicas_.list_overlapping_replicas(descriptor.range);
   std::erase(others, receiver);
