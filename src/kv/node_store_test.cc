@@ -112,6 +112,13 @@ class NodeStoreTest : public testing::Test {
            })
         .status();
   }
+  void start_admin(const AdminRequest& request) {
+    Reactor& reactor = nodes_[0]->runtime.get_reactor(0);
+    reactor.post([this, &reactor, request] {
+      send_admin_request(nodes_[0]->get_store().get_router(), "k", request, reactor.get_time() + 5s,
+                         [](const auto&) {});
+    });
+  }
   void expect_admin_success(const AdminRequest& request, std::string_view key = "k") {
     EXPECT_EQ(run_admin(request, key), absl::OkStatus());
   }
@@ -307,12 +314,7 @@ TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
   start_cluster();
   expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
   put_rows(30);
-  Reactor& reactor = nodes_[0]->runtime.get_reactor(0);
-  reactor.post([&] {
-    send_admin_request(nodes_[0]->get_store().get_router(), "k",
-                       {.operation = AdminOperation::Merge}, reactor.get_time() + 5s,
-                       [](const auto&) {});
-  });
+  start_admin({.operation = AdminOperation::Merge});
   ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(0).merge_count > 0; }));
   nodes_[2].reset();
   expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
@@ -321,6 +323,26 @@ TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
   nodes_[0].reset();
   start_node(2);
   simulation_.run_for(10s);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, AppliesLoggedSplitBeforeInstallingLaterSnapshot) {
+  options_.raft_log_size_bytes = 4 * kibibyte;
+  start_cluster();
+  put_rows(30);
+  nodes_[2]->runtime.pause();
+  start_admin({.operation = AdminOperation::Split, .split_key = "km"});
+  ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(0).split_count > 0; }));
+  // Node 1 has logged the split, and does not know that it is committed.
+  nodes_[1].reset();
+  nodes_[2].reset();
+  start_node(2);
+  put_rows(200);
+  simulation_.run_for(1s);
+  start_node(1);
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return get_statistics(1).installed_snapshot_count > 0; }));
+  EXPECT_EQ(get_statistics(1).split_count, 1U);
   expect_all_rows();
 }
 
