@@ -15,7 +15,7 @@ from the user documentation, not from the server's source.
 
 ## Runs
 
-No run found a wrong answer or a lost write. Operations include refused and abandoned requests.
+None of these runs found a wrong answer or a lost write. Operations include refused and abandoned requests.
 
 | Run | Schedules | Operations | Acknowledged writes | Faults |
 |---|--:|--:|--:|--:|
@@ -56,6 +56,26 @@ Two defects were in the tests:
 - A reversed patch applied with fuzz and left a planted defect in the scratch copy, so later defects
   seemed caught and the clean build seemed broken. The script now applies patches exactly and first
   runs without any. The affected rows below were measured again.
+
+## Repeat with bulk writes, divided scans and deadlines
+
+The recorder gained `EDGE.ADDMANY`, `EDGE.CURSORS` and `DEADLINE`. Its first run found a write that
+was refused before its deadline: the writer kept a fixed margin of 50 ms, plus a backoff. Widening
+the check to 150 ms was tried and rejected as less strict. The margin is now 1% of the write's time.
+
+The suite found nothing else, but the simulator did, at one seed in several thousand:
+
+| Commit and seeds | Symptom after the loss of one disk | Cause | Regression test |
+|---|---|---|---|
+| 1dcd247: 8363 | A shard without a leader | A copied store lost its `ShardLineage` at a restart. | `KeepsLineageAcrossRestart` |
+| 1dcd247: 15798; 3982 and 9376 look alike | The same | A quarantined learner was promoted. | The simulator only |
+| 1dcd247: 18457; 7016 looks alike | A repair that never ends | After a merge and a split at one key, the obsolete replica blocked the snapshot, and its collection needed that snapshot. | `FormsMajorityAfterMissingMergeAndSplitAtSameKey` |
+| b538358: 25606 | The right half of a split was lost | Both followers skipped the split by a snapshot, which deletes that half. | `AppliesLoggedSplitBeforeInstallingLaterSnapshot` |
+
+Seed 25606 takes another course with its fix, so only the regression test shows that the fix works.
+By reasoning, two paths can still discard an unapplied split: the removal of that replica, and a
+snapshot from more than 64 splits later. Either matters only if the right half has had no leader
+since the split and then loses its last disk. No run has shown them.
 
 ## Planted defects
 
