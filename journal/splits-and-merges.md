@@ -42,3 +42,8 @@ A voter that is destroyed by mistake has lost its log, so only proof counts: a c
 configuration without it, a message for a later replica ID on the same node, or a confirmed leader's
 newer descriptor for its start key. A merged-away replica is kept for as long as its left neighbor on
 that reactor is behind, because that neighbor may still have to absorb it.
+
+The first version overlooked that a replica which has yet to apply a split also holds the data of the
+right half, whose voter it remains. Replacing it by a snapshot, or destroying it after its removal,
+deleted that data. With both followers affected, the half was left on one disk; the simulator lost
+writes that way once in about 26,000 seeds. A replica now applies such a split first.

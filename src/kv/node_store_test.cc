@@ -346,6 +346,21 @@ TEST_F(NodeStoreTest, AppliesLoggedSplitBeforeInstallingLaterSnapshot) {
   expect_all_rows();
 }
 
+TEST_F(NodeStoreTest, RemovedReplicaAppliesCommittedSplitBeforeItIsDestroyed) {
+  start_cluster();
+  put_rows(30);
+  simulation_.run_for(2s);
+  nodes_[2]->runtime.pause();
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  expect_admin_success(
+      {.operation = AdminOperation::ChangeReplicas, .nodes = {get_node_id(0), get_node_id(1)}});
+  nodes_[2]->runtime.resume();  // It receives the split and its removal together.
+  simulation_.run_for(15s);
+  EXPECT_EQ(get_statistics(2).split_count, 1U);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+  EXPECT_EQ(get_statistics(2).replica_count, 1U);
+}
+
 TEST_F(NodeStoreTest, RefusesMergeWhileReplicaIsDown) {
   start_cluster();
   expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});

@@ -93,6 +93,9 @@ class Replica final : public Shard {
   // These two concern the entries that were committed before the node restarted.
   bool is_replaying() const { return applied_index_ < replay_end_index_ && !is_suspended_; }
   bool has_only_commands_to_replay() const { return applied_index_ >= replay_control_index_; }
+  // Whether a committed split has yet to create its right half. Destroying the replica then would
+  // take a voter's data from that half, which this node has not left.
+  bool has_unapplied_split() const;
   bool has_unapplied_commits() const { return applied_index_ < raft_.get_commit_index(); }
 
   // For a leader. Stamps and proposes an entry.

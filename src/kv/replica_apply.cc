@@ -40,6 +40,16 @@ raft::Index Replica::find_last_control_index() const {
   return 0;
 }
 
+bool Replica::has_unapplied_split() const {
+  for (raft::Index index = applied_index_ + 1; index <= raft_.get_commit_index(); ++index) {
+    const raft::Entry& entry = raft_.get_entry(index);
+    if (!is_control_entry(entry)) continue;
+    const auto command = decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body);
+    if (command.kind == ControlKind::Split) return true;
+  }
+  return false;
+}
+
 bool Replica::is_replay_deferred() const {
   return replay_size_bytes_ > max_applied_bytes_per_iteration && has_only_commands_to_replay() &&
          context_.replaying_shard.value_or(name_.shard) != name_.shard;

@@ -35,7 +35,7 @@ void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
 }
 
 void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
-  if (replica.is_suspended()) return;
+  if (replica.is_suspended() || replica.has_unapplied_split()) return;
   Replacement replacement{.batch = context_.engine.create_batch()};
   remove_replica(replica, tombstone, replacement);
   spawn_task(commit_replacement(std::move(replacement)));

@@ -102,7 +102,9 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   std::erase(others, receiver);
   for (Replica* other : others) {
     const ShardDescriptor& overlapping = other->get_descriptor();
-    if (!other->is_suspended() && is_superseded(overlapping, descriptor, replicas_)) continue;
+    if (!other->is_suspended() && !other->has_unapplied_split() &&
+        is_superseded(overlapping, descriptor, replicas_))
+      continue;
     collector_.check_replica(*other);
     return absl::UnavailableError(fmt::format("shard {} still overlaps it", overlapping.id));
   }
