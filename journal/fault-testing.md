@@ -46,7 +46,7 @@ frames 0.3M, log frames 0.6M, and edge lists only 9,334.
 | Without a majority, replies came after 5.9 s. | Each group of reads behind a full request window got a new timeout. | `DoesNotExtendTheDeadlineOfReadsBehindABlockedWindow` |
 | A node with a corrupt data block exited instead of rejoining (seed 104). | Two threads reported the damage through one temporary file. The loser's rename failed, and it stopped the node first. | `RestartsWhenManyThreadsReportDamageAtOnce` |
 | Two segmentation faults and a silent node, in the first 25 schedules. | A coroutine could continue on the wrong reactor's thread. It was found and fixed independently, and neither symptom has returned. | `make test-races` |
-| Open: a node whose disk was full for 0.7 s exited more than 1 s after space was back (seed 145, one of 11 schedules at a later commit). | A compaction failed, and RocksDB returned that stored error to a later write. | `test_random_faults` |
+| A node whose disk was full for 0.7 s exited more than 1 s after space was back (seed 145, one of 11 schedules at a later commit). | A compaction failed, and RocksDB returned that stored error to a later write. Fixed in 134c2a2. | `test_random_faults` |
 
 Two defects were in the tests:
 
@@ -73,9 +73,20 @@ The suite found nothing else, but the simulator did, at one seed in several thou
 | b538358: 25606 | The right half of a split was lost | Both followers skipped the split by a snapshot, which deletes that half. | `AppliesLoggedSplitBeforeInstallingLaterSnapshot` |
 
 Seed 25606 takes another course with its fix, so only the regression test shows that the fix works.
-By reasoning, two paths can still discard an unapplied split: the removal of that replica, and a
-snapshot from more than 64 splits later. Either matters only if the right half has had no leader
-since the split and then loses its last disk. No run has shown them.
+By reasoning, two paths can still discard a logged split: destroying a replica that does not know
+that the split is committed, and a snapshot from more than 64 splits later. Either loses data only
+if a disk is also lost before the right half has repaired its replicas. No run has shown them.
+
+Everything passed on commit 8a39eac, as did simulator seeds 1 to 32,000:
+
+| Run | Schedules | Operations | Acknowledged writes | Faults |
+|---|--:|--:|--:|--:|
+| Suite, seeds 145 to 150 and 401 to 442 | 48 random, 26 fixed | 96,495,406 | 23,711,395 | 847 |
+| Power loss on 5 machines | 1 | 2,240,356 | 415,309 | 15 |
+| The same without `O_DIRECT` | 1 | 2,234,456 | 420,049 | 15 |
+
+Each edge of an `EDGE.ADDMANY` counts as an operation. The two power-loss clusters shared their
+machines and faults: 4 cuts of all nodes, 7 of one node, and 4 partitions.
 
 ## Planted defects
 
