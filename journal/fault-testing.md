@@ -73,9 +73,11 @@ The suite found nothing else, but the simulator did, at one seed in several thou
 | b538358: 25606 | The right half of a split was lost | Both followers skipped the split by a snapshot, which deletes that half. | `AppliesLoggedSplitBeforeInstallingLaterSnapshot` |
 
 Seed 25606 takes another course with its fix, so only the regression test shows that the fix works.
-By reasoning, two paths can still discard a logged split: destroying a replica that does not know
-that the split is committed, and a snapshot from more than 64 splits later. Either loses data only
-if a disk is also lost before the right half has repaired its replicas. No run has shown them.
+Two more paths seemed able to discard a logged split: destroying a replica that does not know that the
+split is committed, and a snapshot from more than 64 splits later. Both need a later entry of the
+shard to commit, and the majority that acknowledges it logs a commit index beyond the split. So it is
+enough that no replica discards a split that it knows to be committed. Destruction already checked
+that; the same check was added to snapshots after the runs below.
 
 Everything passed on commit 8a39eac, as did simulator seeds 1 to 32,000:
 

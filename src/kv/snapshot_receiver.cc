@@ -22,16 +22,14 @@ bool is_superseded(const ShardDescriptor& local, const ShardDescriptor& received
 // A snapshot from after a split deletes the right half. The majority that logged the split must
 // apply it instead, or that half could be left on one disk. Returns whether one is still unapplied.
 bool commit_logged_splits(Replica& receiver, const ShardState& received) {
-  bool has_unapplied_split = false;
   for (const raft::Position position : received.recent_split_positions) {
     if (position.index < receiver.get_applying_index() ||
         !receiver.get_raft().contains_position(position)) {
       continue;
     }
     receiver.deliver_to_raft([&](raft::Raft& raft) { raft.advance_commit_index(position.index); });
-    has_unapplied_split = true;
   }
-  return has_unapplied_split;
+  return receiver.has_unapplied_split();
 }
 
 }  // namespace
