@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws the figures of docs/scaling.md from benchmarks/results. Needs python3-matplotlib."""
+"""Draws the figures of docs/ from benchmarks/results. Needs python3-matplotlib."""
 
 import csv
 from pathlib import Path
@@ -41,6 +41,21 @@ def plot_scaling() -> None:
     save_figure(figure, "scaling")
 
 
+def plot_latency() -> None:
+    rows = read_rows("latency")
+    rates = [row["offered_rate"] / 1e6 for row in rows]
+    figure = Figure(figsize=(7, 3.8), layout="constrained")
+    axes = figure.subplots()
+    labels = {"page_p50_ms": "Page p50", "add_p50_ms": "Add p50", "add_p99_ms": "Add p99"}
+    for column, label in labels.items():
+        axes.plot(rates, [row[column] for row in rows], "o-", label=label)
+    axes.axhline(20, color="gray", linestyle=":", label="20 ms")
+    axes.set(xlabel="Million ops/s offered", ylabel="Latency, ms", yscale="log")
+    axes.set(title="Standard workload on 18 cores (machine B)")
+    axes.legend()
+    save_figure(figure, "latency")
+
+
 def plot_timeline(name: str, title: str) -> None:
     rows = read_rows(name)
     seconds = [row["second"] for row in rows]
@@ -61,5 +76,6 @@ def plot_timeline(name: str, title: str) -> None:
 
 if __name__ == "__main__":
     plot_scaling()
+    plot_latency()
     plot_timeline("power-loss", "One of 48 machines loses power (tunneled network)")
     plot_timeline("domain-loss", "A tenth of the machines is lost (tunneled network)")
