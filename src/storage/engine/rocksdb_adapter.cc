@@ -1,6 +1,7 @@
 #include "storage/engine/rocksdb_adapter.h"
 
 #include <rocksdb/convenience.h>
+#include <rocksdb/sst_file_manager.h>
 
 #include <array>
 #include <climits>
@@ -31,6 +32,17 @@ class WarningLogger final : public rocksdb::Logger {
 size_t get_block_cache_bytes(size_t memory_bytes) {
   const size_t buffer_bytes = std::min(memory_bytes / 2, (12 * mebibyte) + (memory_bytes / 8));
   return memory_bytes - buffer_bytes - get_max_key_filter_bytes(memory_bytes);
+}
+
+// On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
+// syncs. They are truncated in small steps instead.
+void configure_file_deletion(rocksdb::Options& options) {
+  constexpr int64_t rate_bytes_per_second = 192 * mebibyte;
+  constexpr double max_trash_to_live_ratio = 4;
+  constexpr uint64_t step_bytes = 4 * mebibyte;
+  options.sst_file_manager.reset(rocksdb::NewSstFileManager(
+      options.env, options.info_log, /*trash_dir=*/"", rate_bytes_per_second,
+      /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
 }
 
 void configure_compaction(rocksdb::Options& options) {
@@ -86,6 +98,7 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.optimize_filters_for_hits = true;
   options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));
   configure_compaction(options);
+  configure_file_deletion(options);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
   return options;
