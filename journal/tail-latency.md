@@ -103,6 +103,24 @@ operations/s, the first second after the load improved (p99 29 to 33 ms, from 49
 ones got worse (mostly 13 to 22 ms, from 10 to 18), and so did the p50 (4.7 to 5.6 ms, from 4.5 to 4.8).
 Not kept.
 
+## Stalls of seconds on the full graph
+
+Tuning on small graphs and short runs hid a defect. With all of the above, the search on 40M edges gave
+main numbers of 2,394, 13,831 and 57,971, alternating with 21,038, 16,068 and 21,038 for the baseline.
+At a fixed 1.2M operations/s for 30 s the p99 was 55, 24 and 1,229 ms, against 180 and 166 ms and one
+run with failures for the baseline. Stalls of 1 to 3 s decided the bad runs.
+
+The development guest's file system is mounted with `discard`. In a test without Hivegraph, deleting
+1 GiB there stalled a small synced write for 117 ms, while writing 2 GiB cost it only 3 ms. Six nodes
+that finish a full compaction together delete about ten times that. Truncating the files in steps of
+4 MiB cost 5 ms, and RocksDB's `SstFileManager` now does so, at 192 MiB/s.
+
+With it, three searches on the development guest gave 42,363, 46,197 and 47,085, and no step had a p99
+over 58 ms. There is no alternating comparison on one machine, so this cause is probable, not proven.
+
+The six nodes still write 270 MB/s between checkpoints, where the baseline wrote 145, and 800 MB/s
+during them. The cause of that rise was not examined.
+
 ## Not tried
 
 Asio makes one `epoll_ctl` call for every read, about 2% of CPU.
