@@ -8,15 +8,6 @@ namespace {
 
 constexpr Duration poll_interval = 5ms;
 constexpr Duration drain_timeout = 2s;
-constexpr Duration replay_poll_interval = 1ms;
-// First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
-constexpr Duration first_voter_election_lead = 300ms;
-constexpr size_t min_long_replay_bytes = 256 * kibibyte;
-
-bool is_first_voter(const Replica& replica) {
-  const auto& members = replica.get_descriptor().configuration.members;
-  return !members.empty() && members.front().peer.replica == replica.get_name().replica;
-}
 
 }  // namespace
 
@@ -39,11 +30,13 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replicas_(std::move(recovered.tombstones)),
       checkpointer_(context_, replicas_),
       scanner_(context_, checkpointer_),
+      warmer_(context_, replicas_),
+      replay_scheduler_(context_, replicas_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors)),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
       snapshot_sender_(context_, replicas_, checkpointer_),
-      snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_),
+      snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_, warmer_),
       log_batcher_(context_, replicas_, snapshot_sender_) {
   context_.is_copy = recovered.has_copy_flag;
   for (auto& [shard, stored] : recovered.replicas) {
@@ -70,10 +63,7 @@ void ReactorStore::start(Callback<> on_started) {
 }
 
 Task<> ReactorStore::finish_replay() {
-  while (!std::ranges::all_of(replicas_.list_replicas(), &Replica::has_only_commands_to_replay)) {
-    choose_replaying_shard();
-    co_await sleep_for(context_.reactor, replay_poll_interval);
-  }
+  co_await replay_scheduler_.replay_control_entries();
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {
       co_return context_.runtime.request_stop(
@@ -82,35 +72,11 @@ Task<> ReactorStore::finish_replay() {
     replacer_.add_replica(std::move(record));
   }
   context_.is_running = true;
-  for (Replica* replica : replicas_.list_replicas()) {
-    if (replica->get_unapplied_size_bytes() > min_long_replay_bytes && !is_first_voter(*replica)) {
-      replica->get_raft().postpone_election(first_voter_election_lead);
-    }
-    replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
-  }
   spawn_task(collector_.check_periodically());
-  while (choose_replaying_shard()) co_await sleep_for(context_.reactor, replay_poll_interval);
+  co_await replay_scheduler_.replay_commands();
   context_.is_replaying = false;
   checkpointer_.on_changes(0);
   co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
-}
-
-// A shard serves once its leader has replayed, so leaders go first. See journal/failover.md.
-bool ReactorStore::choose_replaying_shard() {
-  const auto get_priority = [](Replica* replica) {
-    const raft::Raft& raft = replica->get_raft();
-    // A replica with control entries is never deferred, and its merge can wait for one that is.
-    return std::tuple(replica->has_only_commands_to_replay(), raft.is_leader(),
-                      raft.get_leader_node() == NodeId{}, is_first_voter(*replica));
-  };
-  std::vector<Replica*> replicas;
-  std::ranges::copy_if(replicas_.list_replicas(), std::back_inserter(replicas),
-                       &Replica::is_replaying);
-  if (replicas.empty()) return false;
-  Replica* next = std::ranges::max(replicas, {}, get_priority);
-  context_.replaying_shard = next->get_name().shard;
-  next->schedule_processing();
-  return true;
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
@@ -140,6 +106,8 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
     statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
+    statuses.back().is_recovering =
+        context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
   }
   return statuses;
 }

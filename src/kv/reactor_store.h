@@ -4,6 +4,7 @@
 
 #include "kv/log_batcher.h"
 #include "kv/recovery.h"
+#include "kv/replay_scheduler.h"
 #include "kv/snapshot_receiver.h"
 
 namespace hivegraph::kv {
@@ -58,8 +59,6 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
 
   void process_replicas();
   Task<> finish_replay();
-  // Returns false if no replica has entries to replay.
-  bool choose_replaying_shard();
   Task<> wait_until_drained();
 
   Router router_;
@@ -68,6 +67,8 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   ReplicaSet replicas_;
   Checkpointer checkpointer_;
   ShardScanner scanner_;
+  CacheWarmer warmer_;
+  ReplayScheduler replay_scheduler_;
   ShardLineage lineage_;
   ReplicaReplacer replacer_;
   ReplicaCollector collector_;

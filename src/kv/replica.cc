@@ -70,7 +70,7 @@ void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
 // leader's pipeline and so bounds the memory of the unapplied entries.
 void Replica::release_persisted_write() {
   if (withheld_write_sequence_ == 0 ||
-      backlog_size_bytes_ - replay_size_bytes_ > context_.get_queue_limit_bytes()) {
+      get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes()) {
     return;
   }
   deliver_to_raft(

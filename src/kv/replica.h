@@ -90,9 +90,14 @@ class Replica final : public Shard {
   }
   void process_events();
   size_t get_unapplied_size_bytes() const { return backlog_size_bytes_; }
-  // These two concern the entries that were committed before the node restarted.
+  // The part of that size which was committed after the node restarted.
+  size_t get_catch_up_size_bytes() const { return backlog_size_bytes_ - replay_size_bytes_; }
+  // Whether entries that were committed before the node restarted are unapplied.
   bool is_replaying() const { return applied_index_ < replay_end_index_ && !is_suspended_; }
+  // These two are for the ReplayScheduler. A limit bounds the size of the entries applied in one
+  // reactor iteration, as long as they all hold commands. Zero defers them.
   bool has_only_commands_to_replay() const { return applied_index_ >= replay_control_index_; }
+  void set_apply_limit(std::optional<size_t> size_bytes);
   // Whether a committed split has yet to create its right half. Destroying the replica then would
   // take a voter's data from that half, which this node has not left.
   bool has_unapplied_split() const;
@@ -138,7 +143,7 @@ class Replica final : public Shard {
 
   // Defined in replica_apply.cc.
   raft::Index find_last_control_index() const;
-  bool is_replay_deferred() const;
+  size_t get_apply_limit_bytes() const;
   void prefetch_entries();
   void apply_entries();
   Progress apply_entry(const raft::Entry& entry);
@@ -168,6 +173,7 @@ class Replica final : public Shard {
   raft::Index replay_end_index_;
   raft::Index replay_control_index_;  // Of the last control or configuration entry to replay.
   size_t replay_size_bytes_ = 0;      // The part of the backlog up to `replay_end_index_`.
+  std::optional<size_t> apply_limit_bytes_;
   uint64_t withheld_write_sequence_ = 0;
   raft::Index prefetched_index_ = 0;
   raft::Index prefetch_end_index_ = 0;  // Prefetching stops once this index is applied.

@@ -19,23 +19,15 @@ size_t get_payload_size(const raft::Entry& entry) {
   return entry.payload ? entry.payload->size() : 0;
 }
 
-// Dirty values cannot be evicted, so applying waits for the checkpoint before they fill the cache.
-// A replay cannot wait, and can add the three quarters that were dirty before the restart.
-bool is_cache_too_dirty(const StoreContext& context) {
-  const storage::CacheStatistics& cache = context.cache.get_statistics();
-  return cache.dirty_bytes + cache.checkpoint_bytes >
-         context.get_reactor_share(context.options.cache_size_bytes) / 4 *
-             (context.is_replaying ? 1 : 3);
+bool holds_only_commands(const raft::Entry& entry) {
+  return entry.kind != raft::EntryKind::Configuration && !is_control_entry(entry);
 }
 
 }  // namespace
 
 raft::Index Replica::find_last_control_index() const {
   for (raft::Index index = replay_end_index_; index > applied_index_; --index) {
-    const raft::Entry& entry = raft_.get_entry(index);
-    if (entry.kind == raft::EntryKind::Configuration || is_control_entry(entry)) {
-      return index;
-    }
+    if (!holds_only_commands(raft_.get_entry(index))) return index;
   }
   return 0;
 }
@@ -50,14 +42,18 @@ bool Replica::has_unapplied_split() const {
   return false;
 }
 
-bool Replica::is_replay_deferred() const {
-  return replay_size_bytes_ > max_applied_bytes_per_iteration && has_only_commands_to_replay() &&
-         context_.replaying_shard.value_or(name_.shard) != name_.shard;
+void Replica::set_apply_limit(std::optional<size_t> size_bytes) {
+  if (std::exchange(apply_limit_bytes_, size_bytes) == 0 && size_bytes != 0) schedule_processing();
+}
+
+size_t Replica::get_apply_limit_bytes() const {
+  return apply_limit_bytes_ && has_only_commands_to_replay() ? *apply_limit_bytes_
+                                                             : max_applied_bytes_per_iteration;
 }
 
 // Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.
 void Replica::prefetch_entries() {
-  if (applied_index_ >= prefetch_end_index_ || is_replay_deferred()) return;
+  if (applied_index_ >= prefetch_end_index_ || get_apply_limit_bytes() == 0) return;
   const raft::Index last_index =
       std::min(raft_.get_last_index(), applied_index_ + max_prefetched_entry_count);
   for (prefetched_index_ = std::max(prefetched_index_, applied_index_);
@@ -78,15 +74,20 @@ void Replica::prefetch_entries() {
 
 void Replica::apply_entries() {
   while (backlog_end_index_ < raft_.get_commit_index()) {
-    const size_t size_bytes = get_payload_size(raft_.get_entry(++backlog_end_index_));
+    const raft::Entry& entry = raft_.get_entry(++backlog_end_index_);
+    if (context_.is_replaying && !holds_only_commands(entry)) {
+      replay_control_index_ = backlog_end_index_;
+    }
+    const size_t size_bytes = get_payload_size(entry);
     backlog_size_bytes_ += size_bytes;
     if (backlog_end_index_ <= replay_end_index_) replay_size_bytes_ += size_bytes;
   }
-  if (is_replay_deferred()) return;
+  const size_t limit_bytes = get_apply_limit_bytes();
+  if (limit_bytes == 0) return;
   size_t applied_size_bytes = 0;
   while (applied_index_ < backlog_end_index_ &&
-         (!context_.is_running || is_replaying() || !is_cache_too_dirty(context_))) {
-    if (applied_size_bytes >= max_applied_bytes_per_iteration) {
+         (!context_.is_running || is_replaying() || !context_.is_cache_too_dirty())) {
+    if (applied_size_bytes >= limit_bytes) {
       schedule_timer(context_.reactor.get_time());
       return;
     }

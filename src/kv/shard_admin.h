@@ -23,6 +23,7 @@ struct ShardStatus {
   raft::Position freeze_position;     // Of the last Freeze entry.
   raft::Position last_position;       // Of the log. Set by Store::list_replicas, on any replica.
   uint64_t unapplied_size_bytes = 0;  // Of the committed entries. Set likewise.
+  bool is_recovering = false;  // Its log is being replayed or its cache warmed. Set likewise.
 };
 
 enum class AdminOperation : uint8_t {

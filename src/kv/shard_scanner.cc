@@ -94,6 +94,23 @@ absl::StatusOr<StoredReplica> read_stored_replica(const storage::EngineSnapshot&
   return stored;
 }
 
+absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t size_bytes,
+                             KeyRange& range, ByteBuffer& rows) {
+  rows.clear();
+  std::string next_key = range.end;
+  RETURN_IF_ERROR(snapshot.scan(range, [&](std::string_view key, std::string_view value) {
+    if (rows.size() >= size_bytes) {
+      next_key = key;
+      return false;
+    }
+    rows.append_string(key);
+    rows.append_string(value);
+    return true;
+  }));
+  range.start = std::move(next_key);
+  return absl::OkStatus();
+}
+
 Task<ScanResult> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
   co_await checkpointer_.wait_until_saved(shard, options.min_index);
   auto recent_writes = context_.cache.get_ordered_writes(options.range, options.max_row_count + 1);

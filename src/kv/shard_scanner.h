@@ -14,6 +14,11 @@ struct StoredReplica {
 absl::StatusOr<StoredReplica> read_stored_replica(const storage::EngineSnapshot& snapshot,
                                                   ShardId shard);
 
+// Replaces `rows` with about `size_bytes` of the first keys and values of `range`, each with a
+// length prefix, and removes them from `range`.
+absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t size_bytes,
+                             KeyRange& range, ByteBuffer& rows);
+
 // The operations that read a shard's keys in order, which only the engine can do.
 class ShardScanner {
  public:

@@ -36,12 +36,13 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
                                    Checkpointer& checkpointer, ReplicaReplacer& replacer,
-                                   ReplicaCollector& collector)
+                                   ReplicaCollector& collector, CacheWarmer& warmer)
     : context_(context),
       replicas_(replicas),
       checkpointer_(checkpointer),
       replacer_(replacer),
       collector_(collector),
+      warmer_(warmer),
       expiry_timer_(context.reactor.create_timer([this] { discard_transfers(ShardId{}); })) {
   context.endpoint.set_call_handler(
       message_types::snapshot_chunk,
@@ -111,11 +112,13 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
 
 Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
   absl::StatusOr<std::vector<Replica*>> merged_replicas = check_installation(transfer.header);
-  Replica* receiver = replicas_.find_replica(transfer.header.state.descriptor.id);
+  const ShardId shard = transfer.header.state.descriptor.id;
+  Replica* receiver = replicas_.find_replica(shard);
   if (merged_replicas.ok() && !receiver->get_raft().contains_position(transfer.header.position)) {
     co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
                                         std::move(transfer.machine_state),
                                         std::move(transfer.batch));
+    co_await warmer_.warm_shard(shard);  // The leader sends entries only after the response.
     co_return absl::OkStatus();
   }
   discard_batch(std::move(transfer.batch));

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
+#include "kv/cache_warmer.h"
 #include "kv/replica_collector.h"
 
 namespace hivegraph::kv {
@@ -10,7 +11,7 @@ namespace hivegraph::kv {
 class SnapshotReceiver {
  public:
   SnapshotReceiver(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer,
-                   ReplicaReplacer& replacer, ReplicaCollector& collector);
+                   ReplicaReplacer& replacer, ReplicaCollector& collector, CacheWarmer& warmer);
 
  private:
   struct Transfer {
@@ -34,6 +35,7 @@ class SnapshotReceiver {
   Checkpointer& checkpointer_;
   ReplicaReplacer& replacer_;
   ReplicaCollector& collector_;
+  CacheWarmer& warmer_;
   absl::btree_map<uint64_t, Transfer> transfers_;
   std::unique_ptr<Timer> expiry_timer_;
 };

@@ -86,20 +86,9 @@ Task<absl::Status> SnapshotSender::send_rows(
     Transfer transfer, std::shared_ptr<const storage::EngineSnapshot> snapshot, KeyRange range) {
   ByteBuffer rows;
   while (range.start != range.end) {
-    rows.clear();
-    std::string next_key = range.end;
     co_await context_.run_storage_job(context_.bulk_executor, [&] {
-      return snapshot->scan(range, [&](std::string_view key, std::string_view value) {
-        if (rows.size() >= context_.options.snapshot_chunk_size_bytes) {
-          next_key = key;
-          return false;
-        }
-        rows.append_string(key);
-        rows.append_string(value);
-        return true;
-      });
+      return read_first_rows(*snapshot, context_.options.snapshot_chunk_size_bytes, range, rows);
     });
-    range.start = std::move(next_key);
     CO_RETURN_IF_ERROR(co_await send_chunk(transfer, {.rows = rows.view()}));
   }
   co_return absl::OkStatus();

@@ -4,6 +4,13 @@
 
 namespace hivegraph::kv {
 
+// A replay cannot wait, and can add the three quarters that were dirty before the restart.
+bool StoreContext::is_cache_too_dirty() const {
+  const storage::CacheStatistics& usage = cache.get_statistics();
+  return usage.dirty_bytes + usage.checkpoint_bytes >
+         get_reactor_share(options.cache_size_bytes) / 4 * (is_replaying ? 1 : 3);
+}
+
 Task<> StoreContext::run_storage_job(Executor& executor,
                                      absl::AnyInvocable<absl::Status()> job) const {
   co_await await_callback([&](auto on_success) {

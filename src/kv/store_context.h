@@ -34,9 +34,9 @@ struct StoreContext : NodeResources {
   bool is_copy = false;  // New replicas are quarantined.
   // The logged splits, merges and configurations are replayed, and replicas exchange messages.
   bool is_running = false;
-  bool is_replaying = true;                // Logged commands remain to be applied.
-  std::optional<ShardId> replaying_shard;  // If set, other replicas defer long replays of commands.
-  bool is_draining = false;                // Leaders hand over.
+  bool is_replaying = true;         // The ReplayScheduler has not finished.
+  size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() meanwhile.
+  bool is_draining = false;         // Leaders hand over.
 
   NodeId get_node() const { return endpoint.get_local_address().node; }
   size_t get_reactor_share(size_t node_total) const {
@@ -47,6 +47,13 @@ struct StoreContext : NodeResources {
     return std::clamp(get_reactor_share(options.raft_log_size_bytes) / 8, 128 * kibibyte,
                       2 * mebibyte);
   }
+  // A follower withholds its acknowledgments while it has received more than it has applied by
+  // this.
+  size_t get_unapplied_limit_bytes() const {
+    return std::max(get_queue_limit_bytes(), catch_up_limit_bytes);
+  }
+  // Dirty values cannot be evicted, so applying waits for a checkpoint before they fill the cache.
+  bool is_cache_too_dirty() const;
 
   // Runs `job` on `executor`. If it fails, stops the node and never returns.
   Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;

@@ -92,6 +92,24 @@ void Cache::prefetch(std::span<const std::string_view> keys) {
   }
 }
 
+bool Cache::preload(std::string_view key, std::string_view value, CacheVersion version) {
+  if (version.checkpoint_count != checkpoint_count_) return false;
+  const uint64_t hash = hash_key(key);
+  if (CacheSlot* slot = table_.find_slot(key, hash)) {
+    const CacheEntry& entry = slot->get_entry();
+    if (slot->is_loading || entry.generation >= version.generation ||
+        !dirty_tracker_.is_clean(entry)) {
+      return true;
+    }
+    table_.erase_entry(*slot);
+  }
+  CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), version.generation);
+  store_bytes(entry->get_mutable_value().data(), value);
+  table_.insert_entry(hash, std::move(entry));
+  update_memory_statistics();
+  return true;
+}
+
 std::span<char> Cache::edit(std::string_view key, size_t size_bytes) {
   CacheSlot* slot = table_.find_slot(key, hash_key(key));
   HIVEGRAPH_CHECK(slot != nullptr && !slot->is_loading, "edit of the uncached key {:?}", key);
@@ -137,6 +155,7 @@ DirtySet& Cache::begin_checkpoint() {
 
 void Cache::finish_checkpoint() {
   dirty_tracker_.finish_checkpoint();
+  ++checkpoint_count_;
   update_memory_statistics();
   request_maintenance();
 }

@@ -29,6 +29,12 @@ struct CacheStatistics {
   int64_t net_written_bytes = 0;
 };
 
+// Identifies the moment at which a read of the engine began.
+struct CacheVersion {
+  CacheGeneration generation = 0;
+  uint64_t checkpoint_count = 0;
+};
+
 // One reactor's bounded, scan-resistant write-back cache of an engine. Not thread-safe, and no call
 // blocks. As in the engine, an empty value stands for an absent key.
 //
@@ -52,6 +58,12 @@ class Cache {
   // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
   // Of a value above 2 KiB, it covers the first 512 bytes and, up to 8 KiB, the last 1,536.
   void prefetch(std::span<const std::string_view> keys);
+
+  // Caches a value that was read from the engine after get_version() returned `version`, unless the
+  // key has one as recent. Returns false if a checkpoint has finished since, which can have
+  // outdated the value.
+  bool preload(std::string_view key, std::string_view value, CacheVersion version);
+  CacheVersion get_version() const { return {generation_, checkpoint_count_}; }
 
   // Resizes a value, keeps its leading bytes and returns it for modification. find() must have
   // returned the value, or put() set it, since the caller last returned to the reactor.
@@ -100,6 +112,7 @@ class Cache {
   size_t max_pending_load_count_;
   Callback<> on_loaded_;
   CacheGeneration generation_ = 0;
+  uint64_t checkpoint_count_ = 0;
   CacheStatistics statistics_;
 
   EntryHeap heap_;

@@ -41,7 +41,7 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
       load_factors_.insert(previous_factors.extract(shard));
     }
     add_replica(replica);
-    if (replica.unapplied_size_bytes > max_unapplied_size_bytes) {
+    if (replica.is_recovering || replica.unapplied_size_bytes > max_unapplied_size_bytes) {
       catch_up_time_ = context_.reactor.get_time();
     }
   }
