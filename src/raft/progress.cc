@@ -8,7 +8,27 @@ Progress::Progress(const Log& log, bool is_down)
     : log_(&log),
       is_down_(is_down),
       sent_index_(log.get_last_index()),
-      acknowledged_offset_(log.get_end_offset(sent_index_)) {}
+      acknowledged_offset_(log.get_end_offset(sent_index_)),
+      log_end_offset_(acknowledged_offset_) {}
+
+void Progress::update_window(bool is_paced) {
+  const uint64_t end_offset = log_->get_end_offset(log_->get_last_index());
+  const uint64_t growth_bytes = end_offset - std::exchange(log_end_offset_, end_offset);
+  const uint64_t max_end_offset = acknowledged_offset_ + max_in_flight_bytes;
+  if (!is_replicating()) {
+    window_end_offset_ = 0;
+  } else if (is_paced) {
+    // A window that grows with the lag bounds the number of round trips.
+    const uint64_t min_window_bytes =
+        min_catch_up_window_bytes + ((end_offset - acknowledged_offset_) / 1024);
+    window_end_offset_ =
+        std::min(std::max(window_end_offset_ + (catch_up_rate_factor * growth_bytes),
+                          acknowledged_offset_ + min_window_bytes),
+                 max_end_offset);
+  } else {
+    window_end_offset_ = max_end_offset;
+  }
+}
 
 std::optional<Message> Progress::take_append(Index commit_index, MonotonicTime now) {
   if (is_down_ || state_ == State::Snapshot) {
@@ -39,10 +59,11 @@ Index Progress::find_batch_end() const {
   const Index last_index = log_->get_last_index();
   if (state_ != State::Replicate || sent_index_ == last_index) return sent_index_;
   const uint64_t start_offset = log_->get_end_offset(sent_index_);
-  if (start_offset >= acknowledged_offset_ + max_in_flight_bytes) return sent_index_;
+  if (start_offset >= window_end_offset_) return sent_index_;
+  const uint64_t max_end_offset =
+      std::min(start_offset + max_append_size_bytes, window_end_offset_);
   Index batch_end = sent_index_ + 1;
-  while (batch_end < last_index &&
-         log_->get_end_offset(batch_end + 1) - start_offset <= max_append_size_bytes) {
+  while (batch_end < last_index && log_->get_end_offset(batch_end + 1) <= max_end_offset) {
     ++batch_end;
   }
   return batch_end;

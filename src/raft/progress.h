@@ -10,9 +10,13 @@ namespace hivegraph::raft {
 
 // An Append exceeds this size only if it has a single entry.
 inline constexpr size_t max_append_size_bytes = 128 * kibibyte;
-// No further entries are sent to a follower that has not acknowledged this much. A follower
-// that catches up receives it at once for every shard, ahead of the replies to its own requests.
+// No further entries are sent to a follower that has not acknowledged this much.
 inline constexpr size_t max_in_flight_bytes = 512 * kibibyte;
+// A follower that catches up would receive that much at once for every shard, and stall its node's
+// clients. Unless the quorum needs it, it receives this multiple of what the log grows by, or a
+// small window for each round trip if that is more. See journal/failover.md.
+inline constexpr size_t catch_up_rate_factor = 3;
+inline constexpr size_t min_catch_up_window_bytes = 8 * kibibyte;
 
 // The leader's replication to one follower: log matching, flow control and retransmission.
 //
@@ -31,9 +35,15 @@ class Progress {
   bool needs_commit_index(Index commit_index) const {
     return is_replicating() && sent_commit_index_ < commit_index;
   }
+  // Whether committed entries remain to be sent.
+  bool is_catching_up(Index commit_index) const {
+    return !is_replicating() || sent_index_ < commit_index;
+  }
   // Valid once take_append() has returned nullopt.
   MonotonicTime get_deadline() const { return deadline_; }
 
+  // Call it before each series of take_append() calls.
+  void update_window(bool is_paced);
   // Returns the next Append that is due, without its addresses and term.
   std::optional<Message> take_append(Index commit_index, MonotonicTime now);
   // Makes an Append due even if it has no entries.
@@ -71,6 +81,8 @@ class Progress {
   Index match_index_ = 0;
   Index sent_index_;
   uint64_t acknowledged_offset_;
+  uint64_t log_end_offset_;  // At the last update_window().
+  uint64_t window_end_offset_ = 0;
   Index sent_commit_index_ = 0;
   Index acknowledged_commit_index_ = 0;
   MonotonicTime deadline_ = no_deadline;

@@ -133,12 +133,18 @@ void Raft::flush_leader_output() {
 void Raft::flush_appends(MonotonicTime now) {
   // An uncommitted learner's replica ID can be assigned again, so it must not reach any node.
   const bool are_learners_paused = commit_index_ < log_.get_configuration_index();
+  const auto is_current = [this](size_t index) {
+    const Follower& follower = leadership_.followers[index];
+    return follower.member.peer == self_ || !follower.progress.is_catching_up(commit_index_);
+  };
   bool is_commit_index_unsent = false;
   for (Follower& follower : leadership_.followers) {
     const Member& member = follower.member;
     if (member.peer == self_ || (are_learners_paused && member.role == MemberRole::Learner)) {
       continue;
     }
+    follower.progress.update_window(follower.progress.is_catching_up(commit_index_) &&
+                                    has_quorum(get_configuration(), is_current));
     while (std::optional<Message> append = follower.progress.take_append(commit_index_, now)) {
       send_message(member.peer, *std::move(append));
     }

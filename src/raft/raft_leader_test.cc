@@ -59,6 +59,47 @@ TEST_F(LeaderTest, BoundsMessageSizeAndBytesInFlight) {
   EXPECT_EQ(sent_bytes, 200 * entry_size_bytes);
 }
 
+// Node 2 has just restarted, and has missed 1,000 entries.
+class CatchUpTest : public LeaderTest {
+ protected:
+  CatchUpTest() {
+    group_.crash_node(2);
+    group_.broadcast_liveness(2, /*is_down=*/true);
+    propose_entries(1000);
+    EXPECT_TRUE(wait_until_idle(1s));
+    group_.observe_message = [this](const Message& message) {
+      if (message.to.node == TestGroup::get_node_id(2)) sent_entry_count_ += message.entries.size();
+    };
+    group_.sync_delay = 1s;
+    group_.restart_node(2);
+    group_.broadcast_liveness(2, /*is_down=*/false);
+    group_.run_for(10ms);
+  }
+
+  void propose_entries(size_t entry_count) {
+    const auto payload = std::make_shared<const std::string>(kibibyte, 'x');
+    for (size_t count = 0; count < entry_count; ++count) group_.get_raft(0).propose(payload);
+    group_.flush_output(0);
+  }
+
+  size_t sent_entry_count_ = 0;
+};
+
+TEST_F(CatchUpTest, FollowsGrowthOfLog) {
+  EXPECT_NEAR(sent_entry_count_, 8, 1);
+  propose_entries(20);
+  EXPECT_NEAR(sent_entry_count_, 8 + (20 * catch_up_rate_factor), 1);
+  group_.sync_delay = 1ms;
+  EXPECT_TRUE(wait_until_idle(3s));
+  EXPECT_EQ(sent_entry_count_, 1020);
+}
+
+TEST_F(CatchUpTest, IsNotPacedWhenQuorumNeedsFollower) {
+  group_.crash_node(1);
+  group_.broadcast_liveness(1, /*is_down=*/true);
+  EXPECT_GT(sent_entry_count_, 400);
+}
+
 TEST_F(LeaderTest, FollowerBehindCompactedLogReceivesOneSnapshot) {
   group_.isolate_node(2);
   ASSERT_TRUE(group_.commit_entry(0));
