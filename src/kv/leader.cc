@@ -21,7 +21,7 @@ void Leader::receive_request(const ReceivedRequest& received) {
   } else if (server_) [[likely]] {
     split_controller_.record_request(received.request.key);
     server_->receive_request(received);
-  } else if (paused_requests_.get_size_bytes() < context_.get_queue_limit_bytes()) {
+  } else if (paused_requests_.get_size_bytes() < context_.get_request_limit_bytes()) {
     paused_requests_.push_request(received);
   } else {
     context_.send_redirect(received.request.responder, received.request.key);

@@ -67,7 +67,7 @@ void ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_inde
   if (now >= received.deadline) return;  // The router has failed the request.
   BlockedReads& reads =
       now - received.arrival_time < stalled_read_age ? blocked_reads_ : stalled_reads_;
-  if (reads.get_size_bytes() > context_.get_queue_limit_bytes()) {
+  if (reads.get_size_bytes() > context_.get_request_limit_bytes()) {
     send_error(context_.endpoint, received.request.responder,
                absl::ResourceExhaustedError("the shard has too many blocked reads"));
     return;

@@ -17,7 +17,7 @@ constexpr Duration bulk_refusal_margin = 1s;
 ShardServer::ShardServer(StoreContext& context, Replica& replica)
     : context_(context),
       replica_(replica),
-      queue_limit_bytes_(context.get_queue_limit_bytes()),
+      queue_limit_bytes_(context.get_request_limit_bytes()),
       reads_(context, replica.get_raft(), replica.get_state_machine()) {}
 
 void ShardServer::receive_request(const ReceivedRequest& received) {

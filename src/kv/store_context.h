@@ -42,11 +42,14 @@ struct StoreContext : NodeResources {
   size_t get_reactor_share(size_t node_total) const {
     return node_total / runtime.get_reactor_count();
   }
-  // The bound of each queue of one replica.
-  size_t get_queue_limit_bytes() const {
+  // The bound of each queue of requests of one leader. The maximum holds one request from each of
+  // tens of thousands of connections.
+  size_t get_request_limit_bytes() const {
     return std::clamp(get_reactor_share(options.raft_log_size_bytes) / 8, 128 * kibibyte,
-                      2 * mebibyte);
+                      8 * mebibyte);
   }
+  // The bound of each other queue of one replica.
+  size_t get_queue_limit_bytes() const { return std::min(get_request_limit_bytes(), 2 * mebibyte); }
   // A follower withholds its acknowledgments while it has received more than it has applied by
   // this.
   size_t get_unapplied_limit_bytes() const {
