@@ -49,7 +49,8 @@ Json encode_run(const RunResult& run) {
   json["meets_latency_target"] = run.meets_latency_target();
   json["links_per_page"] = run.get_links_per_page();
   if (const auto cpu_us = run.get_server_cpu_us_per_operation()) {
-    json["server_cpu_seconds"] = *run.server_cpu_seconds;
+    json["server_cpu_seconds"] = *run.get_server_cpu_seconds();
+    json["cpu_seconds_by_server"] = *run.cpu_seconds_by_server;
     json["server_cpu_us_per_operation"] = *cpu_us;
   }
   return json;
@@ -60,8 +61,9 @@ RunResult decode_run(const Json& json) {
   for (size_t index = 0; index < run.classes.size(); ++index) {
     run.classes[index] = json.at("classes").value(operation_class_names[index], Histogram());
   }
-  if (json.contains("server_cpu_seconds")) {
-    run.server_cpu_seconds = json["server_cpu_seconds"].get<double>();
+  run.cpu_seconds_by_server.reset();
+  if (json.contains("cpu_seconds_by_server")) {
+    run.cpu_seconds_by_server = json["cpu_seconds_by_server"].get<CpuSecondsByServer>();
   }
   return run;
 }

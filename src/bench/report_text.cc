@@ -77,7 +77,7 @@ std::string format_text(const Report& report, bool includes_timeline) {
         run.steal_percent);
     if (const auto cpu_us = run.get_server_cpu_us_per_operation()) {
       text += fmt::format(", server {:.2f} cores or {:.2f} us per operation",
-                          *run.server_cpu_seconds / run.duration_seconds, *cpu_us);
+                          *run.get_server_cpu_seconds() / run.duration_seconds, *cpu_us);
     }
     text += '\n';
   }

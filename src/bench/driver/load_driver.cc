@@ -14,7 +14,7 @@ namespace hivegraph::bench {
 namespace {
 
 struct ResourceSample {
-  std::optional<double> server_cpu_seconds;
+  std::optional<CpuSecondsByServer> server_cpu_seconds;
   Clock::time_point time = Clock::now();
   double driver_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC;
   double total_ticks = 0;
@@ -33,13 +33,24 @@ ResourceSample sample_resources(Store& store) {
   return sample;
 }
 
+std::optional<CpuSecondsByServer> compute_server_usage(const ResourceSample& first,
+                                                       const ResourceSample& last, double scale) {
+  if (!first.server_cpu_seconds || !last.server_cpu_seconds) return std::nullopt;
+  CpuSecondsByServer usage;
+  for (const auto& [server, first_seconds] : *first.server_cpu_seconds) {
+    const auto entry = last.server_cpu_seconds->find(server);
+    if (entry == last.server_cpu_seconds->end() || entry->second < first_seconds)
+      return std::nullopt;
+    usage[server] = scale * (entry->second - first_seconds);
+  }
+  return usage;
+}
+
 // A busy server delays a sample, so usage is scaled from the sampled interval to the run's.
 void record_resources(const ResourceSample& first, const ResourceSample& last, RunResult& result) {
   const double scale = result.duration_seconds / Seconds(last.time - first.time).count();
   result.driver_cpu_seconds = scale * (last.driver_cpu_seconds - first.driver_cpu_seconds);
-  if (first.server_cpu_seconds && last.server_cpu_seconds >= first.server_cpu_seconds) {
-    result.server_cpu_seconds = scale * (*last.server_cpu_seconds - *first.server_cpu_seconds);
-  }
+  result.cpu_seconds_by_server = compute_server_usage(first, last, scale);
   result.steal_percent = 100 * (last.steal_ticks - first.steal_ticks) /
                          std::max(1.0, last.total_ticks - first.total_ticks);
 }

@@ -49,8 +49,13 @@ void RunResult::merge_from(const RunResult& other) {
   violations.resize(std::min(violations.size(), max_violation_count));
   for (const auto& [prefix, count] : other.error_counts) error_counts[prefix] += count;
   driver_cpu_seconds += other.driver_cpu_seconds;
-  // Every client observes the same servers.
-  server_cpu_seconds = std::max(server_cpu_seconds, other.server_cpu_seconds);
+  if (cpu_seconds_by_server && other.cpu_seconds_by_server) {
+    // A server that several clients observe counts once.
+    cpu_seconds_by_server->insert(other.cpu_seconds_by_server->begin(),
+                                  other.cpu_seconds_by_server->end());
+  } else {
+    cpu_seconds_by_server.reset();
+  }
   steal_percent = std::max(steal_percent, other.steal_percent);
 }
 
@@ -74,7 +79,15 @@ double RunResult::get_throughput() const {
   return duration_seconds > 0 ? completed_count / duration_seconds : 0;
 }
 
+std::optional<double> RunResult::get_server_cpu_seconds() const {
+  if (!cpu_seconds_by_server || cpu_seconds_by_server->empty()) return std::nullopt;
+  double sum = 0;
+  for (const auto& [server, seconds] : *cpu_seconds_by_server) sum += seconds;
+  return sum;
+}
+
 std::optional<double> RunResult::get_server_cpu_us_per_operation() const {
+  const std::optional<double> server_cpu_seconds = get_server_cpu_seconds();
   if (!server_cpu_seconds || get_throughput() == 0) return std::nullopt;
   return 1e6 * *server_cpu_seconds / (get_throughput() * duration_seconds);
 }

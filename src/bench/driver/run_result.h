@@ -15,6 +15,9 @@ namespace hivegraph::bench {
 // A run meets the latency target if the p99 of every operation class is below this.
 inline constexpr double latency_target_ms = 20;
 
+// CPU time by a name of the server process that is the same for every client.
+using CpuSecondsByServer = std::map<std::string, double>;
+
 struct TimelineSecond {
   // Of the operations that were scheduled in this second.
   Histogram reads;
@@ -39,7 +42,8 @@ struct RunResult {
   std::vector<std::string> violations;           // The first few.
   std::map<std::string, uint64_t> error_counts;  // By error prefix.
   double driver_cpu_seconds = 0;
-  std::optional<double> server_cpu_seconds;
+  // Nullopt if a server did not report its time or restarted, because a sum would be too low.
+  std::optional<CpuSecondsByServer> cpu_seconds_by_server = CpuSecondsByServer();
   double steal_percent = 0;  // Of the driver's machine.
 
   Histogram& get_class(OperationClass operation_class) {
@@ -56,6 +60,7 @@ struct RunResult {
   double get_worst_p99_ms() const;
   // Successful operations per second, not counting those that completed after the run's end.
   double get_throughput() const;
+  std::optional<double> get_server_cpu_seconds() const;
   std::optional<double> get_server_cpu_us_per_operation() const;
   double get_links_per_page() const;
 

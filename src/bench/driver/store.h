@@ -9,6 +9,7 @@
 
 #include "base/types.h"
 #include "bench/driver/operation.h"
+#include "bench/driver/run_result.h"
 #include "runtime/system_runtime.h"
 
 namespace hivegraph::bench {
@@ -63,8 +64,8 @@ class Store {
   virtual std::optional<std::string> read_value(const std::string& key) = 0;
   virtual void write_value(const std::string& key, const std::string& value) = 0;
 
-  // The CPU time of all server processes, if every one reports it.
-  virtual std::optional<double> read_cpu_seconds() { return std::nullopt; }
+  // The CPU time of each server process, if every one reports it.
+  virtual std::optional<CpuSecondsByServer> read_cpu_seconds() { return std::nullopt; }
 
   // Whether the store is a Hivegraph cluster, which most workloads require.
   virtual bool supports_raw_commands() const { return false; }

@@ -192,6 +192,32 @@ class HivegraphSink final : public EdgeSink {
   std::map<std::string, client::BulkWriter> writers_;
 };
 
+// Returns the reply of each address to INFO.
+std::vector<std::string> read_all_info(const client::ClientOptions& options) {
+  const auto read_info = [&](const std::string& address) {
+    client::ClientOptions node_options = options;
+    node_options.addresses = {address};
+    return client::Client(node_options).execute({"INFO"}, client::Retry::Never).get_string();
+  };
+  std::vector<std::future<std::string>> futures;
+  futures.reserve(options.addresses.size());
+  for (const std::string& address : options.addresses) {
+    futures.push_back(std::async(std::launch::async, read_info, address));
+  }
+  std::vector<std::string> replies(futures.size());
+  std::ranges::transform(futures, replies.begin(), [](auto& future) { return future.get(); });
+  return replies;
+}
+
+std::string get_info_field(const std::string& info, std::string_view name) {
+  const std::string prefix = fmt::format("\n{}:", name);
+  const size_t index = info.find(prefix);
+  if (index == std::string::npos)
+    throw std::runtime_error(fmt::format("INFO has no field {}", name));
+  const size_t start = index + prefix.size();
+  return info.substr(start, info.find('\r', start) - start);
+}
+
 class HivegraphStore final : public Store {
  public:
   HivegraphStore(client::ClientOptions options, AccessOptions access)
@@ -218,8 +244,18 @@ class HivegraphStore final : public Store {
     client_.execute({"KV.PUT", key, value}, client::Retry::Always);
   }
 
-  std::optional<double> read_cpu_seconds() override {
-    return sum_info_fields(options_, {"used_cpu_user", "used_cpu_sys"});
+  std::optional<CpuSecondsByServer> read_cpu_seconds() override {
+    CpuSecondsByServer seconds;
+    try {
+      for (const std::string& info : read_all_info(options_)) {
+        seconds[get_info_field(info, "node_id") + '/' + get_info_field(info, "process_id")] =
+            std::stod(get_info_field(info, "used_cpu_user")) +
+            std::stod(get_info_field(info, "used_cpu_sys"));
+      }
+    } catch (const client::Error&) {
+      return std::nullopt;
+    }
+    return seconds;
   }
 
   bool supports_raw_commands() const override { return true; }
@@ -247,35 +283,6 @@ client::ClientOptions rotate_addresses(client::ClientOptions options, size_t ind
   std::vector<std::string>& addresses = options.addresses;
   std::ranges::rotate(addresses, addresses.begin() + index % addresses.size());
   return options;
-}
-
-std::optional<double> sum_info_fields(const client::ClientOptions& options,
-                                      std::initializer_list<std::string_view> names) {
-  const auto read_info = [&](const std::string& address) {
-    client::ClientOptions node_options = options;
-    node_options.addresses = {address};
-    return client::Client(node_options).execute({"INFO"}, client::Retry::Never).get_string();
-  };
-  std::vector<std::future<std::string>> replies;
-  replies.reserve(options.addresses.size());
-  for (const std::string& address : options.addresses) {
-    replies.push_back(std::async(std::launch::async, read_info, address));
-  }
-  double sum = 0;
-  try {
-    for (std::future<std::string>& reply : replies) {
-      const std::string info = reply.get();
-      for (const std::string_view name : names) {
-        const std::string prefix = fmt::format("\n{}:", name);
-        const size_t index = info.find(prefix);
-        if (index == std::string::npos) return std::nullopt;
-        sum += std::strtod(&info[index + prefix.size()], nullptr);
-      }
-    }
-  } catch (const client::Error&) {
-    return std::nullopt;
-  }
-  return sum;
 }
 
 }  // namespace hivegraph::bench

@@ -16,8 +16,4 @@ std::unique_ptr<Store> open_hivegraph_store(client::ClientOptions options,
 // Returns options whose client starts at the address with `index`, modulo their count.
 client::ClientOptions rotate_addresses(client::ClientOptions options, size_t index);
 
-// Returns the sum of INFO fields over all addresses, or nothing if a node does not answer.
-std::optional<double> sum_info_fields(const client::ClientOptions& options,
-                                      std::initializer_list<std::string_view> names);
-
 }  // namespace hivegraph::bench
