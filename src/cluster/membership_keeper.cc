@@ -79,8 +79,8 @@ Task<> MembershipKeeper::release_removed_nodes() {
   if (removed_nodes.empty()) co_return;
 
   bool has_removed_voter = false;
-  for (const kv::Route& route : cache_.get_metadata().get_routes().list_routes()) {
-    for (const NodeId voter : list_voters(route.descriptor)) {
+  for (const auto& route : cache_.get_metadata().get_routes().list_shared_routes()) {
+    for (const NodeId voter : list_voters(route->descriptor)) {
       has_removed_voter |= removed_nodes.erase(voter) > 0;
     }
   }

@@ -14,5 +14,6 @@ inline constexpr rpc::MessageType force_single_voter{53};
 inline constexpr rpc::MessageType report_load{54};
 inline constexpr rpc::MessageType reserve_capacity{55};
 inline constexpr rpc::MessageType release_capacity{56};
+inline constexpr rpc::MessageType collect_reports{57};
 
 }  // namespace hivegraph::cluster::message_types

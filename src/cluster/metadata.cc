@@ -16,7 +16,8 @@ absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersio
   if (update.settings || update.name) {
     ASSIGN_OR_RETURN(ClusterSettings settings, merge_settings(update));
     if (settings_.cluster_id == 0 || settings.names != settings_.names) {
-      append_change({.settings = std::move(settings)}, min_version);
+      append_change({.settings = std::make_shared<ClusterSettings>(std::move(settings))},
+                    min_version);
     }
   }
   for (const NodeRecord& node : update.nodes) merge_node(node, min_version);
@@ -26,7 +27,8 @@ absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersio
     merge_node(std::move(node), min_version);
   }
   for (const kv::Route& route : update.routes) {
-    if (routes_.update_route(route)) append_change({.route = route}, min_version);
+    const auto shared_route = std::make_shared<const kv::Route>(route);
+    if (routes_.update_route(shared_route)) append_change({.route = shared_route}, min_version);
   }
   return absl::OkStatus();
 }
@@ -74,10 +76,10 @@ void Metadata::merge_node(NodeRecord node, MetadataVersion min_version) {
       NodeRecord replaced = other;
       replaced.state = NodeState::Removed;
       replaced.is_replaced = true;
-      append_change({.node = std::move(replaced)}, min_version);
+      append_change({.node = std::make_shared<NodeRecord>(std::move(replaced))}, min_version);
     }
   }
-  append_change({.node = std::move(node)}, min_version);
+  append_change({.node = std::make_shared<NodeRecord>(std::move(node))}, min_version);
 }
 
 void Metadata::append_change(MetadataChange change, MetadataVersion min_version) {
@@ -97,7 +99,7 @@ bool Metadata::apply_change(std::shared_ptr<const MetadataChange> change) {
   }
   if (change->node) supersede(node_versions_[change->node->id]);
   if (change->route) {
-    routes_.update_route(*change->route);
+    routes_.update_route(change->route);
     supersede(route_versions_[{change->route->descriptor.id, change->route->descriptor.epoch}]);
   }
   changes_.emplace(version_, std::move(change));
@@ -108,8 +110,8 @@ bool Metadata::apply_change(std::shared_ptr<const MetadataChange> change) {
 // A route from before a split stays until both halves are known, so that no key lacks a route.
 void Metadata::drop_superseded_routes() {
   auto superseded = std::exchange(route_versions_, {});
-  for (const kv::Route& route : routes_.list_routes()) {
-    route_versions_.insert(superseded.extract({route.descriptor.id, route.descriptor.epoch}));
+  for (const kv::SharedRoute& route : routes_.list_shared_routes()) {
+    route_versions_.insert(superseded.extract({route->descriptor.id, route->descriptor.epoch}));
   }
   for (const auto& [shard, version] : superseded) changes_.erase(version);
   max_route_count_ = route_versions_.size() * 3 / 2;

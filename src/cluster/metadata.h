@@ -32,12 +32,12 @@ struct MetadataUpdate {
   std::vector<kv::Route> routes;
 };
 
-// The new value of one record.
+// The new value of one record. The other two are null.
 struct MetadataChange {
   MetadataVersion version = 0;
-  std::optional<ClusterSettings> settings;
-  std::optional<NodeRecord> node;
-  std::optional<kv::Route> route;
+  std::shared_ptr<const ClusterSettings> settings;
+  std::shared_ptr<const NodeRecord> node;
+  kv::SharedRoute route;
 };
 
 struct ChangePage {

@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::string_view metadata_file_name = "metadata";
 constexpr Duration min_save_interval = 250ms;
+// The file is written whole. Routes are only hints, so they cause at most 150 KB of writes a
+// second.
+constexpr Duration save_interval_per_route = 1ms;
 
 }  // namespace
 
@@ -32,16 +35,16 @@ StatusTask MetadataCache::become_member() {
 void MetadataCache::publish_membership() {
   is_member_ = true;
   context_.transport.set_cluster_id(metadata_.get_settings().cluster_id);
-  publish_routes(metadata_.get_routes().list_routes());
+  publish_routes(metadata_.get_routes().list_shared_routes());
   publish_view();
 }
 
 void MetadataCache::apply_changes(const ChangePage& page) {
-  std::vector<kv::Route> routes;
+  std::vector<kv::SharedRoute> routes;
   bool has_view_changed = false;
   for (const auto& change : page.changes) {
     if (!metadata_.apply_change(change)) continue;
-    if (change->route) routes.push_back(*change->route);
+    if (change->route) routes.push_back(change->route);
     has_view_changed |= change->node || change->settings;
     if (change->node && change->node->id != context_.self.id) {
       context_.transport.set_peer_address(change->node->id, change->node->peer_address);
@@ -76,12 +79,13 @@ void MetadataCache::publish_grid() {
   }
 }
 
-void MetadataCache::publish_routes(std::vector<kv::Route> routes) {
-  const auto shared_routes = std::make_shared<const std::vector<kv::Route>>(std::move(routes));
+void MetadataCache::publish_routes(std::vector<kv::SharedRoute> routes) {
+  const auto shared_routes =
+      std::make_shared<const std::vector<kv::SharedRoute>>(std::move(routes));
   for (size_t index = 0; index < views_.size(); ++index) {
     context_.runtime.get_reactor(index).post([this, index, shared_routes] {
       kv::Router& router = context_.stores.get_store(index).get_router();
-      for (const kv::Route& route : *shared_routes) router.update_route(route);
+      for (const kv::SharedRoute& route : *shared_routes) router.update_route(route);
     });
   }
 }
@@ -95,9 +99,16 @@ Task<> MetadataCache::save_changes() {
   MetadataVersion saved_version = 0;
   while (saved_version != metadata_.get_version()) {
     saved_version = metadata_.get_version();
+    const std::shared_ptr<const ClusterView> saved_view = get_view();
     const absl::Status status = co_await save_copy();
     if (!status.ok()) log_warning("cannot save the metadata: {}", status.ToString());
+    const auto route_count = static_cast<int64_t>(metadata_.get_routes().get_interval_count());
+    const MonotonicTime route_save_time =
+        context_.reactor.get_time() + save_interval_per_route * route_count;
     co_await sleep_for(context_.reactor, min_save_interval);
+    while (get_view() == saved_view && context_.reactor.get_time() < route_save_time) {
+      co_await sleep_for(context_.reactor, min_save_interval);
+    }
   }
   is_saving_ = false;
 }

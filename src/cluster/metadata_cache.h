@@ -35,7 +35,7 @@ class MetadataCache {
   void publish_membership();
   void publish_view();
   void publish_grid();
-  void publish_routes(std::vector<kv::Route> routes);
+  void publish_routes(std::vector<kv::SharedRoute> routes);
   Task<> save_changes();
 
   NodeContext& context_;

@@ -2,7 +2,10 @@
 
 #include <absl/container/btree_set.h>
 
+#include <cmath>
+
 #include "base/containers.h"
+#include "base/mix_bits.h"
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
 #include "cluster/shard_operations.h"
@@ -12,6 +15,10 @@ namespace {
 
 constexpr PeerMethod<std::monostate, ReplicaReport> report_method{message_types::report_replicas,
                                                                   1s};
+constexpr PeerMethod<std::vector<NodeId>, ReplicaReports> delegation_method{
+    message_types::collect_reports, report_method.timeout + 500ms};
+constexpr int min_delegation_count = 2;
+constexpr int max_delegation_count = 6;
 // Longer than a shard is without a leader during a split or a leader transfer.
 constexpr Duration confirmation_delay = 100ms;
 
@@ -108,6 +115,9 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId n
 StatusCollector::StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip)
     : context_(context), cache_(cache), gossip_(gossip) {
   context.set_handler(report_method, [this](NodeId, std::monostate) { return create_report(); });
+  context.set_handler(delegation_method, [this](NodeId, std::vector<NodeId> nodes) {
+    return serve_delegation(std::move(nodes));
+  });
 }
 
 ResultTask<ReplicaReport> StatusCollector::create_report() {
@@ -121,16 +131,7 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
   co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas)};
 }
 
-Task<ReplicaReports> StatusCollector::query_known_nodes() {
-  absl::btree_set<NodeId> node_set;
-  for (const NodeRecord& node : cache_.get_view()->nodes) {
-    if (node.state != NodeState::Removed) node_set.insert(node.id);
-  }
-  // A removed node can still run and hold replicas.
-  for (const kv::Route& route : cache_.get_metadata().get_routes().list_routes()) {
-    for (const NodeId voter : list_voters(route.descriptor)) node_set.insert(voter);
-  }
-  const std::vector<NodeId> nodes(node_set.begin(), node_set.end());
+Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {
   auto responses = co_await run_concurrently<absl::StatusOr<ReplicaReport>>(
       nodes, [this](NodeId node) { return context_.call_peer(node, report_method, {}); });
   ReplicaReports reports;
@@ -138,6 +139,64 @@ Task<ReplicaReports> StatusCollector::query_known_nodes() {
     if (responses[index].ok()) reports.emplace(nodes[index], *std::move(responses[index]));
   }
   co_return reports;
+}
+
+ResultTask<ReplicaReports> StatusCollector::serve_delegation(std::vector<NodeId> nodes) {
+  co_return co_await query_directly(std::move(nodes));
+}
+
+// A node's ID selects its delegate, so a later query reuses the connection.
+Task<ReplicaReports> StatusCollector::query_through_delegates(std::vector<NodeId> nodes,
+                                                              std::vector<NodeId> delegates) {
+  absl::btree_map<NodeId, std::vector<NodeId>> shares;
+  for (const NodeId node : nodes) {
+    shares[delegates[mix_bits(static_cast<uint64_t>(node)) % delegates.size()]].push_back(node);
+  }
+  std::erase_if(delegates, [&](NodeId delegate) { return !shares.contains(delegate); });
+  auto responses =
+      co_await run_concurrently<absl::StatusOr<ReplicaReports>>(delegates, [&](NodeId delegate) {
+        return context_.call_peer(delegate, delegation_method, shares[delegate]);
+      });
+  ReplicaReports reports;
+  for (absl::StatusOr<ReplicaReports>& response : responses) {
+    if (response.ok()) reports.merge(*response);
+  }
+  co_return reports;
+}
+
+// A missing report can be the fault of its delegate or of a connection that opens slowly. So the
+// remaining nodes are queried again, through other delegates, until that yields no further report.
+Task<ReplicaReports> StatusCollector::query_large_cluster(std::vector<NodeId> nodes) {
+  std::vector<NodeId> delegates = {context_.self.id};
+  const auto stride = static_cast<size_t>(std::sqrt(nodes.size()));
+  for (size_t index = 0; index < nodes.size(); index += stride) {
+    if (nodes[index] != context_.self.id) delegates.push_back(nodes[index]);
+  }
+  ReplicaReports reports = co_await query_directly(delegates);
+  const auto has_reported = [&](NodeId node) { return reports.contains(node); };
+  std::erase_if(delegates, std::not_fn(has_reported));
+  std::erase_if(nodes, has_reported);
+  for (int count = 1; count <= max_delegation_count && !nodes.empty(); ++count) {
+    reports.merge(co_await query_through_delegates(nodes, delegates));
+    if (std::erase_if(nodes, has_reported) == 0 && count >= min_delegation_count) break;
+    std::ranges::rotate(delegates, delegates.begin() + 1);
+  }
+  co_return reports;
+}
+
+Task<ReplicaReports> StatusCollector::query_known_nodes() {
+  absl::btree_set<NodeId> node_set;
+  for (const NodeRecord& node : cache_.get_view()->nodes) {
+    if (node.state != NodeState::Removed) node_set.insert(node.id);
+  }
+  // A removed node can still run and hold replicas.
+  for (const auto& route : cache_.get_metadata().get_routes().list_shared_routes()) {
+    for (const NodeId voter : list_voters(route->descriptor)) node_set.insert(voter);
+  }
+  std::vector<NodeId> nodes(node_set.begin(), node_set.end());
+  if (nodes.size() <= context_.options.max_direct_node_count)
+    return query_directly(std::move(nodes));
+  return query_large_cluster(std::move(nodes));
 }
 
 Task<ReplicaReports> StatusCollector::collect_reports() {

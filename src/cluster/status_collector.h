@@ -25,7 +25,9 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId n
 
 class Gossip;
 
-// Asks every node for the state of its replicas, and answers such requests.
+// Asks every node for the state of its replicas, and answers such requests. In a cluster of more
+// than `max_direct_node_count` nodes, each of about sqrt(node count) delegates asks a share of
+// them.
 class StatusCollector {
  public:
   StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip);
@@ -36,6 +38,11 @@ class StatusCollector {
 
  private:
   ResultTask<ReplicaReport> create_report();
+  Task<ReplicaReports> query_directly(std::vector<NodeId> nodes);
+  ResultTask<ReplicaReports> serve_delegation(std::vector<NodeId> nodes);
+  Task<ReplicaReports> query_through_delegates(std::vector<NodeId> nodes,
+                                               std::vector<NodeId> delegates);
+  Task<ReplicaReports> query_large_cluster(std::vector<NodeId> nodes);
   Task<ReplicaReports> query_known_nodes();
 
   NodeContext& context_;

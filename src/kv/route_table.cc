@@ -23,19 +23,18 @@ void RouteTable::insert_boundary(std::string_view key) {
   intervals_.emplace(make_bound<std::string>(key), std::move(route));
 }
 
-bool RouteTable::update_route(const Route& route) {
-  const KeyRange& range = route.descriptor.range;
+bool RouteTable::update_route(const SharedRoute& route) {
+  const KeyRange& range = route->descriptor.range;
   insert_boundary(range.start);
   insert_boundary(range.end);
-  const auto shared_route = std::make_shared<const Route>(route);
   bool is_newer = false;
   auto previous = intervals_.find(make_bound<std::string_view>(range.start));
   while (previous->first.key <= range.end) {
     const auto interval = std::next(previous);
     if (interval == intervals_.end()) break;
     if (interval->first.key <= range.end &&
-        (!interval->second || route.is_newer_than(*interval->second))) {
-      interval->second = shared_route;
+        (!interval->second || route->is_newer_than(*interval->second))) {
+      interval->second = route;
       is_newer = true;
     }
     // Joins the intervals of one route, so that obsolete boundaries do not accumulate.
@@ -49,12 +48,19 @@ const Route* RouteTable::find_route(std::string_view key) const {
   return interval == intervals_.end() ? nullptr : interval->second.get();
 }
 
-std::vector<Route> RouteTable::list_routes() const {
-  std::vector<Route> routes;
+std::vector<SharedRoute> RouteTable::list_shared_routes(size_t max_count) const {
+  std::vector<SharedRoute> routes;
   absl::flat_hash_set<const Route*> listed_routes;
   for (const auto& [end, route] : intervals_) {
-    if (route && listed_routes.insert(route.get()).second) routes.push_back(*route);
+    if (routes.size() == max_count) break;
+    if (route && listed_routes.insert(route.get()).second) routes.push_back(route);
   }
+  return routes;
+}
+
+std::vector<Route> RouteTable::list_routes() const {
+  std::vector<Route> routes;
+  for (const SharedRoute& route : list_shared_routes()) routes.push_back(*route);
   return routes;
 }
 

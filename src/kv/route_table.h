@@ -11,18 +11,28 @@
 
 namespace hivegraph::kv {
 
+// The tables of a node's reactors and its directory share one copy of a route.
+using SharedRoute = std::shared_ptr<const Route>;
+
 // The newest known route of each key. Updates commute, so they may arrive in any order. A route
 // that is superseded for part of its range stays the hint for the rest. Not thread-safe.
 class RouteTable {
  public:
   // Returns whether `route` is newer than the known route of any of its keys.
-  bool update_route(const Route& route);
+  bool update_route(const SharedRoute& route);
+  bool update_route(const Route& route) {
+    return update_route(std::make_shared<const Route>(route));
+  }
 
   // Returns null if no route covers `key`. The result is valid until the next update.
   const Route* find_route(std::string_view key) const;
 
   // Returns each route that is the newest for some key, in key order.
+  std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
   std::vector<Route> list_routes() const;
+
+  // Exceeds the number of routes by the gaps between them and the parts of superseded ones.
+  size_t get_interval_count() const { return intervals_.size(); }
 
  private:
   // A key with its first eight bytes as a number, which decides nearly every comparison.
@@ -43,7 +53,7 @@ class RouteTable {
   void insert_boundary(std::string_view key);
 
   // Maps the end of each interval, which starts at the previous end, to its route or null.
-  absl::btree_map<Bound<std::string>, std::shared_ptr<const Route>, BoundOrder> intervals_;
+  absl::btree_map<Bound<std::string>, SharedRoute, BoundOrder> intervals_;
 };
 
 }  // namespace hivegraph::kv

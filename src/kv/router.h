@@ -44,6 +44,7 @@ class Router {
 
   // Adds a hint. Redirects and local replicas add theirs unprompted.
   void update_route(const Route& route) { routes_.update_route(route); }
+  void update_route(const SharedRoute& route) { routes_.update_route(route); }
   const RouteTable& get_routes() const { return routes_; }
 
   // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.

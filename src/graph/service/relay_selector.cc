@@ -13,6 +13,8 @@ constexpr Duration node_list_lifetime = 10s;
 constexpr Duration suspension_duration = 500ms;
 constexpr Duration avoidance_duration = 10s;
 constexpr size_t max_choice_count = 1024;
+// This many routes name enough nodes, and reading them does not stall the reactor.
+constexpr size_t max_route_count = 1024;
 
 }  // namespace
 
@@ -74,8 +76,8 @@ void RelaySelector::refresh_nodes() {
   if (now < nodes_expiry_) return;
   nodes_expiry_ = now + node_list_lifetime;
   nodes_.clear();
-  for (const kv::Route& route : context_.router.get_routes().list_routes()) {
-    for (const raft::Member& member : route.descriptor.configuration.members) {
+  for (const auto& route : context_.router.get_routes().list_shared_routes(max_route_count)) {
+    for (const raft::Member& member : route->descriptor.configuration.members) {
       nodes_.insert(member.peer.node);
     }
   }
