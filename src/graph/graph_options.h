@@ -23,7 +23,8 @@ struct GraphOptions {
   // The queueing delay that bulk writes may cause while there are interactive requests.
   Duration bulk_queue_delay = 12ms;
 
-  // A sub-partition is cut when it exceeds this many links.
+  // A sub-partition is cut when it exceeds this many links, or up to 8 times as many in a cluster
+  // of thousands of shards.
   uint32_t split_link_count = 256 * 1024;
   // Adjacent sub-partitions can merge when each holds under half this many links.
   uint32_t merge_link_count = 64 * 1024;

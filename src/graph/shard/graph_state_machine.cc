@@ -110,7 +110,7 @@ void GraphStateMachine::start_serving() {
   coordinator_ = std::make_shared<Coordinator>(state_, *context_);
   coordinator_->resume_intents();
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
-  split_policy_.start_serving();
+  split_policy_.start_serving(context_->common.router.get_routes());
 }
 
 void GraphStateMachine::stop_serving() {

@@ -5,8 +5,16 @@ namespace {
 
 constexpr Duration split_delay = 10ms;
 constexpr Duration split_retry_interval = 200ms;
+constexpr size_t shard_count_per_size_step = 1024;
+// A header lists its sub-partition's blocks, and reaches 256 KiB at this multiple.
+constexpr size_t max_size_multiple = 8;
 
 }  // namespace
+
+size_t compute_max_link_count(const GraphOptions& options, size_t shard_count) {
+  return options.split_link_count *
+         std::min(1 + shard_count / shard_count_per_size_step, max_size_multiple);
+}
 
 void SplitPolicy::add_candidate(const Section& section) {
   candidates_.insert(section);
@@ -19,12 +27,14 @@ void SplitPolicy::add_candidates(const SplitPolicy& other, const KeyRange& range
   }
 }
 
-void SplitPolicy::start_serving() {
+void SplitPolicy::start_serving(const kv::RouteTable& routes) {
+  routes_ = &routes;
   timer_ = state_.shard.get_reactor().create_timer([this] { request_split(); });
   if (!candidates_.empty()) timer_->schedule_after(split_delay);
 }
 
 void SplitPolicy::request_split() {
+  max_link_count_ = compute_max_link_count(state_.options, routes_->get_interval_count());
   const ListStorage storage = state_.get_storage();
   for (; !candidates_.empty(); candidates_.erase(candidates_.begin())) {
     const Section section = *candidates_.begin();
@@ -34,7 +44,7 @@ void SplitPolicy::request_split() {
       timer_->schedule_after(split_delay);
       return;
     }
-    if (list.get_link_count() > state_.options.split_link_count && list.get_directory_size() > 0) {
+    if (list.get_link_count() > max_link_count_ && list.get_directory_size() > 0) {
       const Link bound = list.get_block_bound((list.get_directory_size() - 1) / 2);
       timer_->schedule_after(split_retry_interval);
       state_.shard.request_split(section.get_position_key(bound).view());
