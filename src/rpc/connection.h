@@ -26,6 +26,7 @@ struct alignas(64) ConnectionCounters {
   SharedCounter sent_size_bytes;
   SharedCounter received_size_bytes;
   SharedCounter remote_log_position;
+  SharedCounter one_way_batch_count;  // Of the sent batches, those with more than calls.
 };
 
 // Exchanges frames over a stream whose handshake has completed.
@@ -42,6 +43,8 @@ class Connection {
 
   // Takes the content of `frames` and returns true, unless it is empty or a write is in progress.
   bool write_frames(ByteBuffer& frames);
+
+  void record_one_way_batch() { counters_->one_way_batch_count.add_value(1); }
 
   // Makes a system call at most once per second.
   Duration get_round_trip_time(MonotonicTime now);

@@ -37,8 +37,10 @@ PeerManager::PeerManager(LocalNode& local, Handlers handlers)
 }
 
 PeerManager::Peer& PeerManager::get_peer(NodeId node) {
-  return peers_.try_emplace(node, Peer{.node = node, .demand_deadline = current_tick_})
-      .first->second;
+  Peer& peer =
+      peers_.try_emplace(node, Peer{.node = node, .demand_deadline = current_tick_}).first->second;
+  active_peers_.try_emplace(node, &peer);
+  return peer;
 }
 
 Session* PeerManager::find_session(NodeId node, uint64_t session_id) {
@@ -262,14 +264,17 @@ void PeerManager::run_tick() {
   tick_timer_->schedule_after(Ticks(1));
   ++current_tick_;
   check_log_progress();
-  for (auto& [node, peer] : peers_) run_peer_tick(peer);
+  for (auto& [node, peer] : active_peers_) run_peer_tick(*peer);
   if (current_tick_ % 1s != Ticks(0)) return;
 
   check_clock_rate();
-  std::erase_if(peers_, [this](const auto& entry) {
-    const Peer& peer = entry.second;
-    return peer.is_down && peer.configured_address.empty() && peer.watch_count == 0 &&
-           current_tick_ > peer.demand_deadline + idle_timeout;
+  std::erase_if(active_peers_, [this](const auto& entry) {
+    const Peer& peer = *entry.second;
+    if (!peer.is_down) return !peer.session && !peer.attempt && !is_needed(peer);
+    const bool is_obsolete = peer.configured_address.empty() && peer.watch_count == 0 &&
+                             current_tick_ > peer.demand_deadline + idle_timeout;
+    if (is_obsolete) peers_.erase(entry.first);
+    return is_obsolete;
   });
 }
 
@@ -308,10 +313,10 @@ void PeerManager::check_clock_rate() {
   int monitored_count = 0;
   int faster_count = 0;
   int slower_count = 0;
-  for (const auto& [node, peer] : peers_) {
-    if (!peer.session || !peer.session->is_monitored()) continue;
+  for (const auto& [node, peer] : active_peers_) {
+    if (!peer->session || !peer->session->is_monitored()) continue;
     ++monitored_count;
-    const int sign = peer.session->get_clock_deviation_sign();
+    const int sign = peer->session->get_clock_deviation_sign();
     if (sign != 0) ++(sign > 0 ? faster_count : slower_count);
   }
   // A single peer does not show which of the two clocks is wrong.

@@ -97,6 +97,8 @@ class PeerManager {
   Reactor& reactor_;
   Handlers handlers_;
   std::map<NodeId, Peer> peers_;
+  // Those that a tick visits: get_peer() adds one, and a tick drops it if nothing is to be done.
+  std::map<NodeId, Peer*> active_peers_;
   std::list<std::unique_ptr<Handshake>> incoming_handshakes_;
   std::list<std::unique_ptr<Handshake>> identifications_;
   absl::btree_set<std::pair<NodeId, bool /*is_old*/>> reported_store_checks_;

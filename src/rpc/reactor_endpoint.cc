@@ -153,7 +153,9 @@ char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, M
     return allocate_local_message({.node = address_.node, .lane = address_.lane}, header);
   }
   Peer& peer = get_peer(destination.node);
-  FrameWriter& writer = peer.outboxes[static_cast<size_t>(channel)].writer;
+  Outbox& outbox = peer.outboxes[static_cast<size_t>(channel)];
+  outbox.has_one_way_message |= kind == MessageKind::OneWay || kind == MessageKind::Aggregated;
+  FrameWriter& writer = outbox.writer;
   if (!writer.has_room() && !open_frame(peer, writer)) [[unlikely]] {
     dropped_payload_.reserve(size_bytes + 1);
     schedule_flush();
@@ -246,6 +248,7 @@ void ReactorEndpoint::flush_outbox(Peer& peer, size_t channel_index, const Sende
     if (!outbox.connection->write_frames(outbox.writer.get_frames())) return;
     const MonotonicTime now = reactor_.get_time();
     pacer_.record_batch(now, outbox.connection->get_round_trip_time(now));
+    if (std::exchange(outbox.has_one_way_message, false)) outbox.connection->record_one_way_batch();
     sent_batch_count_.add_value(1);
     sent_size_bytes_.add_value(size_bytes);
     return;

@@ -49,6 +49,7 @@ class ReactorEndpoint final : public Endpoint {
   struct Outbox {
     FrameWriter writer;
     Connection* connection = nullptr;
+    bool has_one_way_message = false;
     bool is_requested = false;  // The manager was asked for the missing session or link.
   };
 

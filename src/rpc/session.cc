@@ -5,9 +5,10 @@
 namespace hivegraph::rpc {
 namespace {
 
-constexpr Ticks watched_heartbeat_interval{1};
-// Longer, because a router of a large cluster exchanges requests with hundreds of nodes.
-constexpr Ticks recently_used_heartbeat_interval{3};
+// For a peer that is both watched and recently used.
+constexpr Ticks short_heartbeat_interval{1};
+// For a peer that is only one of them. This interval sets an idle node's processor use.
+constexpr Ticks long_heartbeat_interval{3};
 // Exceeds the longest time for which a request can be outstanding.
 constexpr Ticks recent_use_duration = 6s;
 constexpr Ticks silence_timeout = 1s;
@@ -43,9 +44,10 @@ absl::Status Session::run_tick(bool is_watched) {
     return absl::UnavailableError("no heartbeat for 1 s");
   }
 
+  const bool is_recently_used = ticks_since_use_ < recent_use_duration;
   Ticks interval = no_heartbeats;
-  if (idle_ticks_ < recent_use_duration) interval = recently_used_heartbeat_interval;
-  if (is_watched) interval = watched_heartbeat_interval;
+  if (is_watched || is_recently_used) interval = long_heartbeat_interval;
+  if (is_watched && is_recently_used) interval = short_heartbeat_interval;
   if (std::exchange(local_interval_, interval) != interval ||
       ++ticks_since_heartbeat_ >= get_heartbeat_interval()) {
     send_heartbeat();
@@ -58,7 +60,9 @@ absl::Status Session::run_tick(bool is_watched) {
 // that dropped its state, or on a blocked reactor.
 absl::Status Session::check_links() {
   uint64_t traffic_size_bytes = 0;
+  uint64_t one_way_batch_count = 0;
   for (auto& [id, link] : links_) {
+    one_way_batch_count += link.counters->one_way_batch_count.get_value();
     const uint64_t received_size_bytes = link.counters->received_size_bytes.get_value();
     traffic_size_bytes += received_size_bytes + link.counters->sent_size_bytes.get_value();
     if (std::exchange(link.received_size_bytes, received_size_bytes) != received_size_bytes ||
@@ -68,6 +72,9 @@ absl::Status Session::check_links() {
       return absl::UnavailableError("a data connection made no progress for 3 s");
     }
   }
+  ++ticks_since_use_;
+  if (std::exchange(one_way_batch_count_, one_way_batch_count) != one_way_batch_count)
+    ticks_since_use_ = {};
   ++idle_ticks_;
   if (std::exchange(traffic_size_bytes_, traffic_size_bytes) != traffic_size_bytes)
     idle_ticks_ = {};

@@ -49,7 +49,7 @@ class Session {
   absl::Status run_tick(bool is_watched);
 
   // Exchanges heartbeats for a while, which reveals whether the peer still has this session.
-  void resume_monitoring() { idle_ticks_ = {}; }
+  void resume_monitoring() { idle_ticks_ = ticks_since_use_ = {}; }
 
   void request_link(LinkId id);
   void add_link(LinkId id, std::unique_ptr<Stream> stream);
@@ -92,6 +92,9 @@ class Session {
   Ticks silent_ticks_{};
   Ticks idle_ticks_{};
   uint64_t traffic_size_bytes_ = 0;
+  // A call is no use in this sense, because it watches the peer for as long as it is outstanding.
+  Ticks ticks_since_use_{};
+  uint64_t one_way_batch_count_ = 0;
   ClockRateMonitor clock_rate_monitor_;
 };
 

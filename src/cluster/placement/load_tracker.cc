@@ -78,15 +78,19 @@ int LoadTracker::update_load_factor(ShardId shard, double ratio) {
   return filter.get_factor();
 }
 
-ResultTask<LoadReport> LoadTracker::report_load(uint64_t known_fingerprint) {
-  if (context_.phase != NodePhase::Running || !has_measured_) {
-    co_return absl::UnavailableError("the node is starting or stopping");
-  }
+uint64_t LoadTracker::get_fingerprint() {
   if (!fingerprint_) {
     const std::string bytes = encode(load_);
     fingerprint_ = XXH64(bytes.data(), bytes.size(), 0);
   }
-  LoadReport report{.fingerprint = *fingerprint_};
+  return *fingerprint_;
+}
+
+ResultTask<LoadReport> LoadTracker::report_load(uint64_t known_fingerprint) {
+  if (context_.phase != NodePhase::Running || !has_measured_) {
+    co_return absl::UnavailableError("the node is starting or stopping");
+  }
+  LoadReport report{.fingerprint = get_fingerprint()};
   if (report.fingerprint != known_fingerprint) report.load = load_;
   co_return report;
 }

@@ -43,6 +43,8 @@ class LoadTracker {
 
   // Recomputes the reported load, and returns the local replicas.
   Task<std::vector<kv::ShardStatus>> measure_load();
+  // Returns a hash of the last measured load.
+  uint64_t get_fingerprint();
 
   // Passes a sample to the filter of a shard that this node leads, and returns the load factor.
   int update_load_factor(ShardId shard, double ratio);

@@ -38,7 +38,9 @@ Task<absl::btree_map<NodeId, PlacementNode>> Neighborhood::query_nodes(
   absl::btree_map<NodeId, PlacementNode> nodes;
   for (size_t index = 0; index < ids.size(); ++index) {
     Neighbor& neighbor = neighbors_[ids[index]];
-    if (absl::StatusOr<LoadReport>& report = reports[index]; report.ok()) {
+    absl::StatusOr<LoadReport>& report = reports[index];
+    if (!report.ok() || report->load) last_change_time_ = context_.reactor.get_time();
+    if (report.ok()) {
       neighbor.first_failure_time.reset();
       neighbor.fingerprint = report->fingerprint;
       if (report->load) neighbor.load = *std::move(report->load);

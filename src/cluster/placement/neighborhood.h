@@ -17,6 +17,9 @@ class Neighborhood {
   Task<absl::btree_map<NodeId, PlacementNode>> query_nodes(absl::btree_set<NodeId> voters,
                                                            bool is_widened);
 
+  // When a query last failed or returned a different load.
+  MonotonicTime get_last_change_time() const { return last_change_time_; }
+
  private:
   struct Neighbor {
     uint64_t fingerprint = 0;
@@ -30,6 +33,7 @@ class Neighborhood {
   NodeContext& context_;
   MetadataCache& cache_;
   absl::btree_map<NodeId, Neighbor> neighbors_;
+  MonotonicTime last_change_time_;
 };
 
 }  // namespace hivegraph::cluster

@@ -14,6 +14,7 @@ constexpr Duration action_retry_delay = 1s;
 constexpr Duration move_delay_after_split = 2500ms;
 // A round takes microseconds for each replica, so this bounds an idle node's processor use.
 constexpr Duration idle_interval_per_replica = 2ms;
+constexpr Duration max_plan_interval = 5s;
 constexpr int busy_rounds_per_interval = 10;
 // Below this rate a shard is too small a part of a reactor's capacity to count as hot.
 constexpr double min_hot_requests_per_second = 5000;
@@ -53,6 +54,7 @@ Task<Duration> PlacementDriver::run_round() {
   std::erase_if(shards,
                 [this](const auto& shard) { return shard.route.leader != context_.self.id; });
   update_histories(shards);
+  if (!is_plan_due()) co_return interval;
 
   absl::btree_set<NodeId> voters;
   for (const kv::ShardStatus& shard : shards) {
@@ -70,7 +72,21 @@ Task<Duration> PlacementDriver::run_round() {
   }
   if (input.is_balancing_enabled) start_merges(input);
   const bool is_idle = busy_shards_.empty() && changed_shards_.empty();
+  if (!is_idle) last_change_time_ = context_.reactor.get_time();
   co_return is_idle ? interval : interval / busy_rounds_per_interval;
+}
+
+// The queries of a plan are most of an idle node's traffic, so plans thin out while nothing
+// changes.
+bool PlacementDriver::is_plan_due() {
+  const MonotonicTime now = context_.reactor.get_time();
+  const std::pair state(tracker_.get_fingerprint(), cache_.get_metadata().get_version());
+  if (std::exchange(planned_state_, state) != state) last_change_time_ = now;
+  const Duration stable_duration =
+      now - std::max(last_change_time_, neighborhood_.get_last_change_time());
+  if (now - last_plan_time_ < std::min(stable_duration / 8, max_plan_interval)) return false;
+  last_plan_time_ = now;
+  return true;
 }
 
 void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_shards) {

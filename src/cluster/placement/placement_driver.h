@@ -26,6 +26,7 @@ class PlacementDriver {
 
   // Returns the delay before the next round.
   Task<Duration> run_round();
+  bool is_plan_due();
   void update_histories(const std::vector<kv::ShardStatus>& led_shards);
   PlacementInput create_input(std::vector<kv::ShardStatus> led_shards,
                               absl::btree_map<NodeId, PlacementNode> nodes);
@@ -40,6 +41,9 @@ class PlacementDriver {
   absl::btree_set<ShardId> busy_shards_;
   // Their operation ended after this round listed them, so their status is outdated.
   absl::btree_set<ShardId> changed_shards_;
+  std::pair<uint64_t /*load fingerprint*/, MetadataVersion> planned_state_;
+  MonotonicTime last_change_time_;
+  MonotonicTime last_plan_time_;
   bool needs_more_candidates_ = false;
 };
 
