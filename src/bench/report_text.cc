@@ -24,12 +24,13 @@ std::string format_classes(const RunResult& run) {
 }
 
 std::string format_timeline(const RunResult& run) {
-  std::string text = "second   completed    failed   read p99  write p99\n";
+  std::string text = "second   completed    failed   read p99  write p99  write p50\n";
   for (size_t index = 0; index < run.timeline.size(); ++index) {
     const auto& [reads, writes, completed_count] = run.timeline[index];
-    text += fmt::format("{:>6}{:>12}{:>10}{:>11.2f}{:>11.2f}\n", index, completed_count,
+    text += fmt::format("{:>6}{:>12}{:>10}{:>11.2f}{:>11.2f}{:>11.2f}\n", index, completed_count,
                         reads.get_failure_count() + writes.get_failure_count(),
-                        reads.get_percentile_ms(99), writes.get_percentile_ms(99));
+                        reads.get_percentile_ms(99), writes.get_percentile_ms(99),
+                        writes.get_percentile_ms(50));
   }
   return text;
 }
