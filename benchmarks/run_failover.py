@@ -36,6 +36,7 @@ class Scenario:
 
 
 SCENARIOS = {
+    "none": Scenario(signal.SIGCONT, 0),  # The control: the signal has no effect.
     "kill": Scenario(signal.SIGKILL, 6),
     "pause": Scenario(signal.SIGSTOP, 6),
     "terminate": Scenario(signal.SIGTERM, 6),
@@ -99,7 +100,7 @@ def inject_fault(
 
     def restore_nodes() -> None:
         sleep_until(fault_time + scenario.down_seconds)
-        if scenario.signal_number == signal.SIGSTOP:
+        if scenario.signal_number in {signal.SIGSTOP, signal.SIGCONT}:
             signal_nodes(deployment, indexes, signal.SIGCONT)
             return
         for index in indexes:
@@ -128,7 +129,8 @@ def format_result(outage_seconds: float, run: Any) -> str:
     return (
         f"serving after {outage_seconds:.2f} s; worst p99 of a second from 3 s on"
         f" {max(latencies_ms[3:]):.1f} ms; seconds over {LATENCY_TARGET_MS} ms {slow_seconds};"
-        f" errors {run['error_counts']}; {run['wrong_count']} of {run['checked_count']} wrong"
+        f" errors {run['error_counts']}; {run['wrong_count']} of {run['checked_count']} wrong\n"
+        f"  p99 of each second: {' '.join(f'{value:.0f}' for value in latencies_ms)}"
     )
 
 

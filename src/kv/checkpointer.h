@@ -25,6 +25,7 @@ class Checkpointer {
   // Waits until the engine holds the shard's state as of `index` or later, if the replica has it.
   Task<> wait_until_saved(ShardId shard, raft::Index index);
 
+  bool is_awaited() const { return !waiters_.empty() && due_time_ <= context_.reactor.get_time(); }
   bool is_writing() const { return is_writing_; }
   // Saves exactly the current state, and returns before a later checkpoint starts. No checkpoint
   // may be in progress.

@@ -31,7 +31,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       checkpointer_(context_, replicas_),
       scanner_(context_, checkpointer_),
       warmer_(context_, replicas_),
-      replay_scheduler_(context_, replicas_, warmer_),
+      replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors)),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
@@ -59,10 +59,10 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
 }
 
 void ReactorStore::start(Callback<> on_started) {
-  spawn_task(finish_replay(), std::move(on_started));
+  spawn_task(start_replicas(), std::move(on_started));
 }
 
-Task<> ReactorStore::finish_replay() {
+Task<> ReactorStore::start_replicas() {
   co_await replay_scheduler_.replay_control_entries();
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {
@@ -73,7 +73,12 @@ Task<> ReactorStore::finish_replay() {
   }
   context_.is_running = true;
   spawn_task(collector_.check_periodically());
-  co_await replay_scheduler_.replay_commands();
+  co_await replay_scheduler_.replay_urgent_commands();
+  spawn_task(finish_replay());
+}
+
+Task<> ReactorStore::finish_replay() {
+  co_await replay_scheduler_.replay_remaining_commands();
   context_.is_replaying = false;
   checkpointer_.on_changes(0);
   co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
@@ -256,8 +261,13 @@ void ReactorStore::receive_leader_query(rpc::Address source, std::string_view me
 }
 
 void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_view message) {
-  if (!context_.is_running) return;
   auto envelope = decode_trusted<RaftEnvelope>(message);
+  if (!context_.is_running) [[unlikely]] {
+    if (envelope.message.kind == raft::MessageKind::Append) {
+      replay_scheduler_.record_remote_leader(envelope.shard);
+    }
+    return;
+  }
   const ReplicaName name{envelope.shard, envelope.message.to.replica, envelope.lane};
   Replica* replica = find_replica(name.shard);
   if (!replica) {

@@ -58,6 +58,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   Leader* find_leader(ShardId shard, std::string_view key);
 
   void process_replicas();
+  Task<> start_replicas();
   Task<> finish_replay();
   Task<> wait_until_drained();
 

@@ -25,12 +25,17 @@ bool has_long_replay(const Replica* replica) {
 
 auto get_replay_priority(Replica* replica) {
   const raft::Raft& raft = replica->get_raft();
-  // A replica with control entries is never limited, and its merge can wait for one that is.
+  // A replica with control entries is never deferred, and its merge can wait for one that is.
   return std::tuple(replica->has_only_commands_to_replay(), raft.is_leader(),
                     raft.get_leader_node() == NodeId{}, is_first_voter(*replica));
 }
 
 }  // namespace
+
+void ReplayScheduler::record_remote_leader(ShardId shard) {
+  Replica* replica = replicas_.find_replica(shard);
+  if (replica && remotely_led_shards_.insert(shard).second) replica->set_apply_limit(0);
+}
 
 Task<> ReplayScheduler::replay_control_entries() {
   while (!std::ranges::all_of(replicas_.list_replicas(), &Replica::has_only_commands_to_replay)) {
@@ -39,8 +44,8 @@ Task<> ReplayScheduler::replay_control_entries() {
   }
 }
 
-Task<> ReplayScheduler::replay_commands() {
-  delay_deadline_ = context_.reactor.get_time() + max_follower_delay;
+Task<> ReplayScheduler::replay_urgent_commands() {
+  running_time_ = context_.reactor.get_time();
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   context_.catch_up_limit_bytes =
       context_.get_reactor_share(context_.options.raft_log_size_bytes) / (replicas.size() + 1);
@@ -52,6 +57,9 @@ Task<> ReplayScheduler::replay_commands() {
     replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
   }
   while (set_apply_limits()) co_await sleep_for(context_.reactor, poll_interval);
+}
+
+Task<> ReplayScheduler::replay_remaining_commands() {
   spawn_task(warmer_.warm_cold_shards());
   while (has_remaining_work()) {
     set_apply_limits();
@@ -62,14 +70,22 @@ Task<> ReplayScheduler::replay_commands() {
   for (Replica* replica : replicas_.list_replicas()) replica->set_apply_limit(std::nullopt);
 }
 
-bool ReplayScheduler::may_delay_followers() const {
-  return context_.reactor.get_time() < delay_deadline_ && !context_.is_cache_too_dirty();
+Duration ReplayScheduler::get_running_duration() const {
+  return running_time_ ? context_.reactor.get_time() - *running_time_ : 0s;
 }
 
-// A follower must not reach the limit at which it withholds acknowledgments.
+bool ReplayScheduler::may_delay_followers() const {
+  return get_running_duration() < max_follower_delay && !context_.is_cache_too_dirty() &&
+         !checkpointer_.is_awaited();
+}
+
 bool ReplayScheduler::is_urgent(Replica& replica) const {
   const raft::Raft& raft = replica.get_raft();
-  return raft.is_leader() || raft.get_leader_node() == NodeId{} || !may_delay_followers() ||
+  const bool has_leader = raft.get_leader_node() != NodeId{} ||
+                          (get_running_duration() < election_delay &&
+                           remotely_led_shards_.contains(replica.get_name().shard));
+  // A follower must not reach the limit at which it withholds acknowledgments.
+  return raft.is_leader() || !has_leader || !may_delay_followers() ||
          replica.get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes() / 4 * 3;
 }
 
@@ -95,7 +111,8 @@ bool ReplayScheduler::set_apply_limits() {
   limit_followers(followers);
   const auto next = std::ranges::max_element(urgent_replicas, {}, get_replay_priority);
   for (Replica* replica : urgent_replicas) {
-    replica->set_apply_limit(replica == *next ? std::nullopt : std::optional<size_t>(0));
+    const bool is_deferred = replica != *next && replica->has_only_commands_to_replay();
+    replica->set_apply_limit(is_deferred ? std::optional<size_t>(0) : std::nullopt);
   }
   return !urgent_replicas.empty();
 }
@@ -105,7 +122,7 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
   for (Replica* follower : followers) {
     // If its leader fails too, another follower can serve sooner.
     if (has_long_replay(follower)) follower->get_raft().postpone_election(election_delay);
-    if (warmer_.is_cold(follower->get_name().shard) &&
+    if ((!running_time_ || warmer_.is_cold(follower->get_name().shard)) &&
         follower->get_catch_up_size_bytes() < context_.get_unapplied_limit_bytes() / 2) {
       follower->set_apply_limit(0);
     } else if (follower->get_unapplied_size_bytes() > follower_bytes_per_iteration) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kv/cache_warmer.h"
+#include "kv/checkpointer.h"
 
 namespace hivegraph::kv {
 
@@ -12,15 +13,21 @@ namespace hivegraph::kv {
 // them in steps that are too short to delay the node's clients.
 class ReplayScheduler {
  public:
-  ReplayScheduler(StoreContext& context, ReplicaSet& replicas, CacheWarmer& warmer)
-      : context_(context), replicas_(replicas), warmer_(warmer) {}
+  ReplayScheduler(StoreContext& context, ReplicaSet& replicas, const Checkpointer& checkpointer,
+                  CacheWarmer& warmer)
+      : context_(context), replicas_(replicas), checkpointer_(checkpointer), warmer_(warmer) {}
 
-  // Returns when the logged splits, merges and configurations are applied.
+  // Another node has sent entries of `shard` before the store runs.
+  void record_remote_leader(ShardId shard);
+
+  // The three steps of a replay. The store runs after the first, which applies the logged splits,
+  // merges and configurations.
   Task<> replay_control_entries();
-  // For a running store. Returns when the logged commands are applied and no replica is limited.
-  Task<> replay_commands();
+  Task<> replay_urgent_commands();
+  Task<> replay_remaining_commands();
 
  private:
+  Duration get_running_duration() const;
   bool is_urgent(Replica& replica) const;
   bool may_delay_followers() const;
   bool has_remaining_work() const;
@@ -30,8 +37,10 @@ class ReplayScheduler {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
+  const Checkpointer& checkpointer_;
   CacheWarmer& warmer_;
-  MonotonicTime delay_deadline_;
+  absl::btree_set<ShardId> remotely_led_shards_;
+  std::optional<MonotonicTime> running_time_;  // When the store started to run.
 };
 
 }  // namespace hivegraph::kv

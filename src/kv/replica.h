@@ -95,7 +95,7 @@ class Replica final : public Shard {
   // Whether entries that were committed before the node restarted are unapplied.
   bool is_replaying() const { return applied_index_ < replay_end_index_ && !is_suspended_; }
   // These two are for the ReplayScheduler. A limit bounds the size of the entries applied in one
-  // reactor iteration, as long as they all hold commands. Zero defers them.
+  // reactor iteration. Zero defers them, as long as they all hold commands.
   bool has_only_commands_to_replay() const { return applied_index_ >= replay_control_index_; }
   void set_apply_limit(std::optional<size_t> size_bytes);
   // Whether a committed split has yet to create its right half. Destroying the replica then would

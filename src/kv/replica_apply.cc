@@ -11,6 +11,7 @@ namespace {
 constexpr size_t max_recent_split_count = 64;
 // A replica that is catching up yields the reactor after this much.
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+constexpr size_t min_applied_bytes_per_iteration = 4 * kibibyte;
 constexpr raft::Index max_prefetched_entry_count = 32;
 constexpr raft::Index prefetch_extension_entry_count = 3;
 constexpr Duration merge_poll_interval = 1ms;
@@ -47,15 +48,18 @@ void Replica::set_apply_limit(std::optional<size_t> size_bytes) {
 }
 
 size_t Replica::get_apply_limit_bytes() const {
-  return apply_limit_bytes_ && has_only_commands_to_replay() ? *apply_limit_bytes_
-                                                             : max_applied_bytes_per_iteration;
+  // Other shards can depend on a control entry.
+  if (apply_limit_bytes_ == 0 && !has_only_commands_to_replay())
+    return min_applied_bytes_per_iteration;
+  return apply_limit_bytes_.value_or(max_applied_bytes_per_iteration);
 }
 
 // Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.
 void Replica::prefetch_entries() {
   if (applied_index_ >= prefetch_end_index_ || get_apply_limit_bytes() == 0) return;
-  const raft::Index last_index =
-      std::min(raft_.get_last_index(), applied_index_ + max_prefetched_entry_count);
+  const raft::Index entry_count =
+      apply_limit_bytes_ ? prefetch_extension_entry_count : max_prefetched_entry_count;
+  const raft::Index last_index = std::min(raft_.get_last_index(), applied_index_ + entry_count);
   for (prefetched_index_ = std::max(prefetched_index_, applied_index_);
        prefetched_index_ < last_index; ++prefetched_index_) {
     const raft::Entry& entry = raft_.get_entry(prefetched_index_ + 1);
