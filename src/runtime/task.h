@@ -210,7 +210,7 @@ void run_after(Reactor& reactor, Duration delay, Callback<> callback);
 
 Task<> sleep_for(Reactor& reactor, Duration delay);
 
-// Runs `job`, which must return a value, on `executor` and continues on `reactor`.
+// Runs `job`, which must return a value, on `executor`. `reactor` must be the caller's.
 template <typename Job>
 Task<std::invoke_result_t<Job>> run_job(Executor& executor, Reactor& reactor, Job job) {
   co_return co_await await_callback<std::invoke_result_t<Job>>(

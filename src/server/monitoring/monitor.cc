@@ -104,6 +104,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
     co_await switch_to(reactor);
     sample.reactors.push_back(sample_reactor(*reactor_services, *frontend));
   }
+  co_await switch_to(services.reactor);
   sample.process = co_await run_job(executor_, services.reactor,
                                     [this] { return measure_process_usage(data_directory_); });
   co_return sample;
