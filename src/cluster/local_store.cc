@@ -24,8 +24,8 @@ absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& d
                                                     directory.get_path(progress_file_name)));
   storage::LogOptions log_options = options.log;
   log_options.directory = directory.get_log_path();
-  ASSIGN_OR_RETURN(store.stores,
-                   kv::open_node_store(runtime, *store.engine, log_options, options.store));
+  ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, *store.engine, log_options,
+                                                     directory.get_path("changes"), options.store));
   return store;
 }
 

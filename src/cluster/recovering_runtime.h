@@ -20,6 +20,9 @@ class RecoveringRuntime final : public Runtime {
                             JobPriority priority) override {
     return runtime_.create_executor(name, thread_count, priority);
   }
+  void run_in_parallel(size_t job_count, absl::FunctionRef<void(size_t)> job) override {
+    runtime_.run_in_parallel(job_count, job);
+  }
   void generate_secure_random(std::span<char> output) override {
     runtime_.generate_secure_random(output);
   }

@@ -1,31 +1,50 @@
 #include "kv/checkpointer.h"
 
+#include "runtime/thread_scheduling.h"
+
 namespace hivegraph::kv {
 namespace {
 
 // Frequent checkpoints coalesce few writes, so those that no limit forces keep this distance.
 constexpr int idle_to_busy_ratio = 8;
 constexpr Duration max_idle_duration = 1s;
+// A restart absorbs a byte of changes several times as fast as it replays a byte of log.
+constexpr size_t change_file_to_log_ratio = 2;
+constexpr uint32_t machine_state_group = storage::dirty_partition_count;
 
 }  // namespace
 
 Checkpointer::Checkpointer(StoreContext& context, ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
-      timer_(context.reactor.create_timer([this] { on_changes(0); })) {}
+      timer_(context.reactor.create_timer([this] { on_changes(0); })),
+      log_limit_bytes_(draw_log_limit()),
+      change_file_(context.runtime.get_file_system(),
+                   get_change_file_path(context.change_directory, context.reactor.get_index())) {}
+
+// Random, because reactors log at the same rate and would otherwise all write at once.
+size_t Checkpointer::draw_log_limit() {
+  const size_t max_bytes = context_.get_reactor_share(context_.options.checkpoint_log_size_bytes);
+  return max_bytes - (context_.reactor.generate_random() % ((max_bytes / 3) + 1));
+}
+
+size_t Checkpointer::get_max_dirty_bytes() const {
+  return context_.get_reactor_share(context_.options.cache_size_bytes) / 3;
+}
 
 void Checkpointer::on_changes(size_t logged_size_bytes) {
   logged_size_bytes_ += logged_size_bytes;
-  if (is_writing_ || context_.is_replaying) return;
-  const StoreOptions& options = context_.options;
+  if (context_.is_replaying) return;
   const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
+  const bool exceeds_limit =
+      logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();
   const MonotonicTime now = context_.reactor.get_time();
-  if (now >= std::max(due_time_, earliest_start_time_) ||
-      logged_size_bytes_ > context_.get_reactor_share(options.checkpoint_log_size_bytes) ||
-      dirty_bytes > context_.get_reactor_share(options.cache_size_bytes) / 3) {
+  if (is_writing_) {
+    if (exceeds_limit || !waiters_.empty()) is_urgent_ = true;
+  } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
   } else if (logged_size_bytes_ > 0 || dirty_bytes > 0) {
-    schedule_checkpoint(now + options.checkpoint_interval);
+    schedule_checkpoint(now + context_.options.checkpoint_interval);
   }
 }
 
@@ -35,25 +54,63 @@ void Checkpointer::schedule_checkpoint(MonotonicTime due_time) {
   timer_->schedule_at(std::max(due_time_, earliest_start_time_));
 }
 
-Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
+Task<> Checkpointer::request_checkpoint(Duration max_delay, bool must_be_full) {
+  is_full_requested_ |= must_be_full;
   schedule_checkpoint(context_.reactor.get_time() + max_delay);
   co_await await_callback([this](auto on_done) { waiters_.emplace_back(std::move(on_done)); });
 }
 
+Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
+  return request_checkpoint(max_delay, /*must_be_full=*/true);
+}
+
 Task<> Checkpointer::wait_until_saved(ShardId shard, raft::Index index) {
+  if (!is_engine_complete_ || saved_indexes_[shard] < index) co_await wait_for_checkpoint(0s);
+}
+
+Task<> Checkpointer::wait_until_keys_saved(ShardId shard, raft::Index index) {
   if (saved_indexes_[shard] < index) co_await wait_for_checkpoint(0s);
 }
 
+Task<> Checkpointer::wait_until_measurable(ShardId shard, Duration max_delay) {
+  const Replica* replica = replicas_.find_replica(shard);
+  const bool is_mostly_written =
+      replica != nullptr &&
+      std::abs(replica->get_state().unwritten_growth_bytes) < replica->get_state().size_bytes / 8;
+  return request_checkpoint(max_delay, /*must_be_full=*/is_engine_complete_ || !is_mostly_written);
+}
+
 Task<> Checkpointer::write_checkpoint_now() {
+  is_full_requested_ = true;
   co_await await_callback([this](auto on_done) {
     waiters_.emplace_back(std::move(on_done));
     spawn_task(write_checkpoint());
   });
 }
 
+storage::WriteBackLimits Checkpointer::choose_write_back_limits() {
+  const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
+  const bool has_timed_out = logged_size_bytes_ <= log_limit_bytes_ && waiters_.empty();
+  if (is_full_requested_ || is_memory_full || has_timed_out) {
+    return {.records_changes = !is_memory_full};
+  }
+  const StoreOptions& options = context_.options;
+  // A restart holds the change file in memory. The dirty limit leaves room for the next interval.
+  return {.max_change_file_bytes = context_.get_reactor_share(
+              std::min(options.checkpoint_log_size_bytes * change_file_to_log_ratio,
+                       options.cache_size_bytes / 2)),
+          .max_dirty_bytes = get_max_dirty_bytes() / 3 * 2};
+}
+
 Task<> Checkpointer::write_checkpoint() {
   is_writing_ = true;
+  const storage::WriteBackLimits limits = choose_write_back_limits();
+  const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
+  const bool is_partial = dirty_set.is_partial();
+  is_engine_complete_ &= !is_partial;
+  is_urgent_ = std::exchange(is_full_requested_, false) || !limits.records_changes;
   logged_size_bytes_ = 0;
+  log_limit_bytes_ = draw_log_limit();
   due_time_ = MonotonicTime::max();
   timer_->cancel();
   std::vector<Callback<>> waiters = std::exchange(waiters_, {});
@@ -61,23 +118,25 @@ Task<> Checkpointer::write_checkpoint() {
   const storage::LogPosition log_position = context_.log.get_end_position();
 
   LocalWrites writes;
-  replicas_.save_changes(writes);
+  replicas_.save_changes(writes, is_partial);
   absl::flat_hash_map<ShardId, raft::Index> indexes;
   for (Replica* replica : replicas_.list_replicas()) {
     indexes[replica->get_name().shard] = replica->get_applied_index();
   }
   co_await context_.run_storage_job(
       context_.commit_executor,
-      [batch = context_.engine.create_batch(), &dirty_set = context_.cache.begin_checkpoint(),
-       writes = std::move(writes)]() mutable {
-        RETURN_IF_ERROR(dirty_set.write_to(*batch));
-        return writes.commit(*batch);
+      [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
+        set_urgency_flag(&is_urgent_);
+        absl::Status status = commit_checkpoint(dirty_set, std::move(writes), *batch);
+        set_urgency_flag(nullptr);
+        return status;
       });
 
   context_.cache.finish_checkpoint();
   context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
-  saved_indexes_ = std::move(indexes);
+  is_engine_complete_ = !is_partial;
+  if (!is_partial) saved_indexes_ = std::move(indexes);
   const MonotonicTime now = context_.reactor.get_time();
   earliest_start_time_ = now + std::min((now - start_time) * idle_to_busy_ratio, max_idle_duration);
   for (Callback<>& on_done : waiters) on_done();
@@ -85,6 +144,25 @@ Task<> Checkpointer::write_checkpoint() {
   schedule_checkpoint(std::exchange(due_time_, MonotonicTime::max()));
   for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
   on_changes(0);
+}
+
+absl::Status Checkpointer::commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
+                                             storage::BatchWriter& batch) {
+  const bool had_extents = !change_file_.get_extents().empty();
+  RETURN_IF_ERROR(dirty_set.append_changes(change_file_));
+  // The next checkpoint replaces these states, so compactions should not handle them.
+  change_file_.remove_group(machine_state_group);
+  if (dirty_set.is_partial()) {
+    RETURN_IF_ERROR(
+        change_file_.append_changes(machine_state_group, writes.extract_machine_states()));
+    RETURN_IF_ERROR(change_file_.sync());
+  }
+  if (had_extents || dirty_set.is_partial()) {
+    writes.put_change_extents(context_.reactor.get_index(), change_file_.get_extents());
+  }
+  RETURN_IF_ERROR(dirty_set.write_to(batch));
+  RETURN_IF_ERROR(writes.commit(batch));
+  return change_file_.release_space();
 }
 
 }  // namespace hivegraph::kv

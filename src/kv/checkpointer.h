@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -10,8 +11,11 @@
 
 namespace hivegraph::kv {
 
-// Writes all of a reactor's dirty keys and changed replica records to the engine as one atomic
-// batch, and then releases the log that they came from.
+// Saves a reactor's state atomically, and then releases the log that it came from.
+//
+// A full checkpoint writes all dirty values and changed replicas to the engine. A partial one
+// writes some of the values, and appends the changes of the others to a file. Only a restart reads
+// that, so whoever reads a shard from the engine first waits for a full checkpoint.
 class Checkpointer {
  public:
   Checkpointer(StoreContext& context, ReplicaSet& replicas);
@@ -19,11 +23,17 @@ class Checkpointer {
   // Starts or schedules a checkpoint, depending on how much log and dirty memory has accumulated.
   void on_changes(size_t logged_size_bytes);
 
-  // Waits for a checkpoint that starts after this call: after `max_delay` at the latest, unless the
-  // previous one is too recent.
+  // Waits for a full checkpoint that starts after this call: after `max_delay` at the latest,
+  // unless the previous one is too recent.
   Task<> wait_for_checkpoint(Duration max_delay);
   // Waits until the engine holds the shard's state as of `index` or later, if the replica has it.
+  // The engine's keys and replica records agree until the caller returns to the reactor.
   Task<> wait_until_saved(ShardId shard, raft::Index index);
+  // Likewise, but each key may be as of a different index.
+  Task<> wait_until_keys_saved(ShardId shard, raft::Index index);
+  // Like wait_for_checkpoint(), but a partial one suffices if the engine has most of the shard's
+  // size.
+  Task<> wait_until_measurable(ShardId shard, Duration max_delay);
 
   bool is_awaited() const { return !waiters_.empty() && due_time_ <= context_.reactor.get_time(); }
   bool is_writing() const { return is_writing_; }
@@ -32,18 +42,30 @@ class Checkpointer {
   Task<> write_checkpoint_now();
 
  private:
+  Task<> request_checkpoint(Duration max_delay, bool must_be_full);
   void schedule_checkpoint(MonotonicTime due_time);
+  size_t draw_log_limit();
+  size_t get_max_dirty_bytes() const;
+  storage::WriteBackLimits choose_write_back_limits();
   Task<> write_checkpoint();
+  // Runs on the commit executor.
+  absl::Status commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
+                                 storage::BatchWriter& batch);
 
   StoreContext& context_;
   ReplicaSet& replicas_;
   std::unique_ptr<Timer> timer_;
   MonotonicTime due_time_ = MonotonicTime::max();
   MonotonicTime earliest_start_time_;
+  size_t log_limit_bytes_;
+  bool is_full_requested_ = false;
   bool is_writing_ = false;
   size_t logged_size_bytes_ = 0;
   std::vector<Callback<>> waiters_;
-  absl::flat_hash_map<ShardId, raft::Index> saved_indexes_;
+  absl::flat_hash_map<ShardId, raft::Index> saved_indexes_;  // As of the last full checkpoint.
+  bool is_engine_complete_ = true;  // No partial checkpoint has begun since then.
+  std::atomic<bool> is_urgent_ = false;
+  storage::ChangeFile change_file_;  // Only the commit executor uses it.
 };
 
 }  // namespace hivegraph::kv

@@ -13,10 +13,11 @@ constexpr size_t load_threads_per_reactor = 4;
 class RecoveredNodeStore final : public NodeStore {
  public:
   RecoveredNodeStore(Runtime& runtime, storage::Engine& engine, std::unique_ptr<storage::Log> log,
-                     StoreOptions options, RecoveredState recovered)
+                     std::string change_directory, StoreOptions options, RecoveredState recovered)
       : runtime_(runtime),
         engine_(engine),
         log_(std::move(log)),
+        change_directory_(std::move(change_directory)),
         options_(std::move(options)),
         recovered_(std::move(recovered)) {
     for (const auto& [shard, stored] : recovered_.replicas) summarize_record(stored.record);
@@ -37,6 +38,7 @@ class RecoveredNodeStore final : public NodeStore {
         runtime_,
         engine_,
         *log_,
+        change_directory_,
         options_,
         runtime_.create_executor("load", load_threads_per_reactor * reactor_count, Foreground),
         runtime_.create_executor("scan", reactor_count, Foreground),
@@ -87,6 +89,7 @@ class RecoveredNodeStore final : public NodeStore {
   Runtime& runtime_;
   storage::Engine& engine_;
   std::unique_ptr<storage::Log> log_;
+  const std::string change_directory_;
   const StoreOptions options_;
   RecoveredState recovered_;  // Until the stores are created.
   ClusterTime recovered_time_;
@@ -99,7 +102,9 @@ class RecoveredNodeStore final : public NodeStore {
 absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
                                                            storage::Engine& engine,
                                                            const storage::LogOptions& log_options,
+                                                           const std::string& change_directory,
                                                            StoreOptions options) {
+  RETURN_IF_ERROR(absorb_change_files(runtime, engine, change_directory));
   ASSIGN_OR_RETURN(RecoveredState recovered, read_checkpoints(engine));
   if (!recovered.replicas.empty()) {
     const auto files = runtime.get_file_system().list_directory(log_options.directory);
@@ -109,8 +114,8 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
   }
   const auto replay = [&](std::string_view record) { return replay_log_record(record, recovered); };
   ASSIGN_OR_RETURN(auto log, storage::open_log(runtime, log_options, replay));
-  return std::make_unique<RecoveredNodeStore>(runtime, engine, std::move(log), std::move(options),
-                                              std::move(recovered));
+  return std::make_unique<RecoveredNodeStore>(runtime, engine, std::move(log), change_directory,
+                                              std::move(options), std::move(recovered));
 }
 
 }  // namespace hivegraph::kv

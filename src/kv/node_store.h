@@ -80,12 +80,13 @@ class NodeStore {
   virtual Store& get_store(size_t reactor_index) = 0;
 };
 
-// Reads the checkpoints and the log. Blocks. Returns DataLoss if either is damaged. A store that
-// later finds its data damaged or incomplete stops the runtime with DataLoss. Destroy the result
-// before the engine and the endpoints.
+// Reads the checkpoints, their files in `change_directory` and the log. Blocks. Returns DataLoss if
+// any is damaged. A store that later finds its data damaged or incomplete stops the runtime with
+// DataLoss. Destroy the result before the engine and the endpoints.
 absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
                                                            storage::Engine& engine,
                                                            const storage::LogOptions& log_options,
+                                                           const std::string& change_directory,
                                                            StoreOptions options);
 
 }  // namespace hivegraph::kv

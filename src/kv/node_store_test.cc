@@ -20,7 +20,8 @@ struct TestNode {
   TestNode(simulation::Machine& machine, size_t index, const StoreOptions& options, bool is_copy)
       : runtime(machine, /*reactor_count=*/2),
         engine(*simulation::open_memory_engine(machine.disk, "/engine")),
-        node_store(*open_node_store(runtime, *engine, {"/log", 64 * kibibyte}, options)),
+        node_store(
+            *open_node_store(runtime, *engine, {"/log", 64 * kibibyte}, "/changes", options)),
         transport(*rpc::create_transport(runtime, {.node = get_node_id(index),
                                                    .cluster_id = 1,
                                                    .listen_address = get_host(index) + ":1"})) {
@@ -134,6 +135,22 @@ class NodeStoreTest : public testing::Test {
   std::map<std::string, std::string> expected_rows_;
   size_t write_count_ = 0;
 };
+
+TEST_F(NodeStoreTest, RestartsAndSendsSnapshotAfterPartialCheckpoints) {
+  options_.checkpoint_log_size_bytes = 16 * kibibyte;
+  start_cluster();
+  const auto has_change_file = [&] { return machines_[0]->disk.read_file("/changes/0").ok(); };
+  put_rows(500);
+  ASSERT_TRUE(has_change_file());
+  restart_servers();
+  expect_all_rows();
+  put_rows(300);
+  ASSERT_TRUE(has_change_file());
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(2), get_node_id(3), get_node_id(4)}});
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  expect_all_rows();
+}
 
 TEST_F(NodeStoreTest, RefusesInteractiveWritesOnlyForInteractiveBacklog) {
   options_.raft_log_size_bytes = 4 * mebibyte;  // The queue limit is 256 KiB.

@@ -1,6 +1,7 @@
 #include "kv/records.h"
 
 #include "base/codec.h"
+#include "storage/patch.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -43,6 +44,10 @@ std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view
   return std::pair(kind, shard);
 }
 
+std::string get_change_file_path(const std::string& parent_directory, size_t reactor_index) {
+  return fmt::format("{}/{}", parent_directory, reactor_index);
+}
+
 void LocalWrites::put_replica(const ReplicaRecord& record, absl::Cord machine_state) {
   values_[make_local_key(LocalKeyKind::Replica, record.name.shard)] = encode(record);
   put_machine_state(record.name.shard, std::move(machine_state), values_);
@@ -64,6 +69,23 @@ void LocalWrites::put_ancestor(const ShardDescriptor& descriptor) {
 
 void LocalWrites::remove_ancestor(ShardId shard) {
   values_[make_local_key(LocalKeyKind::Ancestor, shard)].Clear();
+}
+
+void LocalWrites::put_change_extents(size_t reactor_index,
+                                     const std::vector<storage::ChangeExtent>& extents) {
+  values_[make_local_key(LocalKeyKind::ChangeExtents, ShardId{reactor_index})] =
+      extents.empty() ? "" : encode(extents);
+}
+
+absl::Cord LocalWrites::extract_machine_states() {
+  absl::Cord changes;
+  std::erase_if(values_, [&](const auto& row) {
+    const auto& [key, value] = row;
+    if (value.empty() || LocalKeyKind{key[1]} != LocalKeyKind::StateMachine) return false;
+    storage::append_replacement(key, value, changes);
+    return true;
+  });
+  return changes;
 }
 
 absl::Status LocalWrites::commit(storage::BatchWriter& batch) {

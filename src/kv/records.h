@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "kv/descriptor.h"
+#include "storage/change_file.h"
 #include "storage/engine.h"
 
 namespace hivegraph::kv {
@@ -36,6 +37,7 @@ struct ShardState {
   std::vector<raft::Position> recent_split_positions;  // Oldest first.
   // An estimate that may differ between replicas.
   int64_t size_bytes = 0;
+  int64_t unwritten_growth_bytes = 0;  // Roughly the part of it that the engine lacks.
   bool is_size_measured = true;
 };
 
@@ -71,6 +73,9 @@ enum class LocalKeyKind : char {
   Replica = 'r',       // ReplicaRecord
   StateMachine = 's',  // The result of StateMachine::save_state
   Tombstone = 't',     // The greatest ReplicaId of the shard that this node has destroyed
+  // Those of one reactor's ChangeFile, whose index replaces the shard ID. It follows all other
+  // keys.
+  ChangeExtents = 'x',
 };
 
 // The tombstone of a shard that was merged away, of which no replica can exist again.
@@ -78,6 +83,8 @@ inline constexpr ReplicaId merged_shard_tombstone{std::numeric_limits<uint32_t>:
 
 std::string make_local_key(LocalKeyKind kind, ShardId shard);
 std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view key);
+
+std::string get_change_file_path(const std::string& parent_directory, size_t reactor_index);
 
 // Changes of local records that must reach the engine in one batch.
 class LocalWrites {
@@ -87,6 +94,10 @@ class LocalWrites {
   void set_copy_flag();
   void put_ancestor(const ShardDescriptor& descriptor);
   void remove_ancestor(ShardId shard);
+  void put_change_extents(size_t reactor_index, const std::vector<storage::ChangeExtent>& extents);
+
+  // Removes the states of state machines, and returns them as a change list.
+  absl::Cord extract_machine_states();
 
   // Adds the records to `batch`, after its replicated keys, and commits it. Blocks.
   absl::Status commit(storage::BatchWriter& batch);

@@ -13,6 +13,8 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
       ASSIGN_OR_RETURN(state.ancestors[shard], decode<ShardDescriptor>(value));
       return absl::OkStatus();
     }
+    case LocalKeyKind::ChangeExtents:
+      break;
     case LocalKeyKind::CopyFlag:
       state.has_copy_flag = true;
       return absl::OkStatus();
@@ -64,7 +66,46 @@ absl::Status replay_write(LogRecord write, RecoveredState& state) {
   return absl::OkStatus();
 }
 
+absl::Status absorb_reactor_changes(FileSystem& file_system, storage::Engine& engine,
+                                    const std::string& directory, std::string_view key,
+                                    std::string_view value) {
+  const auto parsed_key = parse_local_key(key);
+  if (!parsed_key) return absl::DataLossError("the engine holds a malformed local key");
+  const auto reactor_index = static_cast<size_t>(parsed_key->second);
+  ASSIGN_OR_RETURN(auto extents, decode<std::vector<storage::ChangeExtent>>(value));
+  const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
+                                 std::move(extents));
+  const auto batch = engine.create_batch();
+  RETURN_IF_ERROR(file.write_to(*batch));
+  LocalWrites writes;
+  writes.put_change_extents(reactor_index, {});
+  return writes.commit(*batch);
+}
+
 }  // namespace
+
+absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+                                 const std::string& directory) {
+  const std::string prefix{local_key_prefix, static_cast<char>(LocalKeyKind::ChangeExtents)};
+  std::vector<std::pair<std::string, std::string>> records;
+  RETURN_IF_ERROR(
+      engine.create_snapshot()->scan({prefix, get_key_space_range(local_key_prefix).end},
+                                     [&](std::string_view key, std::string_view value) {
+                                       records.emplace_back(key, value);
+                                       return true;
+                                     }));
+  FileSystem& file_system = runtime.get_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  // A key leaves a reactor only after a full checkpoint, so no two reactors have changes of it.
+  std::vector<absl::Status> statuses(records.size());
+  runtime.run_in_parallel(records.size(), [&](size_t index) {
+    const auto& [key, value] = records[index];
+    statuses[index] = absorb_reactor_changes(file_system, engine, directory, key, value);
+  });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  RETURN_IF_ERROR(file_system.remove_path(directory));
+  return file_system.create_directories(directory);
+}
 
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
   RecoveredState state;

@@ -14,7 +14,11 @@ struct RecoveredState {
   absl::btree_map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
 };
 
-// Blocks.
+// Moves the contents of all change files into the engine, and empties `directory`. Blocks.
+absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+                                 const std::string& directory);
+
+// Call it after absorb_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);
 
 // Adds the Raft writes of one record of the shared log, except those that a checkpoint includes.

@@ -193,8 +193,12 @@ ReplicaRecord Replica::export_record() {
           is_initialized() ? std::optional(state_) : std::nullopt};
 }
 
-void Replica::save_changes(LocalWrites& writes) {
-  if (!std::exchange(has_changed_, false)) return;
+void Replica::save_changes(LocalWrites& writes, bool is_partial) {
+  if (!has_changed_) return;
+  has_changed_ = is_partial;
+  // A partial checkpoint writes back the oldest partition, which holds twice the mean share.
+  constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
+  state_.unwritten_growth_bytes -= state_.unwritten_growth_bytes / (is_partial ? divisor : 1);
   writes.put_replica(export_record(), machine_ ? machine_->save_state() : absl::Cord());
 }
 

@@ -111,8 +111,8 @@ class Replica final : public Shard {
   bool is_suspended() const { return is_suspended_; }
 
   ReplicaRecord export_record();
-  // Adds the replica to a checkpoint if it has changed since the last call.
-  void save_changes(LocalWrites& writes);
+  // Adds the replica to a checkpoint if it has changed since the last full one.
+  void save_changes(LocalWrites& writes, bool is_partial);
   void discard_changes() { has_changed_ = false; }
 
   // Shard

@@ -138,7 +138,10 @@ Progress Replica::apply_commands(std::string_view body) {
       break;
     }
   }
-  state_.size_bytes += context_.cache.get_statistics().net_written_bytes - old_written_bytes;
+  const int64_t growth_bytes =
+      context_.cache.get_statistics().net_written_bytes - old_written_bytes;
+  state_.size_bytes += growth_bytes;
+  state_.unwritten_growth_bytes += growth_bytes;
   if (index < commands_.size()) return Progress::Blocked;
   index = 0;
   return Progress::Done;
@@ -194,6 +197,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   ShardState left_state = state_;
   ++left_state.descriptor.epoch;
   left_state.size_bytes /= 2;
+  left_state.unwritten_growth_bytes /= 2;
   left_state.is_size_measured = false;
   ShardState right_state = left_state;
   left_state.descriptor.range.end = command.split_key;
@@ -261,6 +265,7 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   state_.descriptor.range.end = right->state_.descriptor.range.end;
   state_.descriptor.epoch = std::max(state_.descriptor.epoch, right->state_.descriptor.epoch) + 1;
   state_.size_bytes += right->state_.size_bytes;
+  state_.unwritten_growth_bytes += right->state_.unwritten_growth_bytes;
   state_.is_size_measured &= right->state_.is_size_measured;
   state_.merge_phase = MergePhase::None;
   on_descriptor_changed();

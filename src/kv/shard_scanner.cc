@@ -112,7 +112,7 @@ absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t siz
 }
 
 Task<ScanResult> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
-  co_await checkpointer_.wait_until_saved(shard, options.min_index);
+  co_await checkpointer_.wait_until_keys_saved(shard, options.min_index);
   auto recent_writes = context_.cache.get_ordered_writes(options.range, options.max_row_count + 1);
   if (recent_writes.size() > options.max_row_count) {
     options.range.end = recent_writes.rbegin()->first;  // Later writes are unknown.
@@ -126,7 +126,7 @@ Task<ScanResult> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
 }
 
 Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration max_delay) {
-  co_await checkpointer_.wait_for_checkpoint(max_delay);
+  co_await checkpointer_.wait_until_measurable(shard, max_delay);
   ShardMeasurement measurement;
   co_await context_.run_storage_job(context_.bulk_executor,
                                     [&, snapshot = context_.engine.create_snapshot()] {

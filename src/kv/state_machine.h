@@ -29,8 +29,9 @@ class ShardData {
     return cache_.find(key, generation_);
   }
   void prefetch(std::span<const std::string_view> keys) { cache_.prefetch(keys); }
-  std::span<char> edit(std::string_view key, size_t size_bytes) {
-    return cache_.edit(key, size_bytes);
+  std::string_view splice(std::string_view key, size_t offset, size_t erased_size_bytes,
+                          std::string_view inserted) {
+    return cache_.splice(key, storage::Splice(offset, erased_size_bytes, inserted));
   }
   void put(std::string_view key, std::string_view value) { cache_.put(key, value); }
   void put_ordered(std::string_view key, std::string_view value) { cache_.put_ordered(key, value); }

@@ -14,6 +14,7 @@ struct NodeResources {
   Runtime& runtime;
   storage::Engine& engine;
   storage::Log& log;
+  const std::string& change_directory;
   const StoreOptions& options;
   Executor& load_executor;  // Cache misses.
   Executor& scan_executor;  // Scans that a client waits for.

@@ -15,8 +15,8 @@ struct StoreOptions {
   // Memory for Raft entries. A follower that needs a discarded entry receives a snapshot.
   size_t raft_log_size_bytes = 64 * mebibyte;
 
-  // A checkpoint starts after this much log, which bounds the replay at a restart, or this long
-  // after a change.
+  // A partial checkpoint starts after at most this much log, which bounds the work of a restart. A
+  // full one starts if a change has waited `checkpoint_interval` for either.
   size_t checkpoint_log_size_bytes = 128 * mebibyte;
   Duration checkpoint_interval = 30s;
 

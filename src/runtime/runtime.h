@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <span>
 #include <string>
@@ -50,6 +52,9 @@ class Runtime {
   // The runtime owns the executor. Background threads yield the processor to the others.
   virtual Executor& create_executor(const std::string& name, size_t thread_count,
                                     JobPriority priority) = 0;
+
+  // Calls `job` with each index below `job_count`, concurrently, and waits. For start-up only.
+  virtual void run_in_parallel(size_t job_count, absl::FunctionRef<void(size_t)> job) = 0;
 
   // Thread-safe.
   virtual void generate_secure_random(std::span<char> output) = 0;

@@ -43,6 +43,12 @@ class ThreadedRuntime final : public SystemRuntime {
     return pool;
   }
 
+  void run_in_parallel(size_t job_count, absl::FunctionRef<void(size_t)> job) override {
+    std::vector<std::jthread> threads;
+    threads.reserve(job_count);
+    for (size_t index = 0; index < job_count; ++index) threads.emplace_back(job, index);
+  }
+
   void generate_secure_random(std::span<char> output) override {
     const int return_code = RAND_bytes(reinterpret_cast<unsigned char*>(output.data()),
                                        static_cast<int>(output.size()));

@@ -1,6 +1,7 @@
 // How a node's threads share its cores. Each call applies to the calling thread.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <string>
 
@@ -11,6 +12,10 @@ void set_up_executor_thread(const std::string& name);
 
 // Lowers the thread's share of a core, and enables yield_to_reactors(). Idempotent.
 void set_background_priority();
+
+// Lengthens the pauses of a background thread while `*is_urgent` is false, which spreads work that
+// nothing waits for. Another thread may set the flag. Null, the default, counts as urgent.
+void set_urgency_flag(const std::atomic<bool>* is_urgent);
 
 // A reactor reports when it starts and stops waiting for events.
 void set_reactor_awake(bool is_awake);

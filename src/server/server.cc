@@ -18,7 +18,7 @@ namespace {
 constexpr Duration drain_timeout = 5s;  // Every request completes within this time.
 constexpr Duration drain_poll_interval = 2ms;
 // A reactor replays about 10 MiB a second. See journal/failover.md.
-constexpr size_t max_replay_bytes_per_reactor = 44 * mebibyte;
+constexpr size_t max_replay_bytes_per_reactor = 28 * mebibyte;
 
 graph::GraphOptions make_graph_options(const ServerOptions& options) {
   graph::GraphOptions graph = options.graph;

@@ -48,6 +48,7 @@ Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_
       on_loaded_(std::move(on_loaded)),
       heap_(capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
       table_(heap_, capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
+      dirty_tracker_(capacity_bytes / 32),
       eviction_policy_(table_, dirty_tracker_, capacity_bytes),
       loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
               [this](const LoadBatch& batch) { install_values(batch); }),
@@ -110,13 +111,16 @@ bool Cache::preload(std::string_view key, std::string_view value, CacheVersion v
   return true;
 }
 
-std::span<char> Cache::edit(std::string_view key, size_t size_bytes) {
+std::string_view Cache::splice(std::string_view key, const Splice& splice) {
   CacheSlot* slot = table_.find_slot(key, hash_key(key));
-  HIVEGRAPH_CHECK(slot != nullptr && !slot->is_loading, "edit of the uncached key {:?}", key);
-  return resize_value(*slot, size_bytes, slot->get_entry().get_value().substr(0, size_bytes));
+  HIVEGRAPH_CHECK(slot != nullptr && !slot->is_loading, "splice of the uncached key {:?}", key);
+  apply_splice(*slot, splice);
+  return slot->get_entry().get_value();
 }
 
-void Cache::put(std::string_view key, std::string_view value) {
+void Cache::put(std::string_view key, std::string_view value) { put_value(key, value); }
+
+CacheSlot& Cache::put_value(std::string_view key, std::string_view value) {
   const uint64_t hash = hash_key(key);
   CacheSlot* slot = table_.find_slot(key, hash);
   if (slot == nullptr) {
@@ -126,12 +130,12 @@ void Cache::put(std::string_view key, std::string_view value) {
     slot->is_loading = false;
     slot->get_entry().sequence = 0;
   }
-  resize_value(*slot, value.size(), value);
+  apply_splice(*slot, Splice::replace_value(value));
+  return *slot;
 }
 
 void Cache::put_ordered(std::string_view key, std::string_view value) {
-  dirty_tracker_.add_ordered_key(key);
-  put(key, value);
+  dirty_tracker_.add_ordered_key(put_value(key, value).get_entry());
   update_memory_statistics();
 }
 
@@ -147,8 +151,8 @@ std::map<std::string, std::string> Cache::get_ordered_writes(const KeyRange& ran
 
 CacheGeneration Cache::advance_generation() { return ++generation_; }
 
-DirtySet& Cache::begin_checkpoint() {
-  DirtySet& dirty_set = dirty_tracker_.begin_checkpoint();
+DirtySet& Cache::begin_checkpoint(const WriteBackLimits& limits) {
+  DirtySet& dirty_set = dirty_tracker_.begin_checkpoint(limits);
   update_memory_statistics();
   return dirty_set;
 }
@@ -197,34 +201,45 @@ void Cache::install_values(const LoadBatch& batch) {
   on_loaded_();
 }
 
-std::span<char> Cache::resize_value(CacheSlot& slot, size_t size_bytes, std::string_view prefix) {
+void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
   CacheEntry& entry = slot.get_entry();
+  const std::string_view value = entry.get_value();
+  const std::string_view suffix =
+      splice.replaces_value() ? "" : value.substr(splice.offset + splice.erased_size_bytes);
+  const size_t size_bytes = splice.offset + splice.inserted.size() + suffix.size();
   const auto get_stored_size = [&](size_t value_size) {
     return static_cast<int64_t>(value_size == 0 ? 0 : entry.key_size + value_size);
   };
-  statistics_.net_written_bytes += get_stored_size(size_bytes) - get_stored_size(entry.value_size);
+  statistics_.net_written_bytes += get_stored_size(size_bytes) - get_stored_size(value.size());
 
   EvictionPolicy::record_write(slot);
   const bool is_clean = dirty_tracker_.is_clean(entry);
   if ((is_clean || dirty_tracker_.is_dirty(entry)) &&
       CacheEntry::get_allocation_size(entry.key_size, size_bytes) == entry.get_allocation_size()) {
-    entry.value_size = size_bytes;
-    entry.generation = generation_;
-    slot.update_line_count();
-    if (!prefix.empty() && prefix.data() != entry.get_value().data()) {
-      std::memmove(entry.get_mutable_value().data(), prefix.data(), prefix.size());
+    char* start = entry.get_mutable_value().data() + splice.offset;
+    if (size_bytes != value.size()) {
+      std::memmove(start + splice.inserted.size(), suffix.data(), suffix.size());
+      entry.value_size = size_bytes;
+      slot.update_line_count();
     }
-    if (!is_clean) return entry.get_mutable_value();
-    dirty_tracker_.mark_dirty(entry);
+    // The argument of put() may be part of the current value.
+    if (!splice.inserted.empty())
+      std::memmove(start, splice.inserted.data(), splice.inserted.size());
+    entry.generation = generation_;
+    if (is_clean) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
     CacheEntryPointer copy = heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
-    store_bytes(copy->get_mutable_value().data(), prefix);
+    char* output = store_bytes(copy->get_mutable_value().data(), value.substr(0, splice.offset));
+    store_bytes(store_bytes(output, splice.inserted), suffix);
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
-    dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry());
+    dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry(), slot.hash);
     ++allocation_count_;
   }
-  update_memory_statistics();
-  return slot.get_entry().get_mutable_value();
+  const CacheEntry& result = slot.get_entry();
+  dirty_tracker_.record_change(result, splice.replaces_value() || size_bytes == 0
+                                           ? Splice::replace_value(result.get_value())
+                                           : splice);
+  if (dirty_tracker_.get_dirty_bytes() != statistics_.dirty_bytes) update_memory_statistics();
 }
 
 void Cache::update_memory_statistics() {

@@ -20,7 +20,7 @@ namespace hivegraph::storage {
 
 struct CacheStatistics {
   size_t used_bytes = 0;        // Includes all overhead.
-  size_t dirty_bytes = 0;       // Changed since the last checkpoint began.
+  size_t dirty_bytes = 0;       // Of the values that no checkpoint has begun to write back.
   size_t checkpoint_bytes = 0;  // Held by the checkpoint in progress.
   size_t pending_load_count = 0;
   uint64_t hit_count = 0;
@@ -65,9 +65,10 @@ class Cache {
   bool preload(std::string_view key, std::string_view value, CacheVersion version);
   CacheVersion get_version() const { return {generation_, checkpoint_count_}; }
 
-  // Resizes a value, keeps its leading bytes and returns it for modification. find() must have
-  // returned the value, or put() set it, since the caller last returned to the reactor.
-  std::span<char> edit(std::string_view key, size_t size_bytes);
+  // Changes part of a value and returns the new value. find() must have returned the value, or
+  // put() set it, since the caller last returned to the reactor. The inserted bytes must lie
+  // elsewhere.
+  std::string_view splice(std::string_view key, const Splice& splice);
 
   // Sets a value whether or not it is cached. Supersedes a load in progress.
   void put(std::string_view key, std::string_view value);
@@ -81,9 +82,9 @@ class Cache {
   // Starts and returns a new generation. The first generation is zero.
   CacheGeneration advance_generation();
 
-  // Freezes the dirty values in constant time; a later write copies its value first. One checkpoint
-  // runs at a time. Call finish_checkpoint() once the engine holds the values.
-  DirtySet& begin_checkpoint();
+  // Freezes dirty values, until the rest is within `limits`, in constant time; a later write copies
+  // its value first. One checkpoint runs at a time. Call finish_checkpoint() once it has committed.
+  DirtySet& begin_checkpoint(const WriteBackLimits& limits = {});
   void finish_checkpoint();
 
   const CacheStatistics& get_statistics() const { return statistics_; }
@@ -94,9 +95,9 @@ class Cache {
   std::optional<std::string_view> handle_miss(std::string_view key, uint64_t hash);
   void install_values(const LoadBatch& batch);
 
-  // Gives `slot` a dirty entry with a value of `size_bytes` that starts with `prefix`, which
-  // may be part of the current value.
-  std::span<char> resize_value(CacheSlot& slot, size_t size_bytes, std::string_view prefix);
+  CacheSlot& put_value(std::string_view key, std::string_view value);
+  // Gives `slot` a dirty entry with the changed value.
+  void apply_splice(CacheSlot& slot, const Splice& splice);
 
   void update_memory_statistics();
   size_t get_excess_bytes() const;

@@ -184,7 +184,7 @@ TEST_F(CacheTest, CountsNetGrowthOfKeysAndValues) {
   cache_->put("key", cache_->find("key", 0)->substr(1));
   EXPECT_EQ(cache_->find("key", 0), "alue");
   EXPECT_EQ(get_statistics().net_written_bytes, 7);
-  cache_->edit("key", 0);
+  cache_->splice("key", {0, 4, ""});
   EXPECT_EQ(get_statistics().net_written_bytes, 0);
 }
 
@@ -212,6 +212,54 @@ TEST_F(CacheTest, CompactsMemoryWhileValuesGrowDuringCheckpoints) {
   EXPECT_LT(get_statistics().used_bytes, mebibyte);
 }
 
+TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
+  constexpr size_t key_count = 500;
+  store_rows(key_count, std::string(300, 'v'));
+  create_cache(mebibyte);
+  ChangeFile file(machine_.disk, "changes");
+  Rows model = scan_engine();
+  for (size_t round = 0; round < 2 * dirty_partition_count + 5; ++round) {
+    for (int count = 0; count < 200; ++count) {
+      const std::string key = make_key(simulation_.draw_below(key_count));
+      const size_t offset = simulation_.draw_below(load_value(key).size() + 1);
+      const size_t erased_size_bytes = simulation_.draw_below(model[key].size() - offset + 1) / 8;
+      model[key] = cache_->splice(key, count % 50 == 0 ? Splice(0, model[key].size(), "")
+                                                       : Splice(offset, erased_size_bytes, key));
+    }
+    const DirtySet& dirty_set = cache_->begin_checkpoint({mebibyte, mebibyte});
+    ASSERT_TRUE(dirty_set.is_partial());
+    ASSERT_TRUE(dirty_set.append_changes(file).ok());
+    commit_checkpoint(dirty_set);
+    ASSERT_TRUE(file.release_space().ok());
+  }
+  std::erase_if(model, [](const auto& row) { return row.second.empty(); });
+  EXPECT_NE(scan_engine(), model);
+
+  const auto batch = engine_->create_batch();
+  ASSERT_TRUE(file.write_to(*batch).ok() && batch->commit().ok());
+  EXPECT_EQ(scan_engine(), model);
+  ASSERT_TRUE(machine_.disk.remove_path("changes").ok());
+  EXPECT_TRUE(absl::IsDataLoss(file.write_to(*engine_->create_batch())));
+}
+
+TEST_F(CacheTest, WritesBackPartitionsUntilLimitsHold) {
+  create_cache(4 * mebibyte);
+  for (size_t index = 0; index < 2000; ++index) cache_->put(make_key(index), std::string(100, 'v'));
+  constexpr size_t limit_bytes = 100 * kibibyte;
+  ChangeFile file(machine_.disk, "changes");
+  const DirtySet& dirty_set = cache_->begin_checkpoint({limit_bytes, 4 * mebibyte});
+  ASSERT_TRUE(dirty_set.append_changes(file).ok());
+  commit_checkpoint(dirty_set);
+  size_t size_bytes = 0;
+  for (const ChangeExtent& extent : file.get_extents()) size_bytes += extent.size_bytes;
+  EXPECT_LE(size_bytes, limit_bytes);
+  EXPECT_GT(size_bytes, limit_bytes / 2);
+
+  EXPECT_GT(get_statistics().dirty_bytes, limit_bytes);
+  commit_checkpoint(cache_->begin_checkpoint({mebibyte, limit_bytes}));
+  EXPECT_LE(get_statistics().dirty_bytes, limit_bytes);
+}
+
 TEST_F(CacheTest, StopsNodeWhenLoadFails) {
   create_cache(mebibyte);
   ASSERT_TRUE(machine_.disk.corrupt_file("engine"));
@@ -236,9 +284,11 @@ class CacheModelTest : public testing::WithParamInterface<int>, public CacheTest
     std::string& expected = model_[key];
     if (simulation_.draw_boolean(0.6)) {
       ASSERT_EQ(load_value(key), expected);
-      const std::span<char> value = cache_->edit(key, size_bytes);
-      std::ranges::fill(value.subspan(std::min(size_bytes, expected.size())), byte);
-      expected.resize(size_bytes, byte);
+      const size_t offset = simulation_.draw_below(expected.size() + 1);
+      const size_t erased_size_bytes = simulation_.draw_below(expected.size() - offset + 1);
+      const std::string inserted(size_bytes / 2, byte);
+      expected.replace(offset, erased_size_bytes, inserted);
+      ASSERT_EQ(cache_->splice(key, Splice(offset, erased_size_bytes, inserted)), expected);
     } else if (simulation_.draw_boolean(0.5)) {
       cache_->put(key, expected.assign(size_bytes, byte));
     } else {

@@ -32,6 +32,9 @@ class BatchWriter {
 
   // Keys must be strictly ascending. An empty value deletes the key.
   virtual absl::Status put(std::string_view key, std::string_view value) = 0;
+  // Like put(), but applies `patch` (storage/patch.h) to the value that the key has before this
+  // batch, without reading it. The result must not be empty, and no deleted range may hold the key.
+  virtual absl::Status patch(std::string_view key, std::string_view patch) = 0;
 
   // Deletes the keys that `range` holds before this batch. Allowed at any time before commit().
   virtual absl::Status delete_range(const KeyRange& range) = 0;

@@ -92,6 +92,12 @@ class IngestedBatch final : public BatchWriter {
     return convert_status(writer_->Put(key, value));
   }
 
+  absl::Status patch(std::string_view key, std::string_view patch) override {
+    if (!writer_) RETURN_IF_ERROR(open_writer());
+    key_inserter_.add_key(key);
+    return convert_status(writer_->Merge(key, patch));
+  }
+
   absl::Status delete_range(const KeyRange& range) override {
     if (range.start >= range.end) return absl::OkStatus();
     if (!writer_) RETURN_IF_ERROR(open_writer());

@@ -9,6 +9,7 @@
 #include "runtime/system_runtime.h"
 #include "runtime/temporary_directory.h"
 #include "simulated_runtime/simulation.h"
+#include "storage/patch.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -131,6 +132,28 @@ TEST_F(RocksDbEngineTest, ReadsLargeValuesAndBothTableFormatsFromDisk) {
     evict_page_cache();
     EXPECT_TRUE(read_values(*engine_, keys).value() == expected);
   }
+}
+
+TEST_F(RocksDbEngineTest, AppliesPatchesInOrderThroughCompactions) {
+  write_rows(0, 1, 100'000);
+  std::vector<std::string> expected = {std::string(100'000, 'v'), ""};
+  for (int round = 0; round < 60; ++round) {
+    const auto batch = engine_->create_batch();
+    for (size_t index = 0; index < expected.size(); ++index) {
+      const std::string inserted = std::to_string(round);
+      const Splice splice(expected[index].size() * 3 / 4, round % 2, inserted);
+      expected[index].replace(splice.offset, splice.erased_size_bytes, inserted);
+      ByteBuffer patch;
+      append_splice(splice, patch);
+      ASSERT_TRUE(batch->patch(make_key(index), patch.view()).ok());
+    }
+    ASSERT_EQ(batch->commit(), absl::OkStatus());
+    evict_page_cache();
+    ASSERT_TRUE(read_values(*engine_, {make_key(0), make_key(1)}).value() == expected);
+  }
+  ASSERT_TRUE(reopen_engine().ok());
+  EXPECT_TRUE(scan_rows(*engine_->create_snapshot()) ==
+              (Rows{{make_key(0), expected[0]}, {make_key(1), expected[1]}}));
 }
 
 TEST_F(RocksDbEngineTest, ReportsDamagedFilesAsDataLoss) {

@@ -110,6 +110,7 @@ class UnwritableEngine final : public storage::Engine {
  private:
   struct Batch final : storage::BatchWriter {
     absl::Status put(std::string_view, std::string_view) override { return absl::OkStatus(); }
+    absl::Status patch(std::string_view, std::string_view) override { return absl::OkStatus(); }
     absl::Status delete_range(const KeyRange&) override { return absl::OkStatus(); }
     absl::Status commit() override { return absl::DataLossError("block checksum mismatch"); }
   };

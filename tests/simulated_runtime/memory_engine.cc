@@ -4,6 +4,8 @@
 #include <utility>
 #include <vector>
 
+#include "storage/patch.h"
+
 namespace hivegraph::simulation {
 namespace {
 
@@ -33,10 +35,11 @@ class MemoryBatch final : public storage::BatchWriter {
   MemoryBatch(SimulatedDisk& disk, Inode& inode) : disk_(disk), inode_(inode) {}
 
   absl::Status put(std::string_view key, std::string_view value) override {
-    HIVEGRAPH_CHECK(writes_.empty() || writes_.back().first < key,
-                    "key {} of the batch is not greater than its predecessor", writes_.size());
-    writes_.emplace_back(key, value);
-    return absl::OkStatus();
+    return add_write({std::string(key), std::string(value), /*is_patch=*/false});
+  }
+
+  absl::Status patch(std::string_view key, std::string_view patch) override {
+    return add_write({std::string(key), std::string(patch), /*is_patch=*/true});
   }
 
   absl::Status delete_range(const KeyRange& range) override {
@@ -51,8 +54,11 @@ class MemoryBatch final : public storage::BatchWriter {
     for (const KeyRange& range : deleted_ranges_) {
       rows.erase(rows.lower_bound(range.start), rows.lower_bound(range.end));
     }
-    for (auto& [key, value] : writes_) {
-      if (value.empty()) {
+    for (auto& [key, value, is_patch] : writes_) {
+      if (is_patch) {
+        HIVEGRAPH_CHECK(storage::apply_patch(value, rows[key]) && !rows[key].empty(),
+                        "the patch of key {:?} does not fit its value", key);
+      } else if (value.empty()) {
         rows.erase(key);
       } else {
         rows.insert_or_assign(std::move(key), std::move(value));
@@ -62,9 +68,22 @@ class MemoryBatch final : public storage::BatchWriter {
   }
 
  private:
+  struct Write {
+    std::string key;
+    std::string value;
+    bool is_patch;
+  };
+
+  absl::Status add_write(Write write) {
+    HIVEGRAPH_CHECK(writes_.empty() || writes_.back().key < write.key,
+                    "key {} of the batch is not greater than its predecessor", writes_.size());
+    writes_.push_back(std::move(write));
+    return absl::OkStatus();
+  }
+
   SimulatedDisk& disk_;
   Inode& inode_;
-  std::vector<std::pair<std::string, std::string>> writes_;
+  std::vector<Write> writes_;
   std::vector<KeyRange> deleted_ranges_;
 };
 

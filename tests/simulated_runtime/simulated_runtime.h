@@ -30,6 +30,9 @@ class SimulatedRuntime final : public Runtime {
   SimulatedDisk& get_file_system() override { return process_.machine.disk; }
   Executor& create_executor(const std::string& name, size_t thread_count,
                             JobPriority priority) override;
+  void run_in_parallel(size_t job_count, absl::FunctionRef<void(size_t)> job) override {
+    for (size_t index = 0; index < job_count; ++index) job(index);
+  }
   void generate_secure_random(std::span<char> output) override;
   void request_stop(absl::Status reason) override;
 

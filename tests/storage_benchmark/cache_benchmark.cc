@@ -20,6 +20,9 @@ class DiscardingBatch final : public BatchWriter {
     last_value_ = value;
     return absl::OkStatus();
   }
+  absl::Status patch(std::string_view key, std::string_view patch) override {
+    return put(key, patch);
+  }
   absl::Status delete_range(const KeyRange& /*range*/) override { return absl::OkStatus(); }
   absl::Status commit() override { return absl::OkStatus(); }
 
@@ -79,7 +82,7 @@ void sort_checkpoint(benchmark::State& state) {
   Cache& cache = get_filled_cache();
   for (size_t index = 0; index < dirty_count; ++index) {
     const size_t key_index = index * 104'729 % key_count;
-    cache.edit(BenchmarkKey(key_index).view(), get_value_size(key_index));
+    cache.splice(BenchmarkKey(key_index).view(), {0, 1, "w"});
   }
   const DirtySet& dirty_set = cache.begin_checkpoint();
   DiscardingBatch batch;
@@ -90,7 +93,7 @@ BENCHMARK(sort_checkpoint);
 
 void find_and_append(benchmark::State& state) {
   visit_random_keys(state, [](Cache& cache, std::string_view key) {
-    std::ranges::fill(cache.edit(key, cache.find(key, 0)->size() + 14).last(14), 'a');
+    cache.splice(key, Splice(cache.find(key, 0)->size(), 0, "fourteen bytes"));
   });
 }
 BENCHMARK(find_and_append)->ArgName("prefetch")->DenseRange(0, 1)->Iterations(key_count);

@@ -46,22 +46,6 @@ size_t count_links_below(const Section& section, std::string_view bytes, Link li
   return begin;
 }
 
-// Replaces `erased_size_bytes` at `offset` of a cached value. `inserted` must not point into it.
-std::span<char> splice_value(kv::ShardData& data, std::string_view key, size_t old_size_bytes,
-                             size_t offset, size_t erased_size_bytes, std::string_view inserted) {
-  const size_t new_size_bytes = old_size_bytes - erased_size_bytes + inserted.size();
-  if (new_size_bytes == 0) {
-    data.put(key, {});
-    return {};
-  }
-  const std::span<char> value = data.edit(key, std::max(old_size_bytes, new_size_bytes));
-  char* start = value.data() + offset;
-  std::memmove(start + inserted.size(), start + erased_size_bytes,
-               old_size_bytes - offset - erased_size_bytes);
-  store_bytes(start, inserted);
-  return new_size_bytes < old_size_bytes ? data.edit(key, new_size_bytes) : value;
-}
-
 }  // namespace
 
 BlockList::BlockList(const ListStorage& storage, const Section& section)
@@ -73,7 +57,6 @@ bool BlockList::load_header() {
   const std::optional<std::string_view> header = storage_.data.find(header_key_.view());
   if (!header) return false;
   header_ = *header;
-  editable_header_ = nullptr;
   summary_ = header_.empty() ? Summary{} : load_value<Summary>(header_.data());
   return true;
 }
@@ -256,7 +239,7 @@ void BlockList::store_summary() {
   if (summary_.link_count == 0 && summary_.flags == 0) {
     replace_header({});
   } else {
-    store_value(edit_header(), summary_);
+    overwrite_header(0, view_bytes(summary_));
   }
 }
 
@@ -265,18 +248,18 @@ void BlockList::replace_header(std::string_view header) {
   HIVEGRAPH_CHECK(load_header(), "a header is not cached after put()");
 }
 
-char* BlockList::edit_header() {
-  if (editable_header_ == nullptr) splice_header(std::max(header_.size(), sizeof(Summary)), 0, {});
-  return editable_header_;
+// Leaves out the unchanged high bytes of a count, because checkpoints store each splice.
+void BlockList::overwrite_header(size_t offset, std::string_view bytes) {
+  while (!header_.empty() && !bytes.empty() && bytes.back() == header_[offset + bytes.size() - 1]) {
+    bytes.remove_suffix(1);
+  }
+  splice_header(offset, bytes.size(), bytes);
 }
 
 // Gives an absent header room for its summary, which store_summary() fills.
 void BlockList::splice_header(size_t offset, size_t erased_size_bytes, std::string_view inserted) {
-  const std::span<char> header =
-      splice_value(storage_.data, header_key_.view(), std::max(header_.size(), sizeof(Summary)),
-                   offset, erased_size_bytes, inserted);
-  editable_header_ = header.data();
-  header_ = {header.data(), header.size()};
+  if (header_.empty()) storage_.data.put(header_key_.view(), view_bytes(Summary{}));
+  header_ = storage_.data.splice(header_key_.view(), offset, erased_size_bytes, inserted);
 }
 
 void BlockList::splice_block(const Position& position, size_t erased_count, LinkSpan inserted) {
@@ -287,11 +270,10 @@ void BlockList::splice_block(const Position& position, size_t erased_count, Link
     splice_header(entry_offset + offset, erased_size_bytes, inserted.get_bytes());
     return;
   }
-  const std::span<char> block = splice_value(
-      storage_.data, get_block_key(position.block_index).view(), position.block.get_bytes().size(),
-      offset, erased_size_bytes, inserted.get_bytes());
-  store_value(edit_header() + entry_offset + offsetof(DirectoryEntry, link_count),
-              static_cast<uint16_t>(block.size() / link_size_bytes));
+  const std::string_view block = storage_.data.splice(
+      get_block_key(position.block_index).view(), offset, erased_size_bytes, inserted.get_bytes());
+  overwrite_header(entry_offset + offsetof(DirectoryEntry, link_count),
+                   view_bytes(static_cast<uint16_t>(block.size() / link_size_bytes)));
 }
 
 void BlockList::split_block(size_t block_index) {

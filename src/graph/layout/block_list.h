@@ -111,7 +111,7 @@ class BlockList {
   Position search_block(size_t block_index, LinkSpan block, Link link) const;
   std::optional<size_t> choose_blocks_to_merge(size_t block_index) const;
 
-  char* edit_header();
+  void overwrite_header(size_t offset, std::string_view bytes);
   void splice_header(size_t offset, size_t erased_size_bytes, std::string_view inserted);
   void splice_block(const Position& position, size_t erased_count, LinkSpan inserted);
   void split_block(size_t block_index);
@@ -123,7 +123,6 @@ class BlockList {
   Section section_;
   Key header_key_;
   std::string_view header_;
-  char* editable_header_ = nullptr;  // Null until the header has been marked dirty.
   Summary summary_;
 };
 

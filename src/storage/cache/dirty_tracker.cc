@@ -1,112 +1,67 @@
 #include "storage/cache/dirty_tracker.h"
 
-#include <boost/sort/pdqsort/pdqsort.hpp>
-
 #include <algorithm>
 #include <utility>
 
-#include "runtime/thread_scheduling.h"
+#include "storage/key_sort.h"
 
 namespace hivegraph::storage {
 namespace {
 
-// Lets most comparisons skip the entry, which is a cache miss.
-struct SortItem {
-  uint64_t key_word;
-  const CacheEntry* entry;
-};
-
-constexpr size_t entry_overhead_bytes = sizeof(void*) + sizeof(SortItem);
+constexpr size_t entry_overhead_bytes = sizeof(void*) + sizeof(SortItem<CacheEntry>);
 constexpr size_t prefetch_distance = 12;
 
 size_t get_ordered_key_bytes(std::string_view key) {
   return (sizeof(std::string) * 3 / 2) + round_to_size_class(key.size() + 1);
 }
 
-void prefetch_key_ahead(std::span<const SortItem> items, size_t index) {
-  if (index + (2 * prefetch_distance) >= items.size()) return;
-  const CacheEntry* entry = items[index + (2 * prefetch_distance)].entry;
-  __builtin_prefetch(entry);
-  __builtin_prefetch(entry + 1);
-}
-
-// The entry's header, which has the size, has arrived by now.
-void prefetch_value_ahead(std::span<const SortItem> items, size_t index) {
-  constexpr size_t max_line_count = 32;
-  if (index + (prefetch_distance / 2) >= items.size()) return;
-  const CacheEntry& entry = *items[index + (prefetch_distance / 2)].entry;
-  entry.prefetch_lines(
-      std::min((entry.get_used_size() / cache_line_size_bytes) + 2, max_line_count));
-}
-
-// Sorts keys that are equal before `offset` when padded with zeros, eight bytes at a time.
-void sort_items(std::span<SortItem> items, size_t offset) {
-  bool has_remaining_bytes = false;
-  for (size_t index = 0; index < items.size(); ++index) {
-    prefetch_key_ahead(items, index);
-    yield_to_reactors(/*work_ns=*/50);
-    const std::string_view key = items[index].entry->get_key();
-    uint64_t word = 0;
-    if (offset < key.size()) {
-      key.copy(reinterpret_cast<char*>(&word), sizeof(word), offset);
-      has_remaining_bytes = true;
-    }
-    items[index].key_word = __builtin_bswap64(word);
-  }
-  if (!has_remaining_bytes) {
-    for (SortItem& item : items) item.key_word = item.entry->key_size;
-  }
-  boost::sort::pdqsort_branchless(items.begin(), items.end(),
-                                  [](const SortItem& left, const SortItem& right) {
-                                    yield_to_reactors(/*work_ns=*/3);
-                                    return left.key_word < right.key_word;
-                                  });
-  for (size_t start = 0, end = 0; start < items.size(); start = end) {
-    while (end < items.size() && items[end].key_word == items[start].key_word) {
-      prefetch_key_ahead(items, end++);
-    }
-    if (end - start > 1) sort_items(items.subspan(start, end - start), offset + sizeof(uint64_t));
-  }
-}
-
 }  // namespace
 
-absl::Status DirtySet::write_to(BatchWriter& batch) const {
-  std::vector<SortItem> items;
-  items.reserve(entries_.size());
-  for (const CacheEntry* entry : entries_) items.push_back({.entry = entry});
-  sort_items(items, 0);
-  for (size_t index = 0; index < items.size(); ++index) {
-    prefetch_key_ahead(items, index);
-    prefetch_value_ahead(items, index);
-    RETURN_IF_ERROR(batch.put(items[index].entry->get_key(), items[index].entry->get_value()));
-  }
-  return absl::OkStatus();
+DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
+  Sequences boundaries;
+  boundaries.fill(dirty_partition_count);
+  return boundaries;
 }
 
-void DirtyTracker::mark_dirty(CacheEntry& entry) {
-  entry.sequence = first_dirty_sequence_ + dirty_.entries_.size();
-  HIVEGRAPH_CHECK(is_dirty(entry), "dirty sequence overflow after {}", first_dirty_sequence_);
-  dirty_.entries_.push_back(&entry);
-  dirty_.entry_bytes_ += entry.get_allocation_size();
-  dirty_.overhead_bytes_ += entry_overhead_bytes;
+void DirtyTracker::mark_dirty(CacheEntry& entry, uint32_t hash) {
+  // CacheTable uses the low and the high bits, and needs evenly spread evictions.
+  const size_t index = (hash >> 16) % dirty_partition_count;
+  DirtyEntries& values = partitions_[index].values;
+  entry.sequence =
+      first_dirty_sequences_[index] + (values.entries.size() * dirty_partition_count) + index;
+  HIVEGRAPH_CHECK(is_dirty(entry), "dirty sequence overflow in partition {}", index);
+  values.entries.push_back(&entry);
+  values.entry_bytes += entry.get_allocation_size();
+  dirty_size_.entry_bytes += entry.get_allocation_size();
+  add_overhead(partitions_[index], entry_overhead_bytes);
 }
 
-void DirtyTracker::replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry) {
-  if (is_dirty(*previous_entry)) {
-    entry.sequence = previous_entry->sequence;
-    dirty_.entries_[entry.sequence - first_dirty_sequence_] = &entry;
-    dirty_.entry_bytes_ += entry.get_allocation_size() - previous_entry->get_allocation_size();
-    return;
-  }
-  mark_dirty(entry);
+void DirtyTracker::add_overhead(Partition& partition, size_t size_bytes) {
+  partition.values.overhead_bytes += size_bytes;
+  dirty_size_.overhead_bytes += size_bytes;
+}
+
+void DirtyTracker::replace_dirty_entry(const CacheEntry& previous_entry, CacheEntry& entry) {
+  entry.sequence = previous_entry.sequence;
+  const size_t index = get_partition_index(entry);
+  DirtyEntries& values = partitions_[index].values;
+  values.entries[(entry.sequence - first_dirty_sequences_[index]) / dirty_partition_count] = &entry;
+  const size_t growth_bytes = entry.get_allocation_size() - previous_entry.get_allocation_size();
+  values.entry_bytes += growth_bytes;
+  dirty_size_.entry_bytes += growth_bytes;
+}
+
+void DirtyTracker::replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry,
+                                 uint32_t hash) {
+  if (is_dirty(*previous_entry)) return replace_dirty_entry(*previous_entry, entry);
+  mark_dirty(entry, hash);
   if (!is_clean(*previous_entry)) retain_frozen_entry(std::move(previous_entry));
 }
 
 void DirtyTracker::move_entry(CacheEntryPointer previous_entry, CacheEntry& entry) {
   if (is_clean(*previous_entry)) return;
-  if (is_dirty(*previous_entry)) return replace_entry(std::move(previous_entry), entry);
-  frozen_.entry_bytes_ += entry.get_allocation_size();
+  if (is_dirty(*previous_entry)) return replace_dirty_entry(*previous_entry, entry);
+  frozen_size_.entry_bytes += entry.get_allocation_size();
   retain_frozen_entry(std::move(previous_entry));
 }
 
@@ -115,46 +70,111 @@ void DirtyTracker::retain_frozen_entry(CacheEntryPointer entry) {
   replaced_entries_.push_back(std::move(entry));
 }
 
-void DirtyTracker::add_ordered_key(std::string_view key) {
-  if (dirty_.ordered_keys_.emplace(key).second)
-    dirty_.overhead_bytes_ += get_ordered_key_bytes(key);
+void DirtyTracker::record_change(const CacheEntry& entry, const Splice& splice) {
+  Partition& partition = partitions_[get_partition_index(entry)];
+  if (!partition.records_changes) return;
+  const size_t previous_capacity = partition.changes.capacity();
+  partition.changes.add_change(entry.get_key(), splice);
+  dirty_size_.overhead_bytes += partition.changes.capacity() - previous_capacity;
+  // Writing the values is then the smaller job.
+  if (partition.changes.size() > partition.values.entry_bytes + negligible_change_bytes_) {
+    replace_changes(partition, {});
+    partition.records_changes = false;
+  }
+}
+
+ChangeListWriter DirtyTracker::replace_changes(Partition& partition, ChangeListWriter changes) {
+  dirty_size_.overhead_bytes += changes.capacity() - partition.changes.capacity();
+  return std::exchange(partition.changes, std::move(changes));
+}
+
+void DirtyTracker::add_ordered_key(const CacheEntry& entry) {
+  Partition& partition = partitions_[get_partition_index(entry)];
+  if (partition.values.ordered_keys.emplace(entry.get_key()).second) {
+    add_overhead(partition, get_ordered_key_bytes(entry.get_key()));
+  }
 }
 
 std::vector<std::string_view> DirtyTracker::list_ordered_keys(const KeyRange& range,
                                                               size_t limit) const {
   std::vector<std::string_view> keys;
-  for (const DirtySet* set : {&dirty_, &frozen_}) {
+  const auto merge_keys = [&](const DirtyEntries& values) {
+    if (limit == 0) return;
+    const std::string_view end = keys.size() < limit ? range.end : keys.back();
     const size_t previous_count = keys.size();
-    for (auto key = set->ordered_keys_.lower_bound(range.start);
-         key != set->ordered_keys_.end() && *key < range.end &&
-         keys.size() - previous_count < limit;
+    for (auto key = values.ordered_keys.lower_bound(range.start);
+         key != values.ordered_keys.end() && *key < end && keys.size() - previous_count < limit;
          ++key) {
       keys.emplace_back(*key);
     }
-  }
-  std::ranges::sort(keys);
-  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-  keys.resize(std::min(keys.size(), limit));
+    if (keys.size() == previous_count) return;
+    std::ranges::sort(keys);
+    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+    keys.resize(std::min(keys.size(), limit));
+  };
+  for (const Partition& partition : partitions_) merge_keys(partition.values);
+  for (const DirtySet::Partition& partition : frozen_.partitions_) merge_keys(partition.values);
   return keys;
 }
 
-DirtySet& DirtyTracker::begin_checkpoint() {
+void DirtyTracker::freeze_values(size_t partition_index) {
+  Partition& partition = partitions_[partition_index];
+  DirtySet::Partition& frozen = frozen_.partitions_[partition_index];
+  if (std::exchange(frozen.is_written_back, true)) return;
+  std::swap(partition.values, frozen.values);
+  first_dirty_sequences_[partition_index] += frozen.values.entries.size() * dirty_partition_count;
+  dirty_size_.entry_bytes -= frozen.values.entry_bytes;
+  dirty_size_.overhead_bytes -= frozen.values.overhead_bytes;
+  frozen_size_.entry_bytes += frozen.values.entry_bytes;
+  frozen_size_.overhead_bytes += frozen.values.overhead_bytes;
+  partition.changes.clear();
+  partition.change_file_bytes = 0;
+}
+
+DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
   HIVEGRAPH_CHECK(!is_checkpoint_running_, "a checkpoint is already in progress");
   is_checkpoint_running_ = true;
-  first_dirty_sequence_ += dirty_.entries_.size();
-  std::swap(dirty_, frozen_);
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    const Partition& partition = partitions_[index];
+    if (!partition.records_changes || partition.values.entries.empty()) freeze_values(index);
+  }
+  const auto exceeds_limits = [&] {
+    size_t size_bytes = 0;
+    for (const Partition& partition : partitions_) {
+      size_bytes += partition.change_file_bytes + partition.changes.size();
+    }
+    return size_bytes > limits.max_change_file_bytes || get_dirty_bytes() > limits.max_dirty_bytes;
+  };
+  do {
+    freeze_values(next_partition_index_++ % dirty_partition_count);
+  } while (frozen_.is_partial() && exceeds_limits());
+
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    Partition& partition = partitions_[index];
+    ChangeListWriter& changes = frozen_.partitions_[index].changes;
+    // At a steady write rate, this capacity needs no growth.
+    const size_t capacity_bytes = partition.changes.size() + (partition.changes.size() / 2);
+    changes = replace_changes(partition, ChangeListWriter(capacity_bytes));
+    frozen_size_.overhead_bytes += changes.capacity();
+    partition.change_file_bytes += changes.size();
+    partition.records_changes = limits.records_changes;
+  }
   return frozen_;
 }
 
 void DirtyTracker::finish_checkpoint() {
   HIVEGRAPH_CHECK(is_checkpoint_running_, "no checkpoint is in progress");
   is_checkpoint_running_ = false;
-  first_frozen_sequence_ = first_dirty_sequence_;
+  first_frozen_sequences_ = first_dirty_sequences_;
   garbage_entry_count_ = replaced_entries_.size();
-  garbage_bytes_ += std::exchange(replaced_frozen_bytes_, 0) + frozen_.overhead_bytes_ -
-                    (frozen_.entries_.size() * entry_overhead_bytes);
-  if (!frozen_.ordered_keys_.empty()) garbage_key_sets_.push_back(std::move(frozen_.ordered_keys_));
-  frozen_ = {};
+  garbage_bytes_ += std::exchange(replaced_frozen_bytes_, 0);
+  for (DirtySet::Partition& partition : frozen_.partitions_) {
+    DirtyEntries& values = partition.values;
+    garbage_bytes_ += values.overhead_bytes - (values.entries.size() * entry_overhead_bytes);
+    if (!values.ordered_keys.empty()) garbage_key_sets_.push_back(std::move(values.ordered_keys));
+    partition = {};
+  }
+  frozen_size_ = {};
 }
 
 bool DirtyTracker::free_garbage(size_t max_count) {

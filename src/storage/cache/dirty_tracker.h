@@ -1,76 +1,104 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-#include <boost/container/deque.hpp>
-
 #include <deque>
 #include <string>
 #include <vector>
 
+#include "storage/cache/dirty_set.h"
 #include "storage/cache/entry_heap.h"
-#include "storage/engine.h"
 
 namespace hivegraph::storage {
 
-// The values that were dirty when a checkpoint began. Immutable, and usable on any thread until
-// Cache::finish_checkpoint().
-class DirtySet {
- public:
-  // Sorts the values and puts them into `batch`. Blocks.
-  absl::Status write_to(BatchWriter& batch) const;
-
- private:
-  friend class DirtyTracker;
-
-  // Large blocks keep the block index in the processor's cache, and destruction short.
-  using BlockOptions = boost::container::deque_options_t<boost::container::block_size<2048>>;
-
-  boost::container::deque<const CacheEntry*, void, BlockOptions> entries_;
-  size_t entry_bytes_ = 0;
-  absl::btree_set<std::string, std::less<>> ordered_keys_;
-  size_t overhead_bytes_ = 0;  // Of the two containers, and of the sort in write_to().
+// How much a checkpoint may leave for later ones to write back. The default leaves nothing.
+struct WriteBackLimits {
+  size_t max_change_file_bytes = 0;
+  size_t max_dirty_bytes = 0;
+  // If false, the next checkpoint writes back every changed value, and no memory holds changes.
+  bool records_changes = true;
 };
 
-// Tracks the entries that the engine lacks. Entries are numbered as they become dirty, and two
-// boundaries divide the numbers into clean, frozen by the checkpoint in progress, and dirty. A
-// checkpoint only moves the boundaries.
+// Tracks the entries that the engine lacks, and their changes since the last checkpoint. The
+// entries of a partition are numbered as they become dirty, and two boundaries divide the numbers
+// into clean, frozen by the checkpoint in progress, and dirty. A checkpoint only moves the
+// boundaries.
 class DirtyTracker {
  public:
-  bool is_clean(const CacheEntry& entry) const { return entry.sequence < first_frozen_sequence_; }
-  bool is_dirty(const CacheEntry& entry) const { return entry.sequence >= first_dirty_sequence_; }
+  // Changes below `negligible_change_bytes` are recorded even if they exceed their values.
+  explicit DirtyTracker(size_t negligible_change_bytes)
+      : negligible_change_bytes_(negligible_change_bytes / dirty_partition_count) {}
 
-  // `entry` must be clean.
-  void mark_dirty(CacheEntry& entry);
+  bool is_clean(const CacheEntry& entry) const {
+    return entry.sequence < first_frozen_sequences_[get_partition_index(entry)];
+  }
+  bool is_dirty(const CacheEntry& entry) const {
+    return entry.sequence >= first_dirty_sequences_[get_partition_index(entry)];
+  }
+
+  // `entry` must be clean. `hash` is that of its key.
+  void mark_dirty(CacheEntry& entry, uint32_t hash);
   // Makes `entry` dirty, and frees its predecessor as soon as no checkpoint needs it.
-  void replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry);
+  void replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry, uint32_t hash);
   // Like replace_entry(), but `entry` is a copy that keeps the state of its predecessor.
   void move_entry(CacheEntryPointer previous_entry, CacheEntry& entry);
+  // Must follow each change of a dirty entry.
+  void record_change(const CacheEntry& entry, const Splice& splice);
 
-  void add_ordered_key(std::string_view key);
+  // `entry` must be dirty.
+  void add_ordered_key(const CacheEntry& entry);
   // Returns the first `limit` ordered keys of `range`, dirty or frozen.
   std::vector<std::string_view> list_ordered_keys(const KeyRange& range, size_t limit) const;
 
-  DirtySet& begin_checkpoint();
+  DirtySet& begin_checkpoint(const WriteBackLimits& limits);
   void finish_checkpoint();
 
   // Frees up to `max_count` objects that finished checkpoints left. Returns true if some remain.
   bool free_garbage(size_t max_count);
 
-  size_t get_dirty_bytes() const { return dirty_.entry_bytes_ + dirty_.overhead_bytes_; }
-  size_t get_frozen_bytes() const { return frozen_.entry_bytes_ + frozen_.overhead_bytes_; }
+  size_t get_dirty_bytes() const { return dirty_size_.entry_bytes + dirty_size_.overhead_bytes; }
+  size_t get_frozen_bytes() const { return frozen_size_.entry_bytes + frozen_size_.overhead_bytes; }
   size_t get_garbage_bytes() const { return garbage_bytes_; }
   // The size of the table's entries that are dirty or frozen.
   size_t get_pinned_entry_bytes() const {
-    return dirty_.entry_bytes_ + frozen_.entry_bytes_ - replaced_frozen_bytes_;
+    return dirty_size_.entry_bytes + frozen_size_.entry_bytes - replaced_frozen_bytes_;
   }
 
  private:
-  void retain_frozen_entry(CacheEntryPointer entry);
+  using Sequences = std::array<uint64_t, dirty_partition_count>;
 
-  uint64_t first_frozen_sequence_ = 1;
-  uint64_t first_dirty_sequence_ = 1;
+  struct Partition {
+    DirtyEntries values;
+    ChangeListWriter changes;
+    bool records_changes = true;  // Otherwise the next checkpoint must write back `values`.
+    size_t change_file_bytes = 0;
+  };
+
+  // Sums over the partitions. The overhead includes the capacity of the change lists.
+  struct MemorySize {
+    size_t entry_bytes = 0;
+    size_t overhead_bytes = 0;
+  };
+
+  // A sequence number is congruent to its partition's index. The boundaries are multiples of the
+  // partition count.
+  static size_t get_partition_index(const CacheEntry& entry) {
+    return entry.sequence % dirty_partition_count;
+  }
+  static Sequences make_initial_boundaries();
+
+  void replace_dirty_entry(const CacheEntry& previous_entry, CacheEntry& entry);
+  void retain_frozen_entry(CacheEntryPointer entry);
+  void add_overhead(Partition& partition, size_t size_bytes);
+  ChangeListWriter replace_changes(Partition& partition, ChangeListWriter changes);
+  void freeze_values(size_t partition_index);
+
+  size_t negligible_change_bytes_;  // Of one partition.
+  Sequences first_frozen_sequences_ = make_initial_boundaries();
+  Sequences first_dirty_sequences_ = make_initial_boundaries();
+  MemorySize dirty_size_;
+  MemorySize frozen_size_;
+  std::array<Partition, dirty_partition_count> partitions_;
+  size_t next_partition_index_ = 0;  // Of the one that was written back least recently.
   bool is_checkpoint_running_ = false;
-  DirtySet dirty_;
   DirtySet frozen_;
 
   // Entries replaced while frozen. The first `garbage_entry_count_` are of finished checkpoints.

@@ -1,5 +1,7 @@
 #include "storage/engine/compaction_monitor.h"
 
+#include <rocksdb/sst_file_manager.h>
+
 #include "runtime/thread_scheduling.h"
 #include "storage/engine/rocksdb_adapter.h"
 
@@ -7,6 +9,17 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr uint64_t max_sorted_run_count = 3 * compaction_trigger_run_count;
+// Compaction runs at a relaxed pace while it stays below both limits.
+constexpr uint64_t urgent_sorted_run_count = compaction_trigger_run_count * 3 / 2;
+constexpr uint64_t urgent_size_to_largest_run_ratio = 3;
+
+// Obsolete files are deleted at once while the disk could not hold the database twice more.
+void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
+  uint64_t free_bytes = 0;
+  if (!database.GetEnv()->GetFreeSpace(database.GetName(), &free_bytes).ok()) return;
+  database.GetDBOptions().sst_file_manager->SetDeleteRateBytesPerSecond(
+      free_bytes < 2 * disk_size_bytes ? 0 : file_deletion_bytes_per_second);
+}
 
 }  // namespace
 
@@ -28,10 +41,14 @@ void CompactionMonitor::count_files(rocksdb::DB& database) {
   statistics_.disk_size_bytes = metadata.size;
   statistics_.file_count = metadata.file_count;
   statistics_.sorted_run_count = 0;
+  uint64_t largest_run_bytes = 0;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
-    if (!level.files.empty())
-      statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
+    if (level.files.empty()) continue;
+    statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
+    if (level.level > 0) largest_run_bytes = std::max(largest_run_bytes, level.size);
   }
+  is_compaction_urgent_ = statistics_.sorted_run_count >= urgent_sorted_run_count ||
+                          metadata.size >= largest_run_bytes * urgent_size_to_largest_run_ratio;
   state_changed_.notify_all();
 }
 
@@ -54,10 +71,13 @@ void CompactionMonitor::OnExternalFileIngested(
 void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
                                           const rocksdb::CompactionJobInfo& /*job*/) {
   set_background_priority();
+  set_urgency_flag(&is_compaction_urgent_);
 }
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
                                               const rocksdb::CompactionJobInfo& job) {
+  set_urgency_flag(nullptr);  // Databases share their compaction threads.
+  update_deletion_rate(*database, get_statistics().disk_size_bytes);
   count_files(*database);
   const std::lock_guard lock(mutex_);
   statistics_.compacted_bytes += job.stats.total_output_bytes;

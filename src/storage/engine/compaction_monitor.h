@@ -3,6 +3,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/listener.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 
@@ -36,6 +37,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   EngineStatistics statistics_;
   std::chrono::steady_clock::time_point full_compaction_time_ = std::chrono::steady_clock::now();
   absl::Status background_error_;
+  std::atomic<bool> is_compaction_urgent_ = false;
 };
 
 }  // namespace hivegraph::storage

@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/logging.h"
+#include "storage/engine/patch_operator.h"
 #include "storage/engine/table_factory.h"
 
 namespace hivegraph::storage {
@@ -37,18 +38,17 @@ size_t get_block_cache_bytes(size_t memory_bytes) {
 // On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
 // syncs. They are truncated in small steps instead.
 void configure_file_deletion(rocksdb::Options& options) {
-  constexpr int64_t rate_bytes_per_second = 192 * mebibyte;
   constexpr double max_trash_to_live_ratio = 4;
   constexpr uint64_t step_bytes = 4 * mebibyte;
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      options.env, options.info_log, /*trash_dir=*/"", rate_bytes_per_second,
+      options.env, options.info_log, /*trash_dir=*/"", file_deletion_bytes_per_second,
       /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
 }
 
 void configure_compaction(rocksdb::Options& options) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
   options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
-  options.compaction_options_universal.max_size_amplification_percent = 150;
+  options.compaction_options_universal.max_size_amplification_percent = 100;
   options.compaction_options_universal.size_ratio = 50;
   // Only a run with a level of its own is divided into files.
   options.num_levels = compaction_trigger_run_count;
@@ -94,6 +94,7 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   // For each input of a compaction. It replaces a system call for each block.
   options.compaction_readahead_size = std::min(memory_bytes / 512, 64 * kibibyte);
 
+  options.merge_operator = create_patch_operator();
   options.compression = rocksdb::kNoCompression;
   options.optimize_filters_for_hits = true;
   options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));

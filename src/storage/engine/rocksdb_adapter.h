@@ -9,6 +9,7 @@ namespace hivegraph::storage {
 
 // Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
 inline constexpr int compaction_trigger_run_count = 16;
+inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
 
 // The approximate cost of reading or writing a row in key order.
 constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_bytes; }

@@ -1,0 +1,161 @@
+#include "storage/change_file.h"
+
+#include <xxhash.h>
+#include <boost/align/align_up.hpp>
+
+#include "storage/key_sort.h"
+#include "storage/log/frame.h"
+#include "storage/memory_region.h"
+#include "storage/patch.h"
+
+namespace hivegraph::storage {
+namespace {
+
+// A sync of the log waits behind at most this much in the disk's queue.
+constexpr size_t max_part_size_bytes = 256 * kibibyte;
+constexpr size_t min_change_size_bytes = 6;
+
+uint64_t align_size(uint64_t size_bytes) {
+  return boost::alignment::align_up(size_bytes, File::alignment_bytes);
+}
+
+// Passes the offset and the aligned size of each part to `visit`, until that fails.
+absl::Status visit_parts(const ChangeExtent& extent,
+                         absl::FunctionRef<absl::Status(uint64_t, size_t)> visit) {
+  size_t remaining_bytes = align_size(extent.size_bytes);
+  for (const uint64_t offset : extent.part_offsets) {
+    const size_t size_bytes = std::min(remaining_bytes, max_part_size_bytes);
+    RETURN_IF_ERROR(visit(offset, size_bytes));
+    remaining_bytes -= size_bytes;
+  }
+  return absl::OkStatus();
+}
+
+std::string_view get_change_key(const char* change) {
+  return {change + sizeof(uint16_t), load_value<uint16_t>(change)};
+}
+
+}  // namespace
+
+uint64_t ChangeFile::allocate_space(uint64_t size_bytes) {
+  uint64_t offset = 0;
+  for (const auto& [used_offset, used_size_bytes] : allocated_sizes_) {
+    if (offset + size_bytes <= used_offset) break;
+    offset = align_size(used_offset + used_size_bytes);
+  }
+  allocated_sizes_[offset] = size_bytes;
+  return offset;
+}
+
+absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& changes) {
+  if (changes.empty()) return absl::OkStatus();
+  if (!file_) {
+    ASSIGN_OR_RETURN(file_, file_system_.open_file(path_));
+  }
+  ChangeExtent extent{group, changes.size()};
+  AlignedBytes buffer(std::min(max_part_size_bytes, align_size(changes.size())));
+  XXH3_state_t hash_state;
+  XXH3_64bits_reset(&hash_state);
+  for (size_t offset = 0; offset < changes.size(); offset += buffer.size()) {
+    const absl::Cord part = changes.Subcord(offset, buffer.size());
+    char* output = buffer.data();
+    for (const absl::string_view chunk : part.Chunks())
+      output = std::ranges::copy(chunk, output).out;
+    XXH3_64bits_update(&hash_state, buffer.data(), part.size());
+    extent.part_offsets.push_back(allocate_space(part.size()));
+    RETURN_IF_ERROR(
+        file_->write_at(extent.part_offsets.back(), {buffer.data(), align_size(part.size())}));
+    yield_to_reactors(/*work_ns=*/part.size() / 4);
+  }
+  extent.checksum = XXH3_64bits_digest(&hash_state);
+  extents_.push_back(extent);
+  return absl::OkStatus();
+}
+
+void ChangeFile::remove_group(uint32_t group) {
+  std::erase_if(extents_, [&](const ChangeExtent& extent) { return extent.group == group; });
+}
+
+absl::Status ChangeFile::sync() { return file_ ? file_->sync() : absl::OkStatus(); }
+
+absl::Status ChangeFile::release_space() {
+  allocated_sizes_.clear();
+  for (const ChangeExtent& extent : extents_) {
+    RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
+      allocated_sizes_[offset] = size_bytes;
+      return absl::OkStatus();
+    }));
+  }
+  if (!file_ || !extents_.empty()) return absl::OkStatus();
+  file_.reset();
+  return file_system_.remove_path(path_);
+}
+
+absl::Status ChangeFile::write_to(BatchWriter& batch) const {
+  size_t total_size_bytes = File::alignment_bytes;
+  for (const ChangeExtent& extent : extents_) total_size_bytes += align_size(extent.size_bytes);
+  const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);
+  char* output = region.data();
+  std::vector<std::string_view> change_lists;
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
+  for (const ChangeExtent& extent : extents_) {
+    const std::string_view changes = change_lists.emplace_back(output, extent.size_bytes);
+    RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
+      return file->read_at(offset, {std::exchange(output, output + size_bytes), size_bytes})
+          .status();
+    }));
+    if (XXH3_64bits(changes.data(), changes.size()) != extent.checksum) {
+      return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
+    }
+  }
+  return write_changes(change_lists, batch);
+}
+
+absl::Status write_changes(std::span<const std::string_view> change_lists, BatchWriter& batch) {
+  // An item is a change that has a key, and stands for the following ones that have none.
+  size_t max_item_count = 0;
+  for (const std::string_view list : change_lists)
+    max_item_count += list.size() / min_change_size_bytes;
+  const MemoryRegion region(max_item_count * sizeof(SortItem<char>), /*uses_huge_pages=*/true);
+  std::span items(reinterpret_cast<SortItem<char>*>(region.data()), max_item_count);
+  size_t item_count = 0;
+  std::vector<const char*> list_ends;
+  for (const std::string_view list : change_lists) {
+    for (ByteReader changes(list); !changes.empty();) {
+      const char* start = changes.get_remaining().data();
+      if (!read_change(changes).key.empty()) items[item_count++].object = start;
+    }
+    list_ends.push_back(list.data() + list.size());
+  }
+  std::ranges::sort(list_ends);
+  items = items.first(item_count);
+  sort_by_key(items, get_change_key);
+
+  ByteBuffer patch;
+  bool replaces_value = false;
+  for (size_t index = 0; index < items.size(); ++index) {
+    prefetch_key_ahead(items, index);
+    const char* start = items[index].object;
+    ByteReader changes({start, *std::ranges::upper_bound(list_ends, start)});
+    const std::string_view key = read_change_key(changes);
+    do {
+      const Splice splice = read_splice(changes);
+      if (splice.replaces_value()) patch.clear();
+      replaces_value |= splice.replaces_value();
+      append_splice(splice, patch);
+    } while (!changes.empty() && read_change_key(changes).empty());
+    if (index + 1 < items.size() && get_change_key(items[index + 1].object) == key) continue;
+
+    if (std::exchange(replaces_value, false)) {
+      std::string value;
+      HIVEGRAPH_CHECK(apply_patch(patch.view(), value), "malformed changes of key {:?}", key);
+      RETURN_IF_ERROR(batch.put(key, value));
+    } else {
+      RETURN_IF_ERROR(batch.patch(key, patch.view()));
+    }
+    patch.clear();
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,58 @@
+// The change lists that one reactor's checkpoints have made durable without rewriting the changed
+// values. Only a restart reads them. See journal/partial-checkpoints.md.
+#pragma once
+
+#include <absl/strings/cord.h>
+
+#include <map>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "runtime/file_system.h"
+#include "storage/engine.h"
+
+namespace hivegraph::storage {
+
+// Locates a change list. It counts only once the engine holds a record of this extent.
+struct ChangeExtent {
+  uint32_t group = 0;
+  uint64_t size_bytes = 0;
+  uint64_t checksum = 0;
+  std::vector<uint64_t> part_offsets;  // Parts of one size fill the gaps that removed lists leave.
+};
+
+// All changes of a key must be in one group. New lists overwrite removed ones, which spares the
+// file system. Calls block.
+class ChangeFile {
+ public:
+  ChangeFile(FileSystem& file_system, std::string path, std::vector<ChangeExtent> extents = {})
+      : file_system_(file_system), path_(std::move(path)), extents_(std::move(extents)) {}
+
+  const std::vector<ChangeExtent>& get_extents() const { return extents_; }
+
+  absl::Status append_changes(uint32_t group, const absl::Cord& changes);
+  void remove_group(uint32_t group);
+  // Makes the appended changes durable.
+  absl::Status sync();
+  // Frees the space of the removed lists. The engine must hold a record of the current extents.
+  absl::Status release_space();
+
+  // Adds all changes to `batch`. Returns DataLoss if the file is damaged or missing.
+  absl::Status write_to(BatchWriter& batch) const;
+
+ private:
+  uint64_t allocate_space(uint64_t size_bytes);
+
+  FileSystem& file_system_;
+  std::string path_;
+  std::unique_ptr<File> file_;
+  std::vector<ChangeExtent> extents_;             // In the order of writing.
+  std::map<uint64_t, uint64_t> allocated_sizes_;  // By offset. Includes the removed lists.
+};
+
+// Adds `change_lists` to `batch`, as one patch or value for each key. Lists that share a key must
+// be at ascending addresses. Blocks.
+absl::Status write_changes(std::span<const std::string_view> change_lists, BatchWriter& batch);
+
+}  // namespace hivegraph::storage
