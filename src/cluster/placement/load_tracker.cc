@@ -15,6 +15,8 @@ constexpr Duration propagation_timeout = 1s;
 // leaders. See journal/failover.md.
 constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
 constexpr Duration min_caught_up_duration = 1s;
+// A measurement takes microseconds for each replica, so reservations adjust a recent one.
+constexpr Duration measurement_lifetime_per_replica = 500us;
 
 }  // namespace
 
@@ -34,6 +36,8 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
   load_ = {.reactor_count = context_.self.reactor_count};
   fingerprint_.reset();
   has_measured_ = true;
+  measurement_expiry_ =
+      context_.reactor.get_time() + measurement_lifetime_per_replica * std::ssize(replicas);
   auto previous_factors = std::exchange(load_factors_, {});
   for (const kv::ShardStatus& replica : replicas) {
     const ShardId shard = replica.route.descriptor.id;
@@ -101,34 +105,47 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
     return absl::ResourceExhaustedError("the node is catching up");
   }
   if (!reservation.needs_snapshot) return absl::OkStatus();
-  const auto incoming_count = std::ranges::count_if(
-      grants_, [](const auto& entry) { return entry.second.reservation.needs_snapshot; });
+  const auto incoming_count = std::ranges::count_if(grants_, [](const auto& entry) {
+    return entry.second.reservation.needs_snapshot && !entry.second.has_succeeded;
+  });
   if (context_.is_serving && incoming_count < max_incoming_replica_count) return absl::OkStatus();
   return absl::ResourceExhaustedError("the node cannot receive another replica now");
 }
 
 ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation reservation) {
-  grants_.erase(reservation.shard);
+  cancel_grant(reservation.shard);
   CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
-  co_await measure_load();
+  if (context_.reactor.get_time() >= measurement_expiry_) co_await measure_load();
   CO_RETURN_IF_ERROR(check_capacity(reservation));
   const GroupLoad load = load_.get_group(reservation.weight);
-  const ShardId shard = reservation.shard;
-  grants_[shard] = {std::move(reservation), owner,
-                    context_.reactor.get_time() + replica_change_timeout};
-  spawn_and_ignore_result(measure_load());
+  Grant& grant = grants_[reservation.shard];
+  grant = {std::move(reservation), owner, context_.reactor.get_time() + replica_change_timeout};
+  apply_grant(grant, 1);
   co_return load;
+}
+
+void LoadTracker::apply_grant(const Grant& grant, int sign) {
+  const Reservation& reservation = grant.reservation;
+  const ReplicaRole previous_role{.is_voter = !reservation.needs_snapshot,
+                                  .is_leader = grant.owner == context_.self.id};
+  load_.add_role(reservation.weight, previous_role, -sign);
+  load_.add_role(reservation.weight, reservation.role, sign);
+  fingerprint_.reset();
+}
+
+void LoadTracker::cancel_grant(ShardId shard) {
+  const auto entry = grants_.extract(shard);
+  if (entry && !entry.mapped().has_succeeded) apply_grant(entry.mapped(), -1);
 }
 
 ResultTask<std::monostate> LoadTracker::release_capacity(NodeId owner, ReservationRelease release) {
   const auto grant = grants_.find(release.shard);
   if (grant == grants_.end() || grant->second.owner != owner) co_return std::monostate();
   if (release.has_succeeded) {
-    grant->second.reservation.needs_snapshot = false;
+    grant->second.has_succeeded = true;
     grant->second.expiry_time = context_.reactor.get_time() + propagation_timeout;
   } else {
-    grants_.erase(grant);
-    co_await measure_load();
+    cancel_grant(release.shard);
   }
   co_return std::monostate();
 }

@@ -54,17 +54,22 @@ class LoadTracker {
     Reservation reservation;
     NodeId owner{};
     MonotonicTime expiry_time;
+    bool has_succeeded = false;
   };
 
   ResultTask<LoadReport> report_load(uint64_t known_fingerprint);
   ResultTask<GroupLoad> reserve_capacity(NodeId owner, Reservation reservation);
   ResultTask<std::monostate> release_capacity(NodeId owner, ReservationRelease release);
   absl::Status check_capacity(const Reservation& reservation) const;
+  // Changes the load by the effect of `grant`, or reverts that if `sign` is -1.
+  void apply_grant(const Grant& grant, int sign);
+  void cancel_grant(ShardId shard);
   void add_replica(const kv::ShardStatus& replica);
 
   NodeContext& context_;
   NodeLoad load_;
   bool has_measured_ = false;
+  MonotonicTime measurement_expiry_;
   MonotonicTime catch_up_time_;  // When a replica last had many entries to apply.
   std::optional<uint64_t> fingerprint_;
   absl::btree_map<ShardId, Grant> grants_;
