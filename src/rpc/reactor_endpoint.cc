@@ -227,6 +227,8 @@ void ReactorEndpoint::flush_output() {
   if (peers_to_flush_.empty()) return;
 
   if (reactor_.get_time() < pacer_.get_next_send_time()) {
+    reactor_.extend_iteration(
+        std::min(pacer_.get_next_send_time() - reactor_.get_time(), SendPacer::max_poll_interval));
     return pacing_timer_->schedule_at(pacer_.get_next_send_time());
   }
   const SenderStamp stamp = local_.create_stamp(reactor_);

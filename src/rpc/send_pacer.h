@@ -13,14 +13,16 @@ namespace hivegraph::rpc {
 // number of busy links and is negligible on a fast network. See journal/scaling.md.
 class SendPacer {
  public:
-  static constexpr Duration max_batch_cost = 500us;
+  static constexpr Duration max_batch_cost = 1ms;
   // Bounds both the wait of a batch and the burst that follows an idle period.
-  static constexpr Duration max_delay = 8ms;
+  static constexpr Duration max_delay = 16ms;
+  // While batches wait, the reactor handles its events at this interval and not as they arrive.
+  static constexpr Duration max_poll_interval = 1ms;
 
   MonotonicTime get_next_send_time() const { return next_send_time_; }
 
   void record_batch(MonotonicTime now, Duration round_trip_time) {
-    const Duration cost = std::min(round_trip_time / 3, max_batch_cost);
+    const Duration cost = std::min(round_trip_time * 2 / 3, max_batch_cost);
     next_send_time_ = std::min(std::max(next_send_time_, now - max_delay) + cost, now + max_delay);
   }
 

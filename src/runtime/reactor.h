@@ -50,6 +50,10 @@ class Reactor {
   // running phase also runs before any later phase.
   virtual void defer(Phase phase, Callback<> task) = 0;
 
+  // A hint that the next iteration should start `duration` after this one started, however many
+  // events arrive. It saves the wake-ups of a reactor whose output would have to wait anyway.
+  virtual void extend_iteration(Duration /*duration*/) {}
+
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 
   virtual Network& get_network() = 0;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <thread>
 
 #include "runtime/thread_scheduling.h"
 
@@ -81,8 +82,19 @@ void SystemReactor::run_loop() {
     run_phase(Phase::Flush);
     // Completes the writes of the Flush phase, which would otherwise need one more iteration.
     run_ready_events();
+    if (iteration_duration_ > 0ns) finish_extended_iteration();
   }
   set_reactor_awake(false);
+}
+
+// Only consecutive extended iterations sleep, so that no other iteration needs its start time.
+void SystemReactor::finish_extended_iteration() {
+  const MonotonicTime now = read_monotonic_clock();
+  extended_iteration_end_ =
+      std::max(now, extended_iteration_end_ + std::exchange(iteration_duration_, {}));
+  set_reactor_awake(false);
+  std::this_thread::sleep_for(extended_iteration_end_ - now);
+  set_reactor_awake(true);
 }
 
 void SystemReactor::poll_events() {

@@ -73,6 +73,7 @@ class SystemReactor final : public Reactor {
   uint64_t generate_random() override { return random_(); }
   void post(Callback<> task) override;
   void defer(Phase phase, Callback<> task) override;
+  void extend_iteration(Duration duration) override { iteration_duration_ = duration; }
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
   Network& get_network() override { return *network_; }
 
@@ -103,6 +104,7 @@ class SystemReactor final : public Reactor {
     MonotonicTime deadline;
   };
 
+  void finish_extended_iteration();
   void poll_events();
   bool prepare_to_sleep();
   // Returns false if no further callback may run.
@@ -128,6 +130,8 @@ class SystemReactor final : public Reactor {
   boost::asio::io_context io_context_{BOOST_ASIO_CONCURRENCY_HINT_UNSAFE_IO};
   // Armed only before sleeping, so that rescheduling a timer makes no system call.
   boost::asio::steady_timer wakeup_timer_{io_context_};
+  Duration iteration_duration_{};
+  MonotonicTime extended_iteration_end_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::unique_ptr<Network> network_;
 
