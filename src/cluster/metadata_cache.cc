@@ -68,14 +68,20 @@ void MetadataCache::publish_view() {
 
 void MetadataCache::publish_grid() {
   std::vector<NodeId> nodes;
+  size_t router_count = 0;
   for (const NodeRecord& node : views_.front()->nodes) {
-    if (node.state != NodeState::Removed) nodes.push_back(node.id);
+    if (node.state == NodeState::Removed) continue;
+    nodes.push_back(node.id);
+    router_count += node.reactor_count;
   }
   if (nodes.size() <= context_.options.max_direct_node_count) nodes.clear();
   const kv::NodeGrid grid(nodes, context_.self.id);
   for (size_t index = 0; index < views_.size(); ++index) {
-    context_.runtime.get_reactor(index).post(
-        [this, index, grid] { context_.stores.get_store(index).get_router().set_grid(grid); });
+    context_.runtime.get_reactor(index).post([this, index, grid, router_count] {
+      kv::Router& router = context_.stores.get_store(index).get_router();
+      router.set_grid(grid);
+      router.set_router_count(router_count);
+    });
   }
 }
 

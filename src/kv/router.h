@@ -50,6 +50,10 @@ class Router {
   // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.
   void set_grid(NodeGrid grid) { grid_ = std::move(grid); }
 
+  // The number of routers in the cluster, this one included.
+  size_t get_router_count() const { return router_count_; }
+  void set_router_count(size_t count) { router_count_ = std::max<size_t>(count, 1); }
+
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
@@ -92,6 +96,7 @@ class Router {
   rpc::Endpoint& endpoint_;
   RouteTable routes_;
   NodeGrid grid_;
+  size_t router_count_ = 1;
   LeaderFinder leader_finder_;
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;

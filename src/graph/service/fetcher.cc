@@ -10,6 +10,10 @@ constexpr rpc::MessageType relay_message_type{96};
 constexpr Duration shared_fetch_timeout = 250ms;
 // A larger page that continues a scan yields to interactive requests.
 constexpr size_t max_interactive_limit = 1000;
+// A leader receives the reads of all routers, so between these counts the rate at which one router
+// considers a list hot falls in proportion. Sampling cannot measure a lower one.
+constexpr double min_router_count = 18;
+constexpr double max_router_count = 288;
 
 }  // namespace
 
@@ -29,8 +33,11 @@ void Fetcher::sample_read(const ListId& list) {
 }
 
 bool Fetcher::is_hot(const ListId& list) const {
-  const double threshold = context_.options.hot_reads_per_second;
-  return read_rates_.get_max_rate() >= threshold && read_rates_.get_rate(list) >= threshold;
+  const double threshold = context_.options.hot_reads_per_second * min_router_count;
+  const double router_count =
+      std::clamp<double>(context_.router.get_router_count(), min_router_count, max_router_count);
+  return read_rates_.get_max_rate() * router_count >= threshold &&
+         read_rates_.get_rate(list) * router_count >= threshold;
 }
 
 std::vector<HotList> Fetcher::get_hot_lists(size_t max_list_count) {
