@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <functional>
 
 namespace hivegraph {
 
@@ -11,6 +12,17 @@ inline void prefetch_bytes(const void* start, size_t size_bytes) {
   for (size_t offset = 0; offset < size_bytes; offset += cache_line_size_bytes) {
     __builtin_prefetch(static_cast<const char*>(start) + offset);
   }
+}
+
+// Loads the object that a pool will hand out after the next ones in its `free_list`, a stack.
+template <typename GetPointer = std::identity>
+void prefetch_free_object(const auto& free_list, GetPointer get_pointer = {}) {
+  constexpr size_t distance = 2;
+  if (free_list.size() < distance) return;
+  const auto& object = *get_pointer(free_list[free_list.size() - distance]);
+  constexpr bool is_aligned =
+      alignof(std::remove_reference_t<decltype(object)>) >= cache_line_size_bytes;
+  prefetch_bytes(&object, sizeof(object) + (is_aligned ? 0 : cache_line_size_bytes - 1));
 }
 
 }  // namespace hivegraph

@@ -4,6 +4,8 @@
 #include <memory>
 #include <vector>
 
+#include "base/prefetch.h"
+
 namespace hivegraph::graph {
 
 // Recycles the state of requests, so that a request allocates nothing. Addresses are stable, and
@@ -16,6 +18,7 @@ class ObjectPool {
     if (free_objects_.empty()) return &objects_.emplace_back();
     T* object = free_objects_.back();
     free_objects_.pop_back();
+    prefetch_free_object(free_objects_);
     return object;
   }
 

@@ -13,7 +13,6 @@ constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
 constexpr size_t callback_prefetch_distance = 4;
 constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
 constexpr Duration min_expiry_interval = 10ms;
-constexpr size_t max_pooled_buffer_size_bytes = 256;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
 constexpr Duration proxy_deadline_margin = 100ms;
 // A router with more pending requests refuses to act as a proxy.
@@ -60,7 +59,9 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
 
 void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
-  start_attempt(add_request(key, payload, options, std::move(on_response)));
+  // Reading the copy of the key instead would wait until its cache line has been loaded.
+  start_attempt(add_request(key, payload, options, std::move(on_response)), routes_.find_route(key),
+                /*was_redirected=*/false);
 }
 
 Router::PendingRequest& Router::add_request(std::string_view key, std::string_view payload,
@@ -75,6 +76,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
   }
   PendingRequest& request = requests_[free_indexes_.back()];
   free_indexes_.pop_back();
+  prefetch_free_object(free_indexes_, [this](uint32_t index) { return &requests_[index]; });
   request.on_response = std::move(on_response);
   request.key_and_payload.resize(key.size() + payload.size());
   store_bytes(store_bytes(request.key_and_payload.data(), key), payload);
@@ -94,7 +96,10 @@ Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
 }
 
 void Router::start_attempt(PendingRequest& request, bool was_redirected) {
-  const Route* route = routes_.find_route(request.get_key());
+  start_attempt(request, routes_.find_route(request.get_key()), was_redirected);
+}
+
+void Router::start_attempt(PendingRequest& request, const Route* route, bool was_redirected) {
   const ShardId shard = route ? route->descriptor.id : ShardId{};
   const NodeId leader = route ? route->leader : NodeId{};
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
@@ -139,7 +144,7 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
       .is_retry = request.has_unanswered_attempt};
   char* message =
       endpoint_.allocate_message(receiver, type, sizeof(header) + request.key_and_payload.size());
-  store_bytes(store_value(message, header), request.key_and_payload.view());
+  std::ranges::copy(request.key_and_payload, store_value(message, header));
 }
 
 void Router::receive_proxy_request(rpc::Address source, std::string_view message) {
@@ -170,9 +175,7 @@ void Router::complete_request(PendingRequest& request,
   ResponseCallback on_response = std::exchange(request.on_response, nullptr);
   request.attempt_id += attempt_increment;
   request.node = NodeId{};
-  if (request.key_and_payload.capacity() > max_pooled_buffer_size_bytes) {
-    request.key_and_payload = {};
-  }
+  request.key_and_payload.clear();
   free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id % attempt_increment));
   on_response(response);
 }
@@ -191,7 +194,7 @@ void Router::receive_reply(std::string_view message) {
   if (received_replies_.empty()) reactor_.defer(Phase::Process, [this] { deliver_replies(); });
   received_replies_.append_string(message);
   const size_t index = ByteReader(message).read_value<uint64_t>() % attempt_increment;
-  if (index < requests_.size()) prefetch_bytes(&requests_[index], sizeof(PendingRequest));
+  if (index < requests_.size()) prefetch_bytes(&requests_[index], 2 * cache_line_size_bytes);
   if (received_replies_.size() > max_undelivered_size_bytes) deliver_replies();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <array>
 #include <memory>
 #include <string_view>
@@ -57,11 +59,12 @@ class Router {
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
+  static constexpr size_t inline_request_size_bytes = 80;
+
   struct alignas(cache_line_size_bytes) PendingRequest {
+    ResponseCallback on_response;  // Null if the element is free.
     // The index in `requests_` in the low bits; the high bits rise with each attempt.
     uint64_t attempt_id = 0;
-    ResponseCallback on_response;  // Null if the element is free.
-    ByteBuffer key_and_payload;
     RequestOptions options;
     MonotonicTime start_time;
     NodeId node{};  // The receiver of the current attempt, or zero if it has not been sent.
@@ -69,15 +72,19 @@ class Router {
     uint16_t key_size_bytes = 0;
     bool has_unanswered_attempt = false;
     bool may_use_proxy = false;
+    // Last, because a reply does not need it.
+    absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
-    std::string_view get_key() const { return key_and_payload.view().substr(0, key_size_bytes); }
+    std::string_view get_key() const { return {key_and_payload.data(), key_size_bytes}; }
   };
+  static_assert(sizeof(PendingRequest) == 3 * cache_line_size_bytes);
 
   PendingRequest& add_request(std::string_view key, std::string_view payload,
                               const RequestOptions& options, ResponseCallback on_response);
   PendingRequest* find_request(uint64_t attempt_id);
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
+  void start_attempt(PendingRequest& request, const Route* route, bool was_redirected);
   // Returns zero if the request should go directly to the leader of `route`.
   NodeId select_proxy(const Route& route);
   void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);

@@ -80,6 +80,7 @@ void EdgeWriter::send_request(Operation& operation, std::span<const EdgeRecord> 
   buffer_.append_value(operation.header);
   for (const EdgeRecord& record : records) buffer_.append_value(record);
   buffer_.append(operation.properties);
+  operation.options.callback_objects = {request, &operation};
   context_.router.send_request(
       records.front().get_key(operation.header.type, SectionKind::Index).view(), buffer_.view(),
       operation.options, [this, request](const absl::StatusOr<std::string_view>& reply) {

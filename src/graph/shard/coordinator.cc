@@ -200,8 +200,9 @@ void Coordinator::send_step(WriteStep step, IntentSpan intents, bool is_retry) {
 void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration timeout) {
   // The holder of a link asks for the outcome itself if Confirm or Abort is lost.
   kv::ResponseCallback on_reply = [](const absl::StatusOr<std::string_view>&) {};
+  StepRequest* request = nullptr;
   if (step != WriteStep::Confirm && step != WriteStep::Abort) {
-    StepRequest* request = context_.step_requests.acquire();
+    request = context_.step_requests.acquire();
     request->coordinator = weak_from_this();
     request->step = step;
     for (Intent* intent : intents) {
@@ -221,8 +222,10 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
   }
   context_.common.router.send_request(intents.front()->get_key(get_step_section(step)).view(),
                                       encode_step(step, intents),
-                                      {kv::RequestKind::Write, kv::Priority::Critical,
-                                       context_.common.reactor.get_time() + timeout},
+                                      {kv::RequestKind::Write,
+                                       kv::Priority::Critical,
+                                       context_.common.reactor.get_time() + timeout,
+                                       {request, intents.front()}},
                                       std::move(on_reply));
 }
 

@@ -54,7 +54,7 @@ void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unbl
     if (slot.has_waiters) grant_waiters(slot, unblocked);
     if (slot.holder_count == 0) erase_slot(&slot - slots_.data());
   }
-  if (slots_.size() > min_slot_count && resource_count_ < slots_.size() / 64) {
+  if (slots_.size() > min_slot_count && resource_count_ < slots_.size() / 16) {
     resize_slots(slots_.size() / 2);
   }
 }

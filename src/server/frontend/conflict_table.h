@@ -52,7 +52,7 @@ class ConflictTable {
   size_t get_resource_count() const { return resource_count_; }
 
  private:
-  static constexpr size_t min_slot_count = 4096;
+  static constexpr size_t min_slot_count = 512;
   static constexpr int resource_bit_count = 44;
   static constexpr int holder_bit_count = 17;
 

@@ -313,18 +313,23 @@ void Connection::collect_replies() {
   adjust_memory(previous_arena_bytes, replies_.get_size_bytes());
 }
 
-// Loads a later request, and the start of the reply of one that was loaded earlier.
+// Loads a later request, and the start of the reply of one that was loaded earlier. For the first
+// request, also loads those before them.
 void Connection::prefetch_replies(size_t request_index) const {
   constexpr size_t distance = 4;
-  constexpr size_t max_size_bytes = 256;
-  const auto get_request = [&](size_t offset) -> const Request& {
-    return *requests_[std::min(request_index + offset, requests_.size() - 1)];
+  const auto visit_requests = [&](size_t offset, auto visit) {
+    const size_t end_index = std::min(request_index + offset + 1, requests_.size());
+    for (size_t index = request_index == 0 ? 0 : request_index + offset; index < end_index;
+         ++index) {
+      visit(*requests_[index]);
+    }
   };
-  get_request(2 * distance).prefetch_fields();
-  if (const Request& request = get_request(distance); request.is_complete_) {
+  visit_requests(2 * distance, [](const Request& request) { request.prefetch_fields(); });
+  visit_requests(distance, [this](const Request& request) {
+    if (!request.is_complete_) return;
     const std::string_view reply = replies_.get_reply(request.reply_);
-    prefetch_bytes(reply.data(), std::min(reply.size(), max_size_bytes));
-  }
+    prefetch_bytes(reply.data(), std::min(reply.size() + cache_line_size_bytes - 1, kibibyte));
+  });
 }
 
 void Connection::append_output(std::string_view bytes) {

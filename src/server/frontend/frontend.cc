@@ -60,7 +60,7 @@ std::unique_ptr<Request> Frontend::allocate_request() {
   if (request_pool_.empty()) return std::make_unique<Request>(*this);
   std::unique_ptr<Request> request = std::move(request_pool_.back());
   request_pool_.pop_back();
-  if (request_pool_.size() >= 2) request_pool_.end()[-2]->prefetch_fields();
+  prefetch_free_object(request_pool_);
   return request;
 }
 
