@@ -7,17 +7,19 @@
 namespace hivegraph::cluster {
 namespace {
 
+constexpr double min_busy_requests_per_second = 1000;
+
 // The source of a repair can be dead, and its load does not matter.
 bool reserves_source(const PlacementAction& action) {
   return action.kind != ActionKind::RepairReplica;
 }
 
 StatusTask reserve_nodes(NodeContext& context, PlacementAction action, ShardId shard,
-                         ShardWeight weight) {
+                         ShardWeight weight, bool is_busy) {
   if (action.target == NodeId{}) co_return absl::OkStatus();
   const bool is_transfer = action.is_leader_transfer();
   const Reservation addition{
-      shard, weight, {.is_voter = true, .is_leader = is_transfer}, !is_transfer};
+      shard, weight, {.is_voter = true, .is_leader = is_transfer}, !is_transfer, is_busy};
   CO_ASSIGN_OR_RETURN(const GroupLoad target,
                       co_await context.call_peer(action.target, reserve_method, addition));
   if (!reserves_source(action)) co_return absl::OkStatus();
@@ -50,7 +52,9 @@ StatusTask execute_action(NodeContext& context, PlacementAction action, Placemen
   if (action.kind == ActionKind::Split) {
     co_return co_await split_at_key(context, descriptor, compute_middle_key(descriptor.range));
   }
-  absl::Status status = co_await reserve_nodes(context, action, descriptor.id, shard.weight);
+  absl::Status status =
+      co_await reserve_nodes(context, action, descriptor.id, shard.weight,
+                             shard.status.requests_per_second >= min_busy_requests_per_second);
   if (status.ok()) status = co_await change_shard(context, action, descriptor);
   for (const NodeId node : {action.target, reserves_source(action) ? action.source : NodeId{}}) {
     if (node == NodeId{}) continue;

@@ -17,6 +17,10 @@ constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
 constexpr Duration min_caught_up_duration = 1s;
 // A measurement takes microseconds for each replica, so reservations adjust a recent one.
 constexpr Duration measurement_lifetime_per_replica = 500us;
+// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up.
+constexpr Duration busy_leader_interval = 100ms;
+// Each snapshot starts with a checkpoint on its sender, and a repair would start all at once.
+constexpr Duration busy_snapshot_interval = 3s;
 
 }  // namespace
 
@@ -104,11 +108,19 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
       context_.reactor.get_time() < catch_up_time_ + min_caught_up_duration) {
     return absl::ResourceExhaustedError("the node is catching up");
   }
+  if (reservation.role.is_leader && reservation.is_busy &&
+      context_.reactor.get_time() < next_busy_leader_time_) {
+    return absl::ResourceExhaustedError("the node has just taken another leader");
+  }
   if (!reservation.needs_snapshot) return absl::OkStatus();
   const auto incoming_count = std::ranges::count_if(grants_, [](const auto& entry) {
     return entry.second.reservation.needs_snapshot && !entry.second.has_succeeded;
   });
-  if (context_.is_serving && incoming_count < max_incoming_replica_count) return absl::OkStatus();
+  const bool is_too_early = incoming_count > 0 && reservation.is_busy &&
+                            context_.reactor.get_time() < next_busy_snapshot_time_;
+  if (context_.is_serving && incoming_count < max_incoming_replica_count && !is_too_early) {
+    return absl::OkStatus();
+  }
   return absl::ResourceExhaustedError("the node cannot receive another replica now");
 }
 
@@ -118,8 +130,13 @@ ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation re
   if (context_.reactor.get_time() >= measurement_expiry_) co_await measure_load();
   CO_RETURN_IF_ERROR(check_capacity(reservation));
   const GroupLoad load = load_.get_group(reservation.weight);
+  const MonotonicTime now = context_.reactor.get_time();
+  if (reservation.is_busy) {
+    if (reservation.role.is_leader) next_busy_leader_time_ = now + busy_leader_interval;
+    if (reservation.needs_snapshot) next_busy_snapshot_time_ = now + busy_snapshot_interval;
+  }
   Grant& grant = grants_[reservation.shard];
-  grant = {std::move(reservation), owner, context_.reactor.get_time() + replica_change_timeout};
+  grant = {std::move(reservation), owner, now + replica_change_timeout};
   apply_grant(grant, 1);
   co_return load;
 }

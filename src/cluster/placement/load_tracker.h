@@ -20,6 +20,7 @@ struct Reservation {
   ShardWeight weight;
   ReplicaRole role;
   bool needs_snapshot = false;
+  bool is_busy = false;  // The shard has many requests.
 };
 
 struct ReservationRelease {
@@ -71,6 +72,8 @@ class LoadTracker {
   bool has_measured_ = false;
   MonotonicTime measurement_expiry_;
   MonotonicTime catch_up_time_;  // When a replica last had many entries to apply.
+  MonotonicTime next_busy_leader_time_;
+  MonotonicTime next_busy_snapshot_time_;
   std::optional<uint64_t> fingerprint_;
   absl::btree_map<ShardId, Grant> grants_;
   absl::btree_map<ShardId, LoadFactorFilter> load_factors_;

@@ -41,7 +41,9 @@ class Planner {
     apply_rule(&Planner::plan_repair);
     if (input_.is_balancing_enabled) apply_rule(&Planner::plan_split);
     apply_rule(&Planner::plan_leader_transfer);
-    if (input_.is_balancing_enabled) apply_rule(&Planner::plan_replica_move);
+    if (input_.is_balancing_enabled && !is_repair_pending()) {
+      apply_rule(&Planner::plan_replica_move);
+    }
     return std::move(plan_);
   }
 
@@ -63,6 +65,19 @@ class Planner {
         get_node(action->source).load.add_role(shard.weight, role, -1);
       if (action->target != NodeId{}) get_node(action->target).load.add_role(shard.weight, role);
       return true;
+    });
+  }
+
+  // Loads are uneven until a repair ends, and correcting them would add half as many moves again.
+  bool is_repair_pending() const {
+    const auto has_failed = [this](NodeId id) {
+      const auto node = input_.nodes.find(id);
+      return node != input_.nodes.end() && (node->second.health == NodeHealth::Suspect ||
+                                            node->second.health == NodeHealth::Dead);
+    };
+    return std::ranges::any_of(input_.nodes, [&](const auto& entry) {
+      const PlacementNode& node = entry.second;
+      return node.health == NodeHealth::Healthy && std::ranges::any_of(node.load.peers, has_failed);
     });
   }
 

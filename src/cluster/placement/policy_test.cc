@@ -107,6 +107,20 @@ TEST_F(PolicyTest, ReplacesADeadVoterBeforeALeavingOne) {
   EXPECT_THAT(run_round().actions, ElementsAre(make_repair(2, 4)));
 }
 
+TEST_F(PolicyTest, BalancesNoReplicaWhileAnotherNodeAwaitsARepair) {
+  add_nodes({"a", "b", "c", "d", "e"});
+  for (int count = 0; count < 8; ++count) add_shard();
+  nodes_[NodeId{5}].health = NodeHealth::Dead;
+  const auto count_moves = [this] {
+    return std::ranges::count(run_round().actions, ActionKind::BalanceReplica,
+                              &PlacementAction::kind);
+  };
+  nodes_[NodeId{4}].load.peers = {NodeId{5}};
+  EXPECT_EQ(count_moves() + count_moves(), 0);
+  nodes_[NodeId{4}].load.peers = {};
+  EXPECT_GT(count_moves(), 0);
+}
+
 TEST_F(PolicyTest, SeparatesVotersThatShareADomain) {
   add_nodes({"a", "a", "c", "d"});
   add_shard();
