@@ -7,7 +7,9 @@ namespace {
 
 // Each scan seeks in every sorted run and starts its readahead anew.
 constexpr size_t max_scan_size_bytes = 4 * mebibyte;
-constexpr size_t max_preloaded_bytes_per_iteration = 48 * kibibyte;
+constexpr size_t max_preloaded_bytes_per_iteration = 32 * kibibyte;
+// Sending and storing a snapshot costs about this many times as much as warming its rows.
+constexpr size_t snapshot_cost_ratio = 2;
 
 }  // namespace
 
@@ -52,6 +54,10 @@ Task<std::string> CacheWarmer::preload_rows(KeyRange range) {
     }
     preloaded_bytes += key.size() + value.size();
     if (preloaded_bytes < max_preloaded_bytes_per_iteration) continue;
+    // A reactor without busy leaders warms as fast as it can, so that it can take some.
+    if (context_.transfer_pacer.is_busy()) {
+      co_await context_.transfer_pacer.reserve_bytes(preloaded_bytes / snapshot_cost_ratio);
+    }
     preloaded_bytes = 0;
     co_await switch_to(context_.reactor);
   }

@@ -20,6 +20,7 @@ void Leader::receive_request(const ReceivedRequest& received) {
     update_serving();
   } else if (server_) [[likely]] {
     split_controller_.record_request(received.request.key);
+    context_.transfer_pacer.record_request();
     server_->receive_request(received);
   } else if (paused_requests_.get_size_bytes() < context_.get_request_limit_bytes()) {
     paused_requests_.push_request(received);

@@ -199,6 +199,32 @@ TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {
   EXPECT_EQ(get_statistics(1).replica_count, 2U);
 }
 
+TEST_F(NodeStoreTest, RestartedFollowerAppliesWithoutLoads) {
+  start_cluster();
+  put_rows(100);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  put_rows(50);
+  nodes_[2].reset();
+  put_rows(100);
+  start_node(2);
+  simulation_.run_for(2s);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  EXPECT_GE(get_statistics(2).cache.hit_count, 150U);
+  EXPECT_EQ(get_statistics(2).cache.load_count, 0U);
+  EXPECT_FALSE(nodes_[2]->get_store().list_replicas().front().is_recovering);
+}
+
+TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
+  start_cluster();
+  put_rows(100);
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  put_rows(100);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  EXPECT_GE(get_statistics(3).cache.hit_count, 100U);
+  EXPECT_EQ(get_statistics(3).cache.load_count, 0U);
+}
+
 TEST_F(NodeStoreTest, SplitsOversizedShard) {
   options_.split_size_bytes = 8 * kibibyte;
   start_cluster();

@@ -41,8 +41,9 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   context_.is_copy = recovered.has_copy_flag;
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {
-      router_.update_route(
-          replacer_.add_replica(std::move(stored.record), stored.machine_state).get_route());
+      Replica& replica = replacer_.add_replica(std::move(stored.record), stored.machine_state);
+      replica.set_apply_limit(0);
+      router_.update_route(replica.get_route());
     } else {
       unclaimed_records_.emplace(shard, std::move(stored.record));
     }
@@ -82,6 +83,7 @@ Task<> ReactorStore::finish_replay() {
   context_.is_replaying = false;
   checkpointer_.on_changes(0);
   co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
+  is_recovering_ = false;
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
@@ -111,8 +113,7 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
     statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
-    statuses.back().is_recovering =
-        context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
+    statuses.back().is_recovering = is_recovering_ || warmer_.is_cold(replica->get_name().shard);
   }
   return statuses;
 }

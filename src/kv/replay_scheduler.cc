@@ -6,6 +6,8 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr Duration poll_interval = 1ms;
+// Recovered replicas defer their commands until the leaders on other nodes can have been heard.
+constexpr Duration remote_leader_timeout = 200ms;
 // First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
 constexpr Duration election_delay = 300ms;
 constexpr size_t min_long_replay_bytes = 256 * kibibyte;
@@ -32,6 +34,16 @@ auto get_replay_priority(Replica* replica) {
 
 }  // namespace
 
+ReplayScheduler::ReplayScheduler(StoreContext& context, ReplicaSet& replicas,
+                                 const Checkpointer& checkpointer, CacheWarmer& warmer)
+    : context_(context),
+      replicas_(replicas),
+      checkpointer_(checkpointer),
+      warmer_(warmer),
+      start_timer_(context.reactor.create_timer([this] { set_apply_limits(); })) {
+  start_timer_->schedule_after(remote_leader_timeout);
+}
+
 void ReplayScheduler::record_remote_leader(ShardId shard) {
   Replica* replica = replicas_.find_replica(shard);
   if (replica && remotely_led_shards_.insert(shard).second) replica->set_apply_limit(0);
@@ -45,6 +57,7 @@ Task<> ReplayScheduler::replay_control_entries() {
 }
 
 Task<> ReplayScheduler::replay_urgent_commands() {
+  start_timer_->cancel();
   running_time_ = context_.reactor.get_time();
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   context_.catch_up_limit_bytes =

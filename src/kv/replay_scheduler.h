@@ -14,8 +14,7 @@ namespace hivegraph::kv {
 class ReplayScheduler {
  public:
   ReplayScheduler(StoreContext& context, ReplicaSet& replicas, const Checkpointer& checkpointer,
-                  CacheWarmer& warmer)
-      : context_(context), replicas_(replicas), checkpointer_(checkpointer), warmer_(warmer) {}
+                  CacheWarmer& warmer);
 
   // Another node has sent entries of `shard` before the store runs.
   void record_remote_leader(ShardId shard);
@@ -41,6 +40,7 @@ class ReplayScheduler {
   CacheWarmer& warmer_;
   absl::btree_set<ShardId> remotely_led_shards_;
   std::optional<MonotonicTime> running_time_;  // When the store started to run.
+  std::unique_ptr<Timer> start_timer_;
 };
 
 }  // namespace hivegraph::kv

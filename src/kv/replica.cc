@@ -48,7 +48,10 @@ void Replica::correct_size(int64_t correction_bytes) {
 }
 
 void Replica::discard_replicated_entries(raft::Index replicated_index) {
-  const raft::Index index = std::min(replicated_index, applied_index_);
+  // Freeing at once what was retained for a failed member would stall the reactor for 25 ms.
+  constexpr raft::Index max_entry_count = 128;
+  const raft::Index index =
+      std::min({replicated_index, applied_index_, raft_.get_base_index() + max_entry_count});
   if (index > raft_.get_base_index()) raft_.compact_log(index);
 }
 

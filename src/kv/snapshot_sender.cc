@@ -97,13 +97,7 @@ Task<absl::Status> SnapshotSender::send_rows(
 Task<absl::Status> SnapshotSender::send_chunk(Transfer transfer, SnapshotChunk chunk) {
   chunk.transfer_id = transfer.id;
   const std::string request = encode(chunk);
-  const MonotonicTime now = context_.reactor.get_time();
-  const Duration delay = std::max(next_send_time_, now) - now;
-  const auto bytes_per_second =
-      static_cast<int64_t>(context_.get_reactor_share(context_.options.snapshot_bytes_per_second));
-  next_send_time_ = now + delay + Duration(1s) * std::ssize(request) / bytes_per_second;
-  if (delay > 0s) co_await sleep_for(context_.reactor, delay);
-
+  co_await context_.transfer_pacer.reserve_bytes(request.size());
   if (!find_sender(transfer)) co_return absl::CancelledError("the snapshot is no longer needed");
   const auto response = co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
     context_.endpoint.call({transfer.receiver.node, transfer.sender.lane},

@@ -42,7 +42,6 @@ class SnapshotSender {
   Checkpointer& checkpointer_;
   std::deque<Transfer> queued_transfers_;
   std::list<ShardId> sending_shards_;
-  MonotonicTime next_send_time_;
 };
 
 }  // namespace hivegraph::kv

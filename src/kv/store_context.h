@@ -4,6 +4,7 @@
 
 #include "kv/node_store.h"
 #include "kv/protocol.h"
+#include "kv/transfer_pacer.h"
 #include "raft/raft.h"
 #include "runtime/task.h"
 
@@ -31,6 +32,7 @@ struct StoreContext : NodeResources {
   // Has one thread, so that this reactor's engine batches commit in the order of submission.
   Executor& commit_executor;
 
+  TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
   StoreStatistics statistics;
   bool is_copy = false;  // New replicas are quarantined.
   // The logged splits, merges and configurations are replayed, and replicas exchange messages.

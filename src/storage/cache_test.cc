@@ -83,6 +83,25 @@ TEST_F(CacheTest, LoadsValuesAndAbsencesOnce) {
   EXPECT_EQ(get_statistics().pending_load_count, 0);
 }
 
+TEST_F(CacheTest, PreloadsOnlyValuesThatCannotBeOutdated) {
+  create_cache(mebibyte);
+  const CacheVersion version = cache_->get_version();
+  cache_->put("written", "new");
+  EXPECT_TRUE(cache_->preload("written", "old", version));
+  EXPECT_EQ(cache_->find("written", 0), "new");
+  EXPECT_TRUE(cache_->preload("replaced", "old", version));
+  EXPECT_EQ(cache_->find("replaced", 0), "old");
+
+  const CacheGeneration generation = cache_->advance_generation();
+  EXPECT_TRUE(cache_->preload("replaced", "new", cache_->get_version()));
+  EXPECT_TRUE(cache_->preload("deleted", "old", version));
+  EXPECT_EQ(cache_->find("replaced", generation), "new");
+  EXPECT_EQ(load_value("deleted", generation), "");
+
+  commit_checkpoint(cache_->begin_checkpoint());
+  EXPECT_FALSE(cache_->preload("late", "old", version));
+}
+
 TEST_F(CacheTest, NeedsNoLoadForKeyThatEngineExcludes) {
   create_cache(mebibyte);
   const std::string key = make_key(1);
