@@ -8,6 +8,8 @@ namespace {
 
 constexpr Duration spare_limit_interval = 5s;
 constexpr uint32_t max_spare_count = 32;
+// Removing many segments at once stalls the syncs of a file system that discards freed blocks.
+constexpr Duration removal_pause = 100ms;
 
 }  // namespace
 
@@ -50,7 +52,7 @@ void SegmentPool::schedule_job() {
   const bool has_work =
       newest_number_ == active_number_ || first_needed_number_ - oldest_number_ > spare_limit;
   if (!has_work || std::exchange(is_job_scheduled_, true)) return;
-  executor_.submit([this] {
+  executor_.submit_with_pause(newest_number_ == active_number_ ? 0ms : removal_pause, [this] {
     if (absl::Status status = run_job(); !status.ok()) runtime_.request_stop(std::move(status));
   });
 }
