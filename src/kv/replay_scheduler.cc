@@ -7,7 +7,7 @@ namespace {
 
 constexpr Duration poll_interval = 1ms;
 // Recovered replicas defer their commands until the leaders on other nodes can have been heard.
-constexpr Duration remote_leader_timeout = 200ms;
+constexpr Duration remote_leader_timeout = 100ms;
 // First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
 constexpr Duration election_delay = 300ms;
 constexpr size_t min_long_replay_bytes = 256 * kibibyte;
@@ -41,7 +41,11 @@ ReplayScheduler::ReplayScheduler(StoreContext& context, ReplicaSet& replicas,
       checkpointer_(checkpointer),
       warmer_(warmer),
       start_timer_(context.reactor.create_timer([this] { set_apply_limits(); })) {
-  start_timer_->schedule_after(remote_leader_timeout);
+  // Posted, because opening the node takes longer than the timeout.
+  context.reactor.post([this] {
+    remote_leader_deadline_ = context_.reactor.get_time() + remote_leader_timeout;
+    if (!running_time_) start_timer_->schedule_at(remote_leader_deadline_);
+  });
 }
 
 void ReplayScheduler::record_remote_leader(ShardId shard) {
@@ -92,13 +96,23 @@ bool ReplayScheduler::may_delay_followers() const {
          !checkpointer_.is_awaited();
 }
 
-bool ReplayScheduler::is_urgent(Replica& replica) const {
+bool ReplayScheduler::may_have_remote_leader(Replica& replica) const {
   const raft::Raft& raft = replica.get_raft();
-  const bool has_leader = raft.get_leader_node() != NodeId{} ||
-                          (get_running_duration() < election_delay &&
-                           remotely_led_shards_.contains(replica.get_name().shard));
-  // A follower must not reach the limit at which it withholds acknowledgments.
-  return raft.is_leader() || !has_leader || !may_delay_followers() ||
+  if (raft.get_leader_node() != NodeId{}) return !raft.is_leader();
+  return context_.reactor.get_time() < remote_leader_deadline_ ||
+         (get_running_duration() < election_delay &&
+          remotely_led_shards_.contains(replica.get_name().shard));
+}
+
+// Without the key filter, each new list would need a load.
+bool ReplayScheduler::is_cold(const Replica& replica) const {
+  return !running_time_ || warmer_.is_cold(replica.get_name().shard) ||
+         context_.engine.is_building_key_filter();
+}
+
+// A follower must not reach the limit at which it withholds acknowledgments.
+bool ReplayScheduler::is_urgent(Replica& replica) const {
+  return !may_have_remote_leader(replica) || !may_delay_followers() ||
          replica.get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes() / 4 * 3;
 }
 
@@ -127,7 +141,8 @@ bool ReplayScheduler::set_apply_limits() {
     const bool is_deferred = replica != *next && replica->has_only_commands_to_replay();
     replica->set_apply_limit(is_deferred ? std::optional<size_t>(0) : std::nullopt);
   }
-  return !urgent_replicas.empty();
+  return !urgent_replicas.empty() || (context_.reactor.get_time() < remote_leader_deadline_ &&
+                                      std::ranges::any_of(followers, has_long_replay));
 }
 
 void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
@@ -135,7 +150,7 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
   for (Replica* follower : followers) {
     // If its leader fails too, another follower can serve sooner.
     if (has_long_replay(follower)) follower->get_raft().postpone_election(election_delay);
-    if ((!running_time_ || warmer_.is_cold(follower->get_name().shard)) &&
+    if (is_cold(*follower) &&
         follower->get_catch_up_size_bytes() < context_.get_unapplied_limit_bytes() / 2) {
       follower->set_apply_limit(0);
     } else if (follower->get_unapplied_size_bytes() > follower_bytes_per_iteration) {

@@ -27,10 +27,12 @@ class ReplayScheduler {
 
  private:
   Duration get_running_duration() const;
+  bool may_have_remote_leader(Replica& replica) const;
+  bool is_cold(const Replica& replica) const;
   bool is_urgent(Replica& replica) const;
   bool may_delay_followers() const;
   bool has_remaining_work() const;
-  // Returns whether an urgent replica has entries to replay.
+  // Returns whether a replica that is or may become urgent has entries to replay.
   bool set_apply_limits();
   void limit_followers(const std::vector<Replica*>& followers);
 
@@ -38,6 +40,7 @@ class ReplayScheduler {
   ReplicaSet& replicas_;
   const Checkpointer& checkpointer_;
   CacheWarmer& warmer_;
+  MonotonicTime remote_leader_deadline_ = MonotonicTime::max();
   absl::btree_set<ShardId> remotely_led_shards_;
   std::optional<MonotonicTime> running_time_;  // When the store started to run.
   std::unique_ptr<Timer> start_timer_;

@@ -55,6 +55,8 @@ class Engine {
   // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
   // such a batch has deleted it since.
   virtual bool may_contain(std::string_view key) const = 0;
+  // Whether may_contain() excludes no key yet, because the engine has just opened. Does not block.
+  virtual bool is_building_key_filter() const { return false; }
 
   // These two calls do not block. Their results must not outlive the engine.
   virtual std::shared_ptr<const EngineSnapshot> create_snapshot() = 0;

@@ -201,6 +201,8 @@ class IngestingEngine final : public RocksDbEngine {
     return database_.key_filter->may_contain(key);
   }
 
+  bool is_building_key_filter() const override { return database_.key_filter->is_scanning(); }
+
   std::shared_ptr<const EngineSnapshot> create_snapshot() override {
     return std::make_shared<Snapshot>(*database_.handle);
   }

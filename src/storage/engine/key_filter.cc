@@ -53,10 +53,12 @@ KeyFilter::KeyFilter(rocksdb::DB& database, size_t max_size_bytes)
                       base_size_bytes + (estimate_key_count(database) * bytes_per_existing_key)),
              /*uses_huge_pages=*/true) {
   if (estimate_key_count(database) > words_.size() * max_keys_per_byte) return;
+  is_scanning_ = true;
   scan_thread_ = std::jthread([this, &database](const std::stop_token& stop_token) {
     set_up_executor_thread("key-filter");
     set_background_priority();
     add_existing_keys(database, stop_token);
+    is_scanning_ = false;
   });
 }
 

@@ -36,6 +36,7 @@ class KeyFilter {
 
   // Returns true for every key until the scan has completed.
   bool may_contain(std::string_view key) const;
+  bool is_scanning() const { return is_scanning_; }
 
  private:
   std::atomic<uint64_t>& get_word(uint64_t hash) const;
@@ -43,6 +44,7 @@ class KeyFilter {
 
   MemoryRegion words_;
   std::atomic<bool> is_complete_ = false;
+  std::atomic<bool> is_scanning_ = false;
   std::jthread scan_thread_;
 };
 
