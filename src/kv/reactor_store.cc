@@ -81,9 +81,8 @@ Task<> ReactorStore::start_replicas() {
 Task<> ReactorStore::finish_replay() {
   co_await replay_scheduler_.replay_remaining_commands();
   context_.is_replaying = false;
-  checkpointer_.on_changes(0);
-  co_await checkpointer_.wait_for_checkpoint(0s);  // Releases the replayed log.
-  is_recovering_ = false;
+  // Starts a partial checkpoint, which releases the replayed log.
+  checkpointer_.on_changes(context_.options.checkpoint_log_size_bytes + 1);
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
@@ -113,7 +112,7 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
     statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
-    statuses.back().is_recovering = is_recovering_ || warmer_.is_cold(replica->get_name().shard);
+    statuses.back().is_recovering = context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
   }
   return statuses;
 }

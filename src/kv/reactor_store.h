@@ -81,7 +81,6 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   std::vector<ShardId> scheduled_shards_;
   Callback<const Route&> route_listener_;
-  bool is_recovering_ = true;  // Until the checkpoint that follows the replay.
 };
 
 }  // namespace hivegraph::kv
