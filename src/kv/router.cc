@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "kv/protocol.h"
+#include "runtime/interactive_load.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -59,6 +60,7 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
 
 void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
+  interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
   // Reading the copy of the key instead would wait until its cache line has been loaded.
   start_attempt(add_request(key, payload, options, std::move(on_response)), routes_.find_route(key),
                 /*was_redirected=*/false);

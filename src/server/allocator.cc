@@ -1,5 +1,6 @@
 #include "server/allocator.h"
 
+#include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
 
 #include <algorithm>
@@ -22,9 +23,11 @@ void configure_allocator(size_t memory_mib) {
   const ssize_t decay_ms = std::min<ssize_t>(static_cast<ssize_t>(memory_mib / 2), 10'000);
   set_allocator_option("arenas.dirty_decay_ms", decay_ms);
   set_allocator_option("arena.0.dirty_decay_ms", decay_ms);
-  // Without this thread, an idle node would keep its freed pages.
-  set_allocator_option("max_background_threads", size_t{1});
-  set_allocator_option("background_thread", true);
+}
+
+void release_free_pages() {
+  if (&mallctl == nullptr) return;
+  mallctl(fmt::format("arena.{}.decay", MALLCTL_ARENAS_ALL).c_str(), nullptr, nullptr, nullptr, 0);
 }
 
 }  // namespace hivegraph::server

@@ -8,4 +8,8 @@ namespace hivegraph::server {
 // before any thread starts.
 void configure_allocator(size_t memory_mib);
 
+// Returns the pages that are due, which otherwise only the thread that freed them does, when it
+// next allocates. jemalloc's own background thread does so in steps that block a CPU for too long.
+void release_free_pages();
+
 }  // namespace hivegraph::server

@@ -5,6 +5,9 @@
 #include <boost/align/align_up.hpp>
 
 #include <algorithm>
+#include <utility>
+
+#include "runtime/interactive_load.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -13,6 +16,8 @@ using boost::alignment::align_up;
 
 constexpr size_t max_prefault_bytes = 16 * mebibyte;
 constexpr size_t small_page_step_bytes = 128 * kibibyte;
+// A region grows by small pages if more than this many arrived since its last growth.
+constexpr uint64_t max_interactive_request_count = 1000;
 
 }  // namespace
 
@@ -37,6 +42,17 @@ GrowingRegion::GrowingRegion(size_t size_bytes, Executor* prefault_executor)
     : MemoryRegion(size_bytes, /*uses_huge_pages=*/prefault_executor != nullptr),
       prefault_executor_(prefault_executor) {}
 
+void GrowingRegion::prepare_pages(std::span<char> pages) {
+  const uint64_t request_count =
+      interactive_request_count - std::exchange(last_request_count_, interactive_request_count);
+  const bool uses_huge_pages =
+      request_count <= max_interactive_request_count && pages.data() >= data() + huge_page_bytes;
+  prefault_executor_->submit([pages, uses_huge_pages] {
+    madvise(pages.data(), pages.size(), uses_huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
+    if (uses_huge_pages) madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE);
+  });
+}
+
 void GrowingRegion::set_used_size(size_t used_bytes) {
   HIVEGRAPH_CHECK(used_bytes <= size(), "used_bytes={} exceeds the region's {}", used_bytes,
                   size());
@@ -45,11 +61,7 @@ void GrowingRegion::set_used_size(size_t used_bytes) {
   const size_t margin_bytes = std::clamp(used_bytes / 32, step_bytes, max_prefault_bytes);
   const size_t target_bytes = std::min(size(), align_up(used_bytes + margin_bytes, step_bytes));
   if (target_bytes > resident_bytes_) {
-    if (needs_prefault) {
-      const std::span pages(data() + resident_bytes_, data() + target_bytes);
-      prefault_executor_->submit(
-          [pages] { madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE); });
-    }
+    if (needs_prefault) prepare_pages({data() + resident_bytes_, data() + target_bytes});
     resident_bytes_ = target_bytes;
   } else if (target_bytes + margin_bytes < resident_bytes_) {
     // The second margin keeps a size that oscillates from faulting the same pages in repeatedly.

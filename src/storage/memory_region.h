@@ -27,6 +27,7 @@ class MemoryRegion {
 
 // A region of which a reactor uses a prefix of varying size. In a virtual machine the first access
 // to a huge page can take milliseconds, so another thread faults the pages in ahead of their use.
+// Even that blocks a CPU, so while clients wait for the reactor the region grows by small pages.
 class GrowingRegion : public MemoryRegion {
  public:
   // If `prefault_executor` is null, the region has small pages, which are faulted in on use.
@@ -36,7 +37,10 @@ class GrowingRegion : public MemoryRegion {
   void set_used_size(size_t used_bytes);
 
  private:
+  void prepare_pages(std::span<char> pages);
+
   Executor* prefault_executor_;
+  uint64_t last_request_count_ = 0;
   size_t resident_bytes_ = 0;
 };
 
