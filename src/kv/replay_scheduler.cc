@@ -6,11 +6,14 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr Duration poll_interval = 1ms;
-// Recovered replicas defer their commands until the leaders on other nodes can have been heard.
+// No replica is urgent until the leaders on other nodes can have been heard.
 constexpr Duration remote_leader_timeout = 100ms;
-// First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
-constexpr Duration election_delay = 300ms;
+constexpr Duration follower_election_delay = 300ms;
+constexpr Duration urgent_election_delay = 50ms;
+constexpr Duration first_voter_timeout = 2s;
 constexpr size_t min_long_replay_bytes = 256 * kibibyte;
+// Replaying a byte with a cold cache costs about as much as warming this many.
+constexpr size_t cold_replay_cost_ratio = 48;
 // No checkpoint starts while followers are delayed, so this bounds the growth of the log.
 constexpr Duration max_follower_delay = 20s;
 // What the lagging followers together apply in one reactor iteration.
@@ -25,10 +28,14 @@ bool has_long_replay(const Replica* replica) {
   return replica->get_unapplied_size_bytes() > min_long_replay_bytes;
 }
 
+bool replays_faster_after_warming(const Replica& replica) {
+  return has_long_replay(&replica) &&
+         replica.get_unapplied_size_bytes() * cold_replay_cost_ratio > replica.get_size_bytes();
+}
+
 auto get_replay_priority(Replica* replica) {
   const raft::Raft& raft = replica->get_raft();
-  // A replica with control entries is never deferred, and its merge can wait for one that is.
-  return std::tuple(replica->has_only_commands_to_replay(), raft.is_leader(),
+  return std::tuple(!replica->has_only_commands_to_replay(), raft.is_leader(),
                     raft.get_leader_node() == NodeId{}, is_first_voter(*replica));
 }
 
@@ -36,21 +43,19 @@ auto get_replay_priority(Replica* replica) {
 
 ReplayScheduler::ReplayScheduler(StoreContext& context, ReplicaSet& replicas,
                                  const Checkpointer& checkpointer, CacheWarmer& warmer)
-    : context_(context),
-      replicas_(replicas),
-      checkpointer_(checkpointer),
-      warmer_(warmer),
-      start_timer_(context.reactor.create_timer([this] { set_apply_limits(); })) {
-  // Posted, because opening the node takes longer than the timeout.
-  context.reactor.post([this] {
-    remote_leader_deadline_ = context_.reactor.get_time() + remote_leader_timeout;
-    if (!running_time_) start_timer_->schedule_at(remote_leader_deadline_);
-  });
+    : context_(context), replicas_(replicas), checkpointer_(checkpointer), warmer_(warmer) {
+  context.reactor.post([this] { spawn_task(replay_until_running()); });
 }
 
-void ReplayScheduler::record_remote_leader(ShardId shard) {
-  Replica* replica = replicas_.find_replica(shard);
-  if (replica && remotely_led_shards_.insert(shard).second) replica->set_apply_limit(0);
+// The node can wait seconds for its peers before it starts the store.
+Task<> ReplayScheduler::replay_until_running() {
+  remote_leader_deadline_ = context_.reactor.get_time() + remote_leader_timeout;
+  co_await switch_to(context_.reactor);  // The replicas first compute their backlogs.
+  warm_new_shards();
+  while (!running_time_ && has_urgent_replay_) {
+    set_apply_limits();
+    co_await sleep_for(context_.reactor, poll_interval);
+  }
 }
 
 Task<> ReplayScheduler::replay_control_entries() {
@@ -61,28 +66,26 @@ Task<> ReplayScheduler::replay_control_entries() {
 }
 
 Task<> ReplayScheduler::replay_urgent_commands() {
-  start_timer_->cancel();
   running_time_ = context_.reactor.get_time();
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   context_.catch_up_limit_bytes =
       context_.get_reactor_share(context_.options.raft_log_size_bytes) / (replicas.size() + 1);
   for (Replica* replica : replicas) {
-    warmer_.mark_cold(replica->get_name().shard);
-    if (has_long_replay(replica) && !is_first_voter(*replica)) {
-      replica->get_raft().postpone_election(election_delay);
-    }
     replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
   }
-  while (set_apply_limits()) co_await sleep_for(context_.reactor, poll_interval);
+  warm_new_shards();
+  for (set_apply_limits(); has_urgent_replay_; set_apply_limits()) {
+    co_await sleep_for(context_.reactor, poll_interval);
+  }
 }
 
 Task<> ReplayScheduler::replay_remaining_commands() {
-  spawn_task(warmer_.warm_cold_shards());
   while (has_remaining_work()) {
     set_apply_limits();
     co_await sleep_for(context_.reactor, poll_interval);
   }
   log_debug("reactor {} has replayed its log", context_.reactor.get_index());
+  has_urgent_replay_ = false;
   context_.catch_up_limit_bytes = 0;
   for (Replica* replica : replicas_.list_replicas()) replica->set_apply_limit(std::nullopt);
 }
@@ -100,14 +103,8 @@ bool ReplayScheduler::may_have_remote_leader(Replica& replica) const {
   const raft::Raft& raft = replica.get_raft();
   if (raft.get_leader_node() != NodeId{}) return !raft.is_leader();
   return context_.reactor.get_time() < remote_leader_deadline_ ||
-         (get_running_duration() < election_delay &&
+         (get_running_duration() < follower_election_delay &&
           remotely_led_shards_.contains(replica.get_name().shard));
-}
-
-// Without the key filter, each new list would need a load.
-bool ReplayScheduler::is_cold(const Replica& replica) const {
-  return !running_time_ || warmer_.is_cold(replica.get_name().shard) ||
-         context_.engine.is_building_key_filter();
 }
 
 // A follower must not reach the limit at which it withholds acknowledgments.
@@ -119,11 +116,39 @@ bool ReplayScheduler::is_urgent(Replica& replica) const {
 bool ReplayScheduler::has_remaining_work() const {
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   return std::ranges::any_of(replicas, &Replica::is_replaying) ||
-         (may_delay_followers() &&
-          (warmer_.has_cold_shards() || std::ranges::any_of(replicas, has_long_replay)));
+         (may_delay_followers() && (is_warming_ || std::ranges::any_of(replicas, has_long_replay)));
 }
 
-bool ReplayScheduler::set_apply_limits() {
+void ReplayScheduler::warm_new_shards() {
+  for (const Replica* replica : replicas_.list_replicas()) {
+    const ShardId shard = replica->get_name().shard;
+    if (recovered_shards_.insert(shard).second) warmer_.mark_cold(shard);
+  }
+  if (!is_warming_) spawn_task(warm_cold_shards());
+}
+
+Task<> ReplayScheduler::warm_cold_shards() {
+  const auto get_priority = [this](Replica* replica) {
+    return std::tuple(warmer_.is_cold(replica->get_name().shard),
+                      is_urgent(*replica) && replays_faster_after_warming(*replica),
+                      get_replay_priority(replica), replica->get_unapplied_size_bytes());
+  };
+  for (is_warming_ = true; is_warming_;) {
+    const std::vector<Replica*> replicas = replicas_.list_replicas();
+    const auto next = std::ranges::max_element(replicas, {}, get_priority);
+    if (next == replicas.end() || !warmer_.is_cold((*next)->get_name().shard)) {
+      is_warming_ = false;
+    } else if (is_urgent(**next) && replays_faster_after_warming(**next)) {
+      co_await warmer_.warm_shard((*next)->get_name().shard, Runtime::JobPriority::Foreground);
+    } else if (has_urgent_replay_) {
+      co_await sleep_for(context_.reactor, poll_interval);
+    } else {
+      co_await warmer_.warm_shard((*next)->get_name().shard, Runtime::JobPriority::Background);
+    }
+  }
+}
+
+void ReplayScheduler::set_apply_limits() {
   std::vector<Replica*> followers;
   std::vector<Replica*> urgent_replicas;
   for (Replica* replica : replicas_.list_replicas()) {
@@ -136,21 +161,46 @@ bool ReplayScheduler::set_apply_limits() {
     }
   }
   limit_followers(followers);
-  const auto next = std::ranges::max_element(urgent_replicas, {}, get_replay_priority);
-  for (Replica* replica : urgent_replicas) {
-    const bool is_deferred = replica != *next && replica->has_only_commands_to_replay();
-    replica->set_apply_limit(is_deferred ? std::optional<size_t>(0) : std::nullopt);
+  limit_urgent_replicas(urgent_replicas);
+  has_urgent_replay_ =
+      !urgent_replicas.empty() || (context_.reactor.get_time() < remote_leader_deadline_ &&
+                                   std::ranges::any_of(followers, has_long_replay));
+}
+
+void ReplayScheduler::limit_urgent_replicas(const std::vector<Replica*>& replicas) {
+  Replica* next = nullptr;
+  for (Replica* replica : replicas) {
+    // First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
+    if (!is_first_voter(*replica) && get_running_duration() < first_voter_timeout) {
+      replica->get_raft().postpone_election(urgent_election_delay);
+    }
+    const bool is_ready =
+        !warmer_.is_cold(replica->get_name().shard) || !replays_faster_after_warming(*replica);
+    if (is_ready && !replica->has_only_commands_to_replay()) {
+      // It does not take the turn, because its merge can wait for another replica.
+      replica->set_apply_limit(std::nullopt);
+      continue;
+    }
+    replica->set_apply_limit(0);
+    if (is_ready && (!next || get_replay_priority(replica) > get_replay_priority(next))) {
+      next = replica;
+    }
   }
-  return !urgent_replicas.empty() || (context_.reactor.get_time() < remote_leader_deadline_ &&
-                                      std::ranges::any_of(followers, has_long_replay));
+  if (next) next->set_apply_limit(std::nullopt);
 }
 
 void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
+  // Without the key filter, each new list would need a load.
+  const bool are_all_cold = !running_time_ || context_.engine.is_building_key_filter();
   std::vector<Replica*> lagging_followers;
   for (Replica* follower : followers) {
     // If its leader fails too, another follower can serve sooner.
-    if (has_long_replay(follower)) follower->get_raft().postpone_election(election_delay);
-    if (is_cold(*follower) &&
+    raft::Raft& raft = follower->get_raft();
+    if (has_long_replay(follower) &&
+        (raft.get_leader_node() != NodeId{} || !is_first_voter(*follower))) {
+      raft.postpone_election(follower_election_delay);
+    }
+    if ((are_all_cold || warmer_.is_cold(follower->get_name().shard)) &&
         follower->get_catch_up_size_bytes() < context_.get_unapplied_limit_bytes() / 2) {
       follower->set_apply_limit(0);
     } else if (follower->get_unapplied_size_bytes() > follower_bytes_per_iteration) {

@@ -118,7 +118,8 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
     co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
                                         std::move(transfer.machine_state),
                                         std::move(transfer.batch));
-    co_await warmer_.warm_shard(shard);  // The leader sends entries only after the response.
+    // The leader sends entries only after the response.
+    co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
     co_return absl::OkStatus();
   }
   discard_batch(std::move(transfer.batch));
