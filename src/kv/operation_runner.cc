@@ -84,7 +84,8 @@ std::vector<NodeId> OperationRunner::list_lagging_nodes() {
   std::vector<NodeId> nodes;
   for (const auto& [peer, role] : raft.get_configuration().members) {
     if (peer.node == context_.get_node()) continue;
-    const raft::Index match_index = raft.get_match_index(peer.replica);
+    // A quarantined member counts toward no quorum, so it lags however much it holds.
+    const raft::Index match_index = raft.get_counted_index(peer.replica);
     if (match_index < raft.get_term_start_index() || match_index < raft.get_base_index() ||
         match_index + max_lag_entry_count < raft.get_commit_index() ||
         context_.endpoint.is_peer_down(peer.node)) {
