@@ -11,6 +11,7 @@ constexpr Duration remote_leader_timeout = 100ms;
 constexpr Duration follower_election_delay = 300ms;
 constexpr Duration urgent_election_delay = 50ms;
 constexpr Duration first_voter_timeout = 2s;
+constexpr Duration max_leader_warming_duration = 5s;  // In the foreground.
 constexpr size_t min_long_replay_bytes = 256 * kibibyte;
 // Replaying a byte with a cold cache costs about as much as warming this many.
 constexpr size_t cold_replay_cost_ratio = 48;
@@ -133,19 +134,24 @@ Task<> ReplayScheduler::warm_cold_shards() {
                       is_urgent(*replica) && replays_faster_after_warming(*replica),
                       get_replay_priority(replica), replica->get_unapplied_size_bytes());
   };
-  for (is_warming_ = true; is_warming_;) {
+  is_warming_ = true;
+  while (true) {
     const std::vector<Replica*> replicas = replicas_.list_replicas();
     const auto next = std::ranges::max_element(replicas, {}, get_priority);
-    if (next == replicas.end() || !warmer_.is_cold((*next)->get_name().shard)) {
-      is_warming_ = false;
-    } else if (is_urgent(**next) && replays_faster_after_warming(**next)) {
-      co_await warmer_.warm_shard((*next)->get_name().shard, Runtime::JobPriority::Foreground);
-    } else if (has_urgent_replay_) {
+    if (next == replicas.end() || !warmer_.is_cold((*next)->get_name().shard)) break;
+    Replica& replica = **next;
+    const bool precedes_replay = is_urgent(replica) && replays_faster_after_warming(replica);
+    if (has_urgent_replay_ && !precedes_replay) {
       co_await sleep_for(context_.reactor, poll_interval);
-    } else {
-      co_await warmer_.warm_shard((*next)->get_name().shard, Runtime::JobPriority::Background);
+      continue;
     }
+    // The loads of a cold leader would starve a background scan.
+    const bool is_serving =
+        replica.get_raft().is_leader() && get_running_duration() < max_leader_warming_duration;
+    using enum Runtime::JobPriority;
+    co_await warmer_.warm_shard(replica.get_name().shard, precedes_replay || is_serving ? Foreground : Background);
   }
+  is_warming_ = false;
 }
 
 void ReplayScheduler::set_apply_limits() {
