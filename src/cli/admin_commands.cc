@@ -17,6 +17,8 @@ using Json = nlohmann::ordered_json;
 constexpr Duration poll_interval = 250ms;
 // The reply to a change comes when it is complete, which can involve copying a shard.
 constexpr auto change_reply_timeout = 10min;
+// A large cluster repeats its queries of the nodes that do not answer.
+constexpr auto status_reply_timeout = 30s;
 
 // The options of all subcommands of this file, of which one runs.
 struct AdminOptions {
@@ -76,7 +78,9 @@ void print_status(const Json& status) {
 }
 
 absl::Status run_status(const AdminOptions& options) {
-  client::Client client(options.connection);
+  client::ClientOptions connection = options.connection;
+  connection.reply_timeout = status_reply_timeout;
+  client::Client client(connection);
   Json status = options.waits_until_healthy ? wait_until_healthy(client, options.get_timeout())
                                             : fetch_report(client, {"ADMIN.STATUS"});
   if (options.lists_hot_lists) status["hot_lists"] = fetch_report(client, {"ADMIN.HOT"});

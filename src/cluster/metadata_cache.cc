@@ -42,7 +42,8 @@ void MetadataCache::publish_membership() {
 void MetadataCache::apply_changes(const ChangePage& page) {
   std::vector<kv::SharedRoute> routes;
   bool has_view_changed = false;
-  for (const auto& change : page.changes) {
+  for (const SharedChange& received_change : page.changes) {
+    const SharedChange change = context_.options.intern_change(received_change);
     if (!metadata_.apply_change(change)) continue;
     if (change->route) routes.push_back(change->route);
     has_view_changed |= change->node || change->settings;

@@ -27,6 +27,9 @@ struct KeySpacePolicy {
 using EngineFactory =
     std::function<absl::StatusOr<std::unique_ptr<storage::Engine>>(const std::string& directory)>;
 
+struct MetadataChange;
+using SharedChange = std::shared_ptr<const MetadataChange>;
+
 struct NodeOptions {
   std::string data_directory;
 
@@ -48,6 +51,10 @@ struct NodeOptions {
   EngineFactory open_engine;
   std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
   std::vector<std::string> initial_names;             // The name registry of a new cluster.
+  // Returns an equal object. Simulated nodes use it to share the memory of their routes.
+  std::function<SharedChange(SharedChange)> intern_change = [](SharedChange change) {
+    return change;
+  };
 
   // How long a restarted node waits for peers that could prove its store outdated.
   Duration startup_peer_timeout = 3s;

@@ -48,12 +48,22 @@ class RouteTable {
     }
   };
 
+  // The keys whose prefixes agree above `bucket_shift_`, if they all have one route.
+  struct Bucket {
+    uint64_t number = 0;
+    const Route* route = nullptr;
+  };
+
   template <typename String>
   static Bound<String> make_bound(std::string_view key);
   void insert_boundary(std::string_view key);
+  void invalidate_buckets(const KeyRange& range);
 
   // Maps the end of each interval, which starts at the previous end, to its route or null.
   absl::btree_map<Bound<std::string>, SharedRoute, BoundOrder> intervals_;
+  // A direct-mapped cache, because a search among many routes takes a cache miss at each level.
+  mutable std::vector<Bucket> buckets_ = std::vector<Bucket>(1);
+  int bucket_shift_ = 0;
 };
 
 }  // namespace hivegraph::kv

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/mix_bits.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -26,6 +28,29 @@ TEST(RouteTableTest, KeepsOldRouteForKeysWithoutNewerOne) {
   EXPECT_FALSE(table.update_route(make_route(1, {"a", "z"}, 1)));
   EXPECT_EQ(table.find_route("long-prefix-4")->descriptor.epoch, 2U);
   EXPECT_EQ(table.find_route("long-prefix-5")->descriptor.epoch, 1U);
+}
+
+TEST(RouteTableTest, LookupsBetweenUpdatesReturnTheNewestRoute) {
+  const auto make_key = [](uint64_t value) {
+    return std::string{static_cast<char>('a' + value % 2), static_cast<char>(value >> 8),
+                       static_cast<char>(value >> 16 & 0xC0)};
+  };
+  RouteTable table;
+  std::vector<Route> history;
+  for (uint64_t epoch = 1; epoch <= 100; ++epoch) {
+    KeyRange range{make_key(mix_bits(epoch)), make_key(mix_bits(~epoch))};
+    if (range.start > range.end) std::swap(range.start, range.end);
+    history.insert(history.begin(), make_route(epoch, range, epoch));
+    table.update_route(history.front());
+    for (uint64_t index = 0; index < 500; ++index) {
+      const std::string key = make_key(mix_bits(index));
+      const auto expected = std::ranges::find_if(
+          history, [&](const Route& route) { return route.descriptor.range.contains(key); });
+      const Route* actual = table.find_route(key);
+      ASSERT_EQ(actual ? actual->descriptor.epoch : 0,
+                expected == history.end() ? 0 : expected->descriptor.epoch);
+    }
+  }
 }
 
 TEST(RouteTableTest, ConvergesForEveryOrderOfUpdates) {

@@ -1,6 +1,7 @@
 // Measures what grows with a cluster. HIVEGRAPH_NODE_COUNT and HIVEGRAPH_SHARD_COUNT set its size,
 // and HIVEGRAPH_BALANCING=0 omits the moves after the splits. docs/scaling.md has the results for
 // large ones.
+#include <absl/container/flat_hash_map.h>
 #include <sys/resource.h>
 
 #include <cstdlib>
@@ -8,6 +9,7 @@
 
 #include "base/mix_bits.h"
 #include "cluster/cluster_fixture.h"
+#include "cluster/metadata.h"
 #include "runtime/task.h"
 
 namespace hivegraph::cluster {
@@ -35,6 +37,9 @@ class ScaleTest : public ClusterFixture {
     nodes_per_domain_ = node_count_ / domain_count;
     options_.max_direct_node_count = 24;
     options_.is_balancing_enabled = read_integer_variable("HIVEGRAPH_BALANCING", 1) != 0;
+    options_.intern_change = [this](const SharedChange& change) {
+      return changes_.try_emplace(change->version, change).first->second;
+    };
     options_.merge_delay = 24h;
     options_.dead_node_timeout = 10s;
     options_.key_space_policies[kv::user_key_prefix].get_spread_group = [](const KeyRange& range) {
@@ -99,6 +104,7 @@ class ScaleTest : public ClusterFixture {
   size_t split_count_ = 0;
 
  private:
+  absl::flat_hash_map<MetadataVersion, SharedChange> changes_;
   Duration phase_start_time_{};
   std::clock_t phase_start_clock_ = std::clock();
   std::vector<uint64_t> sent_sizes_bytes_ = std::vector<uint64_t>(node_count_);
