@@ -33,7 +33,7 @@ struct GraphOptions {
   Duration stalled_commit_timeout = 250ms;
 
   // A list is hot on a reactor that reads it at this rate, and its reads are then coalesced.
-  // In a cluster of over 18 reactors the rate is up to 16 times lower.
+  // In a cluster of over 18 reactors the rate is up to 27 times lower.
   uint32_t hot_reads_per_second = 2000;
   // One in this many reads is sampled to measure the rates.
   uint32_t read_sampling_period = 16;

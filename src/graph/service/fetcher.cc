@@ -1,6 +1,7 @@
 #include "graph/service/fetcher.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace hivegraph::graph {
 namespace {
@@ -10,10 +11,17 @@ constexpr rpc::MessageType relay_message_type{96};
 constexpr Duration shared_fetch_timeout = 250ms;
 // A larger page that continues a scan yields to interactive requests.
 constexpr size_t max_interactive_limit = 1000;
-// A leader receives the reads of all routers, so between these counts the rate at which one router
-// considers a list hot falls in proportion. Sampling cannot measure a lower one.
 constexpr double min_router_count = 18;
-constexpr double max_router_count = 288;
+constexpr double max_router_count = 160;  // Sampling cannot measure the rate for a greater count.
+
+// A leader receives the reads of all routers. A fetch also takes longer in a larger cluster, so
+// that more reads share it. See journal/scaling.md.
+double compute_hot_rate(const ReactorContext& context) {
+  const double ratio =
+      min_router_count / std::clamp(static_cast<double>(context.router.get_router_count()),
+                                    min_router_count, max_router_count);
+  return context.options.hot_reads_per_second * ratio * std::sqrt(ratio);
+}
 
 }  // namespace
 
@@ -29,15 +37,12 @@ void Fetcher::sample_read(const ListId& list) {
   // Random intervals keep a periodic workload from hiding a list.
   const uint64_t period = context_.options.read_sampling_period;
   reads_until_sample_ = 1 + context_.reactor.generate_random() % (2 * period - 1);
+  hot_rate_ = compute_hot_rate(context_);
   read_rates_.add_events(list, period, context_.reactor.get_time());
 }
 
 bool Fetcher::is_hot(const ListId& list) const {
-  const double threshold = context_.options.hot_reads_per_second * min_router_count;
-  const double router_count =
-      std::clamp<double>(context_.router.get_router_count(), min_router_count, max_router_count);
-  return read_rates_.get_max_rate() * router_count >= threshold &&
-         read_rates_.get_rate(list) * router_count >= threshold;
+  return read_rates_.get_max_rate() >= hot_rate_ && read_rates_.get_rate(list) >= hot_rate_;
 }
 
 std::vector<HotList> Fetcher::get_hot_lists(size_t max_list_count) {

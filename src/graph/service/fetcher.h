@@ -66,6 +66,7 @@ class Fetcher {
 
   ReactorContext& context_;
   uint64_t reads_until_sample_ = 1;
+  double hot_rate_ = context_.options.hot_reads_per_second;
   RateMeter read_rates_;
   RelaySelector relays_;
   absl::flat_hash_map<GroupKey, std::unique_ptr<Group>> groups_;
