@@ -43,7 +43,7 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
     if (exceeds_limit || !waiters_.empty()) is_urgent_ = true;
   } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
-  } else if (logged_size_bytes_ > 0 || dirty_bytes > 0) {
+  } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
     schedule_checkpoint(now + context_.options.checkpoint_interval);
   }
 }
@@ -88,9 +88,8 @@ Task<> Checkpointer::write_checkpoint_now() {
   });
 }
 
-storage::WriteBackLimits Checkpointer::choose_write_back_limits() {
+storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
   const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
-  const bool has_timed_out = logged_size_bytes_ <= log_limit_bytes_ && waiters_.empty();
   if (is_full_requested_ || is_memory_full || has_timed_out) {
     return {.records_changes = !is_memory_full};
   }
@@ -104,10 +103,14 @@ storage::WriteBackLimits Checkpointer::choose_write_back_limits() {
 
 Task<> Checkpointer::write_checkpoint() {
   is_writing_ = true;
-  const storage::WriteBackLimits limits = choose_write_back_limits();
+  const bool has_timed_out = logged_size_bytes_ <= log_limit_bytes_ && waiters_.empty();
+  const storage::WriteBackLimits limits = choose_write_back_limits(has_timed_out);
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
   is_engine_complete_ &= !is_partial;
+  // A full checkpoint that was requested under load keeps the file for the next partial one.
+  const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
+  may_have_change_file_ |= is_partial;
   is_urgent_ = std::exchange(is_full_requested_, false) || !limits.records_changes;
   logged_size_bytes_ = 0;
   log_limit_bytes_ = draw_log_limit();
@@ -129,7 +132,7 @@ Task<> Checkpointer::write_checkpoint() {
         set_urgency_flag(&is_urgent_);
         absl::Status status = commit_checkpoint(dirty_set, std::move(writes), *batch);
         set_urgency_flag(nullptr);
-        return status;
+        return status.ok() && removes_change_file ? change_file_.remove_file() : status;
       });
 
   context_.cache.finish_checkpoint();

@@ -46,7 +46,7 @@ class Checkpointer {
   void schedule_checkpoint(MonotonicTime due_time);
   size_t draw_log_limit();
   size_t get_max_dirty_bytes() const;
-  storage::WriteBackLimits choose_write_back_limits();
+  storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
   Task<> write_checkpoint();
   // Runs on the commit executor.
   absl::Status commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
@@ -59,6 +59,7 @@ class Checkpointer {
   MonotonicTime earliest_start_time_;
   size_t log_limit_bytes_;
   bool is_full_requested_ = false;
+  bool may_have_change_file_ = true;
   bool is_writing_ = false;
   size_t logged_size_bytes_ = 0;
   std::vector<Callback<>> waiters_;

@@ -54,6 +54,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   set_handler(message_types::request, &ReactorStore::receive_request);
   set_handler(message_types::leader_query, &ReactorStore::receive_leader_query);
   set_handler(message_types::raft, &ReactorStore::receive_raft_message);
+  set_handler(message_types::effects, &ReactorStore::receive_effects);
   set_handler(message_types::replica_removed, &ReactorStore::receive_removal);
   set_handler(message_types::checksum_report, &ReactorStore::receive_checksum);
   endpoint.add_peer_listener(std::bind_front(&ReactorStore::on_peer_event, this));
@@ -277,6 +278,7 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
   const ReplicaId local_replica = replica->get_name().replica;
   if (local_replica == name.replica) [[likely]] {
     replica->discard_replicated_entries(envelope.replicated_index);
+    if (envelope.requests_effects) replica->add_effect_subscriber(envelope.message.from.node);
     replica->deliver_to_raft([&](raft::Raft& raft) {
       if (envelope.descriptor && raft.get_hard_state().is_quarantined &&
           lineage_.is_newer_than_restore(*envelope.descriptor)) {
@@ -288,6 +290,12 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);
   }
+}
+
+void ReactorStore::receive_effects(rpc::Address /*source*/, std::string_view message) {
+  auto effects = decode_trusted<EffectsMessage>(message);
+  Replica* replica = find_replica(effects.shard);
+  if (context_.is_running && replica) replica->receive_effects(std::move(effects));
 }
 
 void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view message) {

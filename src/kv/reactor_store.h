@@ -50,6 +50,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   void receive_request(rpc::Address source, std::string_view message);
   void receive_leader_query(rpc::Address source, std::string_view message);
   void receive_raft_message(rpc::Address source, std::string_view message);
+  void receive_effects(rpc::Address source, std::string_view message);
   void receive_removal(rpc::Address source, std::string_view message);
   void receive_checksum(rpc::Address source, std::string_view message);
   void on_peer_event(NodeId node, rpc::PeerEvent event);

@@ -103,8 +103,15 @@ absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
     statuses[index] = absorb_reactor_changes(file_system, engine, directory, key, value);
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
-  RETURN_IF_ERROR(file_system.remove_path(directory));
-  return file_system.create_directories(directory);
+  // The other files are reused, because removing them can take seconds.
+  ASSIGN_OR_RETURN(auto names, file_system.list_directory(directory));
+  for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {
+    std::erase(names, std::to_string(index));
+  }
+  for (const std::string& name : names) {
+    RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", directory, name)));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {

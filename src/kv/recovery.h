@@ -14,7 +14,7 @@ struct RecoveredState {
   absl::btree_map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
 };
 
-// Moves the contents of all change files into the engine, and empties `directory`. Blocks.
+// Moves the contents of the change files in `directory` into the engine. Blocks.
 absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
                                  const std::string& directory);
 

@@ -80,6 +80,16 @@ void Replica::release_persisted_write() {
       [this](raft::Raft& raft) { raft.on_persisted(std::exchange(withheld_write_sequence_, 0)); });
 }
 
+void Replica::add_effect_subscriber(NodeId node) {
+  if (raft_.is_leader()) effect_sender_.add_subscriber(node, context_.reactor.get_time());
+}
+
+void Replica::receive_effects(EffectsMessage message) {
+  effect_receiver_.add_effects(std::move(message), context_.reactor.get_time(),
+                               context_.get_queue_limit_bytes());
+  if (has_unapplied_commits()) schedule_processing();
+}
+
 void Replica::resume_blocked_work() {
   if (has_unapplied_commits()) schedule_processing();
   wake_reads();
@@ -143,6 +153,8 @@ void Replica::flush_raft_output(bool force_log_record) {
     RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
     if (envelope.message.kind == raft::MessageKind::PreVote)
       envelope.descriptor = state_.descriptor;
+    envelope.requests_effects =
+        !raft_.is_leader() && context_.cache.is_full() && machine_ && machine_->supports_effects();
     send_raft_message(context_.endpoint, envelope);
   }
   if (output.write_sequence != 0 || force_log_record) {

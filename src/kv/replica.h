@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "kv/effect_stream.h"
 #include "kv/entry_format.h"
 #include "kv/records.h"
 #include "kv/store_context.h"
@@ -82,6 +83,8 @@ class Replica final : public Shard {
   // For a leader: the last index that every member holds durably.
   raft::Index get_replicated_index() const;
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence);
+  void add_effect_subscriber(NodeId node);
+  void receive_effects(EffectsMessage message);
   // A load or a checkpoint has finished.
   void resume_blocked_work();
 
@@ -147,6 +150,8 @@ class Replica final : public Shard {
   void prefetch_entries();
   void apply_entries();
   Progress apply_entry(const raft::Entry& entry);
+  Progress apply_command_entry(raft::Position position, std::string_view body);
+  void replay_effects(const EffectsMessage& effects, std::string_view body);
   Progress apply_commands(std::string_view body);
   void apply_configuration(raft::Configuration configuration);
   Progress apply_control(const ControlCommand& command);
@@ -177,6 +182,11 @@ class Replica final : public Shard {
   uint64_t withheld_write_sequence_ = 0;
   raft::Index prefetched_index_ = 0;
   raft::Index prefetch_end_index_ = 0;  // Prefetching stops once this index is applied.
+
+  EffectSender effect_sender_;
+  EffectReceiver effect_receiver_;
+  // No later entry is partly applied. A checkpoint can hold a part of the first one.
+  raft::Index started_index_ = applied_index_ + 1;
 
   bool is_scheduled_ = false;
   bool is_suspended_ = false;

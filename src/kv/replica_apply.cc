@@ -59,6 +59,7 @@ void Replica::prefetch_entries() {
   if (applied_index_ >= prefetch_end_index_ || get_apply_limit_bytes() == 0) return;
   const raft::Index entry_count =
       apply_limit_bytes_ ? prefetch_extension_entry_count : max_prefetched_entry_count;
+  if (!raft_.is_leader() && effect_receiver_.is_active(context_.reactor.get_time())) return;
   const raft::Index last_index = std::min(raft_.get_last_index(), applied_index_ + entry_count);
   for (prefetched_index_ = std::max(prefetched_index_, applied_index_);
        prefetched_index_ < last_index; ++prefetched_index_) {
@@ -118,9 +119,49 @@ Progress Replica::apply_entry(const raft::Entry& entry) {
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
-  return payload.kind == PayloadKind::Commands
-             ? apply_commands(payload.body)
-             : apply_control(decode_trusted<ControlCommand>(payload.body));
+  if (payload.kind == PayloadKind::Control) {
+    return apply_control(decode_trusted<ControlCommand>(payload.body));
+  }
+  const int64_t old_written_bytes = context_.cache.get_statistics().net_written_bytes;
+  const Progress progress = apply_command_entry(entry.position, payload.body);
+  const int64_t growth_bytes =
+      context_.cache.get_statistics().net_written_bytes - old_written_bytes;
+  state_.size_bytes += growth_bytes;
+  state_.unwritten_growth_bytes += growth_bytes;
+  return progress;
+}
+
+Progress Replica::apply_command_entry(raft::Position position, std::string_view body) {
+  if (started_index_ < position.index) {
+    const MonotonicTime now = context_.reactor.get_time();
+    if (const auto effects = effect_receiver_.take_effects(position)) {
+      replay_effects(*effects, body);
+      return Progress::Done;
+    }
+    const auto deadline = effect_receiver_.get_wait_deadline(position.index, now);
+    if (deadline && !raft_.is_leader()) {
+      schedule_timer(*deadline);
+      return Progress::Blocked;
+    }
+    started_index_ = position.index;
+    if (raft_.is_leader()) effect_sender_.begin_entry(now);
+  }
+  data_.record_effects(effect_sender_.get_effects());
+  const Progress progress = apply_commands(body);
+  data_.record_effects(nullptr);
+  if (progress == Progress::Done) effect_sender_.finish_entry(context_.endpoint, name_, position);
+  return progress;
+}
+
+void Replica::replay_effects(const EffectsMessage& effects, std::string_view body) {
+  ByteReader observations(effects.observations);
+  data_.replay_observations(&observations);
+  const Progress progress = apply_commands(body);
+  data_.replay_observations(nullptr);
+  HIVEGRAPH_CHECK(progress == Progress::Done && observations.ok() && observations.empty(),
+                  "the effects of entry {} of shard {} do not match it", effects.position.index,
+                  name_.shard);
+  data_.apply_changes(effects.changes);
 }
 
 Progress Replica::apply_commands(std::string_view body) {
@@ -130,7 +171,6 @@ Progress Replica::apply_commands(std::string_view body) {
   const ShardServer* server = find_server();
   const auto responders =
       server ? server->get_responders(get_applying_index()) : std::span<const Responder>();
-  const int64_t old_written_bytes = context_.cache.get_statistics().net_written_bytes;
   for (; index < commands_.size(); ++index) {
     const bool has_responder = !responders.empty() && responders[index].attempt_id != 0;
     if (machine_->apply_command(commands_[index], has_responder ? &responders[index] : nullptr) ==
@@ -138,10 +178,6 @@ Progress Replica::apply_commands(std::string_view body) {
       break;
     }
   }
-  const int64_t growth_bytes =
-      context_.cache.get_statistics().net_written_bytes - old_written_bytes;
-  state_.size_bytes += growth_bytes;
-  state_.unwritten_growth_bytes += growth_bytes;
   if (index < commands_.size()) return Progress::Blocked;
   index = 0;
   return Progress::Done;

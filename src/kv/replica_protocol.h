@@ -15,6 +15,7 @@ inline constexpr rpc::MessageType raft{32};             // RaftEnvelope
 inline constexpr rpc::MessageType replica_removed{33};  // ReplicaName, after the commit
 inline constexpr rpc::MessageType snapshot_chunk{34};   // A call with a SnapshotChunk
 inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
+inline constexpr rpc::MessageType effects{36};          // EffectsMessage
 }  // namespace message_types
 
 struct RaftEnvelope {
@@ -23,6 +24,15 @@ struct RaftEnvelope {
   raft::Message message;
   raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
   std::optional<ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
+  bool requests_effects = false;
+};
+
+// The EntryEffects of a committed entry.
+struct EffectsMessage {
+  ShardId shard{};
+  raft::Position position;
+  std::string observations;
+  std::string changes;
 };
 
 struct SnapshotHeader {

@@ -14,35 +14,9 @@
 
 #include "kv/descriptor.h"
 #include "kv/request.h"
-#include "storage/cache.h"
+#include "kv/shard_data.h"
 
 namespace hivegraph::kv {
-
-// A replica's keys, through its reactor's cache; storage::Cache documents the calls. An empty value
-// stands for an absent key. Only apply_command, split and merge may write.
-class ShardData {
- public:
-  explicit ShardData(storage::Cache& cache) : cache_(cache) {}
-
-  // Returns nullopt, and starts a load, if the key is not cached.
-  std::optional<std::string_view> find(std::string_view key) {
-    return cache_.find(key, generation_);
-  }
-  void prefetch(std::span<const std::string_view> keys) { cache_.prefetch(keys); }
-  std::string_view splice(std::string_view key, size_t offset, size_t erased_size_bytes,
-                          std::string_view inserted) {
-    return cache_.splice(key, storage::Splice(offset, erased_size_bytes, inserted));
-  }
-  void put(std::string_view key, std::string_view value) { cache_.put(key, value); }
-  void put_ordered(std::string_view key, std::string_view value) { cache_.put_ordered(key, value); }
-
-  storage::CacheGeneration get_generation() const { return generation_; }
-  void set_generation(storage::CacheGeneration generation) { generation_ = generation; }
-
- private:
-  storage::Cache& cache_;
-  storage::CacheGeneration generation_ = 0;
-};
 
 struct ScanOptions {
   KeyRange range;  // Clipped to the shard.
@@ -118,6 +92,9 @@ class StateMachine {
 
   // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
   virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;
+
+  // Whether apply_command follows the rules of ShardData::observe().
+  virtual bool supports_effects() const { return false; }
 
   // The replicated state that is held in memory, for checkpoints and snapshots. save_state() runs
   // on the reactor, so large states should share immutable chunks with the result.

@@ -92,16 +92,25 @@ absl::Status sync_parent_directory(const fs::path& path) {
   return directory->sync_with_metadata();
 }
 
+absl::StatusOr<std::unique_ptr<PosixFile>> open_or_create_file(const std::string& path) {
+  absl::StatusOr<std::unique_ptr<PosixFile>> file = PosixFile::open_path(path, O_RDWR);
+  if (absl::IsNotFound(file.status())) {
+    file = PosixFile::open_path(path, O_RDWR | O_CREAT);
+    if (file.ok()) RETURN_IF_ERROR(sync_parent_directory(path));
+  }
+  return file;
+}
+
 class SystemFileSystem final : public FileSystem {
  public:
   absl::StatusOr<std::unique_ptr<File>> open_file(const std::string& path) override {
-    absl::StatusOr<std::unique_ptr<PosixFile>> file = PosixFile::open_path(path, O_RDWR);
-    if (absl::IsNotFound(file.status())) {
-      file = PosixFile::open_path(path, O_RDWR | O_CREAT);
-      if (file.ok()) RETURN_IF_ERROR(sync_parent_directory(path));
-    }
-    if (file.ok()) RETURN_IF_ERROR((*file)->enable_direct_io());
+    ASSIGN_OR_RETURN(auto file, open_or_create_file(path));
+    RETURN_IF_ERROR(file->enable_direct_io());
     return file;
+  }
+
+  absl::StatusOr<std::unique_ptr<File>> open_cached_file(const std::string& path) override {
+    return open_or_create_file(path);
   }
 
   absl::StatusOr<std::string> read_file(const std::string& path) override {

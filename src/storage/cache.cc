@@ -48,7 +48,7 @@ Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_
       on_loaded_(std::move(on_loaded)),
       heap_(capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
       table_(heap_, capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
-      dirty_tracker_(capacity_bytes / 32),
+      dirty_tracker_(capacity_bytes),
       eviction_policy_(table_, dirty_tracker_, capacity_bytes),
       loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
               [this](const LoadBatch& batch) { install_values(batch); }),
@@ -64,7 +64,7 @@ std::optional<std::string_view> Cache::find(std::string_view key, CacheGeneratio
   if (slot != nullptr) [[likely]] {
     if (slot->is_loading) return std::nullopt;
     const CacheEntry& entry = slot->get_entry();
-    if (entry.generation >= min_generation || !dirty_tracker_.is_clean(entry)) [[likely]] {
+    if (is_current(entry, min_generation)) [[likely]] {
       eviction_policy_.record_access(*slot);
       ++statistics_.hit_count;
       return entry.get_value();
@@ -96,6 +96,7 @@ void Cache::prefetch(std::span<const std::string_view> keys) {
 bool Cache::preload(std::string_view key, std::string_view value, CacheVersion version) {
   if (version.checkpoint_count != checkpoint_count_) return false;
   const uint64_t hash = hash_key(key);
+  if (dirty_tracker_.may_have_patches(hash)) return true;
   if (CacheSlot* slot = table_.find_slot(key, hash)) {
     const CacheEntry& entry = slot->get_entry();
     if (slot->is_loading || entry.generation >= version.generation ||
@@ -134,6 +135,28 @@ CacheSlot& Cache::put_value(std::string_view key, std::string_view value) {
   return *slot;
 }
 
+void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
+  std::string_view key;
+  for (ByteReader changes(change_list); !changes.empty();) {
+    const auto [new_key, splice] = read_change(changes);
+    if (!new_key.empty()) key = new_key;
+    if (splice.replaces_value()) {
+      put(key, splice.inserted);
+      continue;
+    }
+    const uint64_t hash = hash_key(key);
+    CacheSlot* slot = table_.find_slot(key, hash);
+    if (slot != nullptr && !slot->is_loading && is_current(slot->get_entry(), min_generation)) {
+      apply_splice(*slot, splice);
+      continue;
+    }
+    if (slot != nullptr) table_.erase_entry(*slot);
+    dirty_tracker_.add_patch(key, hash, splice);
+    statistics_.net_written_bytes += std::ssize(splice.inserted) - splice.erased_size_bytes;
+  }
+  update_memory_statistics();
+}
+
 void Cache::put_ordered(std::string_view key, std::string_view value) {
   dirty_tracker_.add_ordered_key(put_value(key, value).get_entry());
   update_memory_statistics();
@@ -159,6 +182,11 @@ DirtySet& Cache::begin_checkpoint(const WriteBackLimits& limits) {
 
 void Cache::finish_checkpoint() {
   dirty_tracker_.finish_checkpoint();
+  // These loads may have read the engine before or after it received the patches.
+  for (const std::string& key : std::exchange(patched_load_keys_, {})) {
+    CacheSlot* slot = table_.find_slot(key, hash_key(key));
+    if (slot != nullptr && slot->is_loading) table_.erase_entry(*slot);
+  }
   ++checkpoint_count_;
   update_memory_statistics();
   request_maintenance();
@@ -173,6 +201,10 @@ std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_
     return slot.get_entry().get_value();
   }
   if (statistics_.pending_load_count >= max_pending_load_count_) return std::nullopt;
+  if (dirty_tracker_.may_have_patches(hash)) {
+    if (dirty_tracker_.is_committing_patches(hash)) return std::nullopt;
+    patched_load_keys_.emplace_back(key);
+  }
   ++statistics_.pending_load_count;
   ++statistics_.load_count;
   CacheEntryPointer placeholder = heap_.allocate_entry(key, 0, generation_);
@@ -184,11 +216,20 @@ std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_
 void Cache::install_values(const LoadBatch& batch) {
   for (ByteReader rows(batch.rows.view()); !rows.empty(); --statistics_.pending_load_count) {
     const std::string_view key = rows.read_string();
-    const std::string_view value = rows.read_string();
+    std::string_view value = rows.read_string();
     const uint64_t hash = hash_key(key);
     CacheSlot* slot = table_.find_slot(key, hash);
     // A write supersedes a load, even if the key has since been evicted and is loading again.
     if (slot == nullptr || !slot->is_loading || slot->get_entry().sequence != batch.id) continue;
+    std::string patched_value;
+    if (dirty_tracker_.may_have_patches(hash)) {
+      if (dirty_tracker_.is_committing_patches(hash)) {
+        table_.erase_entry(*slot);
+        continue;
+      }
+      dirty_tracker_.apply_patches(key, hash, patched_value.assign(value));
+      value = patched_value;
+    }
     CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), slot->get_entry().generation);
     store_bytes(entry->get_mutable_value().data(), value);
     table_.replace_entry(*slot, std::move(entry));
@@ -284,6 +325,7 @@ void Cache::run_maintenance() {
   const size_t max_entry_count = base_maintenance_entry_count + (2 * allocation_count_);
   const bool has_garbage = dirty_tracker_.free_garbage(max_entry_count);
   update_memory_statistics();
+  has_evicted_ |= get_excess_bytes() > 0;
   const bool has_progressed = eviction_policy_.evict_entries(get_excess_bytes(), max_entry_count);
   const bool is_fragmented = compact_heap(max_entry_count);
   update_memory_statistics();

@@ -51,8 +51,8 @@ class Cache {
 
   // Returns the value, or starts a load (one at a time for each key) and returns nullopt. A clean
   // value whose load or write began before `min_generation` counts as uncached. No load starts
-  // while too many are pending: repeat the call after `on_loaded`. A key that Engine::may_contain()
-  // excludes needs no load.
+  // while too many are pending: repeat the call after `on_loaded` and after each checkpoint. A key
+  // that Engine::may_contain() excludes needs no load.
   std::optional<std::string_view> find(std::string_view key, CacheGeneration min_generation);
 
   // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
@@ -73,6 +73,10 @@ class Cache {
   // Sets a value whether or not it is cached. Supersedes a load in progress.
   void put(std::string_view key, std::string_view value);
 
+  // Applies a change list without loading any value: the changes of an uncached value reach the
+  // engine as a patch. A change that empties a value must replace it.
+  void apply_changes(std::string_view change_list, CacheGeneration min_generation);
+
   // Like put(), and get_ordered_writes() reports the key until the engine holds this write.
   void put_ordered(std::string_view key, std::string_view value);
 
@@ -87,10 +91,15 @@ class Cache {
   DirtySet& begin_checkpoint(const WriteBackLimits& limits = {});
   void finish_checkpoint();
 
+  // Whether a load is likely to evict another value.
+  bool is_full() const { return statistics_.used_bytes >= capacity_bytes_ / 2 && has_evicted_; }
   const CacheStatistics& get_statistics() const { return statistics_; }
 
  private:
   uint64_t hash_key(std::string_view key) const;
+  bool is_current(const CacheEntry& entry, CacheGeneration min_generation) const {
+    return entry.generation >= min_generation || !dirty_tracker_.is_clean(entry);
+  }
 
   std::optional<std::string_view> handle_miss(std::string_view key, uint64_t hash);
   void install_values(const LoadBatch& batch);
@@ -121,6 +130,10 @@ class Cache {
   DirtyTracker dirty_tracker_;
   EvictionPolicy eviction_policy_;
   CacheLoader loader_;
+
+  // The keys with patches whose loads began since the last finished checkpoint.
+  std::vector<std::string> patched_load_keys_;
+  bool has_evicted_ = false;
 
   std::unique_ptr<Timer> maintenance_timer_;
   bool is_maintenance_deferred_ = false;

@@ -12,6 +12,7 @@ namespace hivegraph::storage {
 namespace {
 
 // A sync of the log waits behind at most this much in the disk's queue.
+constexpr size_t max_unsynced_bytes = mebibyte;
 constexpr size_t max_part_size_bytes = 256 * kibibyte;
 constexpr size_t min_change_size_bytes = 6;
 
@@ -50,7 +51,7 @@ uint64_t ChangeFile::allocate_space(uint64_t size_bytes) {
 absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& changes) {
   if (changes.empty()) return absl::OkStatus();
   if (!file_) {
-    ASSIGN_OR_RETURN(file_, file_system_.open_file(path_));
+    ASSIGN_OR_RETURN(file_, file_system_.open_cached_file(path_));
   }
   ChangeExtent extent{group, changes.size()};
   AlignedBytes buffer(std::min(max_part_size_bytes, align_size(changes.size())));
@@ -65,7 +66,9 @@ absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& change
     extent.part_offsets.push_back(allocate_space(part.size()));
     RETURN_IF_ERROR(
         file_->write_at(extent.part_offsets.back(), {buffer.data(), align_size(part.size())}));
-    yield_to_reactors(/*work_ns=*/part.size() / 4);
+    unsynced_bytes_ += part.size();
+    if (unsynced_bytes_ >= max_unsynced_bytes) RETURN_IF_ERROR(sync());
+    yield_to_reactors(/*work_ns=*/part.size() / 2);
   }
   extent.checksum = XXH3_64bits_digest(&hash_state);
   extents_.push_back(extent);
@@ -76,7 +79,9 @@ void ChangeFile::remove_group(uint32_t group) {
   std::erase_if(extents_, [&](const ChangeExtent& extent) { return extent.group == group; });
 }
 
-absl::Status ChangeFile::sync() { return file_ ? file_->sync() : absl::OkStatus(); }
+absl::Status ChangeFile::sync() {
+  return std::exchange(unsynced_bytes_, 0) > 0 ? file_->sync() : absl::OkStatus();
+}
 
 absl::Status ChangeFile::release_space() {
   allocated_sizes_.clear();
@@ -86,7 +91,10 @@ absl::Status ChangeFile::release_space() {
       return absl::OkStatus();
     }));
   }
-  if (!file_ || !extents_.empty()) return absl::OkStatus();
+  return absl::OkStatus();
+}
+
+absl::Status ChangeFile::remove_file() {
   file_.reset();
   return file_system_.remove_path(path_);
 }
@@ -97,7 +105,7 @@ absl::Status ChangeFile::write_to(BatchWriter& batch) const {
   const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);
   char* output = region.data();
   std::vector<std::string_view> change_lists;
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
   for (const ChangeExtent& extent : extents_) {
     const std::string_view changes = change_lists.emplace_back(output, extent.size_bytes);
     RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
@@ -108,10 +116,16 @@ absl::Status ChangeFile::write_to(BatchWriter& batch) const {
       return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
     }
   }
-  return write_changes(change_lists, batch);
+  return visit_patches(change_lists, [&](std::string_view key, std::string_view patch) {
+    if (ByteReader splices(patch); !read_splice(splices).replaces_value())
+      return batch.patch(key, patch);
+    std::string value;
+    HIVEGRAPH_CHECK(apply_patch(patch, value), "malformed changes of key {:?}", key);
+    return batch.put(key, value);
+  });
 }
 
-absl::Status write_changes(std::span<const std::string_view> change_lists, BatchWriter& batch) {
+absl::Status visit_patches(std::span<const std::string_view> change_lists, PatchVisitor visit) {
   // An item is a change that has a key, and stands for the following ones that have none.
   size_t max_item_count = 0;
   for (const std::string_view list : change_lists)
@@ -132,27 +146,14 @@ absl::Status write_changes(std::span<const std::string_view> change_lists, Batch
   sort_by_key(items, get_change_key);
 
   ByteBuffer patch;
-  bool replaces_value = false;
   for (size_t index = 0; index < items.size(); ++index) {
     prefetch_key_ahead(items, index);
     const char* start = items[index].object;
     ByteReader changes({start, *std::ranges::upper_bound(list_ends, start)});
     const std::string_view key = read_change_key(changes);
-    do {
-      const Splice splice = read_splice(changes);
-      if (splice.replaces_value()) patch.clear();
-      replaces_value |= splice.replaces_value();
-      append_splice(splice, patch);
-    } while (!changes.empty() && read_change_key(changes).empty());
+    append_key_splices(changes, patch);
     if (index + 1 < items.size() && get_change_key(items[index + 1].object) == key) continue;
-
-    if (std::exchange(replaces_value, false)) {
-      std::string value;
-      HIVEGRAPH_CHECK(apply_patch(patch.view(), value), "malformed changes of key {:?}", key);
-      RETURN_IF_ERROR(batch.put(key, value));
-    } else {
-      RETURN_IF_ERROR(batch.patch(key, patch.view()));
-    }
+    RETURN_IF_ERROR(visit(key, patch.view()));
     patch.clear();
   }
   return absl::OkStatus();

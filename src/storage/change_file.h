@@ -35,8 +35,11 @@ class ChangeFile {
   void remove_group(uint32_t group);
   // Makes the appended changes durable.
   absl::Status sync();
-  // Frees the space of the removed lists. The engine must hold a record of the current extents.
+  // Allows the reuse of the space of the removed lists. The engine must hold a record of the
+  // current extents.
   absl::Status release_space();
+  // The engine must hold a record that there are no extents.
+  absl::Status remove_file();
 
   // Adds all changes to `batch`. Returns DataLoss if the file is damaged or missing.
   absl::Status write_to(BatchWriter& batch) const;
@@ -47,12 +50,15 @@ class ChangeFile {
   FileSystem& file_system_;
   std::string path_;
   std::unique_ptr<File> file_;
+  size_t unsynced_bytes_ = 0;
   std::vector<ChangeExtent> extents_;             // In the order of writing.
   std::map<uint64_t, uint64_t> allocated_sizes_;  // By offset. Includes the removed lists.
 };
 
-// Adds `change_lists` to `batch`, as one patch or value for each key. Lists that share a key must
-// be at ascending addresses. Blocks.
-absl::Status write_changes(std::span<const std::string_view> change_lists, BatchWriter& batch);
+using PatchVisitor = absl::FunctionRef<absl::Status(std::string_view key, std::string_view patch)>;
+
+// Visits the keys of `change_lists` in ascending order, each with all of its changes. Lists that
+// share a key must be at ascending addresses. Blocks.
+absl::Status visit_patches(std::span<const std::string_view> change_lists, PatchVisitor visit);
 
 }  // namespace hivegraph::storage

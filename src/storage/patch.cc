@@ -77,6 +77,14 @@ void append_replacement(std::string_view key, const absl::Cord& value, absl::Cor
   changes.Append(value);
 }
 
+void append_key_splices(ByteReader changes, ByteBuffer& patch) {
+  do {
+    const Splice splice = read_splice(changes);
+    if (splice.replaces_value()) patch.clear();
+    append_splice(splice, patch);
+  } while (!changes.empty() && read_change_key(changes).empty());
+}
+
 void ChangeListWriter::add_change(std::string_view key, const Splice& splice) {
   if (key == view().substr(key_offset_, key_size_bytes_)) {
     append_key({}, bytes_);

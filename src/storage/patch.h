@@ -67,4 +67,8 @@ inline Change read_change(ByteReader& changes) {
   return {read_change_key(changes), read_splice(changes)};
 }
 
+// Moves the splices of the key that was just read from `changes` to `patch`. A splice that replaces
+// the value clears the patch first.
+void append_key_splices(ByteReader changes, ByteBuffer& patch);
+
 }  // namespace hivegraph::storage

@@ -7,6 +7,24 @@ uint64_t get_version_after(ClusterTime time) {
   return static_cast<uint64_t>(time.time_since_epoch().count()) + 1;
 }
 
+struct IndexEntry {
+  uint64_t time_ms : 62;
+  uint64_t exists : 1;
+  uint64_t may_have_properties : 1;
+};
+
+std::optional<IndexEntry> read_index_entry(ForwardList& list, VertexId target) {
+  std::optional<uint64_t> time_ms;
+  if (!list.load_headers() || !list.find_time(target, time_ms)) return std::nullopt;
+  return IndexEntry{time_ms.value_or(0), static_cast<uint64_t>(time_ms.has_value()),
+                    static_cast<uint64_t>(list.may_have_properties())};
+}
+
+std::optional<bool> contains_link(BlockList& list, Link link) {
+  const auto position = list.load_header() ? list.find_link(link) : std::nullopt;
+  return position ? std::optional(position->is_found) : std::nullopt;
+}
+
 }  // namespace
 
 CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPolicy& split_policy,
@@ -54,8 +72,9 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
 bool CommandApplier::apply_records(const WriteCommand& command) {
   const size_t edge_count = command.get_header().edge_count;
   for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
-    loader_.prepare_edge(command, index);
-    const std::optional<Outcome> outcome = apply_record(command, command.get_record(index));
+    if (!storage_.data.is_replaying_effects()) loader_.prepare_edge(command, index);
+    const std::optional<Outcome> outcome =
+        storage_.data.attempt([&] { return apply_record(command, command.get_record(index)); });
     if (!outcome) {
       loader_.handle_blocked_edge(command, index);
       return false;
@@ -109,21 +128,23 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
 
 std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
                                                     IntentRecord intent, ForwardList& list) {
-  std::optional<uint64_t> stored_time_ms;
-  if (!list.load_headers() || !list.find_time(intent.edge.target, stored_time_ms)) return {};
+  const std::optional<IndexEntry> stored =
+      storage_.data.observe([&] { return read_index_entry(list, intent.edge.target); });
+  if (!stored) return std::nullopt;
+  const bool exists = stored->exists != 0;
   const std::string_view properties = command.get_properties();
-  if (intent.is_repair && stored_time_ms) {
-    intent.is_add = *stored_time_ms == intent.time_ms;
+  if (intent.is_repair && exists) {
+    intent.is_add = stored->time_ms == intent.time_ms;
   } else if (intent.is_repair) {
     // A client can have removed the edge since its reverse link was seen.
     intent.is_restore = intent.is_add;
     intent.is_repair = !intent.is_add;
-  } else if (intent.is_add == stored_time_ms.has_value()) {
+  } else if (intent.is_add == exists) {
     if (command.get_header().has_properties != 0) store_properties(intent.edge, properties, list);
     return Outcome::Unchanged;
   } else {
-    intent.time_ms = stored_time_ms.value_or(intent.time_ms);
-    intent.has_properties = intent.is_add ? !properties.empty() : list.may_have_properties();
+    if (exists) intent.time_ms = stored->time_ms;
+    intent.has_properties = intent.is_add ? !properties.empty() : stored->may_have_properties != 0;
   }
   intent.records = list.get_local_records(intent.get_link());
   intent.is_prepared = intent.records.link;
@@ -138,9 +159,13 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
   ForwardRecords changed = record.records;
   // A repair removes only links that the index entry does not refer to.
   if (record.is_repair && !record.is_add) changed.index_entry = false;
-  if (!list.set_presence(record.get_link(), changed, record.is_add)) return nullptr;
-  split_policy_.observe_list(list.get_links());
-  split_policy_.observe_list(list.get_index());
+  const auto change_list = [&] {
+    if (!list.set_presence(record.get_link(), changed, record.is_add)) return false;
+    split_policy_.observe_list(list.get_links());
+    split_policy_.observe_list(list.get_index());
+    return true;
+  };
+  if (!storage_.data.modify(change_list)) return nullptr;
 
   // An older intent of the link has been finalized at the index entry, and no longer matters.
   const auto is_superseded = [&](const Intent& intent) {
@@ -155,8 +180,11 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
 
 void CommandApplier::store_properties(const EdgeId& edge, std::string_view properties,
                                       ForwardList& list) const {
-  if (!properties.empty()) list.mark_properties();
-  if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
+  storage_.data.modify([&] {
+    if (!properties.empty()) list.mark_properties();
+    if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
+    return true;
+  });
 }
 
 std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
@@ -177,7 +205,9 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
                             .is_repair = header.is_repair != 0,
                             .is_restore = header.is_restore != 0,
                             .is_prepared = true};
-  if (!list.load_headers() || log_intent(intent, list) == nullptr) return std::nullopt;
+  if (!storage_.data.modify([&] { return list.load_headers(); }) ||
+      log_intent(intent, list) == nullptr)
+    return std::nullopt;
   state_.outcomes.record_outcome(fence, Outcome::Applied);
   return Outcome::Applied;
 }
@@ -191,18 +221,22 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
 
   BlockList list(storage_, section);
-  if (!list.load_header()) return std::nullopt;
   const bool is_add = header.is_add != 0;
   const bool has_expired = header.expiry < progress_.horizon;
   if (has_expired || header.is_restore != 0) {
-    const auto position = list.find_link(link);
-    if (!position) return std::nullopt;
-    if (has_expired) return position->is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
-    if (!position->is_found) return Outcome::Busy;  // A write may abort only once it has expired.
+    const std::optional<bool> is_found =
+        storage_.data.observe([&] { return contains_link(list, link); });
+    if (!is_found) return std::nullopt;
+    if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
+    if (!*is_found) return Outcome::Busy;  // A write may abort only once it has expired.
   }
   if (header.step == WriteStep::Query) return Outcome::Busy;
-  if (!list.set_presence(link, is_add)) return std::nullopt;
-  split_policy_.observe_list(list);
+  const auto change_list = [&] {
+    if (!list.load_header() || !list.set_presence(link, is_add)) return false;
+    split_policy_.observe_list(list);
+    return true;
+  };
+  if (!storage_.data.modify(change_list)) return std::nullopt;
   state_.outcomes.record_outcome(fence, Outcome::Applied);
   return Outcome::Applied;
 }
@@ -228,21 +262,26 @@ std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& heade
 
 bool CommandApplier::undo_change(const Intent& intent) {
   ForwardList list(storage_, Section(intent.edge.get_forward_list()));
-  if (!list.load_headers() ||
-      !list.set_presence(intent.get_link(), intent.records, !intent.is_add)) {
-    return false;
-  }
-  if (!intent.is_add) {
-    if (intent.has_properties) list.mark_properties();
-    state_.last_restore_index = state_.shard.get_applying_index();
-  }
+  const auto restore_list = [&] {
+    if (!list.load_headers() ||
+        !list.set_presence(intent.get_link(), intent.records, !intent.is_add)) {
+      return false;
+    }
+    if (!intent.is_add && intent.has_properties) list.mark_properties();
+    return true;
+  };
+  if (!storage_.data.modify(restore_list)) return false;
+  if (!intent.is_add) state_.last_restore_index = state_.shard.get_applying_index();
   return true;
 }
 
 void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
   const bool is_present = intent.is_add == (outcome == Outcome::Applied);
   if (intent.has_properties && !is_present) {
-    storage_.data.put(get_properties_key(intent.edge).view(), {});
+    storage_.data.modify([&] {
+      storage_.data.put(get_properties_key(intent.edge).view(), {});
+      return true;
+    });
   }
   if (coordinator_ != nullptr) coordinator_->report_outcome(intent, outcome);
   state_.intents.erase_intent(intent);

@@ -22,6 +22,7 @@ class GraphStateMachine final : public kv::StateMachine {
   void prefetch_commands(std::span<const std::string_view> commands) override;
   void begin_commands(std::span<const std::string_view> commands) override;
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
+  bool supports_effects() const override { return true; }
 
   absl::Cord save_state() override;
   void load_state(std::string_view state) override;

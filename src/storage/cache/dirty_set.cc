@@ -1,5 +1,7 @@
 #include "storage/cache/dirty_set.h"
 
+#include <optional>
+
 #include "storage/key_sort.h"
 
 namespace hivegraph::storage {
@@ -33,11 +35,25 @@ absl::Status DirtySet::write_to(BatchWriter& batch) const {
     }
   }
   sort_by_key(std::span(items), [](const CacheEntry* entry) { return entry->get_key(); });
-  for (size_t index = 0; index < items.size(); ++index) {
-    prefetch_key_ahead(std::span(items), index);
-    prefetch_value_ahead(items, index);
-    RETURN_IF_ERROR(batch.put(items[index].object->get_key(), items[index].object->get_value()));
-  }
+  size_t index = 0;
+  const auto put_values_before = [&](std::optional<std::string_view> end_key) {
+    for (; index < items.size() && (!end_key || items[index].object->get_key() < *end_key);
+         ++index) {
+      prefetch_key_ahead(std::span(items), index);
+      prefetch_value_ahead(items, index);
+      RETURN_IF_ERROR(batch.put(items[index].object->get_key(), items[index].object->get_value()));
+    }
+    return absl::OkStatus();
+  };
+  const auto add_patch = [&](std::string_view key, std::string_view patch) {
+    RETURN_IF_ERROR(put_values_before(key));
+    // A value that has been loaded since includes its patch.
+    const bool has_value = index < items.size() && items[index].object->get_key() == key;
+    return has_value ? absl::OkStatus() : batch.patch(key, patch);
+  };
+  RETURN_IF_ERROR(visit_patches(std::array{patches_.get_change_list()}, add_patch));
+  RETURN_IF_ERROR(put_values_before(std::nullopt));
+  may_be_committed_ = true;
   return absl::OkStatus();
 }
 

@@ -4,9 +4,11 @@
 #include <boost/container/deque.hpp>
 
 #include <array>
+#include <atomic>
 #include <string>
 
 #include "storage/cache/cache_entry.h"
+#include "storage/cache/pending_patches.h"
 #include "storage/change_file.h"
 #include "storage/patch.h"
 
@@ -33,7 +35,7 @@ class DirtySet {
   // Whether some values stay dirty, and need append_changes() to become durable.
   bool is_partial() const;
 
-  // Sorts the values and puts them into `batch`. Blocks.
+  // Sorts the values and the patches of uncached values, and adds them to `batch`. Blocks.
   absl::Status write_to(BatchWriter& batch) const;
   // Uses the first `dirty_partition_count` groups. Blocks.
   absl::Status append_changes(ChangeFile& file) const;
@@ -48,6 +50,9 @@ class DirtySet {
   };
 
   std::array<Partition, dirty_partition_count> partitions_;
+  PendingPatches patches_;
+  // Until write_to() sets this, no read of the engine reflects `patches_`.
+  mutable std::atomic<bool> may_be_committed_ = false;
 };
 
 }  // namespace hivegraph::storage

@@ -17,6 +17,11 @@ size_t get_ordered_key_bytes(std::string_view key) {
 
 }  // namespace
 
+DirtyTracker::DirtyTracker(size_t cache_capacity_bytes)
+    : negligible_change_bytes_(cache_capacity_bytes / 32 / dirty_partition_count),
+      patch_bucket_count_(std::clamp<size_t>(cache_capacity_bytes / 512, 1, 512 * 1024)),
+      patches_(patch_bucket_count_) {}
+
 DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
   Sequences boundaries;
   boundaries.fill(dirty_partition_count);
@@ -88,6 +93,17 @@ ChangeListWriter DirtyTracker::replace_changes(Partition& partition, ChangeListW
   return std::exchange(partition.changes, std::move(changes));
 }
 
+void DirtyTracker::add_patch(std::string_view key, uint32_t hash, const Splice& splice) {
+  dirty_size_.overhead_bytes -= patches_.get_used_bytes();
+  patches_.add_change(key, hash, splice);
+  dirty_size_.overhead_bytes += patches_.get_used_bytes();
+}
+
+void DirtyTracker::apply_patches(std::string_view key, uint32_t hash, std::string& value) const {
+  frozen_.patches_.apply_changes(key, hash, value);
+  patches_.apply_changes(key, hash, value);
+}
+
 void DirtyTracker::add_ordered_key(const CacheEntry& entry) {
   Partition& partition = partitions_[get_partition_index(entry)];
   if (partition.values.ordered_keys.emplace(entry.get_key()).second) {
@@ -134,6 +150,9 @@ void DirtyTracker::freeze_values(size_t partition_index) {
 DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
   HIVEGRAPH_CHECK(!is_checkpoint_running_, "a checkpoint is already in progress");
   is_checkpoint_running_ = true;
+  frozen_.patches_ = std::exchange(patches_, PendingPatches(patch_bucket_count_));
+  dirty_size_.overhead_bytes -= frozen_.patches_.get_used_bytes();
+  frozen_size_.overhead_bytes += frozen_.patches_.get_used_bytes();
   for (size_t index = 0; index < dirty_partition_count; ++index) {
     const Partition& partition = partitions_[index];
     if (!partition.records_changes || partition.values.entries.empty()) freeze_values(index);
@@ -174,6 +193,8 @@ void DirtyTracker::finish_checkpoint() {
     if (!values.ordered_keys.empty()) garbage_key_sets_.push_back(std::move(values.ordered_keys));
     partition = {};
   }
+  frozen_.patches_ = PendingPatches();
+  frozen_.may_be_committed_ = false;
   frozen_size_ = {};
 }
 

@@ -23,9 +23,7 @@ struct WriteBackLimits {
 // boundaries.
 class DirtyTracker {
  public:
-  // Changes below `negligible_change_bytes` are recorded even if they exceed their values.
-  explicit DirtyTracker(size_t negligible_change_bytes)
-      : negligible_change_bytes_(negligible_change_bytes / dirty_partition_count) {}
+  explicit DirtyTracker(size_t cache_capacity_bytes);
 
   bool is_clean(const CacheEntry& entry) const {
     return entry.sequence < first_frozen_sequences_[get_partition_index(entry)];
@@ -42,6 +40,18 @@ class DirtyTracker {
   void move_entry(CacheEntryPointer previous_entry, CacheEntry& entry);
   // Must follow each change of a dirty entry.
   void record_change(const CacheEntry& entry, const Splice& splice);
+
+  // Records a change of a value that is not cached.
+  void add_patch(std::string_view key, uint32_t hash, const Splice& splice);
+  bool may_have_patches(uint32_t hash) const {
+    return patches_.may_contain(hash) || frozen_.patches_.may_contain(hash);
+  }
+  // Whether it is unknown, until finish_checkpoint(), if a read of the engine reflects the patches.
+  bool is_committing_patches(uint32_t hash) const {
+    return frozen_.may_be_committed_ && frozen_.patches_.may_contain(hash);
+  }
+  // `value` must be the engine's as of the last finished checkpoint.
+  void apply_patches(std::string_view key, uint32_t hash, std::string& value) const;
 
   // `entry` must be dirty.
   void add_ordered_key(const CacheEntry& entry);
@@ -91,7 +101,10 @@ class DirtyTracker {
   ChangeListWriter replace_changes(Partition& partition, ChangeListWriter changes);
   void freeze_values(size_t partition_index);
 
-  size_t negligible_change_bytes_;  // Of one partition.
+  // A partition records this much even if its changes exceed its values.
+  size_t negligible_change_bytes_;
+  size_t patch_bucket_count_;
+  PendingPatches patches_;
   Sequences first_frozen_sequences_ = make_initial_boundaries();
   Sequences first_dirty_sequences_ = make_initial_boundaries();
   MemorySize dirty_size_;

@@ -13,7 +13,8 @@ class LogReader {
   absl::StatusOr<RecoveredLog> read_log() {
     RETURN_IF_ERROR(find_segments());
     FrameLocation& location = log_.end_location;
-    for (location = {log_.oldest_segment_number};; location = {location.segment_number + 1}) {
+    ASSIGN_OR_RETURN(const uint32_t first_number, find_first_needed_segment());
+    for (location = {first_number};; location = {location.segment_number + 1}) {
       // The writer fills a segment only when the next one exists.
       if (location.segment_number > log_.newest_segment_number) {
         return make_missing_error(location.segment_number);
@@ -54,6 +55,21 @@ class LogReader {
     log_.oldest_segment_number = numbers.front();
     log_.newest_segment_number = numbers.back();
     return absl::OkStatus();
+  }
+
+  // Most segments can be released ones that await reuse, and reading them would delay the start.
+  absl::StatusOr<uint32_t> find_first_needed_segment() {
+    for (uint32_t number = log_.newest_segment_number; number > log_.oldest_segment_number;
+         --number) {
+      ASSIGN_OR_RETURN(const auto start,
+                       read_segment(number, std::min(max_frame_size_bytes, segment_.size())));
+      const DecodedFrame frame = decode_frame({number}, start, frame_buffer_);
+      if (frame.state == FrameState::Complete &&
+          frame.header.batch_offset + frame.payload.size() == frame.header.batch_size_bytes) {
+        return std::max(frame.header.first_segment_number, log_.oldest_segment_number);
+      }
+    }
+    return log_.oldest_segment_number;
   }
 
   // Overwrites the previous result.

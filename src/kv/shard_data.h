@@ -1,0 +1,89 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "storage/cache.h"
+
+namespace hivegraph::kv {
+
+// What applying one entry read from the shard's keys and wrote to them. With it, another replica
+// applies the entry without loading a key. See journal/follower-effects.md.
+struct EntryEffects {
+  ByteBuffer observations;
+  storage::ChangeListWriter changes;
+};
+
+// A replica's keys, through its reactor's cache; storage::Cache documents the calls. An empty value
+// stands for an absent key. Only apply_command, split and merge may write.
+class ShardData {
+ public:
+  explicit ShardData(storage::Cache& cache) : cache_(cache) {}
+
+  // Returns nullopt, and starts a load, if the key is not cached.
+  std::optional<std::string_view> find(std::string_view key) {
+    return cache_.find(key, generation_);
+  }
+  void prefetch(std::span<const std::string_view> keys) { cache_.prefetch(keys); }
+  std::string_view splice(std::string_view key, size_t offset, size_t erased_size_bytes,
+                          std::string_view inserted) {
+    const storage::Splice change(offset, erased_size_bytes, inserted);
+    const std::string_view value = cache_.splice(key, change);
+    record_change(key, value.empty() ? storage::Splice::replace_value({}) : change);
+    return value;
+  }
+  void put(std::string_view key, std::string_view value) {
+    record_change(key, storage::Splice::replace_value(value));
+    cache_.put(key, value);
+  }
+  // Not for a state machine that supports effects.
+  void put_ordered(std::string_view key, std::string_view value) { cache_.put_ordered(key, value); }
+
+  // In apply_command, a state machine that supports effects uses keys only within these two calls.
+  // They do not run their argument while the entry's effects are replayed.
+
+  // `read` returns a fixed-width value, or nullopt if a key is not cached.
+  template <typename Read, typename Result = std::invoke_result_t<Read>>
+  Result observe(Read read) {
+    if (replayed_observations_) [[unlikely]]
+      return replayed_observations_->read_value<typename Result::value_type>();
+    const Result result = read();
+    if (recorded_effects_ && result) recorded_effects_->observations.append_value(*result);
+    return result;
+  }
+  // `write` returns false, having changed nothing, if a key is not cached.
+  bool modify(auto write) { return is_replaying_effects() || write(); }
+  // Runs `step`. If its result is false it will be repeated, so its observations are discarded.
+  auto attempt(auto step) {
+    const size_t previous_size_bytes =
+        recorded_effects_ ? recorded_effects_->observations.size() : 0;
+    auto result = step();
+    if (recorded_effects_ && !result) recorded_effects_->observations.resize(previous_size_bytes);
+    return result;
+  }
+  bool is_replaying_effects() const { return replayed_observations_ != nullptr; }
+
+  // The remaining calls are for the replica. A null argument ends the recording or the replay.
+  void record_effects(EntryEffects* effects) { recorded_effects_ = effects; }
+  void replay_observations(ByteReader* observations) { replayed_observations_ = observations; }
+  void apply_changes(std::string_view change_list) {
+    cache_.apply_changes(change_list, generation_);
+  }
+
+  storage::CacheGeneration get_generation() const { return generation_; }
+  void set_generation(storage::CacheGeneration generation) { generation_ = generation; }
+
+ private:
+  void record_change(std::string_view key, const storage::Splice& change) {
+    if (recorded_effects_) [[unlikely]]
+      recorded_effects_->changes.add_change(key, change);
+  }
+
+  storage::Cache& cache_;
+  storage::CacheGeneration generation_ = 0;
+  EntryEffects* recorded_effects_ = nullptr;
+  ByteReader* replayed_observations_ = nullptr;
+};
+
+}  // namespace hivegraph::kv

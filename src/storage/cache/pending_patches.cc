@@ -1,0 +1,39 @@
+#include "storage/cache/pending_patches.h"
+
+#include "base/status.h"
+
+namespace hivegraph::storage {
+
+void PendingPatches::add_change(std::string_view key, uint32_t hash, const Splice& splice) {
+  const size_t offset = changes_.size();
+  changes_.add_change(key, splice);
+  if (ByteReader change(changes_.view().substr(offset)); read_change_key(change).empty()) return;
+  buckets_.resize(bucket_count_);
+  uint32_t& bucket = buckets_[hash % bucket_count_];
+  nodes_.push_back({hash, bucket, offset});
+  bucket = nodes_.size();
+}
+
+const PendingPatches::Node* PendingPatches::find_node(uint32_t first_number, uint32_t hash) const {
+  for (uint32_t number = first_number; number != 0; number = nodes_[number - 1].previous_number) {
+    if (nodes_[number - 1].hash == hash) return &nodes_[number - 1];
+  }
+  return nullptr;
+}
+
+void PendingPatches::apply_changes(std::string_view key, uint32_t hash, std::string& value) const {
+  std::vector<uint64_t> offsets;
+  for (const Node* node = find_node(get_bucket(hash), hash); node != nullptr;
+       node = find_node(node->previous_number, hash)) {
+    offsets.push_back(node->offset);
+  }
+  ByteBuffer patch;
+  for (; !offsets.empty(); offsets.pop_back()) {
+    ByteReader changes(changes_.view().substr(offsets.back()));
+    if (read_change_key(changes) == key) append_key_splices(changes, patch);
+  }
+  HIVEGRAPH_CHECK(apply_patch(patch.view(), value), "the changes of key {:?} do not fit its value",
+                  key);
+}
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "storage/patch.h"
+
+namespace hivegraph::storage {
+
+// Changes of values that are not cached, indexed by the hash of their keys.
+class PendingPatches {
+ public:
+  // Allocates nothing until the first change.
+  explicit PendingPatches(size_t bucket_count = 1) : bucket_count_(bucket_count) {}
+
+  void add_change(std::string_view key, uint32_t hash, const Splice& splice);
+
+  // Reads no key, so it can return true for another key's changes.
+  bool may_contain(uint32_t hash) const { return find_node(get_bucket(hash), hash) != nullptr; }
+  void apply_changes(std::string_view key, uint32_t hash, std::string& value) const;
+
+  std::string_view get_change_list() const { return changes_.view(); }
+  size_t get_used_bytes() const {
+    return changes_.capacity() + (nodes_.capacity() * sizeof(Node)) +
+           (buckets_.size() * sizeof(uint32_t));
+  }
+
+ private:
+  // A change that has a key, and the following ones that have none. Numbered from one.
+  struct Node {
+    uint32_t hash;
+    uint32_t previous_number;  // In the same bucket.
+    uint64_t offset;
+  };
+
+  uint32_t get_bucket(uint32_t hash) const {
+    return buckets_.empty() ? 0 : buckets_[hash % bucket_count_];
+  }
+  const Node* find_node(uint32_t first_number, uint32_t hash) const;
+
+  size_t bucket_count_;
+  ChangeListWriter changes_;
+  std::vector<Node> nodes_;
+  std::vector<uint32_t> buckets_;  // The number of the newest node, or zero.
+};
+
+}  // namespace hivegraph::storage
