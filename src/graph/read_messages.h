@@ -26,12 +26,13 @@ enum class ReadKind : uint8_t {
   // first, unless all are empty. Nothing if the caller must use Page and GetEdge instead.
   PropertyPage,
   CheckEdges,  // The request is followed by neighbor IDs. An EdgePresence for each.
+  GetEdges,    // Like CheckEdges. The time and a string of properties follow each Present.
 };
 
 enum class EdgePresence : uint8_t {
   Absent,
   Present,
-  Undetermined,  // The edge is in another shard, or its read must wait: use CheckEdge.
+  Undetermined,  // The edge is in another shard, or its read must wait: read it by itself.
 };
 
 // Reads the sub-partition that holds `range.newest`, or the edge to `range.newest.neighbor`.

@@ -61,6 +61,12 @@ class CacheTest : public testing::Test {
     simulation_.run_for(1001ms);
   }
 
+  void apply_change(std::string_view key, const Splice& splice) {
+    ChangeListWriter changes;
+    changes.add_change(key, splice);
+    cache_->apply_changes(changes.view(), 0);
+  }
+
   const CacheStatistics& get_statistics() { return cache_->get_statistics(); }
 
   simulation::Simulation simulation_;
@@ -279,6 +285,41 @@ TEST_F(CacheTest, WritesBackPartitionsUntilLimitsHold) {
   EXPECT_LE(get_statistics().dirty_bytes, limit_bytes);
 }
 
+TEST_F(CacheTest, PatchesUncachedValueWithoutLoad) {
+  store_rows(1, "value");
+  create_cache(mebibyte);
+  apply_change(make_key(0), {0, 1, "V"});
+  EXPECT_TRUE(cache_->preload(make_key(0), "value", cache_->get_version()));
+  apply_change(make_key(0), {5, 0, "s"});
+  commit_checkpoint(cache_->begin_checkpoint());
+  EXPECT_EQ(scan_engine(), (Rows{{make_key(0), "Values"}}));
+  EXPECT_EQ(get_statistics().load_count, 0);
+}
+
+TEST_F(CacheTest, AppliesPatchOnceWhenLoadOverlapsItsCommit) {
+  // A load reads the engine after 1 s and completes after 2 s.
+  const std::vector<std::pair<Duration, Duration>> commit_and_finish_times = {
+      {100ms, 200ms},   {100ms, 1500ms},  {100ms, 2500ms},
+      {1500ms, 1600ms}, {1500ms, 2500ms}, {2500ms, 2600ms}};
+  store_rows(commit_and_finish_times.size(), "a");
+  create_cache(mebibyte);
+  machine_.disk.set_latency({2s, 2s});
+  for (size_t index = 0; const auto& [commit_time, finish_time] : commit_and_finish_times) {
+    const std::string key = make_key(index++);
+    apply_change(key, {0, 0, "b"});
+    const DirtySet& dirty_set = cache_->begin_checkpoint();
+    apply_change(key, {0, 0, "c"});
+    EXPECT_FALSE(cache_->find(key, 0));
+    simulation_.run_for(commit_time);
+    const auto batch = engine_->create_batch();
+    ASSERT_TRUE(dirty_set.write_to(*batch).ok() && batch->commit().ok());
+    simulation_.run_for(finish_time - commit_time);
+    EXPECT_EQ(cache_->find(key, 0).value_or("cba"), "cba");
+    cache_->finish_checkpoint();
+    EXPECT_EQ(load_value(key), "cba") << key;
+  }
+}
+
 TEST_F(CacheTest, StopsNodeWhenLoadFails) {
   create_cache(mebibyte);
   ASSERT_TRUE(machine_.disk.corrupt_file("engine"));
@@ -308,6 +349,10 @@ class CacheModelTest : public testing::WithParamInterface<int>, public CacheTest
       const std::string inserted(size_bytes / 2, byte);
       expected.replace(offset, erased_size_bytes, inserted);
       ASSERT_EQ(cache_->splice(key, Splice(offset, erased_size_bytes, inserted)), expected);
+    } else if (!expected.empty() && simulation_.draw_boolean(0.7)) {
+      const size_t offset = simulation_.draw_below(expected.size());
+      apply_change(key, Splice(offset, 1, std::string(2, byte)));
+      expected.replace(offset, 1, 2, byte);
     } else if (simulation_.draw_boolean(0.5)) {
       cache_->put(key, expected.assign(size_bytes, byte));
     } else {

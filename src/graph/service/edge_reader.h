@@ -5,7 +5,6 @@
 #include <span>
 
 #include "graph/service/fetcher.h"
-#include "graph/service/page_reader.h"
 
 namespace hivegraph::graph {
 
@@ -13,15 +12,17 @@ namespace hivegraph::graph {
 void read_edge(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
                ResultCallback<std::optional<EdgeValue>> on_done);
 
-// See GraphService::check_edges. `neighbors` must not be empty.
-void check_neighbors(Fetcher& fetcher, kv::Router& router, const ListId& list,
-                     std::span<const VertexId> neighbors, MonotonicTime deadline,
-                     ResultCallback<std::span<const uint8_t>> on_done);
+struct NeighborEdgeRead {
+  ReadKind kind;  // CheckEdges, or GetEdges to include the properties.
+  ListId list;
+  std::span<const VertexId> neighbors;  // Not empty. Copied.
+  MonotonicTime deadline;
+  // Optional. Receives each edge that is present, with its index in `neighbors`.
+  absl::AnyInvocable<void(size_t index, const EdgeValue& edge)> visit_edge;
+  ResultCallback<std::span<const uint8_t>> on_done;  // As for GraphService::check_edges.
+};
 
-// Takes one request if the shard of a forward list has the whole page cached. Otherwise reads
-// links, then the properties of their edges. A link whose edge is removed in between is replaced by
-// the next one of the list.
-void read_page_with_properties(Fetcher& fetcher, PageReader& pages, const PageRequest& request,
-                               MonotonicTime deadline, ResultCallback<Page> on_done);
+// Sends one request to each shard, and then one for each edge that its shard left undetermined.
+void read_neighbor_edges(Fetcher& fetcher, kv::Router& router, NeighborEdgeRead read);
 
 }  // namespace hivegraph::graph

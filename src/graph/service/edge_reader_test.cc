@@ -51,7 +51,7 @@ class EdgeReaderTest : public GraphFixture {
     simulation.schedule_after(200ms, [this] { drops_commits = false; });
   }
 
-  const ListId list = make_edge(1, 0).get_forward_list();
+  ListId list = make_edge(1, 0).get_forward_list();
   size_t read_count = 0;
   bool drops_commits = false;
 };
@@ -66,6 +66,37 @@ TEST_F(EdgeReaderTest, ReadsEachPageWithPropertiesInOneRequest) {
   EXPECT_EQ(read_count, 3);
   evict_keys();
   EXPECT_THAT(scan_with_properties(2), ElementsAre("12=", "11=p", "10=pp"));
+}
+
+TEST_F(EdgeReaderTest, ReadsPropertiesOfReverseListWithOneRequestForEachShard) {
+  for (const uint64_t source : {2, 3}) {
+    ASSERT_TRUE(add_edge(make_edge(source, 10), source, std::string(source, 'p')).value());
+  }
+  list = make_edge(0, 10).get_reverse_list();
+  EXPECT_THAT(scan_with_properties(10), ElementsAre("1=", "3=ppp", "2=pp"));
+  EXPECT_EQ(read_count, 2);
+  evict_keys();
+  EXPECT_THAT(scan_with_properties(2), ElementsAre("1=", "3=ppp", "2=pp"));
+}
+
+TEST_F(EdgeReaderTest, SharesSimultaneousReversePagesUntilEachDeadline) {
+  GraphService& service = draw_service();
+  std::vector<bool> results;
+  const auto read_pages = [&] {
+    for (const Duration timeout : {100ms, 3000ms, 3000ms}) {
+      service.read_page(
+          {make_edge(0, 10).get_reverse_list(), {}, 10, true}, get_deadline(timeout),
+          [&](const auto& page) { results.push_back(page.ok() && page->size() == 1); });
+    }
+    simulation.run_for(1s);
+  };
+  read_pages();
+  EXPECT_THAT(std::exchange(results, {}), ElementsAre(true, true, true));
+  EXPECT_EQ(read_count, 2);
+
+  request_filter = [&](const kv::ReceivedRequest&) { return !results.empty(); };
+  read_pages();
+  EXPECT_THAT(results, ElementsAre(false, true, true));
 }
 
 TEST_F(EdgeReaderTest, ChecksNeighborsOfOneShardInOneRequest) {

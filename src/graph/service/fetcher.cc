@@ -80,7 +80,7 @@ void Fetcher::relay_fetch(std::string_view payload, rpc::CallResponder responder
         responder(absl::StatusOr<std::string>(reply));
       };
   join_group(ByteReader(payload).read_value<ReadRequest>(), /*is_relayed=*/true,
-             {.on_reply = std::move(on_reply)});
+             {.on_done = std::move(on_reply)});
 }
 
 Fetcher::GroupKey Fetcher::make_group_key(const ReadRequest& request, bool is_relayed) {
@@ -150,20 +150,11 @@ void Fetcher::send_shared_fetch(Group& group, const ReadRequest& request) {
 
 // The retry is shared too: one for each read would keep a leader overloaded once it has been slow.
 void Fetcher::retry_fetch(const ReadRequest& request, std::vector<Waiter> waiters) {
-  const MonotonicTime deadline = std::ranges::min_element(waiters, {}, &Waiter::deadline)->deadline;
-  auto on_reply = [this, request, deadline, waiters = std::move(waiters)](
+  const MonotonicTime deadline = get_earliest_deadline(waiters);
+  auto on_reply = [this, request, waiters = std::move(waiters)](
                       const absl::StatusOr<std::string_view>& reply) mutable {
-    const MonotonicTime now = context_.reactor.get_time();
-    const bool has_expired = !reply.ok() && now >= deadline;
-    std::vector<Waiter> remaining_waiters;
-    for (Waiter& waiter : waiters) {
-      if (has_expired && waiter.deadline > now) {
-        remaining_waiters.push_back(std::move(waiter));
-      } else {
-        waiter.on_reply(reply);
-      }
-    }
-    if (!remaining_waiters.empty()) retry_fetch(request, std::move(remaining_waiters));
+    waiters = complete_waiters(std::move(waiters), reply, context_.reactor.get_time());
+    if (!waiters.empty()) retry_fetch(request, std::move(waiters));
   };
   send_to_leader(request, deadline, std::move(on_reply));
 }
@@ -174,7 +165,7 @@ void Fetcher::finish_fetch(Group& group, const absl::StatusOr<std::string_view>&
   }
   // A callback can join this group again, which changes only `waiting`.
   if (reply.ok() || group.is_relayed) {
-    for (Waiter& waiter : group.sharing) waiter.on_reply(reply);
+    for (Waiter& waiter : group.sharing) waiter.on_done(reply);
   } else {
     retry_fetch(group.request, std::move(group.sharing));
   }

@@ -9,6 +9,7 @@
 #include "graph/reactor_context.h"
 #include "graph/read_messages.h"
 #include "graph/service/relay_selector.h"
+#include "graph/service/shared_read.h"
 
 namespace hivegraph::graph {
 
@@ -34,10 +35,7 @@ class Fetcher {
   std::vector<HotList> get_hot_lists(size_t max_list_count);
 
  private:
-  struct Waiter {
-    MonotonicTime deadline;
-    kv::ResponseCallback on_reply;
-  };
+  using Waiter = ReadWaiter<kv::ResponseCallback>;
 
   // The identical reads of this reactor, or those that it relays. A relay always fetches from the
   // leader, so relays never wait for each other. A group exists while its fetch is in flight.

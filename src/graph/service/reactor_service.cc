@@ -6,6 +6,7 @@
 #include "graph/service/edge_reader.h"
 #include "graph/service/edge_writer.h"
 #include "graph/service/list_description.h"
+#include "graph/service/property_page_reader.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -31,6 +32,7 @@ class ReactorService final : public GraphService {
         bulk_pacer_(context, writer_),
         fetcher_(context),
         pages_(fetcher_, context.router.get_routes()),
+        property_pages_(context, fetcher_, pages_),
         degrees_(context, fetcher_) {}
 
   void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
@@ -91,7 +93,9 @@ class ReactorService final : public GraphService {
       return;
     }
     fetcher_.record_read(list);
-    check_neighbors(fetcher_, context_.router, list, neighbors, deadline, std::move(on_done));
+    read_neighbor_edges(
+        fetcher_, context_.router,
+        {ReadKind::CheckEdges, list, neighbors, deadline, nullptr, std::move(on_done)});
   }
 
   void read_page(const PageRequest& request, MonotonicTime deadline,
@@ -101,7 +105,7 @@ class ReactorService final : public GraphService {
     if (request.range.empty()) {
       complete_later<Page>(on_done, Page{});
     } else if (request.with_properties) {
-      read_page_with_properties(fetcher_, pages_, request, deadline, std::move(on_done));
+      property_pages_.read_page(request, deadline, std::move(on_done));
     } else {
       pages_.read_page(request, deadline, std::move(on_done));
     }
@@ -216,6 +220,7 @@ class ReactorService final : public GraphService {
   BulkPacer bulk_pacer_;
   Fetcher fetcher_;
   PageReader pages_;
+  PropertyPageReader property_pages_;
   DegreeReader degrees_;
 };
 

@@ -52,7 +52,8 @@ ReadResult ReadExecutor::execute_read() {
     return read_edge();
   if (request_.kind == ReadKind::Probe) return send_empty_reply();
   if (request_.kind == ReadKind::PropertyPage) return read_property_page();
-  if (request_.kind == ReadKind::CheckEdges) return check_edges();
+  if (request_.kind == ReadKind::CheckEdges || request_.kind == ReadKind::GetEdges)
+    return read_edges();
   if (request_.kind == ReadKind::Index) return read_index();
   BlockList list(storage_, Section(request_.get_list()));
   if (!list.load_header()) return ReadResult::NeedsLoad;
@@ -242,35 +243,48 @@ ReadResult ReadExecutor::find_index_entry(const EdgeId& edge, IndexEntry& entry)
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::read_edge() {
-  const EdgeId edge = request_.get_edge();
+ReadResult ReadExecutor::find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) const {
   IndexEntry entry;
   const ReadResult result = find_index_entry(edge, entry);
-  if (result != ReadResult::Replied) return result;
-  if (!entry.time_ms) return send_empty_reply();
+  if (result != ReadResult::Replied || !entry.time_ms) return result;
   std::optional<std::string_view> properties = std::string_view();
-  if (request_.kind == ReadKind::GetEdge && entry.may_have_properties) {
+  if ((request_.kind == ReadKind::GetEdge || request_.kind == ReadKind::GetEdges) &&
+      entry.may_have_properties) {
     properties = storage_.data.find(get_properties_key(edge).view());
   }
   if (!properties) return ReadResult::NeedsLoad;
-  char* output = allocate_reply(std::nullopt, sizeof(uint64_t) + properties->size());
-  store_bytes(store_value(output, *entry.time_ms), *properties);
+  value = {*entry.time_ms, *properties};
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::check_edges() {
-  char* output = allocate_reply(std::nullopt, neighbor_bytes_.size() / sizeof(VertexId));
+ReadResult ReadExecutor::read_edge() {
+  std::optional<EdgeValue> value;
+  const ReadResult result = find_edge(request_.get_edge(), value);
+  if (result != ReadResult::Replied) return result;
+  if (!value) return send_empty_reply();
+  char* output = allocate_reply(std::nullopt, sizeof(uint64_t) + value->properties.size());
+  store_bytes(store_value(output, value->time_ms), value->properties);
+  return ReadResult::Replied;
+}
+
+ReadResult ReadExecutor::read_edges() {
+  ByteBuffer body;
   for (ByteReader neighbors(neighbor_bytes_); !neighbors.empty();) {
     const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
     const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
-    IndexEntry entry;
-    EdgePresence presence = EdgePresence::Undetermined;
-    if (index.is_position_inside({.neighbor = edge.target}, storage_.range) &&
-        find_index_entry(edge, entry) == ReadResult::Replied) {
-      presence = entry.time_ms ? EdgePresence::Present : EdgePresence::Absent;
+    std::optional<EdgeValue> value;
+    if (body.size() > max_reply_properties_bytes ||
+        !index.is_position_inside({.neighbor = edge.target}, storage_.range) ||
+        find_edge(edge, value) != ReadResult::Replied) {
+      body.append_value(EdgePresence::Undetermined);
+      continue;
     }
-    output = store_value(output, presence);
+    body.append_value(value ? EdgePresence::Present : EdgePresence::Absent);
+    if (!value || request_.kind != ReadKind::GetEdges) continue;
+    body.append_value(value->time_ms);
+    body.append_string(value->properties);
   }
+  store_bytes(allocate_reply(std::nullopt, body.size()), body.view());
   return ReadResult::Replied;
 }
 

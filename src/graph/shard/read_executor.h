@@ -49,7 +49,9 @@ class ReadExecutor {
   ReadResult describe_part(const BlockList& list);
   ReadResult read_edge();
   ReadResult read_property_page();
-  ReadResult check_edges();
+  ReadResult read_edges();
+  // Leaves `value` unset if the edge is absent.
+  ReadResult find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) const;
   ReadResult read_index();
   // `links` are in descending order.
   ReadResult send_links(std::optional<Link> next, std::vector<Link> links);
