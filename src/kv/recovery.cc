@@ -95,7 +95,9 @@ absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
                                        return true;
                                      }));
   FileSystem& file_system = runtime.get_file_system();
-  RETURN_IF_ERROR(file_system.create_directories(directory));
+  if (absl::IsNotFound(file_system.list_directory(directory).status())) {
+    RETURN_IF_ERROR(file_system.create_directories(directory));
+  }
   // A key leaves a reactor only after a full checkpoint, so no two reactors have changes of it.
   std::vector<absl::Status> statuses(records.size());
   runtime.run_in_parallel(records.size(), [&](size_t index) {
