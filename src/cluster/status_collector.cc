@@ -148,6 +148,7 @@ ResultTask<ReplicaReports> StatusCollector::serve_delegation(std::vector<NodeId>
 // A node's ID selects its delegate, so a later query reuses the connection.
 Task<ReplicaReports> StatusCollector::query_through_delegates(std::vector<NodeId> nodes,
                                                               std::vector<NodeId> delegates) {
+  if (delegates.empty()) co_return co_await query_directly(std::move(nodes));
   absl::btree_map<NodeId, std::vector<NodeId>> shares;
   for (const NodeId node : nodes) {
     shares[delegates[mix_bits(static_cast<uint64_t>(node)) % delegates.size()]].push_back(node);
