@@ -12,8 +12,8 @@ namespace hivegraph::storage {
 namespace {
 
 // Any key makes a page resident, so the size follows the data instead of the memory limit.
-constexpr size_t base_size_bytes = 32 * mebibyte;
 constexpr size_t bytes_per_existing_key = 2;
+constexpr size_t layer_growth_factor = 4;
 // At this density about half of the absent keys pass, which does not repay a scan.
 constexpr size_t max_keys_per_byte = 3;
 
@@ -31,6 +31,11 @@ uint64_t get_bit_mask(uint64_t hash) {
   return mask;
 }
 
+std::atomic<uint64_t>& get_word(const MemoryRegion& layer, uint64_t hash) {
+  const size_t index = absl::Uint128High64(absl::uint128(hash) * (layer.size() / sizeof(hash)));
+  return reinterpret_cast<std::atomic<uint64_t>*>(layer.data())[index];
+}
+
 }  // namespace
 
 void KeyFilter::Inserter::add_key(std::string_view key) {
@@ -40,19 +45,44 @@ void KeyFilter::Inserter::add_key(std::string_view key) {
 
 void KeyFilter::Inserter::flush_keys() {
   const std::span hashes(hashes_.data(), std::exchange(hash_count_, 0));
-  for (const uint64_t hash : hashes) __builtin_prefetch(&filter_.get_word(hash));
-  for (const uint64_t hash : hashes) {
-    std::atomic<uint64_t>& word = filter_.get_word(hash);
-    const uint64_t mask = get_bit_mask(hash);
-    if ((word & mask) != mask) word |= mask;
+  const auto layers = std::span(filter_.layers_).first(filter_.layer_count_);
+  for (const auto& layer : layers) {
+    for (const uint64_t hash : hashes) __builtin_prefetch(&get_word(*layer, hash));
   }
+  size_t new_key_count = 0;
+  for (const uint64_t hash : hashes) {
+    if (filter_.contains_hash(hash)) continue;
+    get_word(*layers.back(), hash) |= get_bit_mask(hash);
+    ++new_key_count;
+  }
+  if (new_key_count > 0) filter_.count_new_keys(new_key_count);
 }
 
-KeyFilter::KeyFilter(rocksdb::DB& database, size_t max_size_bytes)
-    : words_(std::min(max_size_bytes,
-                      base_size_bytes + (estimate_key_count(database) * bytes_per_existing_key)),
-             /*uses_huge_pages=*/true) {
-  if (estimate_key_count(database) > words_.size() * max_keys_per_byte) return;
+void KeyFilter::count_new_keys(size_t key_count) {
+  const std::lock_guard lock(growth_mutex_);
+  newest_layer_key_count_ += key_count;
+  const size_t size_bytes = layers_[layer_count_ - 1]->size();
+  if (newest_layer_key_count_ * bytes_per_existing_key < size_bytes ||
+      remaining_size_bytes_ < size_bytes || layer_count_ == layers_.size()) {
+    return;
+  }
+  // Faulting in a huge page would take the core from a reactor for milliseconds.
+  remaining_size_bytes_ -=
+      layers_[layer_count_]
+          .emplace(std::min(size_bytes * layer_growth_factor, remaining_size_bytes_),
+                   /*uses_huge_pages=*/false)
+          .size();
+  newest_layer_key_count_ = 0;
+  ++layer_count_;
+}
+
+KeyFilter::KeyFilter(rocksdb::DB& database, size_t max_size_bytes, size_t base_size_bytes)
+    : remaining_size_bytes_(max_size_bytes) {
+  const size_t size_bytes = std::min(
+      max_size_bytes, base_size_bytes + (estimate_key_count(database) * bytes_per_existing_key));
+  layers_[0].emplace(size_bytes, /*uses_huge_pages=*/true);
+  remaining_size_bytes_ -= size_bytes;
+  if (estimate_key_count(database) > size_bytes * max_keys_per_byte) return;
   is_scanning_ = true;
   scan_thread_ = std::jthread([this, &database](const std::stop_token& stop_token) {
     set_up_executor_thread("key-filter");
@@ -63,15 +93,14 @@ KeyFilter::KeyFilter(rocksdb::DB& database, size_t max_size_bytes)
 }
 
 bool KeyFilter::may_contain(std::string_view key) const {
-  if (!is_complete_) return true;
-  const uint64_t hash = hash_key(key);
-  const uint64_t mask = get_bit_mask(hash);
-  return (get_word(hash) & mask) == mask;
+  return !is_complete_ || contains_hash(hash_key(key));
 }
 
-std::atomic<uint64_t>& KeyFilter::get_word(uint64_t hash) const {
-  const size_t index = absl::Uint128High64(absl::uint128(hash) * (words_.size() / sizeof(hash)));
-  return reinterpret_cast<std::atomic<uint64_t>*>(words_.data())[index];
+bool KeyFilter::contains_hash(uint64_t hash) const {
+  const uint64_t mask = get_bit_mask(hash);
+  return std::ranges::any_of(std::span(layers_).first(layer_count_), [&](const auto& layer) {
+    return (get_word(*layer, hash) & mask) == mask;
+  });
 }
 
 void KeyFilter::add_existing_keys(rocksdb::DB& database, const std::stop_token& stop_token) {
