@@ -101,7 +101,8 @@ class Server {
         std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
                   options_.reactor_count * max_replay_bytes_per_reactor});
     node.open_engine = [this](const std::string& directory) {
-      auto engine = storage::open_rocksdb_engine({directory, budget_.engine_bytes});
+      auto engine = storage::open_rocksdb_engine(
+          {.directory = directory, .memory_bytes = budget_.engine_bytes, .maintenance_delay = 8s});
       if (engine.ok()) engine_ = engine->get();
       return engine;
     };

@@ -163,8 +163,7 @@ class IngestingEngine final : public RocksDbEngine {
     database_.handle.reset(handle);
     database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
     database_.monitor->count_files(*handle);
-    space_reclaimer_.emplace(*handle, *database_.monitor, database_.garbage_estimator,
-                             options.idle_interval);
+    space_reclaimer_.emplace(*handle, *database_.monitor, database_.garbage_estimator, options);
     return absl::OkStatus();
   }
 

@@ -16,6 +16,9 @@ struct RocksDbOptions {
   // Obsolete data is reclaimed once writes have nearly stopped for this long. It exceeds the time
   // between checkpoints, which would otherwise count as idle.
   Duration idle_interval = 35s;
+  // Compactions and file deletions start this long after the engine is opened, so that a restart
+  // has the disk and the cores to itself.
+  Duration maintenance_delay = 0s;
   // A RocksDB options string, with which tests and benchmarks vary the settings.
   std::string option_overrides;
 };

@@ -156,6 +156,19 @@ TEST_F(RocksDbEngineTest, AppliesPatchesInOrderThroughCompactions) {
               (Rows{{make_key(0), expected[0]}, {make_key(1), expected[1]}}));
 }
 
+TEST_F(RocksDbEngineTest, CompactsOnlyAfterMaintenanceDelay) {
+  const auto reopen_with_delay = [&](Duration delay) {
+    engine_.reset();
+    engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, 1h, delay});
+  };
+  reopen_with_delay(1h);
+  for (int round = 0; round < 20; ++round) write_rows(0, 1, 100'000);
+  std::this_thread::sleep_for(100ms);
+  EXPECT_EQ(engine_->get_statistics().sorted_run_count, 20);
+  reopen_with_delay(50ms);
+  EXPECT_TRUE(wait_for_disk_size_below(mebibyte));
+}
+
 TEST_F(RocksDbEngineTest, ReportsDamagedFilesAsDataLoss) {
   write_rows(0, 1000, 100);
   const std::string path = find_table_file();

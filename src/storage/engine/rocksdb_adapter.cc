@@ -37,11 +37,14 @@ size_t get_block_cache_bytes(size_t memory_bytes) {
 
 // On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
 // syncs. They are truncated in small steps instead.
-void configure_file_deletion(rocksdb::Options& options) {
+void configure_file_deletion(rocksdb::Options& options, Duration delay) {
   constexpr double max_trash_to_live_ratio = 4;
-  constexpr uint64_t step_bytes = 4 * mebibyte;
+  constexpr int64_t step_bytes = 4 * mebibyte;
+  // The pause after the first step lasts `delay`. SpaceReclaimer then raises the rate.
+  const int64_t rate_bytes_per_second =
+      delay > 0s ? step_bytes * 1s / delay : file_deletion_bytes_per_second;
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
-      options.env, options.info_log, /*trash_dir=*/"", file_deletion_bytes_per_second,
+      options.env, options.info_log, /*trash_dir=*/"", rate_bytes_per_second,
       /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
 }
 
@@ -99,7 +102,8 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.optimize_filters_for_hits = true;
   options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));
   configure_compaction(options);
-  configure_file_deletion(options);
+  options.disable_auto_compactions = engine_options.maintenance_delay > 0s;
+  configure_file_deletion(options, engine_options.maintenance_delay);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
   return options;

@@ -1,5 +1,7 @@
 #include "storage/engine/space_reclaimer.h"
 
+#include <rocksdb/sst_file_manager.h>
+
 #include <utility>
 
 #include "base/logging.h"
@@ -28,15 +30,23 @@ bool is_significant(uint64_t size_bytes, uint64_t disk_size_bytes, uint64_t max_
 }  // namespace
 
 SpaceReclaimer::SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
-                               GarbageEstimator& estimator, Duration idle_interval)
-    : database_(database),
-      monitor_(monitor),
-      estimator_(estimator),
-      thread_([this, idle_interval] { run_until_stopped(idle_interval); }) {}
+                               GarbageEstimator& estimator, const RocksDbOptions& options)
+    : database_(database), monitor_(monitor), estimator_(estimator), thread_([this, options] {
+        start_maintenance(options.maintenance_delay);
+        run_until_stopped(options.idle_interval);
+      }) {}
 
 SpaceReclaimer::~SpaceReclaimer() {
   stop_request_.Notify();
   database_.DisableManualCompaction();
+}
+
+void SpaceReclaimer::start_maintenance(Duration delay) {
+  if (delay == 0s || stop_request_.WaitForNotificationWithTimeout(absl::FromChrono(delay))) return;
+  database_.GetDBOptions().sst_file_manager->SetDeleteRateBytesPerSecond(
+      file_deletion_bytes_per_second);
+  // It fails only if the options file cannot be written, and takes effect even then.
+  database_.EnableAutoCompaction({database_.DefaultColumnFamily()}).PermitUncheckedError();
 }
 
 void SpaceReclaimer::run_until_stopped(Duration idle_interval) {

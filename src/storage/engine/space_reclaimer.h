@@ -16,11 +16,12 @@ namespace hivegraph::storage {
 class SpaceReclaimer {
  public:
   SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
-                 GarbageEstimator& estimator, Duration idle_interval);
+                 GarbageEstimator& estimator, const RocksDbOptions& options);
   // Cancels a compaction in progress.
   ~SpaceReclaimer();
 
  private:
+  void start_maintenance(Duration delay);
   void run_until_stopped(Duration idle_interval);
   // Returns false if there is too little garbage for a compaction.
   absl::StatusOr<bool> reclaim_space(uint64_t disk_size_bytes, bool is_idle);
