@@ -49,7 +49,7 @@ struct TestNode {
 class NodeStoreTest : public testing::Test {
  protected:
   void start_cluster() {
-    options_.key_spaces[user_key_prefix] = create_key_value_state_machine;
+    options_.key_spaces.try_emplace(user_key_prefix, create_key_value_state_machine);
     ShardDescriptor descriptor{ShardId{1}, get_key_space_range(user_key_prefix), 1};
     descriptor.configuration = {.version = 1, .last_replica_id = ReplicaId{3}};
     for (uint32_t index = 0; index < 3; ++index) {
@@ -150,6 +150,70 @@ TEST_F(NodeStoreTest, RestartsAndSendsSnapshotAfterPartialCheckpoints) {
                         .nodes = {get_node_id(2), get_node_id(3), get_node_id(4)}});
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
   expect_all_rows();
+}
+
+// A command is a key, and appends the size of the key's value to that value.
+class AppendingStateMachine final : public StateMachine {
+ public:
+  explicit AppendingStateMachine(Shard& shard) : shard_(shard) {}
+
+  Progress apply_command(std::string_view key, const Responder* responder) override {
+    ShardData& data = shard_.get_data();
+    const std::optional<size_t> size_bytes = data.observe([&] {
+      const auto value = data.find(key);
+      return value ? std::optional(value->size()) : std::nullopt;
+    });
+    if (!size_bytes) return Progress::Blocked;
+    const std::string suffix = fmt::format("{:100}", *size_bytes);
+    data.modify([&] { return !data.splice(key, *size_bytes, 0, suffix).empty(); });
+    if (responder != nullptr) shard_.send_reply(*responder, "");
+    return Progress::Done;
+  }
+  bool supports_effects() const override { return true; }
+  void receive_write(const Request& request) override {
+    shard_.propose_command(request.key, &request.responder);
+  }
+
+  void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
+  absl::Cord save_state() override { return {}; }
+  void load_state(std::string_view /*state*/) override {}
+  Progress split(std::string_view /*key*/, StateMachine& /*right*/) override {
+    return Progress::Done;
+  }
+  Progress merge(StateMachine& /*right*/) override { return Progress::Done; }
+  Progress execute_read(const Request& /*request*/) override { return Progress::Done; }
+
+ private:
+  Shard& shard_;
+};
+
+TEST_F(NodeStoreTest, FollowersWithFullCachesApplyWritesWithoutLoads) {
+  options_.cache_size_bytes = 32 * kibibyte;
+  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
+    return std::make_unique<AppendingStateMachine>(shard);
+  };
+  start_cluster();
+  const auto append_to_keys = [&](size_t key_count) {
+    for (size_t index = 0; index < key_count; ++index) {
+      const auto send_write = [&](TestNode& client, MonotonicTime deadline, auto on_done) {
+        client.get_store().get_router().send_request(
+            fmt::format("k{}", index), "", {RequestKind::Write, Priority::Interactive, deadline},
+            [on_done](const auto& reply) { on_done(reply.ok()); });
+      };
+      ASSERT_TRUE(wait_for_result<bool>(send_write).value());
+    }
+  };
+  append_to_keys(400);
+  const uint64_t leader_load_count = get_statistics(0).cache.load_count;
+  const uint64_t follower_load_count = get_statistics(1).cache.load_count;
+  append_to_keys(500);
+  EXPECT_GT(get_statistics(0).cache.load_count, leader_load_count + 200);
+  EXPECT_LT(get_statistics(1).cache.load_count, follower_load_count + 20);
+  nodes_[0].reset();
+  append_to_keys(500);
+  start_node(0);
+  simulation_.run_for(5s);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
 }
 
 TEST_F(NodeStoreTest, RefusesInteractiveWritesOnlyForInteractiveBacklog) {

@@ -30,7 +30,8 @@ class ShardData {
                           std::string_view inserted) {
     const storage::Splice change(offset, erased_size_bytes, inserted);
     const std::string_view value = cache_.splice(key, change);
-    record_change(key, value.empty() ? storage::Splice::replace_value({}) : change);
+    record_change(key,
+                  value.size() == inserted.size() ? storage::Splice::replace_value(value) : change);
     return value;
   }
   void put(std::string_view key, std::string_view value) {

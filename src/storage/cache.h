@@ -74,7 +74,7 @@ class Cache {
   void put(std::string_view key, std::string_view value);
 
   // Applies a change list without loading any value: the changes of an uncached value reach the
-  // engine as a patch. A change that empties a value must replace it.
+  // engine as a patch. A change that creates or empties a value must replace it.
   void apply_changes(std::string_view change_list, CacheGeneration min_generation);
 
   // Like put(), and get_ordered_writes() reports the key until the engine holds this write.

@@ -58,7 +58,7 @@ class SegmentedLog final : public Log {
     batch_.completions.resize(retentions_.size());
     if (log.end_position == 0) return;
     for (Retention& retention : retentions_) {
-      retention.segments.push_back({log.oldest_segment_number, log.end_position});
+      retention.segments.push_back({log.first_replayed_segment_number, log.end_position});
     }
   }
 

@@ -69,14 +69,16 @@ TEST_F(EdgeReaderTest, ReadsEachPageWithPropertiesInOneRequest) {
 }
 
 TEST_F(EdgeReaderTest, ReadsPropertiesOfReverseListWithOneRequestForEachShard) {
-  for (const uint64_t source : {2, 3}) {
-    ASSERT_TRUE(add_edge(make_edge(source, 10), source, std::string(source, 'p')).value());
+  std::vector<std::string> expected = {"1="};
+  for (uint64_t source = 20; source < 60; ++source) {
+    ASSERT_TRUE(add_edge(make_edge(source, 10), source, std::string(source % 3, 'p')).value());
+    expected.insert(expected.begin(), fmt::format("{}={}", source, std::string(source % 3, 'p')));
   }
   list = make_edge(0, 10).get_reverse_list();
-  EXPECT_THAT(scan_with_properties(10), ElementsAre("1=", "3=ppp", "2=pp"));
-  EXPECT_EQ(read_count, 2);
+  EXPECT_EQ(scan_with_properties(100), expected);
+  EXPECT_EQ(read_count, 1 + list_shards().size());
   evict_keys();
-  EXPECT_THAT(scan_with_properties(2), ElementsAre("1=", "3=ppp", "2=pp"));
+  EXPECT_EQ(scan_with_properties(30), expected);
 }
 
 TEST_F(EdgeReaderTest, SharesSimultaneousReversePagesUntilEachDeadline) {

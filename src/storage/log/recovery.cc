@@ -13,8 +13,9 @@ class LogReader {
   absl::StatusOr<RecoveredLog> read_log() {
     RETURN_IF_ERROR(find_segments());
     FrameLocation& location = log_.end_location;
-    ASSIGN_OR_RETURN(const uint32_t first_number, find_first_needed_segment());
-    for (location = {first_number};; location = {location.segment_number + 1}) {
+    ASSIGN_OR_RETURN(log_.first_replayed_segment_number, find_first_needed_segment());
+    for (location = {log_.first_replayed_segment_number};;
+         location = {location.segment_number + 1}) {
       // The writer fills a segment only when the next one exists.
       if (location.segment_number > log_.newest_segment_number) {
         return make_missing_error(location.segment_number);

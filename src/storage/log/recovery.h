@@ -11,6 +11,7 @@ struct RecoveredLog {
   FrameLocation end_location;  // Where the next frame goes.
   // The files have all numbers from the oldest to the newest.
   uint32_t oldest_segment_number = 0;
+  uint32_t first_replayed_segment_number = 0;
   uint32_t newest_segment_number = 0;
 };
 
