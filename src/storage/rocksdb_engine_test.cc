@@ -267,7 +267,7 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
   for (const Duration idle_interval : {5ms, 1000ms, 1000ms}) {
     engine_.reset();
     // Small files make compactions cut the range tombstones.
-    engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval,
+    engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval, 0s,
                                     "target_file_size_base=10000;max_compaction_bytes=1G"});
     std::array<std::array<std::shared_ptr<const EngineSnapshot>, 2>, 8> snapshots;
     for (int step = 0; step < 30; ++step) {

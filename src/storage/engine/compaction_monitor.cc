@@ -12,6 +12,7 @@ constexpr uint64_t max_sorted_run_count = 3 * compaction_trigger_run_count;
 // Compaction runs at a relaxed pace while it stays below both limits.
 constexpr uint64_t urgent_sorted_run_count = compaction_trigger_run_count * 3 / 2;
 constexpr uint64_t urgent_size_to_largest_run_ratio = 3;
+constexpr uint64_t min_largest_run_bytes = 512 * mebibyte;
 
 // Obsolete files are deleted at once while the disk could not hold the database twice more.
 void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
@@ -41,7 +42,7 @@ void CompactionMonitor::count_files(rocksdb::DB& database) {
   statistics_.disk_size_bytes = metadata.size;
   statistics_.file_count = metadata.file_count;
   statistics_.sorted_run_count = 0;
-  uint64_t largest_run_bytes = 0;
+  uint64_t largest_run_bytes = min_largest_run_bytes;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     if (level.files.empty()) continue;
     statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
