@@ -176,6 +176,7 @@ Task<ReplicaReports> StatusCollector::query_large_cluster(std::vector<NodeId> no
   ReplicaReports reports = co_await query_directly(delegates);
   const auto has_reported = [&](NodeId node) { return reports.contains(node); };
   std::erase_if(delegates, std::not_fn(has_reported));
+  if (delegates.empty()) co_return reports;  // Even the local call can time out in a pause.
   std::erase_if(nodes, has_reported);
   for (int count = 1; count <= max_delegation_count && !nodes.empty(); ++count) {
     reports.merge(co_await query_through_delegates(nodes, delegates));
