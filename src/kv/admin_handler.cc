@@ -109,7 +109,7 @@ Task<absl::Status> AdminHandler::compare_replicas() {
                 fmt::format("the replicas of shard {} differ at index {}", descriptor.id, index));
     }
     const auto jitter = static_cast<int64_t>(runner_.get_context().reactor.generate_random() % 100);
-    co_await runner_.wait_until([] { return false; }, checksum_retry_delay * jitter / 50);
+    co_await runner_.sleep_for(checksum_retry_delay * jitter / 50);
   }
   co_return absl::FailedPreconditionError(
       fmt::format("a replica of shard {} did not report its checksum", descriptor.id));

@@ -46,6 +46,10 @@ Task<bool> OperationRunner::wait_until(std::function<bool()> condition,
   });
 }
 
+Task<> OperationRunner::sleep_for(Duration delay) {
+  co_await wait_until([] { return false; }, delay);
+}
+
 void OperationRunner::resume_waiters() {
   for (size_t index = 0; index < waiters_.size();) {
     const bool is_satisfied = (*waiters_[index].condition)();

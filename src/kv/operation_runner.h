@@ -29,6 +29,7 @@ class OperationRunner {
   // Returns false if `condition` was still false after `timeout`.
   Task<bool> wait_until(std::function<bool()> condition,
                         std::optional<Duration> timeout = std::nullopt);
+  Task<> sleep_for(Duration delay);
 
   // Like await_callback(), but does not resume after this object has been destroyed.
   template <typename Result>

@@ -102,7 +102,7 @@ Task<absl::Status> abort_merge(OperationRunner& runner) {
   if (right_status.ok()) {
     co_await runner.commit_control({.kind = ControlKind::EndMerge});
   } else {
-    co_await runner.wait_until([] { return false; }, unfreeze_retry_delay);
+    co_await runner.sleep_for(unfreeze_retry_delay);
   }
   co_return right_status.status();
 }
