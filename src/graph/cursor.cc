@@ -65,7 +65,10 @@ std::string_view encode_cursor(const ListId& list, const LinkRange& range, Curso
 absl::StatusOr<LinkRange> decode_cursor(const ListId& list, std::string_view cursor) {
   CursorBytes bytes{};
   if (!decode_base64(cursor, bytes)) return make_cursor_error(cursor, "is malformed");
-  if (bytes[0] != cursor_version) return make_cursor_error(cursor, "has an unknown version");
+  if (bytes[0] != cursor_version) {
+    return make_cursor_error(cursor, fmt::format("has format version {}, expected {:d}",
+                                                 static_cast<uint8_t>(bytes[0]), cursor_version));
+  }
   if (load_value<uint32_t>(&bytes[checksum_offset]) != compute_checksum(list, bytes)) {
     return make_cursor_error(cursor, "is damaged or belongs to another list");
   }

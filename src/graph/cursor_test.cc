@@ -1,5 +1,6 @@
 #include "graph/cursor.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <rapidcheck.h>
 
@@ -37,6 +38,14 @@ TEST(CursorTest, RejectsEveryChangedCharacterAndEveryTruncation) {
       ASSERT_TRUE(absl::IsInvalidArgument(decode_cursor({}, damaged).status()));
     }
   }
+}
+
+TEST(CursorTest, RefusesUnknownFormatVersion) {
+  CursorBuffer buffer;
+  const std::string_view cursor = encode_cursor({}, {}, buffer);
+  buffer[0] = 'B';  // The first digit holds the upper six bits of the version.
+  EXPECT_THAT(decode_cursor({}, cursor).status().ToString(),
+              testing::HasSubstr("has format version 5, expected 1"));
 }
 
 }  // namespace
