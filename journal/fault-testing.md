@@ -61,14 +61,15 @@ Two defects were in the tests:
 
 The recorder gained `EDGE.ADDMANY`, `EDGE.CURSORS` and `DEADLINE`. Its first run found a write that
 was refused before its deadline: the writer kept a fixed margin of 50 ms, plus a backoff. Widening
-the check to 150 ms was tried and rejected as less strict. The margin is now 1% of the write's time.
+the check to 150 ms was tried and rejected as less strict. The margin is now 1% of the write's time
+(`RetriesBlockedWriteUntilLastPercentOfItsTimeout`).
 
 The suite found nothing else, but the simulator did, at one seed in several thousand:
 
 | Commit and seeds | Symptom after the loss of one disk | Cause | Regression test |
 |---|---|---|---|
 | 1dcd247: 8363 | A shard without a leader | A copied store lost its `ShardLineage` at a restart. | `KeepsLineageAcrossRestart` |
-| 1dcd247: 15798; 3982 and 9376 look alike | The same | A quarantined learner was promoted. | The simulator only |
+| 1dcd247: 15798; 3982 and 9376 look alike | The same | A quarantined learner was promoted. | `PromotesLearnerOnlyAfterItsQuarantine` |
 | 1dcd247: 18457; 7016 looks alike | A repair that never ends | After a merge and a split at one key, the obsolete replica blocked the snapshot, and its collection needed that snapshot. | `FormsMajorityAfterMissingMergeAndSplitAtSameKey` |
 | b538358: 25606 | The right half of a split was lost | Both followers skipped the split by a snapshot, which deletes that half. | `AppliesLoggedSplitBeforeInstallingLaterSnapshot` |
 

@@ -122,6 +122,21 @@ TEST_P(EdgeProtocolTest, UndoesExpiredWritesUnprompted) {
   }
 }
 
+TEST_P(EdgeProtocolTest, RetriesBlockedWriteUntilLastPercentOfItsTimeout) {
+  drop_requests(WriteStep::Commit);
+  PendingResult<bool> blocking_result;
+  start_add(blocking_result);
+  simulation.run_for(500ms);
+  for (const Duration timeout : {20ms, 40ms, 300ms}) {
+    const MonotonicTime deadline = get_deadline(timeout);
+    PendingResult<bool> result;
+    draw_service().remove_edge(edge, deadline, store_result(result));
+    EXPECT_FALSE(wait_for_result(result).ok());
+    EXPECT_GE(runtime.get_reactor(0).get_time(), deadline - timeout / 100);
+  }
+  EXPECT_FALSE(blocking_result.has_value());
+}
+
 TEST_P(EdgeProtocolTest, CompletesWriteWhenClusterTimeJumpsPastItsExpiry) {
   for (Duration delay = 0ms; delay < 12ms; delay += 500us) {
     PendingResult<bool> result;

@@ -416,6 +416,32 @@ TEST_F(CopiedStoreTest, DiscardsLineageAtSecondRestore) {
   expect_no_vote_in_forgotten_split();
 }
 
+TEST_F(NodeStoreTest, PromotesLearnerOnlyAfterItsQuarantine) {
+  start_cluster();
+  put_rows(10);
+  nodes_[3].reset();
+  start_node(3, /*is_copy=*/true);
+  // The learner receives the leader's entries, but not the reports of the other voters.
+  for (const size_t index : {1, 2}) {
+    simulation_.get_network().set_link_blocked(get_host(index), get_host(3), true);
+  }
+  const auto get_new_replica_role = [&] {
+    const ShardStatus status = nodes_[0]->get_store().list_replicas().front();
+    const raft::Member* member = status.route.descriptor.configuration.find_member(get_node_id(3));
+    return member ? std::optional(member->role) : std::nullopt;
+  };
+  start_admin({.operation = AdminOperation::ChangeReplicas,
+               .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_statistics(3).installed_snapshot_count, 1U);
+  EXPECT_EQ(get_new_replica_role(), raft::MemberRole::Learner);
+
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_new_replica_role(), raft::MemberRole::Voter);
+  expect_all_rows();
+}
+
 TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
   options_.raft_log_size_bytes = 4 * kibibyte;
   start_cluster();

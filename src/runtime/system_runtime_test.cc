@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <functional>
+#include <thread>
 
 #include "runtime/task.h"
 
@@ -38,6 +39,18 @@ TEST_F(SystemRuntimeTest, RunsTasksThenTimersThenPhases) {
   reactor.post([&] { order += 'B'; });
   EXPECT_EQ(run_with_timeout(), absl::OkStatus());
   EXPECT_EQ(order, "ABTPQF");
+}
+
+TEST_F(SystemRuntimeTest, WallTimeDenotesTheInstantOfTheCachedMonotonicTime) {
+  reactor.post([&] {
+    const MonotonicTime cached_time = reactor.get_time();
+    const WallTime start_time = std::chrono::system_clock::now();
+    std::this_thread::sleep_for(100ms);
+    EXPECT_LT(reactor.get_wall_time(), start_time + 50ms);
+    EXPECT_EQ(reactor.get_time(), cached_time);
+    stop_runtime();
+  });
+  EXPECT_EQ(run_with_timeout(), absl::OkStatus());
 }
 
 Task<int> count_thread_changes(Runtime& runtime, int switch_count) {
