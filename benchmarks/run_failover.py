@@ -5,7 +5,6 @@ import argparse
 import math
 import os
 import random
-import shutil
 import signal
 import socket
 import time
@@ -107,7 +106,9 @@ def inject_fault(
             # `cluster up` would skip a node whose process is still exiting.
             (deployment.directory / f"node{index}.pid").unlink()
             if scenario.erases_disk:
-                shutil.rmtree(deployment.directory / f"node{index}")
+                # Deleting the files now would stall the disk that the other nodes share.
+                node_directory = deployment.directory / f"node{index}"
+                node_directory.rename(deployment.directory / f"erased-{fault_time}")
         start_nodes(options.binary, layout, deployment.directory, options.base_port)
 
     with ThreadPoolExecutor() as executor:
