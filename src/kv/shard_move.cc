@@ -7,6 +7,8 @@ namespace {
 
 // Covers the wait for a turn among the node's rate-limited snapshots.
 constexpr Duration catch_up_timeout = 2min;
+constexpr Duration transfer_catch_up_timeout = 1s;
+constexpr raft::Index max_transfer_lag_entry_count = 16;
 
 Task<bool> wait_for_configuration(OperationRunner& runner) {
   return runner.wait_until([&replica = runner.get_replica()] {
@@ -93,6 +95,15 @@ Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node) {
     co_return absl::FailedPreconditionError(fmt::format("node {} is down or lagging", node));
   }
   raft::Raft& raft = runner.get_replica().get_raft();
+  // The shard pauses until the target holds the whole log, so it serves while that catches up.
+  co_await runner.wait_until(
+      [&] {
+        const raft::Member* target = raft.get_configuration().find_member(node);
+        return !target ||
+               raft.get_match_index(target->peer.replica) + max_transfer_lag_entry_count >=
+                   raft.get_commit_index();
+      },
+      transfer_catch_up_timeout);
   CO_RETURN_IF_ERROR(raft.transfer_leadership(node));
   co_await runner.wait_until([&] { return !raft.is_transferring_leadership(); });
   co_return absl::FailedPreconditionError(fmt::format("node {} did not take over", node));

@@ -144,6 +144,7 @@ void Raft::flush_appends(MonotonicTime now) {
       continue;
     }
     follower.progress.update_window(follower.progress.is_catching_up(commit_index_) &&
+                                    member.peer != leadership_.transfer_target &&
                                     has_quorum(get_configuration(), is_current));
     while (std::optional<Message> append = follower.progress.take_append(commit_index_, now)) {
       send_message(member.peer, *std::move(append));

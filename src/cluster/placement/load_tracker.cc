@@ -20,7 +20,7 @@ constexpr Duration measurement_lifetime_per_replica = 500us;
 // A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up.
 constexpr Duration busy_leader_interval = 100ms;
 // Each snapshot starts with a checkpoint on its sender, and a repair would start all at once.
-constexpr Duration busy_snapshot_interval = 3s;
+constexpr Duration busy_snapshot_interval = 2s;
 
 }  // namespace
 
