@@ -22,6 +22,11 @@ constexpr int max_delegation_count = 6;
 // Longer than a shard is without a leader during a split or a leader transfer.
 constexpr Duration confirmation_delay = 100ms;
 
+// Such a follower acknowledges entries, but its shard would pause if it had to lead.
+bool has_long_replay(const kv::ShardStatus& replica) {
+  return replica.is_recovering && replica.unapplied_size_bytes > 256 * kibibyte;
+}
+
 // `leader_status` is null if no node claims to lead the shard.
 ShardReport assess_shard(const kv::Route& route, const kv::ShardStatus* leader_status,
                          const ReplicaReports& reports, uint32_t replication_factor) {
@@ -72,9 +77,11 @@ ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::R
   kv::RouteTable routes;
   for (const kv::Route& route : directory) routes.update_route(route);
   absl::btree_map<ShardId, const kv::ShardStatus*> leaders;
+  absl::btree_set<ShardId> replaying_shards;
   for (const auto& [node, report] : reports) {
     for (const kv::ShardStatus& replica : report.replicas) {
       routes.update_route(replica.route);
+      if (has_long_replay(replica)) replaying_shards.insert(replica.route.descriptor.id);
       if (replica.route.leader != node) continue;
       const kv::ShardStatus*& leader = leaders[replica.route.descriptor.id];
       if (!leader || replica.route.term > leader->route.term) leader = &replica;
@@ -84,8 +91,9 @@ ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::R
   ClusterStatus status{.cluster_id = view.cluster_id,
                        .replication_factor = view.replication_factor};
   for (const kv::Route& route : routes.list_routes()) {
-    const ShardReport& shard = status.shards.emplace_back(
+    ShardReport& shard = status.shards.emplace_back(
         assess_shard(route, leaders[route.descriptor.id], reports, view.replication_factor));
+    shard.is_under_replicated |= replaying_shards.contains(route.descriptor.id);
     status.unavailable_shard_count += shard.is_available ? 0 : 1;
     status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
   }
@@ -125,7 +133,7 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
   std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
   std::erase_if(replicas, [this](const kv::ShardStatus& replica) {
     const NodeId leader = replica.route.leader;
-    return leader != NodeId{} && leader != context_.self.id &&
+    return leader != NodeId{} && leader != context_.self.id && !has_long_replay(replica) &&
            !context_.endpoint.is_peer_down(leader);
   });
   co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas)};
