@@ -1,0 +1,48 @@
+"""Restarts from change files and patches in RocksDB, which the simulator replaces."""
+
+import random
+
+import pytest
+from edge_files import HUB_ID, export_edges, import_edges
+from harness import execute_pipeline
+
+VERTICES = range(1000, 6000)
+
+
+def generate_new_edges(generator, existing_edges):
+    """Their properties fill most of the smallest cache, so followers patch evicted lists."""
+    edges = {}
+    while len(edges) < 4000:
+        source, target = generator.choices(VERTICES, k=2)
+        edge = generator.choice([(source, HUB_ID), (HUB_ID, target), (source, target)])
+        if edge not in existing_edges:
+            edges[edge] = (generator.getrandbits(40), generator.randbytes(4000))
+    return edges
+
+
+@pytest.mark.release_only
+@pytest.mark.parametrize("memory_mib", [128, 1024])
+def test_keeps_edges_when_all_nodes_are_killed_repeatedly(start_cluster, memory_mib):
+    cluster = start_cluster(
+        memory_mib=memory_mib,
+        server_arguments=["--checkpoint-log-mib=2", "--split-link-count=2000"],
+    )
+    generator = random.Random(1)
+    expected_edges = {}
+    for _ in range(4):
+        new_edges = generate_new_edges(generator, expected_edges)
+        import_edges(cluster, "follow", new_edges)
+        expected_edges |= new_edges
+        removed_edges = generator.sample(list(expected_edges), 1000)
+        removals = [("EDGE.REMOVE", "follow", *edge) for edge in removed_edges]
+        assert execute_pipeline(cluster.connect(), removals) == [1] * len(removals)
+        for edge in removed_edges:
+            del expected_edges[edge]
+
+        for node in cluster.nodes:
+            node.kill()
+        cluster.start()
+        cluster.wait_until_healthy()
+
+    assert export_edges(cluster, "follow") == expected_edges
+    assert cluster.run_json("verify")["findings"] == []
