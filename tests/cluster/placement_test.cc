@@ -157,24 +157,6 @@ TEST_F(PlacementTest, MergesSmallShardsBackToTheInitialBoundaries) {
   expect_all_keys("value");
 }
 
-TEST_F(PlacementTest, MergesPurgedShardBeforeTheMergeDelay) {
-  options_.merge_delay = 600s;
-  create_cluster(3);
-  create_spread_group(/*shard_count=*/2);
-  const size_t shard_count = list_routes().size();
-  const auto put_values = [&](size_t size_bytes) {
-    for (int index = 0; index < 40; ++index) {
-      const std::string key = fmt::format("{}0000/{}", spread_prefix, index);
-      ASSERT_EQ(put_value(0, key, std::string(size_bytes, 'v')), absl::OkStatus());
-    }
-    simulation_.run_for(10s);
-  };
-  put_values(32 * kibibyte);
-  EXPECT_EQ(list_routes().size(), shard_count);
-  put_values(1);
-  EXPECT_LT(list_routes().size(), shard_count);
-}
-
 TEST_F(PlacementTest, NewNodesOfALargeClusterTakeTheirShare) {
   create_cluster(24);
   add_nodes(6);

@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t max_concurrent_action_count = 6;
 constexpr size_t max_concurrent_merge_count = 4;
-// A page asks every emptied part of its list, so a shard that has lost this much merges at once.
-constexpr uint64_t min_purged_size_bytes = mebibyte;
 constexpr Duration action_retry_delay = 1s;
 // Until the outcomes of bulk writes expire, they can be ten times the size of a new sub-partition.
 constexpr Duration move_delay_after_split = 2500ms;
@@ -98,13 +96,6 @@ void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_s
     const kv::ShardDescriptor& descriptor = shard.route.descriptor;
     histories_.insert(previous_histories.extract(descriptor.id));
     ShardHistory& history = histories_[descriptor.id];
-    if (descriptor.range.end < history.range_end) history.max_size_bytes = 0;
-    history.max_size_bytes = std::max(history.max_size_bytes, shard.size_bytes);
-    const bool was_purged =
-        std::exchange(history.is_purged, history.max_size_bytes > min_purged_size_bytes &&
-                                             shard.size_bytes < history.max_size_bytes / 16);
-    if (history.is_purged && !was_purged)
-      history.purge_time = history.next_merge_time = last_change_time_ = now;
     if (history.range_end == descriptor.range.end) continue;
     // A shard that has just absorbed one neighbor need not wait to absorb the next.
     const bool has_merged = !history.range_end.empty() && descriptor.range.end > history.range_end;
@@ -161,10 +152,7 @@ void PlacementDriver::start_merges(const PlacementInput& input) {
     }
     // The jitter separates the attempts of adjacent shards, which exclude each other.
     const auto percentage = static_cast<int64_t>(10 + context_.reactor.generate_random() % 50);
-    const bool is_urgent =
-        history.is_purged && now < history.purge_time + context_.options.merge_delay;
-    const Duration delay = is_urgent ? action_retry_delay : context_.options.merge_delay;
-    history.next_merge_time = now + delay * percentage / 100;
+    history.next_merge_time = now + context_.options.merge_delay * percentage / 100;
     spawn_task(track_operation(left.id, try_merge(context_, shard.status)));
   }
 }

@@ -22,9 +22,6 @@ class PlacementDriver {
     MonotonicTime range_change_time;
     MonotonicTime next_action_time;
     MonotonicTime next_merge_time;
-    uint64_t max_size_bytes = 0;  // Since the shard last split.
-    bool is_purged = false;       // Nearly all of that has been removed.
-    MonotonicTime purge_time;
   };
 
   // Returns the delay before the next round.
