@@ -40,7 +40,11 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
       logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();
   const MonotonicTime now = context_.reactor.get_time();
   if (is_writing_) {
-    if (exceeds_limit || !waiters_.empty()) is_urgent_ = true;
+    // The pace rises as the next checkpoint approaches.
+    const size_t percent = std::max(logged_size_bytes_ * 100 / (log_limit_bytes_ + 1),
+                                    exceeds_limit || !waiters_.empty() ? size_t{100} : 0);
+    if (const double urgency = static_cast<double>(percent) / 100; urgency > urgency_)
+      urgency_ = urgency;
   } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
   } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
@@ -111,7 +115,8 @@ Task<> Checkpointer::write_checkpoint() {
   // A full checkpoint that was requested under load keeps the file for the next partial one.
   const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
-  is_urgent_ = std::exchange(is_full_requested_, false) || !limits.records_changes;
+  urgency_ = !waiters_.empty() || !limits.records_changes ? 1 : 0;
+  is_full_requested_ = false;
   logged_size_bytes_ = 0;
   log_limit_bytes_ = draw_log_limit();
   due_time_ = MonotonicTime::max();
@@ -129,9 +134,9 @@ Task<> Checkpointer::write_checkpoint() {
   co_await context_.run_storage_job(
       context_.commit_executor,
       [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
-        set_urgency_flag(&is_urgent_);
+        set_urgency_source(&urgency_);
         absl::Status status = commit_checkpoint(dirty_set, std::move(writes), *batch);
-        set_urgency_flag(nullptr);
+        set_urgency_source(nullptr);
         return status.ok() && removes_change_file ? change_file_.remove_file() : status;
       });
 

@@ -65,7 +65,7 @@ class Checkpointer {
   std::vector<Callback<>> waiters_;
   absl::flat_hash_map<ShardId, raft::Index> saved_indexes_;  // As of the last full checkpoint.
   bool is_engine_complete_ = true;  // No partial checkpoint has begun since then.
-  std::atomic<bool> is_urgent_ = false;
+  std::atomic<double> urgency_ = 0;
   storage::ChangeFile change_file_;  // Only the commit executor uses it.
 };
 

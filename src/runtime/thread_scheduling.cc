@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <atomic>
 #include <thread>
 #include <utility>
@@ -23,11 +24,11 @@ constexpr Duration reactor_time_slice = 500us;
 constexpr Duration background_work_duration = 200us;
 constexpr Duration background_pause_duration = 400us;
 constexpr Duration relaxed_work_duration = 100us;
-constexpr Duration relaxed_pause_duration = 600us;
+constexpr Duration relaxed_pause_duration = 1400us;
 
 std::atomic<int> awake_reactor_count = 0;
 thread_local bool is_background_thread = false;
-thread_local const std::atomic<bool>* urgency_flag = nullptr;
+thread_local const std::atomic<double>* urgency_source = nullptr;
 thread_local std::chrono::steady_clock::time_point work_start_time;
 
 void set_thread_name(const std::string& name) {
@@ -84,7 +85,7 @@ void set_background_priority() {
               getpriority(PRIO_PROCESS, getpid()) + background_nice_increment);
 }
 
-void set_urgency_flag(const std::atomic<bool>* is_urgent) { urgency_flag = is_urgent; }
+void set_urgency_source(const std::atomic<double>* urgency) { urgency_source = urgency; }
 
 void set_reactor_awake(bool is_awake) {
   awake_reactor_count.fetch_add(is_awake ? 1 : -1, std::memory_order_relaxed);
@@ -92,14 +93,17 @@ void set_reactor_awake(bool is_awake) {
 
 void thread_scheduling_internal::pause_if_slice_ended() {
   work_since_clock_read = 0;
-  const bool is_urgent = urgency_flag == nullptr || *urgency_flag;
+  const double urgency = urgency_source ? std::clamp(urgency_source->load(), 0.0, 1.0) : 1;
+  const auto interpolate = [&](Duration relaxed, Duration urgent) {
+    return relaxed + ((urgent - relaxed) * urgency);
+  };
   if (!is_background_thread ||
       std::chrono::steady_clock::now() - work_start_time <
-          (is_urgent ? background_work_duration : relaxed_work_duration) ||
+          interpolate(relaxed_work_duration, background_work_duration) ||
       awake_reactor_count.load(std::memory_order_relaxed) == 0) {
     return;
   }
-  std::this_thread::sleep_for(is_urgent ? background_pause_duration : relaxed_pause_duration);
+  std::this_thread::sleep_for(interpolate(relaxed_pause_duration, background_pause_duration));
   work_start_time = std::chrono::steady_clock::now();
 }
 

@@ -13,9 +13,9 @@ void set_up_executor_thread(const std::string& name);
 // Lowers the thread's share of a core, and enables yield_to_reactors(). Idempotent.
 void set_background_priority();
 
-// Lengthens the pauses of a background thread while `*is_urgent` is false, which spreads work that
-// nothing waits for. Another thread may set the flag. Null, the default, counts as urgent.
-void set_urgency_flag(const std::atomic<bool>* is_urgent);
+// Gives a background thread a fifteenth of a busy core while `*urgency` is 0, rising to a third at
+// 1 and above. Another thread may change the value. Null, the default, counts as 1.
+void set_urgency_source(const std::atomic<double>* urgency);
 
 // A reactor reports when it starts and stops waiting for events.
 void set_reactor_awake(bool is_awake);

@@ -9,10 +9,15 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr uint64_t max_sorted_run_count = 3 * compaction_trigger_run_count;
-// Compaction runs at a relaxed pace while it stays below both limits.
-constexpr uint64_t urgent_sorted_run_count = compaction_trigger_run_count * 3 / 2;
-constexpr uint64_t urgent_size_to_largest_run_ratio = 3;
-constexpr uint64_t min_largest_run_bytes = 512 * mebibyte;
+
+// Slow compactions merge more files each, so the pace rises only with the backlog.
+double compute_urgency(const EngineStatistics& statistics, uint64_t largest_run_bytes) {
+  const double run_ratio =
+      static_cast<double>(statistics.sorted_run_count) / compaction_trigger_run_count;
+  const double size_ratio = static_cast<double>(statistics.disk_size_bytes) /
+                            static_cast<double>(std::max(largest_run_bytes, 1024 * mebibyte));
+  return std::max(run_ratio - 1.5, size_ratio - 2.5);
+}
 
 // Obsolete files are deleted at once while the disk could not hold the database twice more.
 void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
@@ -42,14 +47,13 @@ void CompactionMonitor::count_files(rocksdb::DB& database) {
   statistics_.disk_size_bytes = metadata.size;
   statistics_.file_count = metadata.file_count;
   statistics_.sorted_run_count = 0;
-  uint64_t largest_run_bytes = min_largest_run_bytes;
+  uint64_t largest_run_bytes = 0;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     if (level.files.empty()) continue;
     statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
     if (level.level > 0) largest_run_bytes = std::max(largest_run_bytes, level.size);
   }
-  is_compaction_urgent_ = statistics_.sorted_run_count >= urgent_sorted_run_count ||
-                          metadata.size >= largest_run_bytes * urgent_size_to_largest_run_ratio;
+  compaction_urgency_ = compute_urgency(statistics_, largest_run_bytes);
   state_changed_.notify_all();
 }
 
@@ -72,12 +76,12 @@ void CompactionMonitor::OnExternalFileIngested(
 void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
                                           const rocksdb::CompactionJobInfo& /*job*/) {
   set_background_priority();
-  set_urgency_flag(&is_compaction_urgent_);
+  set_urgency_source(&compaction_urgency_);
 }
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
                                               const rocksdb::CompactionJobInfo& job) {
-  set_urgency_flag(nullptr);  // Databases share their compaction threads.
+  set_urgency_source(nullptr);  // Databases share their compaction threads.
   update_deletion_rate(*database, get_statistics().disk_size_bytes);
   count_files(*database);
   const std::lock_guard lock(mutex_);

@@ -37,7 +37,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   EngineStatistics statistics_;
   std::chrono::steady_clock::time_point full_compaction_time_ = std::chrono::steady_clock::now();
   absl::Status background_error_;
-  std::atomic<bool> is_compaction_urgent_ = false;
+  std::atomic<double> compaction_urgency_ = 0;
 };
 
 }  // namespace hivegraph::storage
