@@ -1,6 +1,8 @@
 #include "kv/checkpointer.h"
 
+#include "kv/shard_scanner.h"
 #include "runtime/thread_scheduling.h"
+#include "storage/patched_snapshot.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -68,8 +70,25 @@ Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
   return request_checkpoint(max_delay, /*must_be_full=*/true);
 }
 
-Task<> Checkpointer::wait_until_saved(ShardId shard, raft::Index index) {
-  if (!is_engine_complete_ || saved_indexes_[shard] < index) co_await wait_for_checkpoint(0s);
+Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_snapshot(
+    ShardId shard, raft::Index index) {
+  if (!is_engine_complete_ || saved_indexes_[shard] < index) {
+    co_await request_checkpoint(0s, /*must_be_full=*/is_engine_complete_);
+  }
+  auto snapshot = context_.engine.create_snapshot();
+  if (is_engine_complete_) co_return snapshot;
+  // This job precedes the next checkpoint's, so the file matches the snapshot.
+  co_await context_.run_storage_job(context_.commit_executor, [&] {
+    ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
+    if (!stored.record.state) return absl::OkStatus();
+    const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
+    const std::array ranges{stored.record.state->descriptor.range,
+                            KeyRange{state_key, state_key + '\xff'}};
+    ASSIGN_OR_RETURN(const storage::ChangeListWriter changes, change_file_.read_changes(ranges));
+    ASSIGN_OR_RETURN(snapshot, storage::create_patched_snapshot(snapshot, changes.view()));
+    return absl::OkStatus();
+  });
+  co_return snapshot;
 }
 
 Task<> Checkpointer::wait_until_keys_saved(ShardId shard, raft::Index index) {

@@ -14,8 +14,8 @@ namespace hivegraph::kv {
 // Saves a reactor's state atomically, and then releases the log that it came from.
 //
 // A full checkpoint writes all dirty values and changed replicas to the engine. A partial one
-// writes some of the values, and appends the changes of the others to a file. Only a restart reads
-// that, so whoever reads a shard from the engine first waits for a full checkpoint.
+// writes some of the values, and appends the changes of the others to a file, so the engine alone
+// then has no consistent state.
 class Checkpointer {
  public:
   Checkpointer(StoreContext& context, ReplicaSet& replicas);
@@ -26,10 +26,11 @@ class Checkpointer {
   // Waits for a full checkpoint that starts after this call: after `max_delay` at the latest,
   // unless the previous one is too recent.
   Task<> wait_for_checkpoint(Duration max_delay);
-  // Waits until the engine holds the shard's state as of `index` or later, if the replica has it.
-  // The engine's keys and replica records agree until the caller returns to the reactor.
-  Task<> wait_until_saved(ShardId shard, raft::Index index);
-  // Likewise, but each key may be as of a different index.
+  // Returns a view in which the shard's keys and records are as of one index: `index` or a later
+  // one, if the replica has it.
+  Task<std::shared_ptr<const storage::EngineSnapshot>> create_shard_snapshot(ShardId shard,
+                                                                             raft::Index index);
+  // Waits until the engine holds each key of the shard as of `index` or later.
   Task<> wait_until_keys_saved(ShardId shard, raft::Index index);
   // Like wait_for_checkpoint(), but a partial one suffices if the engine has most of the shard's
   // size.

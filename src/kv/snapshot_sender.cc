@@ -54,9 +54,8 @@ void SnapshotSender::start_transfers() {
 Task<absl::StatusOr<raft::Index>> SnapshotSender::run_transfer(Transfer transfer) {
   const ShardId shard = transfer.sender.shard;
   Replica& replica = *find_sender(transfer);
-  co_await checkpointer_.wait_until_saved(
+  const auto snapshot = co_await checkpointer_.create_shard_snapshot(
       shard, std::max(replica.get_descriptor_index(), replica.get_raft().get_base_index()));
-  const auto snapshot = context_.engine.create_snapshot();
   StoredReplica stored;
   co_await context_.run_storage_job(context_.bulk_executor, [&] {
     ASSIGN_OR_RETURN(stored, read_stored_replica(*snapshot, shard));

@@ -136,24 +136,17 @@ CacheSlot& Cache::put_value(std::string_view key, std::string_view value) {
 }
 
 void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
-  std::string_view key;
-  for (ByteReader changes(change_list); !changes.empty();) {
-    const auto [new_key, splice] = read_change(changes);
-    if (!new_key.empty()) key = new_key;
-    if (splice.replaces_value()) {
-      put(key, splice.inserted);
-      continue;
-    }
+  visit_changes(change_list, [&](std::string_view key, const Splice& splice) {
+    if (splice.replaces_value()) return put(key, splice.inserted);
     const uint64_t hash = hash_key(key);
     CacheSlot* slot = table_.find_slot(key, hash);
     if (slot != nullptr && !slot->is_loading && is_current(slot->get_entry(), min_generation)) {
-      apply_splice(*slot, splice);
-      continue;
+      return apply_splice(*slot, splice);
     }
     if (slot != nullptr) table_.erase_entry(*slot);
     dirty_tracker_.add_patch(key, hash, splice);
     statistics_.net_written_bytes += std::ssize(splice.inserted) - splice.erased_size_bytes;
-  }
+  });
   update_memory_statistics();
 }
 

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "simulated_runtime/simulation.h"
+#include "storage/patched_snapshot.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -259,6 +260,20 @@ TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
   }
   std::erase_if(model, [](const auto& row) { return row.second.empty(); });
   EXPECT_NE(scan_engine(), model);
+
+  const KeyRange range{make_key(100), make_key(400)};
+  const auto snapshot =
+      create_patched_snapshot(engine_->create_snapshot(), file.read_changes({&range, 1})->view());
+  for (const size_t limit : {1, 7, 1000}) {
+    Rows rows;
+    const auto add_row = [&](auto key, auto value) {
+      return rows.emplace(key, value).second && rows.size() < limit;
+    };
+    ASSERT_TRUE(snapshot.value()->scan(range, add_row).ok());
+    Rows expected(model.lower_bound(range.start), model.lower_bound(range.end));
+    while (expected.size() > limit) expected.erase(std::prev(expected.end()));
+    EXPECT_EQ(rows, expected);
+  }
 
   const auto batch = engine_->create_batch();
   ASSERT_TRUE(file.write_to(*batch).ok() && batch->commit().ok());

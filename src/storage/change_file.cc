@@ -99,22 +99,43 @@ absl::Status ChangeFile::remove_file() {
   return file_system_.remove_path(path_);
 }
 
+absl::StatusOr<std::string_view> ChangeFile::read_extent(const ChangeExtent& extent,
+                                                         char* output) const {
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
+  const std::string_view changes(output, extent.size_bytes);
+  RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
+    yield_to_reactors(/*work_ns=*/size_bytes / 2);
+    return file->read_at(offset, {std::exchange(output, output + size_bytes), size_bytes}).status();
+  }));
+  if (XXH3_64bits(changes.data(), changes.size()) == extent.checksum) return changes;
+  return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
+}
+
+absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRange> ranges) const {
+  ChangeListWriter selected_changes;
+  AlignedBytes buffer;
+  for (const ChangeExtent& extent : extents_) {
+    buffer.resize(std::max(buffer.size(), align_size(extent.size_bytes)));
+    ASSIGN_OR_RETURN(const std::string_view list, read_extent(extent, buffer.data()));
+    visit_changes(list, [&](std::string_view key, const Splice& splice) {
+      yield_to_reactors(/*work_ns=*/20);
+      if (std::ranges::any_of(ranges, [&](const KeyRange& range) { return range.contains(key); })) {
+        selected_changes.add_change(key, splice);
+      }
+    });
+  }
+  return selected_changes;
+}
+
 absl::Status ChangeFile::write_to(BatchWriter& batch) const {
   size_t total_size_bytes = File::alignment_bytes;
   for (const ChangeExtent& extent : extents_) total_size_bytes += align_size(extent.size_bytes);
   const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);
   char* output = region.data();
   std::vector<std::string_view> change_lists;
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
   for (const ChangeExtent& extent : extents_) {
-    const std::string_view changes = change_lists.emplace_back(output, extent.size_bytes);
-    RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
-      return file->read_at(offset, {std::exchange(output, output + size_bytes), size_bytes})
-          .status();
-    }));
-    if (XXH3_64bits(changes.data(), changes.size()) != extent.checksum) {
-      return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
-    }
+    ASSIGN_OR_RETURN(change_lists.emplace_back(), read_extent(extent, output));
+    output += align_size(extent.size_bytes);
   }
   return visit_patches(change_lists, [&](std::string_view key, std::string_view patch) {
     if (ByteReader splices(patch); !read_splice(splices).replaces_value())
@@ -130,14 +151,18 @@ absl::Status visit_patches(std::span<const std::string_view> change_lists, Patch
   size_t max_item_count = 0;
   for (const std::string_view list : change_lists)
     max_item_count += list.size() / min_change_size_bytes;
-  const MemoryRegion region(max_item_count * sizeof(SortItem<char>), /*uses_huge_pages=*/true);
+  // Only a restart has several lists. Under load, faulting in a huge page would stall a reactor.
+  const MemoryRegion region(max_item_count * sizeof(SortItem<char>),
+                            /*uses_huge_pages=*/change_lists.size() > 1);
   std::span items(reinterpret_cast<SortItem<char>*>(region.data()), max_item_count);
   size_t item_count = 0;
   std::vector<const char*> list_ends;
   for (const std::string_view list : change_lists) {
     for (ByteReader changes(list); !changes.empty();) {
       const char* start = changes.get_remaining().data();
-      if (!read_change(changes).key.empty()) items[item_count++].object = start;
+      if (!read_change_key(changes).empty()) items[item_count++].object = start;
+      read_splice(changes);
+      yield_to_reactors(/*work_ns=*/10);
     }
     list_ends.push_back(list.data() + list.size());
   }
@@ -152,6 +177,7 @@ absl::Status visit_patches(std::span<const std::string_view> change_lists, Patch
     ByteReader changes({start, *std::ranges::upper_bound(list_ends, start)});
     const std::string_view key = read_change_key(changes);
     append_key_splices(changes, patch);
+    yield_to_reactors(/*work_ns=*/50);
     if (index + 1 < items.size() && get_change_key(items[index + 1].object) == key) continue;
     RETURN_IF_ERROR(visit(key, patch.view()));
     patch.clear();

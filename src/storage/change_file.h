@@ -1,5 +1,5 @@
 // The change lists that one reactor's checkpoints have made durable without rewriting the changed
-// values. Only a restart reads them. See journal/partial-checkpoints.md.
+// values. Only restarts and snapshots read them. See journal/partial-checkpoints.md.
 #pragma once
 
 #include <absl/strings/cord.h>
@@ -11,6 +11,7 @@
 
 #include "runtime/file_system.h"
 #include "storage/engine.h"
+#include "storage/patch.h"
 
 namespace hivegraph::storage {
 
@@ -43,9 +44,13 @@ class ChangeFile {
 
   // Adds all changes to `batch`. Returns DataLoss if the file is damaged or missing.
   absl::Status write_to(BatchWriter& batch) const;
+  // Returns the changes of the keys in `ranges`.
+  absl::StatusOr<ChangeListWriter> read_changes(std::span<const KeyRange> ranges) const;
 
  private:
   uint64_t allocate_space(uint64_t size_bytes);
+  // `output` must be aligned, and have room for the aligned size.
+  absl::StatusOr<std::string_view> read_extent(const ChangeExtent& extent, char* output) const;
 
   FileSystem& file_system_;
   std::string path_;

@@ -55,16 +55,18 @@ class ChangeListWriter {
 // Appends a change that sets `key` to `value`, without copying the value.
 void append_replacement(std::string_view key, const absl::Cord& value, absl::Cord& changes);
 
-struct Change {
-  std::string_view key;  // Empty if it equals the key of the previous change.
-  Splice splice;
-};
-
+// Returns an empty key if it equals that of the previous change. The splice follows.
 inline std::string_view read_change_key(ByteReader& changes) {
   return changes.read_bytes(changes.read_value<uint16_t>());
 }
-inline Change read_change(ByteReader& changes) {
-  return {read_change_key(changes), read_splice(changes)};
+
+// Passes the key and the splice of each change to `visit`.
+void visit_changes(std::string_view change_list, auto visit) {
+  std::string_view key;
+  for (ByteReader changes(change_list); !changes.empty();) {
+    if (const std::string_view new_key = read_change_key(changes); !new_key.empty()) key = new_key;
+    visit(key, read_splice(changes));
+  }
 }
 
 // Moves the splices of the key that was just read from `changes` to `patch`. A splice that replaces
