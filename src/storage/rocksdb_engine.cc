@@ -30,7 +30,7 @@ struct Database {
   rocksdb::Options options;
   std::string staging_directory;
   std::atomic<uint64_t> batch_count = 0;
-  std::shared_ptr<CompactionMonitor> monitor = std::make_shared<CompactionMonitor>();
+  std::shared_ptr<CompactionMonitor> monitor;
   GarbageEstimator garbage_estimator;
   std::unique_ptr<rocksdb::DB> handle;
   std::optional<KeyFilter> key_filter;
@@ -150,6 +150,8 @@ class IngestingEngine final : public RocksDbEngine {
   absl::Status open_database(const RocksDbOptions& options) {
     ASSIGN_OR_RETURN(database_.options, make_database_options(options));
     database_.options.env = database_.environment.get();
+    database_.monitor =
+        std::make_shared<CompactionMonitor>(database_.options.level0_file_num_compaction_trigger);
     database_.options.listeners.push_back(database_.monitor);
     database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
     database_.staging_directory = options.directory + "/staging";

@@ -8,12 +8,11 @@
 namespace hivegraph::storage {
 namespace {
 
-constexpr uint64_t max_sorted_run_count = 3 * compaction_trigger_run_count;
-
 // Slow compactions merge more files each, so the pace rises only with the backlog.
-double compute_urgency(const EngineStatistics& statistics, uint64_t largest_run_bytes) {
+double compute_urgency(const EngineStatistics& statistics, uint64_t trigger_run_count,
+                       uint64_t largest_run_bytes) {
   const double run_ratio =
-      static_cast<double>(statistics.sorted_run_count) / compaction_trigger_run_count;
+      static_cast<double>(statistics.sorted_run_count) / static_cast<double>(trigger_run_count);
   const double size_ratio = static_cast<double>(statistics.disk_size_bytes) /
                             static_cast<double>(std::max(largest_run_bytes, 1024 * mebibyte));
   return std::max(run_ratio - 1.5, size_ratio - 2.5);
@@ -53,15 +52,13 @@ void CompactionMonitor::count_files(rocksdb::DB& database) {
     statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
     if (level.level > 0) largest_run_bytes = std::max(largest_run_bytes, level.size);
   }
-  compaction_urgency_ = compute_urgency(statistics_, largest_run_bytes);
+  compaction_urgency_ = compute_urgency(statistics_, trigger_run_count_, largest_run_bytes);
   state_changed_.notify_all();
 }
 
 absl::Status CompactionMonitor::wait_for_capacity() {
   std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [this] {
-    return statistics_.sorted_run_count < max_sorted_run_count || !background_error_.ok();
-  });
+  state_changed_.wait(lock, [this] { return has_capacity() || !background_error_.ok(); });
   return background_error_;
 }
 
@@ -97,7 +94,7 @@ void CompactionMonitor::OnBackgroundError(rocksdb::BackgroundErrorReason reason,
   // A stored error would stop the node at its next checkpoint, although space may be back by then.
   // The next ingestion repeats the compaction, unless it has to wait for this one.
   if (reason == rocksdb::BackgroundErrorReason::kCompaction && error->IsNoSpace() &&
-      statistics_.sorted_run_count < max_sorted_run_count) {
+      has_capacity()) {
     *error = rocksdb::Status::OK();
   }
   background_error_.Update(convert_status(*error));

@@ -14,6 +14,8 @@ namespace hivegraph::storage {
 // Follows the ingestions and compactions of one database. Thread-safe.
 class CompactionMonitor final : public rocksdb::EventListener {
  public:
+  explicit CompactionMonitor(int trigger_run_count) : trigger_run_count_(trigger_run_count) {}
+
   // Leaves `memory_bytes` zero. Unlike RocksDB's getters, it never waits for the database's mutex.
   EngineStatistics get_statistics() const;
   // The time since the oldest sorted run was rewritten, or since the database was opened.
@@ -31,6 +33,9 @@ class CompactionMonitor final : public rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
 
  private:
+  bool has_capacity() const { return statistics_.sorted_run_count < 3 * trigger_run_count_; }
+
+  const uint64_t trigger_run_count_;
   std::mutex counting_mutex_;  // Keeps an older count from replacing a newer one.
   mutable std::mutex mutex_;
   std::condition_variable state_changed_;

@@ -48,13 +48,13 @@ void configure_file_deletion(rocksdb::Options& options, Duration delay) {
       /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
 }
 
-void configure_compaction(rocksdb::Options& options) {
+void configure_compaction(rocksdb::Options& options, size_t memory_bytes) {
   options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = compaction_trigger_run_count;
+  options.level0_file_num_compaction_trigger = get_compaction_trigger_run_count(memory_bytes);
   options.compaction_options_universal.max_size_amplification_percent = 100;
   options.compaction_options_universal.size_ratio = 50;
   // Only a run with a level of its own is divided into files.
-  options.num_levels = compaction_trigger_run_count;
+  options.num_levels = 16;
   // A small compaction can run beside a full one.
   options.max_background_compactions = 2;
   options.max_background_flushes = 1;
@@ -101,7 +101,7 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.compression = rocksdb::kNoCompression;
   options.optimize_filters_for_hits = true;
   options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));
-  configure_compaction(options);
+  configure_compaction(options, memory_bytes);
   options.disable_auto_compactions = engine_options.maintenance_delay > 0s;
   configure_file_deletion(options, engine_options.maintenance_delay);
   RETURN_IF_ERROR(convert_status(

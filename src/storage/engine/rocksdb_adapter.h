@@ -8,7 +8,11 @@
 namespace hivegraph::storage {
 
 // Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
-inline constexpr int compaction_trigger_run_count = 16;
+// A small engine could not hold the filters of many.
+constexpr int get_compaction_trigger_run_count(size_t memory_bytes) {
+  return memory_bytes < 256 * mebibyte ? 16 : 36;
+}
+
 inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
 
 // The approximate cost of reading or writing a row in key order.
