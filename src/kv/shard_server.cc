@@ -8,6 +8,10 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr size_t max_entry_size_bytes = 256 * kibibyte;
+// An entry's headers take as many log bytes as two edge writes, so a busy shard spaces its small
+// entries. See journal/tail-latency.md.
+constexpr Duration min_entry_interval = 700us;
+constexpr size_t max_paced_entry_size_bytes = 2 * kibibyte;
 // Bulk writes keep the log this short, so that interactive writes do not queue behind them.
 constexpr size_t bulk_window_bytes = 64 * kibibyte;
 // A delayed bulk write is refused early enough for the refusal to arrive before its deadline.
@@ -80,7 +84,7 @@ void ShardServer::admit_bulk_writes() {
 void ShardServer::process_requests() {
   reads_.execute_reads(replica_.get_applied_index());
   admit_bulk_writes();
-  propose_entry();
+  if (context_.reactor.get_time() >= get_proposal_time()) propose_entry();
   reads_.start_round();
 }
 
@@ -88,9 +92,16 @@ bool ShardServer::has_ready_work() const {
   return reads_.has_executable_batch(replica_.get_applied_index());
 }
 
+MonotonicTime ShardServer::get_proposal_time() const {
+  if (new_commands_.empty()) return MonotonicTime::max();
+  const bool is_paced = proposals_.size() > 1 && new_commands_.size() < max_paced_entry_size_bytes;
+  return is_paced ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
+}
+
 MonotonicTime ShardServer::get_deadline() const {
-  return std::min(reads_.get_deadline(),
-                  bulk_writes_.empty() ? MonotonicTime::max() : bulk_writes_.front().refusal_time);
+  return std::min(
+      {reads_.get_deadline(), get_proposal_time(),
+       bulk_writes_.empty() ? MonotonicTime::max() : bulk_writes_.front().refusal_time});
 }
 
 void ShardServer::announce_stop() {
@@ -114,6 +125,7 @@ void ShardServer::propose_command(std::string_view command, const Responder* res
 
 void ShardServer::propose_entry() {
   if (new_commands_.empty()) return;
+  last_proposal_time_ = context_.reactor.get_time();
   proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
                         new_commands_.size(), std::exchange(new_interactive_size_bytes_, 0),
                         new_responders_});

@@ -53,6 +53,7 @@ class ShardServer {
   void refuse_request(const ReceivedRequest& received);
   bool can_admit_bulk_write() const;
   void admit_bulk_writes();
+  MonotonicTime get_proposal_time() const;  // When `new_commands_` become an entry.
   void propose_entry();
 
   StoreContext& context_;
@@ -63,6 +64,7 @@ class ShardServer {
   ByteBuffer new_commands_;
   std::vector<Responder> new_responders_;
   std::deque<Proposal> proposals_;
+  MonotonicTime last_proposal_time_;
   size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.
   // The part of that which interactive requests proposed. Only it counts toward refusing them,
   // because the critical steps of bulk writes from many shards can exceed the limit by themselves.

@@ -49,7 +49,7 @@ class Shard {
 
   // The remaining calls are valid between start_serving() and stop_serving().
 
-  // Adds a command to the entry that this reactor iteration logs, stamped with the cluster time.
+  // Adds a command to the next entry, which is stamped with the cluster time.
   // Commands apply in this order unless serving stops. apply_command receives `responder`.
   virtual void propose_command(std::string_view command, const Responder* responder) = 0;
 
