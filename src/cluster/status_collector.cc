@@ -156,7 +156,6 @@ ResultTask<ReplicaReports> StatusCollector::serve_delegation(std::vector<NodeId>
 // A node's ID selects its delegate, so a later query reuses the connection.
 Task<ReplicaReports> StatusCollector::query_through_delegates(std::vector<NodeId> nodes,
                                                               std::vector<NodeId> delegates) {
-  if (delegates.empty()) co_return co_await query_directly(std::move(nodes));
   absl::btree_map<NodeId, std::vector<NodeId>> shares;
   for (const NodeId node : nodes) {
     shares[delegates[mix_bits(static_cast<uint64_t>(node)) % delegates.size()]].push_back(node);
@@ -184,7 +183,7 @@ Task<ReplicaReports> StatusCollector::query_large_cluster(std::vector<NodeId> no
   ReplicaReports reports = co_await query_directly(delegates);
   const auto has_reported = [&](NodeId node) { return reports.contains(node); };
   std::erase_if(delegates, std::not_fn(has_reported));
-  if (delegates.empty()) co_return reports;  // Even the local call can time out in a pause.
+  if (delegates.empty()) co_return co_await query_directly(std::move(nodes));
   std::erase_if(nodes, has_reported);
   for (int count = 1; count <= max_delegation_count && !nodes.empty(); ++count) {
     reports.merge(co_await query_through_delegates(nodes, delegates));
