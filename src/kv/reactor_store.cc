@@ -113,7 +113,8 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
     statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
-    statuses.back().is_recovering = context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
+    statuses.back().is_recovering =
+        context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
   }
   return statuses;
 }

@@ -149,7 +149,8 @@ Task<> ReplayScheduler::warm_cold_shards() {
     const bool is_serving =
         replica.get_raft().is_leader() && get_running_duration() < max_leader_warming_duration;
     using enum Runtime::JobPriority;
-    co_await warmer_.warm_shard(replica.get_name().shard, precedes_replay || is_serving ? Foreground : Background);
+    co_await warmer_.warm_shard(replica.get_name().shard,
+                                precedes_replay || is_serving ? Foreground : Background);
   }
   is_warming_ = false;
 }
