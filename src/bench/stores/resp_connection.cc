@@ -10,7 +10,8 @@ namespace {
 constexpr Duration reconnect_interval = 100ms;
 constexpr Duration silence_timeout = 500ms;
 constexpr size_t initial_input_capacity = 4 * kibibyte;
-constexpr size_t preferred_input_capacity = 128 * kibibyte;
+// A driver that is behind its schedule must read in one iteration the replies to all that it sends.
+constexpr size_t preferred_input_capacity = 512 * kibibyte;
 constexpr size_t max_header_size = 24;
 constexpr std::string_view line_end = "\r\n";
 
