@@ -9,6 +9,7 @@ namespace hivegraph::cluster {
 namespace {
 
 constexpr int max_incoming_replica_count = 4;
+constexpr int max_busy_incoming_replica_count = 2;
 // How long the outcome of a completed action can take to reach the local replica.
 constexpr Duration propagation_timeout = 1s;
 // A shard pauses while its new leader applies its backlog, so a node that is catching up takes no
@@ -118,7 +119,9 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
   });
   const bool is_too_early = incoming_count > 0 && reservation.is_busy &&
                             context_.reactor.get_time() < next_busy_snapshot_time_;
-  if (context_.is_serving && incoming_count < max_incoming_replica_count && !is_too_early) {
+  const int max_count =
+      reservation.is_busy ? max_busy_incoming_replica_count : max_incoming_replica_count;
+  if (context_.is_serving && incoming_count < max_count && !is_too_early) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError("the node cannot receive another replica now");
