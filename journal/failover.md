@@ -48,9 +48,69 @@ Checkpoints wait for the replay, since they would copy the unapplied entries.
 Four restarts at 396,000 to 600,000 operations a second now served after 3.3 to 3.9 s, against 5.1 s in
 both earlier runs.
 
+## A cold cache
+
+With those changes a rejoin at 900,000 operations a second still had a p99 of 40 to 70 ms for 14 s. The
+node loaded about 100,000 keys a second, each for one blocked entry or read, and the load threads took
+more than a core from its reactors. The figures below are from 20M edges at 700,000 operations a second,
+on a machine whose p99 without a fault varied between 7 and 30 ms. Each is one run, read from a timeline
+of 100 ms steps.
+
+| Change | Before | After |
+|---|---|---|
+| Scan each shard into the cache, and defer a follower's replay until then | 102,000 loads in the worst second, once the scan alone was built | 0. The scans take 1.4 s of CPU for the node. |
+| Defer it also until the key filter is built | 119,000 loads of absent keys in one second | 0 |
+| Defer it from the start, until a leader is heard | p99 of 70 to 129 ms in the first 200 ms | 12 to 30 ms |
+| Send a follower three times what the log grows by, instead of 512 KiB a round trip | p99 of 120 ms in the second after a pause ends (at 900,000) | 17 to 22 ms |
+| One busy leader every 100 ms | 53 ms during six simultaneous transfers | 8 to 22 ms, as without transfers |
+| A transfer waits until its target lags by 16 entries, and is not paced | 39 to 43 ms, because a paused log does not grow | Not measured separately |
+| Free retained entries 128 at a time | Reactor stalls of 25 to 29 ms in a profile | Not measured separately |
+| Pause 100 ms before removing a spare log segment | Sync stalls of 10 to 22 ms after the replay | Not measured separately |
+
+A deferred follower still logs and acknowledges entries, so its shard regains three durable copies
+before the replay ends. It applies at once if it becomes the leader, if a checkpoint is needed, after
+20 s, or before its backlog would withhold acknowledgments. If its leader fails meanwhile, it lets the
+other follower campaign first. `status` reports its shards as under-replicated, so that a rolling restart
+waits.
+
+Refusing clients until the cache is warm would remove the node from every request's path. It was not
+built, because a client that knows only that node would then wait 10 s instead of 20 ms.
+
+## Repair
+
+Five nodes rebuilt 18 replicas in 4 s, with a p99 of 50 to 89 ms.
+
+| Cause | Change |
+|---|---|
+| Balancing ran beside the repair and added half as many moves again | It waits for the repair |
+| Snapshots took 0.35 to 0.40 cores of each node | A quarter of the rate while a reactor is busy: 0.23 to 0.31 |
+| All reactors started their snapshots' checkpoints together | A node starts one busy replica every 2 s, and receives two at a time |
+| A full checkpoint for each snapshot took 0.24 to 0.32 cores | Snapshots read the change file: 0.11 to 0.17, against 0.09 without a repair |
+| A new replica applied with a cold cache | It is warmed before the leader sends entries |
+
+The price is time: under load the repair takes about ten times as long. An idle cluster is not slowed.
+
+## Restart of the full graph
+
+Earlier restarts were timed on 20M edges. On 40M, with change files to absorb, one took 10 s.
+
+| Variant | Serves after, s |
+|---|--:|
+| Leaders replay with loads, which now also merge patches; they spread 3 to 11 for each node | 10, 9 |
+| A leader's shard is scanned first; other voters campaign only after their own replay | 6.0, 4.0 |
+| And every leader's shard is scanned in the foreground (another machine) | 5.2 |
+| And compactions and file deletions wait after a start | 4.2 |
+
 ## Mistakes
 
 - The first version replayed all shards together until the control entries were applied, and one run
   still took 5.0 s. Shards with such entries now go first.
 - That change deadlocked a merge that waited for a deferred right half (simulator seed 173). The turn
   now goes to a replica that can be deferred.
+- The delay of a deferred follower's election also applied to first voters in a restart, so the two
+  nodes that opened last led no shard and another led 16.
+- One rejoin ended with a reactor that never sent again. `INFO` started a job for one reactor from
+  another's thread. When the job finished before the coroutine had suspended, the reply ran on the wrong
+  thread and could lose the owner's flush task. This was inferred from a profile, in which the sends
+  stop at an `INFO` request, and from the code; it was not reproduced, and has no test.
+- `status` called a shard healthy while a voter was still quarantined (simulator seed 196).
