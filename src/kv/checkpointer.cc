@@ -162,6 +162,7 @@ Task<> Checkpointer::write_checkpoint() {
   context_.cache.finish_checkpoint();
   context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
+  context_.statistics.partial_checkpoint_count += static_cast<uint64_t>(is_partial);
   is_engine_complete_ = !is_partial;
   if (!is_partial) saved_indexes_ = std::move(indexes);
   const MonotonicTime now = context_.reactor.get_time();

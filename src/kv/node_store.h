@@ -21,6 +21,7 @@ struct StoreStatistics {
   uint64_t merge_count = 0;
   uint64_t installed_snapshot_count = 0;
   uint64_t checkpoint_count = 0;
+  uint64_t partial_checkpoint_count = 0;
   uint64_t refused_request_count = 0;
   storage::CacheStatistics cache;
 };

@@ -108,6 +108,7 @@ bool Cache::preload(std::string_view key, std::string_view value, CacheVersion v
   CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), version.generation);
   store_bytes(entry->get_mutable_value().data(), value);
   table_.insert_entry(hash, std::move(entry));
+  ++statistics_.preload_count;
   update_memory_statistics();
   return true;
 }
@@ -145,6 +146,7 @@ void Cache::apply_changes(std::string_view change_list, CacheGeneration min_gene
     }
     if (slot != nullptr) table_.erase_entry(*slot);
     dirty_tracker_.add_patch(key, hash, splice);
+    ++statistics_.patch_count;
     statistics_.net_written_bytes += std::ssize(splice.inserted) - splice.erased_size_bytes;
   });
   update_memory_statistics();

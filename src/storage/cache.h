@@ -25,6 +25,8 @@ struct CacheStatistics {
   size_t pending_load_count = 0;
   uint64_t hit_count = 0;
   uint64_t load_count = 0;
+  uint64_t preload_count = 0;
+  uint64_t patch_count = 0;  // Changes of values that were not cached.
   // Net growth of the stored keys and values. A write of an uncached key counts it as absent.
   int64_t net_written_bytes = 0;
 };

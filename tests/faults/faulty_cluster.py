@@ -79,10 +79,10 @@ class FaultyNode(Node):
 class FaultyCluster(Cluster):
     node_class = FaultyNode
 
-    def __init__(self, directory: Path, node_count: int, server_options: dict):
+    def __init__(self, directory: Path, node_count: int, server_options: dict, **options):
         enter_private_namespaces()
         arguments = [f"--{name}={value}" for name, value in server_options.items()]
-        super().__init__(directory, node_count, server_arguments=arguments)
+        super().__init__(directory, node_count, server_arguments=arguments, **options)
 
     def close(self) -> None:
         try:

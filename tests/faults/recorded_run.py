@@ -106,13 +106,14 @@ def record_run(
     spare_node_count: int = 0,
     replica_count: int = 3,
     server_options: dict | None = None,
+    **cluster_options,
 ) -> Iterator[RecordedRun]:
     """Yields a loaded cluster. Spare nodes get load once the test starts them."""
     print(f"seed {seed}; node logs and the history are in {directory}")
     history_path = directory / "history"
     total_count = node_count + spare_node_count
     options = SMALL_THRESHOLDS | (server_options or {})
-    with closing(FaultyCluster(directory, total_count, options)) as cluster:
+    with closing(FaultyCluster(directory, total_count, options, **cluster_options)) as cluster:
         for node in cluster.nodes[:node_count]:
             node.start()
         cluster.initialize(replica_count)

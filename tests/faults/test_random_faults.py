@@ -1,5 +1,8 @@
 """Seeded sequences of faults, alone and combined, while shards split, merge and move."""
 
+from collections import Counter
+
+from cold_edges import write_cold_edges
 from fault_types import (
     CLUSTER_FAULTS,
     MINORITY_FAULTS,
@@ -12,6 +15,7 @@ from shard_churn import churn_shards
 ROUND_COUNT = 10
 # (node_count, replica_count)
 CLUSTER_SHAPES = ((3, 3), (4, 3), (5, 3), (3, 3), (6, 5))
+STORAGE_COUNTERS = ("partial_checkpoints_total", "cache_patches_total", "cache_preloads_total")
 
 
 def hold_fault(run):
@@ -67,12 +71,55 @@ ROUND_WEIGHTS = {
 }
 
 
-def test_random_faults(start_run, seed):
+def get_run_options(seed):
     node_count, replica_count = CLUSTER_SHAPES[seed % len(CLUSTER_SHAPES)]
-    options = {"seed": seed, "node_count": node_count, "replica_count": replica_count}
-    with start_run(**options) as run, churn_shards(run):
-        rounds = run.random.choices(list(ROUND_WEIGHTS), ROUND_WEIGHTS.values(), k=ROUND_COUNT)
-        for inject_faults in rounds:
-            inject_faults(run)
+    return {"seed": seed, "node_count": node_count, "replica_count": replica_count}
+
+
+def inject_rounds(run, round_count):
+    rounds = run.random.choices(list(ROUND_WEIGHTS), ROUND_WEIGHTS.values(), k=round_count)
+    for inject_faults in rounds:
+        inject_faults(run)
+        run.wait_for_recovery()
+        run.sleep_between(1, 4)
+
+
+def test_random_faults(start_run, seed):
+    with start_run(**get_run_options(seed)) as run, churn_shards(run):
+        inject_rounds(run, ROUND_COUNT)
+
+
+def sample_storage_counters(run):
+    """A restart resets a counter, so the totals keep the highest value of any node."""
+    for node in run.nodes:
+        metrics = node.try_command("INFO") or {}
+        run.totals |= Counter({name: metrics.get(name, 0) for name in STORAGE_COUNTERS})
+
+
+def inject_rounds_with_cold_edges(run):
+    with write_cold_edges(run):
+        for _ in range(2):
+            sample_storage_counters(run)
+            with churn_shards(run):
+                inject_rounds(run, ROUND_COUNT // 2)
+                sample_storage_counters(run)
+                restart_repeatedly(run)
             run.wait_for_recovery()
-            run.sleep_between(1, 4)
+            # Only a checksum reveals a follower that has applied a patch incorrectly.
+            assert run.cluster.run_json("verify")["findings"] == []
+        sample_storage_counters(run)
+
+
+def test_faults_with_data_beyond_the_cache(start_run, seed):
+    """Restarts and snapshots meet partial checkpoints, and followers patch evicted lists."""
+    options = {"memory_mib": 128, "server_options": {"checkpoint-log-mib": 1 + seed % 3}}
+    with start_run(**get_run_options(seed), **options) as run:
+        inject_rounds_with_cold_edges(run)
+    assert all(run.totals[name] > 0 for name in STORAGE_COUNTERS), run.totals
+
+
+def test_faults_with_long_replays(start_run, seed):
+    """Checkpoints are rare, so a restarted node warms its cache and defers its followers."""
+    server_options = {"checkpoint-log-mib": 32, "checkpoint-interval-ms": 30000}
+    with start_run(**get_run_options(seed), server_options=server_options) as run:
+        inject_rounds_with_cold_edges(run)

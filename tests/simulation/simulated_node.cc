@@ -99,6 +99,9 @@ void SimulatedNode::add_event_counts() {
     event_counts_["applied splits"] += store.split_count;
     event_counts_["applied merges"] += store.merge_count;
     event_counts_["snapshots"] += store.installed_snapshot_count;
+    event_counts_["partial checkpoints"] += store.partial_checkpoint_count;
+    event_counts_["cache preloads"] += store.cache.preload_count;
+    event_counts_["cache patches"] += store.cache.patch_count;
     const graph::GraphStatistics graph = services.graph.get_statistics();
     event_counts_["coalesced reads"] += graph.coalesced_read_count;
     event_counts_["relayed fetches"] += graph.relayed_fetch_count;
