@@ -17,7 +17,7 @@ struct RocksDbOptions {
   // between checkpoints, which would otherwise count as idle.
   Duration idle_interval = 35s;
   // Compactions and file deletions start this long after the engine is opened, so that a restart
-  // has the disk and the cores to itself.
+  // has the disk and the cores to itself. They start earlier if commits would otherwise block.
   Duration maintenance_delay = 0s;
   // A RocksDB options string, with which tests and benchmarks vary the settings.
   std::string option_overrides;

@@ -88,6 +88,15 @@ class RocksDbEngineTest : public testing::Test {
   std::unique_ptr<RocksDbEngine> engine_;
 };
 
+TEST_F(RocksDbEngineTest, EndsMaintenanceDelayBeforeCommitsBlock) {
+  constexpr Duration maintenance_delay = 60s;
+  engine_.reset();
+  const auto start_time = std::chrono::steady_clock::now();
+  engine_ = open_rocksdb_engine({directory_, 4 * mebibyte, 1h, maintenance_delay}).value();
+  for (int commit_count = 0; commit_count < 100; ++commit_count) write_rows(0, 10, 100);
+  EXPECT_LT(std::chrono::steady_clock::now() - start_time, maintenance_delay);
+}
+
 TEST_F(RocksDbEngineTest, RemovesStagedFiles) {
   ASSERT_TRUE(file_system_.write_file(directory_ + "/staging/7.sst", "left by a crash").ok());
   ASSERT_TRUE(reopen_engine().ok());

@@ -62,6 +62,11 @@ absl::Status CompactionMonitor::wait_for_capacity() {
   return background_error_;
 }
 
+bool CompactionMonitor::is_near_capacity() const {
+  return get_statistics().sorted_run_count + (compaction_trigger_run_count / 2) >=
+         max_sorted_run_count;
+}
+
 void CompactionMonitor::OnExternalFileIngested(
     rocksdb::DB* database, const rocksdb::ExternalFileIngestionInfo& ingestion) {
   count_files(*database);

@@ -25,6 +25,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
   // Blocks while compaction is far behind, which bounds the number of files and the cost of a read.
   // Returns the error of a failed compaction.
   absl::Status wait_for_capacity();
+  // Whether a few more ingestions would make wait_for_capacity() block.
+  bool is_near_capacity() const;
 
   void OnExternalFileIngested(rocksdb::DB* database,
                               const rocksdb::ExternalFileIngestionInfo& ingestion) override;

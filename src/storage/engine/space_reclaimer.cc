@@ -22,6 +22,7 @@ constexpr int wait_to_compaction_ratio = 25;
 constexpr int quiet_interval_count = 2;
 // Under continuing writes, RocksDB has this many idle intervals to run a full compaction itself.
 constexpr int busy_interval_count = 4;
+constexpr absl::Duration capacity_poll_interval = absl::Milliseconds(20);
 
 bool is_significant(uint64_t size_bytes, uint64_t disk_size_bytes, uint64_t max_percent) {
   return size_bytes > std::max(negligible_bytes, disk_size_bytes / 100 * max_percent);
@@ -42,7 +43,11 @@ SpaceReclaimer::~SpaceReclaimer() {
 }
 
 void SpaceReclaimer::start_maintenance(Duration delay) {
-  if (delay == 0s || stop_request_.WaitForNotificationWithTimeout(absl::FromChrono(delay))) return;
+  if (delay == 0s) return;
+  const auto end_time = std::chrono::steady_clock::now() + delay;
+  while (std::chrono::steady_clock::now() < end_time && !monitor_.is_near_capacity()) {
+    if (stop_request_.WaitForNotificationWithTimeout(capacity_poll_interval)) return;
+  }
   database_.GetDBOptions().sst_file_manager->SetDeleteRateBytesPerSecond(
       file_deletion_bytes_per_second);
   // It fails only if the options file cannot be written, and takes effect even then.
