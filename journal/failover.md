@@ -58,10 +58,10 @@ of 100 ms steps.
 
 | Change | Before | After |
 |---|---|---|
-| Scan each shard into the cache, and defer a follower's replay until then | 102,000 loads in the worst second, once the scan alone was built | 0. The scans take 1.4 s of CPU for the node. |
+| Scan each shard into the cache, and defer a follower's replay until then | 60,000 to 156,000 loads a second while the replay ran beside the scan | 0 once the key filter is built. The scans take 1.4 s of CPU for the node. |
 | Defer it also until the key filter is built | 119,000 loads of absent keys in one second | 0 |
-| Defer it from the start, until a leader is heard | p99 of 70 to 129 ms in the first 200 ms | 12 to 30 ms |
-| Send a follower three times what the log grows by, instead of 512 KiB a round trip | p99 of 120 ms in the second after a pause ends (at 900,000) | 17 to 22 ms |
+| Defer it from the start, until a leader is heard | p99 of 70 to 129 ms in the first 200 ms | 12 to 31 ms in three runs, and 87 ms in one beside compilers |
+| Send a follower three times what the log grows by, instead of 512 KiB a round trip | p99 in the second after a pause ends: 120 ms at 900,000, but 25 ms at 800,000 | 17 and 22 ms at 900,000 |
 | One busy leader every 100 ms | 53 ms during six simultaneous transfers | 8 to 22 ms, as without transfers |
 | A transfer waits until its target lags by 16 entries, and is not paced | 39 to 43 ms, because a paused log does not grow | Not measured separately |
 | Free retained entries 128 at a time | Reactor stalls of 25 to 29 ms in a profile | Not measured separately |
@@ -108,7 +108,7 @@ Earlier restarts were timed on 20M edges. On 40M, with change files to absorb, o
 - That change deadlocked a merge that waited for a deferred right half (simulator seed 173). The turn
   now goes to a replica that can be deferred.
 - The delay of a deferred follower's election also applied to first voters in a restart, so the two
-  nodes that opened last led no shard and another led 16.
+  nodes that opened last led no shard for 5 s and another led 16.
 - One rejoin ended with a reactor that never sent again. `INFO` started a job for one reactor from
   another's thread. When the job finished before the coroutine had suspended, the reply ran on the wrong
   thread and could lose the owner's flush task. This was inferred from a profile, in which the sends
