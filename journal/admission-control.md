@@ -36,6 +36,21 @@ Offering 2.3 times as much did not lower the throughput, so refusals are cheap e
 an election. A first attempt on 18 server cores seemed to need 8 s to recover with no refusals. Its
 driver had 8 shared cores for 2.7M operations a second, and was probably behind its own schedule.
 
+## A regression that did not exist
+
+Throughput in a 2 s overload seemed to have fallen from 2.1M-2.3M operations a second on commit 22cb77d
+to 1.6M-1.9M on b538358, but those runs were on different machines. On one machine, in three alternating
+runs of four 2 s steps at 2.6M offered, the medians were 2.21M (1.76M to 2.58M) and 2.25M (1.82M to
+2.44M). A step that short depends on steal time and on whether a checkpoint falls into it.
+
+## Ten thousand connections
+
+`KV.CAS` and `EDGE.PAGE WITHPROPS` of a hub failed at 10,000 connections with one request each. A shard's
+request queue held 2 MiB, and 10,000 swaps of 100-byte values take about 2.7 MB. Each of those pages sent
+100 internal reads, which makes about 3 MB for each shard. The queue now takes up to 8 MiB if the memory
+budget allows, and the property reads are batched. A run of all commands then had no failure. Two
+`EDGE.TYPES` had also failed in a run before the change; that error was not recorded.
+
 ## The backlog of an outage
 
 An outage leaves a backlog that looks like overload but drains by itself. A connection whose oldest

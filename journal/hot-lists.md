@@ -57,6 +57,11 @@ add per write latency plus read latency. 8,000 adds a second on 64 connections l
 Beside 500,000 pages a second, that gave a p99 of 46 ms, 279 ms and refusals in three runs, against
 20 and 27 ms with the adds on their own connections.
 
+Those runs had 4 to 13% steal time. With 1 to 2%, the same load on shared connections had an add p99 of
+15.6, 13.1 and 14.2 ms. A minimum sync interval of 0.3 ms instead of 1 ms shortens each add, and gave
+56.8, 9.1 and 11.4 ms in alternating runs (p50 3.2 to 3.9 ms, from 4.2 to 4.5). It was not adopted,
+because the additional syncs would take an estimated fifth of a core from every node.
+
 ## Mistakes
 
 At first a list became hot only at the end of a window. When a hot spot of 513,000 operations a second
