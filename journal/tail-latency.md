@@ -124,3 +124,5 @@ during them. The cause of that rise was not examined.
 ## Not tried
 
 Asio makes one `epoll_ctl` call for every read, about 2% of CPU.
+
+`reactor-stalls.md` continues this entry.

@@ -9,7 +9,7 @@ namespace {
 
 constexpr size_t max_entry_size_bytes = 256 * kibibyte;
 // An entry's headers take as many log bytes as two edge writes, so a busy shard spaces its small
-// entries. See journal/tail-latency.md.
+// entries. See journal/reactor-stalls.md.
 constexpr Duration min_entry_interval = 700us;
 constexpr size_t max_paced_entry_size_bytes = 2 * kibibyte;
 // Bulk writes keep the log this short, so that interactive writes do not queue behind them.
