@@ -1,1 +1,1 @@
-add_layer(simulated_runtime DEPENDS hivegraph_runtime)
+add_layer(simulated_runtime DEPENDS hivegraph_runtime hivegraph_storage)
