@@ -63,8 +63,7 @@ absl::Status CompactionMonitor::wait_for_capacity() {
 }
 
 bool CompactionMonitor::is_near_capacity() const {
-  return get_statistics().sorted_run_count + (compaction_trigger_run_count / 2) >=
-         max_sorted_run_count;
+  return get_statistics().sorted_run_count >= trigger_run_count_ * 5 / 2;
 }
 
 void CompactionMonitor::OnExternalFileIngested(
