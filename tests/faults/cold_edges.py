@@ -38,7 +38,7 @@ class ColdEdgeWriter:
 
     def write_until_stopped(self, connect: Callable, stop_event: threading.Event) -> None:
         while not stop_event.wait(0.01):
-            with suppress(redis.ConnectionError), connect() as client:
+            with suppress(redis.ConnectionError, redis.TimeoutError), connect() as client:
                 client.ping()  # A node that is down leaves no write unsettled.
                 self._write_batch(client)
 
