@@ -21,14 +21,18 @@ def generate_new_edges(generator, existing_edges):
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize("memory_mib", [128, 1024])
-def test_keeps_edges_when_all_nodes_are_killed_repeatedly(start_cluster, memory_mib):
+@pytest.mark.parametrize(
+    ("memory_mib", "required_metric"),
+    [(128, "cache_patches_total"), (1024, "partial_checkpoints_total")],
+)
+def test_keeps_edges_when_all_nodes_are_killed(start_cluster, memory_mib, required_metric):
     cluster = start_cluster(
         memory_mib=memory_mib,
         server_arguments=["--checkpoint-log-mib=2", "--split-link-count=2000"],
     )
     generator = random.Random(1)
     expected_edges = {}
+    metric_sum = 0
     for _ in range(4):
         new_edges = generate_new_edges(generator, expected_edges)
         import_edges(cluster, "follow", new_edges)
@@ -39,10 +43,12 @@ def test_keeps_edges_when_all_nodes_are_killed_repeatedly(start_cluster, memory_
         for edge in removed_edges:
             del expected_edges[edge]
 
+        metric_sum += sum(node.connect().info()[required_metric] for node in cluster.nodes)
         for node in cluster.nodes:
             node.kill()
         cluster.start()
         cluster.wait_until_healthy()
 
+    assert metric_sum > 0
     assert export_edges(cluster, "follow") == expected_edges
     assert cluster.run_json("verify")["findings"] == []
