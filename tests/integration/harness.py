@@ -98,9 +98,11 @@ def execute_pipeline(client: redis.Redis, commands: Sequence[Sequence[object]]) 
     return pipeline.execute()
 
 
-def scan_list(client: redis.Redis, direction: str, vertex: int, *options: object) -> list[Any]:
-    """Returns the elements of all pages of a `follow` list. `options` go to EDGE.PAGE."""
-    elements, cursor = [], "0"
+def scan_list(
+    client: redis.Redis, direction: str, vertex: int, *options: object, cursor: str | bytes = "0"
+) -> list[Any]:
+    """Returns the elements of a `follow` list from `cursor` on. `options` go to EDGE.PAGE."""
+    elements = []
     while True:
         cursor, page = client.execute_command(
             "EDGE.PAGE", "follow", direction, vertex, "CURSOR", cursor, *options

@@ -29,11 +29,7 @@ def test_every_edge_command_is_exact_on_a_split_list(start_cluster, direction):
         assert execute_pipeline(client, commands) == [1] * len(neighbors)
 
     def continue_scan(cursor):
-        neighbors = []
-        while cursor != "0":
-            cursor, page = query_hub("EDGE.PAGE", "CURSOR", cursor, "LIMIT", 700)
-            neighbors += map(int, page)
-        return neighbors
+        return list(map(int, scan_list(client, direction, HUB, "LIMIT", 700, cursor=cursor)))
 
     add_edges(range(1500))
     open_cursor, _ = query_hub("EDGE.PAGE")
