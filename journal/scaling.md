@@ -30,7 +30,7 @@ than any other; its 60 of 80 shows how much a slow machine can disturb a 4 s run
 
 **Pacing.** A fixed cost per batch came first. On 12 machines with aggregation, 150, 300 and 600 µs
 saturated at 76, 89 and 96, and p50 at a rate of 20 fell from 78 to 51 and 48 ms. Such a delay would
-hurt on loopback (`threading-model.md`), so the cost became a third of the kernel's minimum round
+hurt on loopback (`threading-model.md`), so the cost became a share (then a third) of the kernel's minimum round
 trip for the link. The smoothed round trip is unusable: delayed acknowledgments made it 34 ms on a
 quiet connection.
 
@@ -53,13 +53,102 @@ node. It is optional, because stock clients cannot use it.
 
 **Chosen:** pacing always, aggregation above 8 peers, and two hops above 64 nodes.
 
-## What bounds it now
+## Wake-ups and packets
 
-With two hops at saturation, a typical machine spent 1.2 cores in user space and 1.7 in the kernel.
-Idle time ranged from 0.5 to 1.3 cores and steal time from 0 to 0.9, and the median round trip of a
-machine's links from 7 to 18 ms. The slowest machine delays every connection, and a larger cluster
-has a slower slowest machine. Not tried: omitting link times from page replies between nodes, which
-would save 6 of their 14 bytes per link.
+With those choices, 12 machines had a write p50 of 28 ms at a rate of only 5. Each sent 12,500 packets
+a second at that rate and 14,000 at a rate of 50, and 1.2 cores went to the network outside the
+server. The reactors together spent as long waiting for a core (1.0 to 1.2 s a second) as running.
+Four busy threads of idle priority raised the bare network's p99 from 7–12 ms to 21–27 ms. So the
+cores' contention delays packets, and the packets cause the contention.
+
+| On 12 machines | Write p50 / p99 at 50, ms | CPU per operation, µs | Write p50 at 100 |
+|---|--:|--:|--:|
+| A third of the round trip per batch | 49 / 80 | 26.0 | 152 |
+| 1 ms per batch | 48 / 85 | 25.8 | 76 |
+| 2 ms per batch | 61 / 88 | 24.2 | 79 |
+| 1 ms, and unpinned reactors | 50 / 91 | 23.5 | 95 |
+| The same, with a time slice of 5 ms | 46 / 73 | 23.4 | 85 |
+| 1 ms, unpinned, and nice 10 | 47 / 73 | 23.4 | 111 |
+| 1 ms, and iterations of at least 0.5 ms | 45 / 60 | 20.7 | 71 |
+| 1 ms, and 3 reactors on 3 of the 4 cores | 46 / 68 | 20.9 | 62 |
+
+| On 48 machines: batch cost, longest delay, shortest iteration | At 50 | CPU, µs | At 90 |
+|---|--:|--:|--:|
+| A third, 8 ms, none | 150 / 1,786 | 26.3 | 1,196 / 3,277 |
+| A third, 8 ms, 0.5 ms | 112 / 381 | 22.9 | 414 / 2,785 |
+| 0.7 ms, 8 ms, 0.5 ms | 105 / 803 | 22.6 | 252 / 2,720 |
+| 0.7 ms, 8 ms, 1 ms | 93 / 170 | 20.5 | 199 / 1,130 |
+| 1 ms, 16 ms, 1 ms | 104 / 483 | 20.4 | 137 / 319 |
+
+**Chosen:** two thirds of the round trip, at most 1 ms per batch and 16 ms in all, and iterations of up
+to 1 ms while a batch waits. A minimum iteration time hurts on loopback (`threading-model.md`), but no
+batch waits there. On 6 machines, two groups saturated at 120 and 131 with half that cost, four at 125
+to 171 with it, and two at 125 with twice as much. The price is paid on a network with long round trips
+and cheap packets, where a busy link now waits twice as long; no such network was available.
+
+Leaving one core to the tunnel also helped on 48 machines (p50 197 against 360 ms at 110). It stays a
+choice of the operator, `taskset` on the server, because it would waste a core on other networks.
+
+## Lists that are hot only in total
+
+A reactor coalesced a list's reads from 2,000 a second. With 192 reactors, a leader could get 384,000
+a second before any did. The hot hub's 100,000 pages are 140 MB/s from one machine, about what this
+network can carry. The standard workload's most popular lists had the same effect on a smaller scale:
+
+| Rate per reactor at which a list is hot | Bytes sent by the busiest machine at 90, relative to the median |
+|--:|--:|
+| 2,000 | 1.35 to 1.58 |
+| 187 | 1.33 to 1.35 |
+| 75 | 1.12 to 1.16 |
+
+The rate now falls with the reactor count to the power 1.5, from 18 reactors on, down to 75. That is
+two samples in a measuring window.
+
+## The hot hub at the peak
+
+Beside 2.4M operations/s the hot hub failed 15% of its requests. Two earlier attempts, beside 1.5M and
+with cold caches, had not helped: a threshold of 250 reads a second (85,000 failures of 2M), and with
+it a shared retry (483,000). The shared retry was kept, because it only removes requests.
+
+There was a second cause. A connection's pages of a list wait for its adds to that list, and the
+reverse. Each of 192 connections sent 4.3 adds a second, and an add took 0.3 s, so it could never catch
+up. With the lower threshold, the shorter latencies above and 1,536 connections, no request was
+refused. Those three changes were not separated. At half the rate, 3,072 connections and 192
+connections with `--separate-writes` gave the same page p50, 48 and 49 ms.
+
+## The stall after a rejoin
+
+Service once stopped for 2 s, 11 s after a machine's restart. It has not recurred since a restarted
+node warms its cache and catches up before it takes leaders (`failover.md`). That makes a leader with
+a cold cache the probable cause, but no profile of the stall exists.
+
+## Idle nodes
+
+At 988 machines the median node used 1.4% of a core and the worst of 98 used 2.5%. Placement queried
+about 14 peers twice a second and gossip one more. Any traffic counted as a use of its session, which
+then exchanged heartbeats for 6 s, so they never stopped. Four changes were made together:
+
+- Only one-way messages count as a use. A call watches its peer while it is outstanding.
+- A replica peer without traffic gets a heartbeat every 300 ms instead of 100. The timeout is the same.
+- While no load changes, the interval between placement queries grows to 5 s.
+- A tick visits the connected peers, and not every member.
+
+The median at 1,000 machines fell to 0.9%. In a profile of 240 processes, most of the rest is the
+kernel's work for about 80 packets and 67 wake-ups a second.
+
+## `status` on 988 machines
+
+The first `status` listed live nodes as down: one node opened 987 sessions at once, and gave each call
+1 s. A longer timeout would only move that limit, and would slow every `status` with a silent node.
+Now about 32 delegates each ask a share of the nodes, and a node without an answer is asked again
+through another delegate.
+
+## Bulk loads on many small nodes
+
+240 processes on 8 cores loaded only 9,700 edges a second. With 480 shards nearly every edge has its
+own commit message, which takes two hops and its own log syncs. With 162 connections the client also
+halved its batches down to about 80 edges, because their latency stayed above 1 s. Separate machines
+have the cores for this, so it was left alone. Not tried: grouping a load's edges by both shards.
 
 ## `init` on 988 machines
 
@@ -69,25 +158,17 @@ call restarts the attempt. The simulator has no bandwidth limit and had initiali
 1 s. With 16 proposals at a time, `init` took 15 s. A one-core initiator had become unresponsive
 before that change, and was not tried after it.
 
-## The hot hub at the peak: unresolved
-
-Beside 1.5M operations/s and with cold caches, failures among 2M hot-hub operations:
-
-| Change | Reasoning | Failures |
-|---|---|--:|
-| `hot-reads-per-second` 250 | Each of 192 reactors sees 520 reads a second, below the default for coalescing | 85,000 |
-| The same, and a shared retry | After a fetch timed out, each of its reads went to the leader alone | 483,000 |
-
-Neither helped. The default threshold stays. The shared retry was kept, because it only removes
-requests. The remaining explanation is the order within a connection: 4.3 adds a second, at 0.3 s
-each, block its pages all the time. The run with more connections that should have tested this did
-not start.
-
 ## Wrong guesses
 
 - BBR's pacing was suspected first, since latency grew with the rate. Its pacing rates were above
   1 Gbit/s.
 - Two early sweeps reported wrong answers, and the scripts explain both. In one, overloaded clients
   were still draining a run while others added the next run's edges ("never added"). In the other,
-  one client started before the rest had loaded the graph. With a barrier and longer gaps, no later
-  run had one.
+  one client started before the rest had loaded the graph.
+- It happened twice more. After an overloaded run, late clients appear to have written their counters
+  into the next, new cluster: in each case the clients without a violation disagreed with all the
+  others, and it ended with a barrier before the erasure. Later, clients left from an aborted script
+  loaded a second graph into a 100-machine cluster, whose pages then had 33 links instead of 23.
+- An apparent congestion collapse on 100 machines was a script that had erased 90 of their disks.
+- Spinning idle cores were expected to shorten the network's round trip. They left the median alone
+  and tripled the p99.
