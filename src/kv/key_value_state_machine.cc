@@ -79,6 +79,10 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.propose_command(request.payload, &request.responder);
   }
 
+  ClusterTime get_expiry(std::string_view command) const override {
+    return decode_trusted<KeyValueCommand>(command).expiry;
+  }
+
  private:
   using Outcomes = absl::btree_map<std::pair<ClusterTime, uint64_t>, bool>;
 

@@ -11,11 +11,10 @@ constexpr Duration stalled_read_interval = 10ms;
 
 }  // namespace
 
-void ReadPipeline::start_round() {
-  if (new_reads_.empty()) return;
+void ReadPipeline::start_round(raft::Index read_index) {
   batch_size_bytes_ += new_reads_.get_size_bytes();
-  batches_.push_back({raft_.start_read_round(), raft_.get_commit_index(),
-                      std::exchange(new_reads_, std::move(spare_queue_))});
+  batches_.push_back(
+      {raft_.start_read_round(), read_index, std::exchange(new_reads_, std::move(spare_queue_))});
 }
 
 bool ReadPipeline::has_executable_batch(raft::Index applied_index) const {

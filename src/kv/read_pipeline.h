@@ -19,8 +19,9 @@ class ReadPipeline {
     return new_reads_.get_size_bytes() + batch_size_bytes_ + blocked_reads_.get_size_bytes();
   }
 
-  // Starts a round for the reads added since the last call.
-  void start_round();
+  bool has_new_reads() const { return !new_reads_.empty(); }
+  // Starts a round for the new reads. `read_index` is at least the commit index.
+  void start_round(raft::Index read_index);
   bool has_executable_batch(raft::Index applied_index) const;
   void execute_reads(raft::Index applied_index);
 

@@ -23,6 +23,7 @@ ShardServer::ShardServer(StoreContext& context, Replica& replica)
     : context_(context),
       replica_(replica),
       queue_limit_bytes_(context.get_request_limit_bytes()),
+      min_read_index_(replica.get_raft().get_last_index()),
       reads_(context, replica.get_raft(), replica.get_state_machine()) {}
 
 void ShardServer::receive_request(const ReceivedRequest& received) {
@@ -85,7 +86,18 @@ void ShardServer::process_requests() {
   reads_.execute_reads(replica_.get_applied_index());
   admit_bulk_writes();
   if (context_.reactor.get_time() >= get_proposal_time()) propose_entry();
-  reads_.start_round();
+  if (reads_.has_new_reads()) reads_.start_round(get_read_index());
+}
+
+// A write that was stamped in time can commit after its expiry. A client that reads from then on
+// takes the answer as final, so the read must include that write.
+raft::Index ShardServer::get_read_index() const {
+  const ClusterTime now = context_.endpoint.get_cluster_time();
+  raft::Index read_index = std::max(min_read_index_, replica_.get_raft().get_commit_index());
+  for (const Proposal& proposal : proposals_) {
+    if (proposal.expiry <= now) read_index = std::max(read_index, proposal.index);
+  }
+  return read_index;
 }
 
 bool ShardServer::has_ready_work() const {
@@ -120,6 +132,8 @@ void ShardServer::propose_command(std::string_view command, const Responder* res
   if (new_commands_.size() + command.size() > max_entry_size_bytes) propose_entry();
   new_commands_.append_string(command);
   new_responders_.push_back(responder ? *responder : Responder{});
+  const ClusterTime expiry = replica_.get_state_machine().get_expiry(command);
+  if (expiry < new_expiry_ && expiry >= context_.endpoint.get_cluster_time()) new_expiry_ = expiry;
   unapplied_size_bytes_ += sizeof(uint32_t) + command.size();
 }
 
@@ -128,7 +142,7 @@ void ShardServer::propose_entry() {
   last_proposal_time_ = context_.reactor.get_time();
   proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
                         new_commands_.size(), std::exchange(new_interactive_size_bytes_, 0),
-                        new_responders_});
+                        std::exchange(new_expiry_, ClusterTime::max()), new_responders_});
   new_responders_.clear();
   new_commands_.clear();
   if (new_commands_.capacity() > bulk_window_bytes / 4) new_commands_ = {};

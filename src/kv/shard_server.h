@@ -42,6 +42,7 @@ class ShardServer {
     raft::Index index;
     size_t size_bytes;
     size_t interactive_size_bytes;
+    ClusterTime expiry;  // The earliest of its commands.
     std::vector<Responder> responders;
   };
   struct BulkWrite {
@@ -55,14 +56,17 @@ class ShardServer {
   void admit_bulk_writes();
   MonotonicTime get_proposal_time() const;  // When `new_commands_` become an entry.
   void propose_entry();
+  raft::Index get_read_index() const;
 
   StoreContext& context_;
   Replica& replica_;
   const size_t queue_limit_bytes_;
+  const raft::Index min_read_index_;  // The expiries of the entries up to it are unknown.
   ReadPipeline reads_;
 
   ByteBuffer new_commands_;
   std::vector<Responder> new_responders_;
+  ClusterTime new_expiry_ = ClusterTime::max();
   std::deque<Proposal> proposals_;
   MonotonicTime last_proposal_time_;
   size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.

@@ -120,6 +120,8 @@ class StateMachine {
   virtual Progress execute_read(const Request& request) = 0;
   // Replies now or later. Leadership is unconfirmed, so the state may be stale.
   virtual void receive_write(const Request& request) = 0;
+  // Returns the time after which `command` must not take effect. From then on, reads wait for it.
+  virtual ClusterTime get_expiry(std::string_view /*command*/) const { return ClusterTime::max(); }
 
   // Split policy. Returns the permitted split key nearest to `key`, which halves the shard's size
   // or load. A result that is not strictly inside the range cancels the split. Commands already

@@ -1,6 +1,7 @@
 """Fixed schedules of disk faults. The history check supplies most assertions."""
 
 import time
+from contextlib import closing
 
 import pytest
 from fault_types import (
@@ -10,6 +11,7 @@ from fault_types import (
     kill_nodes,
     restore_old_disks,
 )
+from faulty_cluster import FaultyCluster
 from harness import wait_until
 
 
@@ -46,6 +48,29 @@ def test_writes_wait_for_slow_disks(start_run):
                     pass
             run.wait_for_recovery()
             time.sleep(2)
+
+
+@pytest.mark.quick
+def test_read_after_a_deadline_is_final(tmp_path):
+    """Slow disks let the deadlines pass at each step of a write, also while it commits."""
+    with closing(FaultyCluster(tmp_path, 3, {})) as cluster:
+        cluster.start()
+        cluster.initialize()
+        cluster.wait_until_healthy()
+        for node in cluster.nodes:
+            node.set_disk_delay(0.05)
+        client = cluster.connect()
+        degrees = {}
+        for target, timeout_ms in enumerate([*range(20, 400, 20), 4000]):
+            deadline_ms = int(time.time() * 1000) + timeout_ms
+            edge = ("follow", 1000 + target, target)
+            if not cluster.nodes[0].try_command("EDGE.ADD", *edge, "DEADLINE", deadline_ms):
+                time.sleep(max(0, deadline_ms / 1000 - time.time()) + 0.005)
+            degrees[target] = client.execute_command("EDGE.DEGREE", "follow", "IN", target)
+        time.sleep(1)
+        assert set(degrees.values()) == {0, 1}
+        for target, degree in degrees.items():
+            assert client.execute_command("EDGE.DEGREE", "follow", "IN", target) == degree
 
 
 def test_node_exits_on_a_full_disk_and_keeps_its_data(start_run):

@@ -145,6 +145,12 @@ void GraphStateMachine::receive_write(const kv::Request& request) {
   coordinator_->receive_write(request);
 }
 
+ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
+  // The later steps only report or finalize an outcome.
+  if (load_value<WriteStep>(command.data()) > WriteStep::Commit) return ClusterTime::max();
+  return load_value<WriteHeader>(command.data()).expiry;
+}
+
 void GraphStateMachine::count_request(const kv::Request& request) {
   if (request.priority == kv::Priority::Interactive) ++context_->common.interactive_request_count;
 }
