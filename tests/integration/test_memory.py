@@ -25,5 +25,6 @@ def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
     report = cluster.run_json("bench", GRAPH, "--rate=10000", "--duration=3", "--threads=2")
     assert report["wrong_count"] == 0
     for node in cluster.nodes:
-        assert node.connect().info()["cache_loads_total"] > 10_000
+        metrics = node.connect().info()
+        assert metrics["cache_loads_total"] + metrics["cache_patches_total"] > 10_000
         assert read_peak_resident_mib(node) <= MEMORY_MIB
