@@ -2,6 +2,7 @@
 """Draws the figures of docs/ from benchmarks/results. Needs python3-matplotlib."""
 
 import csv
+import statistics
 from pathlib import Path
 
 import matplotlib
@@ -23,18 +24,22 @@ def save_figure(figure: Figure, name: str) -> None:
 
 
 def plot_scaling() -> None:
-    rates: dict[int, float] = {}
+    cluster_rates: dict[int, dict[float, float]] = {}
     for row in read_rows("scaling"):
         if row["failure_count"] == 0:
-            count = int(row["machine_count"])
-            rates[count] = max(rates.get(count, 0), row["completed_rate"] / 1e6)
-    counts = sorted(rates)
+            clusters = cluster_rates.setdefault(int(row["machine_count"]), {})
+            rate = min(row["completed_rate"], row["offered_rate"]) / 1e6
+            clusters[row["cluster_index"]] = max(clusters.get(row["cluster_index"], 0), rate)
+    counts = sorted(cluster_rates)
+    rates = {count: statistics.median(cluster_rates[count].values()) for count in counts}
     linear_rates = [rates[counts[0]] * count / counts[0] for count in counts]
     figure = Figure(figsize=(7, 3.8), layout="constrained")
     axes = figure.subplots()
     axes.plot(counts, linear_rates, ":", color="gray", label="Linear")
     axes.plot(counts, [0.8 * rate for rate in linear_rates], "--", color="gray", label="80% of it")
-    axes.plot(counts, [rates[count] for count in counts], "o-", label="Measured")
+    axes.plot(counts, [rates[count] for count in counts], "o-", label="Median of the clusters")
+    for count, clusters in cluster_rates.items():
+        axes.plot([count] * len(clusters), list(clusters.values()), "_", color="black")
     axes.set(xticks=counts, xlabel=f"Machines of {CORES_PER_MACHINE} cores", ylim=0)
     axes.set(ylabel="Million ops/s", title="Highest rate without a failure (tunneled network)")
     axes.legend()
@@ -77,5 +82,5 @@ def plot_timeline(name: str, title: str) -> None:
 if __name__ == "__main__":
     plot_scaling()
     plot_latency()
-    plot_timeline("power-loss", "One of 48 machines loses power (tunneled network)")
-    plot_timeline("domain-loss", "A tenth of the machines is lost (tunneled network)")
+    plot_timeline("power-loss", "One of 47 machines loses power (tunneled network)")
+    plot_timeline("domain-loss", "100 of 1,000 machines lose power (tunneled network)")

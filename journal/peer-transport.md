@@ -22,7 +22,7 @@ both nodes start a session at once, that of the smaller node ID prevails.
 - **Timeouts count ticks, not time.** After a 20 s pause, a comparison of clocks would declare every
   peer silent before reading a socket. A pause is one tick.
 - **Heartbeats have no replies.** Each node asks for an interval and both use the shorter one: 100 ms
-  for watched peers, 300 ms for peers used in the last 6 s, and otherwise none. That is half the
+  for watched peers used in the last 6 s, 300 ms if only one of those holds (`scaling.md`), and otherwise none. That is half the
   packets of mutual pings. In a one-way partition the node that hears nothing closes the session.
 - **Heartbeats list the bytes sent on each link.** A link in retransmission backoff, or a blocked
   reactor, would otherwise look healthy. Unreceived bytes without progress for 3 s end the session.

@@ -44,8 +44,9 @@ did not rise.
 
 **Two hops** double the bytes between nodes. At a completed rate of 63 a machine sent 100 MB/s, near
 the network's limit, so on 48 machines they lose. At 1,000 nodes, direct routing would need 3,300
-heartbeats a second each way on every node (computed, not run). The threshold of 64 nodes is a guess
-between those two sizes; 100 and 300 machines were not run. A proxy is an ordinary router that sends
+heartbeats a second each way on every node (computed, not run). On 100 one-core machines they win: write p50 was 133
+against 219 ms at a rate of 1, and 166 against 557 at 3, with half the packets or fewer. The threshold
+of 64 nodes lies between 48 and 100. A proxy is an ordinary router that sends
 the request on and returns the response, so it needed no new rule for retries.
 
 **Routing in the client** moves the fan-out to the client, each of whose threads then sends to every
@@ -157,6 +158,34 @@ once. Its peers closed 4,500 sessions in 32 s, as they do when heartbeats are la
 call restarts the attempt. The simulator has no bandwidth limit and had initialized 1,000 nodes in
 1 s. With 16 proposals at a time, `init` took 15 s. A one-core initiator had become unresponsive
 before that change, and was not tried after it.
+
+## Loading 1B edges
+
+The first attempt filled four 8 GB disks at 1.15 GB of data each: 4.6 GB of table files, and 3.3 GB that
+awaited their gradual deletion. With partial checkpoints and immediate deletion on a tight disk, the one
+machine left on such a disk lasted until 2.07 GB, at 98% of the load.
+
+At that time 384 connections were adding to one hub. Nine clients exited with `INDETERMINATE`, because
+their writes kept expiring; whether the stopped node or the number of connections caused that is not
+known. The checker then found hub edges missing. An import of the missing ranges restored only four
+clients' shares, because `generate FILE` and `generate --load` number their batches differently. The 502
+distinct edges in the checker's reports all lie in the last million of a failed client's share.
+
+## Unresolved: failures after a rejoin
+
+On that graph, 0.046% of the requests failed from the restart until about 30 s later, which is 1 / 47² of
+them: one machine's requests to one other. The network was reconnected in the same second as the restart,
+and it retries a missed configuration every 30 s, so one link may have stayed down. But a second node was
+dead and returned at about that time, and the restarted one had 2 GB to warm, so a defect is not excluded.
+The node's log was lost. Runs on 170M and 540M edges had no such failure.
+
+## What bounds it now
+
+At saturation on 48 machines, the median machine spends 1.5 cores in Hivegraph and 1.3 outside it, and
+still has 0.75 idle; its reactors wait 1.1 s a second for a core. The slowest machine, with up to half a
+core of steal time, delays every connection. Not tried: flushing the links that carry Raft more often
+than the others (an estimated 15% of a write's latency), and omitting link times from page replies
+between nodes (an estimated 10% of the bytes).
 
 ## Wrong guesses
 

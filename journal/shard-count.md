@@ -12,7 +12,7 @@ every route, and several of its tasks visit every replica. On 30 nodes:
 | Shards | Memory per node | CPU per node for the splits | Until the leaders were balanced |
 |--:|--:|--:|---|
 | 39,000 | 62 MiB | 1.4 s | 140 simulated seconds, 3.9 s of CPU |
-| 210,000 | 281 MiB | 10.1 s | Not within 35 s of CPU |
+| 210,000 | 281 MiB | 10.1 s | Not within 80 s of CPU, the test's status queries included |
 
 Placement pauses for longer when a node has more replicas, so its total time grows with the square of
 their number.
