@@ -177,7 +177,8 @@ On that graph, 0.046% of the requests failed from the restart until about 30 s l
 them: one machine's requests to one other. The network was reconnected in the same second as the restart,
 and it retries a missed configuration every 30 s, so one link may have stayed down. But a second node was
 dead and returned at about that time, and the restarted one had 2 GB to warm, so a defect is not excluded.
-The node's log was lost. Runs on 170M and 540M edges had no such failure.
+The node's log was lost. Runs on 170M and 540M edges had no such failure, and neither had a restart
+beside a dead node among 20 local processes with 1M edges.
 
 ## What bounds it now
 
