@@ -21,7 +21,7 @@ NODE_MODULES := tests/integration/node_clients/node_modules
 list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 .PHONY: build run test test-faults test-sanitizers simulate benchmark lint format install package \
-	test-races fuzz clean build-fault-tools configure-tests install-test-tools
+	test-races fuzz profile clean build-fault-tools configure-tests install-test-tools
 .NOTPARALLEL:
 
 build:
@@ -70,6 +70,12 @@ benchmark: build
 	@$(INSTALL_PACKAGES) benchmark
 	@$(PYTHON) benchmarks/run_benchmark.py $(BENCHMARK_ARGS)
 
+profile:
+	@$(INSTALL_PACKAGES) build profile
+	$(CONFIGURE) -B build-profile -DBUILD_TESTING=OFF -DHIVEGRAPH_PROFILE=generate
+	ninja -C build-profile -j $(JOBS) hivegraph
+	scripts/train_profile.sh build-profile/hivegraph cmake/hivegraph.profdata $(BASE_PORT)
+
 lint: configure-tests $(RUFF)
 	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
@@ -92,7 +98,7 @@ package: build
 	cpack --config build/CPackConfig.cmake -B build
 
 clean:
-	rm -rf build build-asan build-fuzz build-tsan $(NODE_MODULES)
+	rm -rf build build-asan build-fuzz build-profile build-tsan $(NODE_MODULES)
 
 configure-tests:
 	@$(INSTALL_PACKAGES) build unit-test

@@ -1,9 +1,8 @@
 # Language level, warnings, sanitizers and linker.
 set(HIVEGRAPH_SANITIZERS "" CACHE STRING "Value of -fsanitize, such as address,undefined")
-# Saves about 7% of user CPU time in a bulk load, and 1% in the standard workload. Off because it
-# adds up to 30 s to the first link of every program. Turn it on in a build without tests, such as
-# one for a package. See journal/link-time-optimization.md.
-option(HIVEGRAPH_LTO "Optimize across translation units with ThinLTO" OFF)
+# "use" also optimizes the program across translation units. "none" builds faster, for development.
+# See journal/link-time-optimization.md.
+set(HIVEGRAPH_PROFILE use CACHE STRING "Profile-guided optimization: use, generate or none")
 
 if(NOT CMAKE_BUILD_TYPE)
   set(CMAKE_BUILD_TYPE Release)
@@ -27,8 +26,22 @@ if(HIVEGRAPH_SANITIZERS)
   add_compile_options(-O1 -fsanitize=${HIVEGRAPH_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${HIVEGRAPH_SANITIZERS})
 endif()
-if(HIVEGRAPH_LTO AND NOT HIVEGRAPH_SANITIZERS)
-  set(CMAKE_INTERPROCEDURAL_OPTIMIZATION ON)
-  add_link_options(LINKER:--thinlto-cache-dir=${CMAKE_BINARY_DIR}/lto-cache
+# The profile names a local function by its file name alone, so it applies in any directory.
+set(profile_name_option "SHELL:-mllvm -static-func-full-module-prefix=false")
+if(HIVEGRAPH_PROFILE STREQUAL "generate")
+  add_compile_options(-fprofile-generate ${profile_name_option})
+  add_link_options(-fprofile-generate)
+elseif(HIVEGRAPH_PROFILE STREQUAL "use" AND NOT HIVEGRAPH_SANITIZERS)
+  # The copy's name holds its hash, so a new profile recompiles everything, as the linker requires.
+  file(SHA1 ${CMAKE_CURRENT_LIST_DIR}/hivegraph.profdata profile_hash)
+  set(profile_path ${CMAKE_BINARY_DIR}/${profile_hash}.profdata)
+  configure_file(${CMAKE_CURRENT_LIST_DIR}/hivegraph.profdata ${profile_path} COPYONLY)
+  # A function that has changed since `make profile` is compiled as if there were no profile.
+  add_compile_options(-fprofile-use=${profile_path}
+    ${profile_name_option} "SHELL:-mllvm -no-pgo-warn-mismatch")
+  # Objects hold machine code too, so the test programs link without the slow optimization.
+  add_compile_options(-flto=thin -ffat-lto-objects)
+  set(optimizing_link_options -flto=thin LINKER:--fat-lto-objects LINKER:-z,keep-text-section-prefix
+    LINKER:--thinlto-cache-dir=${CMAKE_BINARY_DIR}/lto-cache
     LINKER:--thinlto-cache-policy=cache_size_bytes=1g)
 endif()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs the Debian 12 packages of the given groups that are missing.
-# Usage: install_packages.sh {build|demo|benchmark|peers|unit-test|test|fault-test|lint|browser|package}...
+# Usage: install_packages.sh GROUP..., of those that list_packages names
 set -euo pipefail
 
 list_packages() {
@@ -21,6 +21,7 @@ list_packages() {
       command -v npm >/dev/null || echo nodejs npm
       ;;
     fault-test) echo iproute2 mount nftables ;;
+    profile) echo libclang-rt-19-dev ;;
     lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy shellcheck ;;
     browser) echo chromium ;;
     package) echo dpkg-dev file ;;
