@@ -31,6 +31,9 @@ replica. That record holds the Raft hard state and the unapplied entries as well
   whole reactor write early, which coalesces fewer changes. Such requests are therefore batched: a
   checkpoint that no limit forces waits eight times as long as the previous one took, up to 1 s.
 
+[partial-checkpoints.md](partial-checkpoints.md) describes how a checkpoint later came to write only
+part of the dirty values.
+
 ## Details that needed care
 
 - **Which log records does a checkpoint include?** A log position is not enough, because a snapshot

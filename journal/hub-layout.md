@@ -86,9 +86,26 @@ full neighbor, so every first page took at least two round trips, and its p50 wa
 before the purge. A reactor now remembers how many parts a list's last first page spanned, and reads
 that many at once. `docs/performance-hubs.md` has the result.
 
+Merging a purged part at once, instead of after 20 s, was tried in commit 8c6f369 and reverted. The
+merges need moves, so they lagged behind the purge and competed with the pages: the p50 ratio was 1.64,
+1.29 and 1.58, against 1.13, 1.27 and 1.25 without. Skipping the empty parts would need a lease, because
+an add with an old time can reach any of them. None of these six runs, on nodes of 2 GiB, had a failure.
+
 ## Pages with properties
 
 Answering a forward page and its properties in one request raised pipelined pages of 20 links from
 404k to 1,443k a second without properties, and from 244k to 739k with 100 bytes each (6 nodes of 3
-threads; plain pages ran at 1,504k and 1,564k in those two runs). A hub's `IN` page still needs a read
-for each link. Avoiding that would send every property update to the reverse shard too; it was not built.
+threads; plain pages ran at 1,504k and 1,564k in those two runs).
+A hub's `IN` page needed a read for each link. It now sends one request to each shard, and identical
+pages of one reactor iteration share them. Two alternating runs of 0.3 s, with pipelines of 32:
+
+| Pages/s | Before | After |
+|---|--:|--:|
+| Without properties | 53k, 52k | 582k, 615k |
+| With 100 bytes each | 43k, 41k | 354k, 414k |
+| Plain pages in the same runs | 1,636k, 1,821k | 1,289k, 1,358k |
+
+The two changes were not measured separately, but without pipelining the difference was within the
+noise (6k to 16k before, 5k to 18k after), so the gain is the sharing. The builds also differed by other
+commits, and the lower plain rate was not examined. One read for any `IN` page would require sending
+every property update to the reverse shard too; that was not built.

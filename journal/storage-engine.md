@@ -100,8 +100,8 @@ node. It was loaded with more memory. Each row is one run of 12 s, at a load ave
 This is far below the 25,000 aimed for. An operation needs 1.1 loads, because a write loads its lists
 on all three replicas, and a load reads 8.6 KB from the disk. At 25,000 operations a second, each core
 would need 27,000 disk reads a second, and this machine's one disk delivers about 49,000. A reactor
-iteration also yields too few misses to fill a batch. The next step would be to apply a write without
-loading its list.
+iteration also yields too few misses to fill a batch. The next step was to apply a write without
+loading its list; see [follower-effects.md](follower-effects.md).
 
 ## Returning space
 
@@ -126,6 +126,7 @@ most of its lists have one link.
 
 ## RocksDB behavior that the code depends on
 
-- Ingestion ignores the level-0 write stalls, so the engine itself delays commits at 48 runs.
+- Ingestion ignores the level-0 write stalls, so the engine itself delays commits at three times the
+  runs that start a compaction. [partial-checkpoints.md](partial-checkpoints.md) has the later settings.
 - A range tombstone does not cover the points of its own file, so one file replaces a range. A model
   test checks this through snapshots, compactions and restarts.
