@@ -43,6 +43,11 @@ to 1.6M-1.9M on b538358, but those runs were on different machines. On one machi
 runs of four 2 s steps at 2.6M offered, the medians were 2.21M (1.76M to 2.58M) and 2.25M (1.82M to
 2.44M). A step that short depends on steal time and on whether a checkpoint falls into it.
 
+On six nodes of three cores, 4.5M offered requests a second left a backlog in the driver, and the median
+latency reached 3.6 s. A driver thread sent up to 2,000 requests in an iteration but read at most 128 KiB
+from each connection, which is the suspected cause. It now reads 512 KiB. The only run since had 16% steal
+time and a longer backlog, so the change has no measured gain.
+
 ## Ten thousand connections
 
 `KV.CAS` and `EDGE.PAGE WITHPROPS` of a hub failed at 10,000 connections with one request each. A shard's

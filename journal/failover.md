@@ -101,6 +101,13 @@ Earlier restarts were timed on 20M edges. On 40M, with change files to absorb, o
 | And every leader's shard is scanned in the foreground (another machine) | 5.2 |
 | And compactions and file deletions wait after a start | 4.2 |
 
+## Result
+
+On 40M edges at 900,000 operations a second, the worst second from 3 s on had a p99 of 23 ms after a
+kill, 15 ms after a pause and 29 ms with an erased disk. Before these changes and partial checkpoints, a
+graph of half the size gave 70, 120 and 65 ms on another machine. A repair still has single seconds of up
+to 80 ms, whose cause was not found. Earlier spikes of that size coincided with stalls of the shared disk.
+
 ## Mistakes
 
 - The first version replayed all shards together until the control entries were applied, and one run
