@@ -7,7 +7,7 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr size_t program_bytes = 39 * mebibyte;
+constexpr size_t program_bytes = 42 * mebibyte;
 constexpr size_t reactor_overhead_bytes = 4 * mebibyte;
 constexpr size_t max_client_bytes_per_reactor = 64 * mebibyte;
 constexpr size_t idle_connection_bytes = 1536;

@@ -4,7 +4,6 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
-#include "runtime/interactive_load.h"
 #include "runtime/task.h"
 #include "server/allocator.h"
 #include "server/commands/commands.h"
@@ -50,23 +49,12 @@ class Server {
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
     RETURN_IF_ERROR(start_listeners());
-    spawn_task(release_pages_periodically());
+    spawn_task(release_free_pages(runtime_.get_reactor(options_.reactor_count - 1)));
     runtime_.set_termination_handler([this] { spawn_task(shut_down()); });
     log_info("hivegraph {} started: node={} listen={} peer={} threads={} memory_mib={}",
              HIVEGRAPH_VERSION, format_as(node_->get_id()), options_.listen_address,
              options_.node.peer_address, options_.reactor_count, options_.memory_mib);
     return absl::OkStatus();
-  }
-
-  // A shorter interval makes smaller steps, which matters only while clients wait for the reactor.
-  Task<> release_pages_periodically() {
-    Reactor& reactor = runtime_.get_reactor(options_.reactor_count - 1);
-    for (uint64_t request_count = 0;;) {
-      const bool is_idle = interactive_request_count < request_count + 100;
-      request_count = interactive_request_count;
-      co_await sleep_for(reactor, is_idle ? 1000ms : 20ms);
-      release_free_pages();
-    }
   }
 
   // Clients go first, because their requests need a majority when all nodes stop together.
