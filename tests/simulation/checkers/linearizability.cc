@@ -151,6 +151,33 @@ SearchResult search_order(const std::vector<Step>& steps) {
   return {passed_count, true};
 }
 
+// An order that omits optional writes is also an order of the whole history, and the search for it
+// is smaller. This omits those whose value no read returned, and restores one after each failure.
+bool has_order_with_fewer_writes(std::vector<Operation> operations) {
+  std::set<uint64_t> read_values;
+  for (const Operation& operation : operations) {
+    if (!operation.condition.is_negated) read_values.insert(operation.condition.min_value);
+  }
+  const auto unread = std::ranges::partition(operations, [&](const Operation& operation) {
+    return !operation.is_optional || !operation.new_value ||
+           read_values.contains(*operation.new_value);
+  });
+  std::vector<Operation> omitted(unread.begin(), unread.end());
+  operations.erase(unread.begin(), unread.end());
+  std::ranges::sort(omitted, std::greater(), &Operation::start_time);
+  while (true) {
+    const std::vector<Step> steps = list_steps(operations);
+    const auto [index, is_conclusive] = search_order(steps);
+    if (index == steps.size()) return true;
+    const Duration failure_time = steps[index].slots[steps[index].ending_slot]->end_time;
+    const auto next =
+        std::ranges::lower_bound(omitted, failure_time, std::greater(), &Operation::start_time);
+    if (!is_conclusive || next == omitted.end()) return false;
+    operations.push_back(*next);
+    omitted.erase(next);
+  }
+}
+
 std::string format_operation(const Operation& operation) {
   const auto format_field = [](std::string_view name, std::optional<uint64_t> value) {
     return value ? fmt::format(", {} {}", name, *value) : "";
@@ -187,6 +214,7 @@ absl::Status History::check_linearizability() const {
   const std::vector<Step> steps = list_steps(operations);
   const auto [index, is_conclusive] = search_order(steps);
   if (index == steps.size()) return absl::OkStatus();
+  if (!is_conclusive && has_order_with_fewer_writes(operations)) return absl::OkStatus();
   return absl::InternalError(
       (is_conclusive ? "" : "within the search limit, ") +
       describe_violation(operations_, *steps[index].slots[steps[index].ending_slot]));

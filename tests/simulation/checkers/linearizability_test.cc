@@ -56,6 +56,17 @@ TEST(LinearizabilityTest, HandlesManyUnacknowledgedWrites) {
   EXPECT_FALSE(is_linearizable(operations));
 }
 
+// The search starts with the add of 7, and then has too many choices among the optional adds.
+TEST(LinearizabilityTest, OmitsUnreadWritesIfTheSearchIsInconclusive) {
+  std::vector<Operation> operations(4, make_write(0s, 5s, absent_value));
+  for (uint64_t value = 100; value < 160; ++value) {
+    operations.push_back(make_write(0s, 10s, value, /*is_optional=*/true));
+  }
+  operations.push_back(make_write(0s, 9s, 7));
+  operations.push_back(make_read(6s, 7s, 7));
+  EXPECT_TRUE(is_linearizable(operations));
+}
+
 }  // namespace
 
 }  // namespace hivegraph::simulation
