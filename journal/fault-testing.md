@@ -91,6 +91,48 @@ Everything passed on commit 8a39eac, as did simulator seeds 1 to 32,000:
 Each edge of an `EDGE.ADDMANY` counts as an operation. The two power-loss clusters shared their
 machines and faults: 4 cuts of all nodes, 7 of one node, and 4 partitions.
 
+## Repeat with partial checkpoints, patches and deferred replay
+
+The recorder's 9,583 edges never fill a cache, so the suite gained a writer of cold edges and two
+kinds of random schedule. The existing schedules did not change. The simulator needed no new setting:
+95% of its seeds write a partial checkpoint, 38% apply a patch and 98% warm a cache.
+
+| Symptom | Cause | Regression test |
+|---|---|---|
+| A small node often took over 8 s to start. | A commit waited for compactions, which are disabled for the first 8 s. | `EndsMaintenanceDelayBeforeCommitsBlock` |
+| With slow disks, a read that started up to 2.7 s after a write's `DEADLINE` missed the edge, which then appeared. | The expiry bounds an entry's stamp, not its commit, and a read waited for committed entries only. | `test_read_after_a_deadline_is_final` |
+
+A read now also waits for the proposed entries whose expiry has passed. Waiting for all proposed
+entries would be simpler, but would add a commit to most reads; it was not measured. The checker gives
+every unacknowledged write 10 s, so it could not see this defect. A variant that allowed only the
+deadline missed it too, in 408,746 operations on slow disks, probably because few reads follow such a
+write closely enough. The targeted test failed at its first run.
+
+These runs used the profile-optimized server and found no violation. The two commits differ only in
+`src/server`, which the simulator does not run.
+
+| Commit | Run | Schedules | Operations | Acknowledged writes | Faults |
+|---|---|---|--:|--:|--:|
+| 94a9564 | Suite, seeds 2001 to 2040 | 120 random, 27 fixed | 492,203,103 | 127,645,724 | 3,063 |
+| 94a9564 | Power loss | 1, on 4 clusters | 17,135,098 | 3,137,267 | 26 each |
+| 2b45b94 | Suite, seeds 3001 to 3040 | 120 random, 27 fixed | 469,733,219 | 121,365,971 | 2,915 |
+| 2b45b94 | Power loss | 1, on 4 clusters | 15,085,936 | 2,676,184 | 30 each |
+
+Each suite run also checked over 30M cold writes. The power-loss clusters had five machines each,
+with 128 or 512 MiB, with and without `O_DIRECT`. They ran the cold writer and shard changes, and
+ended with `hivegraph verify`. The two schedules cut all nodes 25 times and one node 18 times, and
+had 13 partitions.
+
+Simulator seeds 100,001 to 185,000 showed no violation. Nor did seeds 200,001 to 210,000 of a build
+in which a replay counts as long from 256 bytes, not 256 KiB. Five of these seeds (104446, 113371,
+126684, 131211 and 209242) first failed without a verdict, at the limit of the linearizability search.
+The limit stayed. A second search, without the optional writes that no read returned, finds an order
+for each of them.
+
+No fault schedule has enough keys for a second layer of the key filter. On one node with 4,608 MiB,
+whose filter has room for that layer, a second import of 30M edges between distinct vertices created
+none.
+
 ## Planted defects
 
 | Defect | Failing simulator seeds, of 40 | Quick subset | Power loss |
