@@ -110,3 +110,14 @@ A 9-minute run at 1.15M operations/s had stalls of 1 to 11 s in a third of its 1
 reported a stalled log. On another host, a like run wrote 400 MB/s and discarded up to 1.1 GB/s with no
 stall, and so did a test without Hivegraph. So the first host's disk was probably the limit. Deleting
 2 GiB at once cost a small sync 27 ms there, and deleting it in steps of 4 MiB cost 4 ms.
+
+## Thirty minutes
+
+The first 30-minute run (2b45b94, 1.2M operations/s) had a p99 of 48 ms; `docs/performance.md` has its
+table. Even in its seven quiet minutes, one second in eight missed 20 ms. From minute 18 on the latency
+rose without much steal time, and in minutes 20 and 21 requests were refused. Candidates, none tested:
+
+- Disk writes doubled over the run, because a checkpoint rewrites whole values and they grow.
+- With little free space, the engine deletes files at once instead of in steps.
+- By then most of each cache was in small pages.
+- Pages were several times as long, which raises the cost of every read.
