@@ -124,3 +124,16 @@ Rows are in the order of execution. No answer was wrong.
   after the load, yet a later 3 s run at 63,000 met the limit. The cause was not diagnosed.
 - A faster store grows this small graph more: pages held 30 to 33 links for Hivegraph, 28 to 30 for
   Valkey with the defaults, and 23 to 24 for Kvrocks and MariaDB.
+
+## Round 4: the full graph (53d3bf4 and f3e37ec)
+
+Three rounds on 40M edges gave ratios of 0.03, 2.30 and 1.80; steal time spoiled the first. Four more on
+the later commit gave 2.07, 2.34, 1.85 and 1.41. `docs/performance.md` lists all seven.
+
+- Valkey's result varies little, because its p99 rises steadily with the rate. Hivegraph's p99 was 9 to
+  16 ms at the rates that passed, and single stalls failed the higher ones: one confirmation at 1.77M
+  had a p99 of 565 ms, and one at 2.04M had 210 ms. Their cause was not examined.
+- In the round with 1.41, the first 2 s step after the load missed with 23 ms at 1.44M. The search never
+  tries a rate above one that has failed.
+- In five rounds the search doubled to 3.74M, far above saturation. Whether that overload disturbs the
+  following steps was not tested. The search was left unchanged for all stores.
