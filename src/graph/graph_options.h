@@ -28,6 +28,9 @@ struct GraphOptions {
   uint32_t split_link_count = 256 * 1024;
   // Adjacent sub-partitions can merge when each holds under half this many links.
   uint32_t merge_link_count = 64 * 1024;
+  // While pages continue past a sub-partition, its leader checks at this interval whether the
+  // following one is empty.
+  Duration gap_probe_interval = 100ms;
 
   // After a commit has been unanswered for this long, no intent is logged for its shard.
   Duration stalled_commit_timeout = 250ms;

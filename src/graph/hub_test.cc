@@ -39,6 +39,28 @@ class HubTest : public GraphFixture, public testing::WithParamInterface<Directio
     return call_service<std::vector<SubPartition>>(&GraphService::locate_list, hub).value();
   }
 
+  // Returns the first link of a first page that is read through one fixed node.
+  Link read_newest_link() {
+    PendingResult<Link> link;
+    get_service(0).read_page({hub, {}, 1}, get_deadline(), [&](const absl::StatusOr<Page>& page) {
+      link = page.value().get_link(0);
+    });
+    return wait_for_result(link).value();
+  }
+
+  // Empties most sub-partitions, waits until they are sealed, and returns a link of one of them.
+  Link create_gap() {
+    const Link removed = links[link_count / 2];
+    remove_newest_links(link_count * 3 / 4);
+    for (int round = 0; round < 2; ++round) {
+      simulation.run_for(500ms);
+      EXPECT_EQ(read_newest_link(), links.front());
+    }
+    return removed;
+  }
+
+  TestShard& find_part(Link link) { return find_shard(Section(hub).get_position_key(link).view()); }
+
   const ListId hub{test_type, GetParam(), VertexId{1000}};
   std::vector<Link> links;  // Newest first.
 };
@@ -156,6 +178,44 @@ TEST_P(HubTest, RepeatedFirstPageReadsEmptyPartsInOneRound) {
   first.is_paused = false;
   first.wake_reads();
   wait_until([&] { return page_count == 2; });
+}
+
+TEST_P(HubTest, FirstPageSkipsEmptyParts) {
+  create_gap();
+  size_t page_request_count = 0;
+  request_filter = [&](const kv::ReceivedRequest& received) {
+    page_request_count += static_cast<size_t>(
+        received.kind == kv::RequestKind::Read &&
+        load_value<ReadKind>(received.request.payload.data()) == ReadKind::Page);
+    return true;
+  };
+  simulation.run_for(100ms);
+  page_request_count = 0;
+  EXPECT_EQ(read_newest_link(), links.front());
+  EXPECT_EQ(page_request_count, 2);
+}
+
+TEST_P(HubTest, PageReturnsLinkAddedToSealedPartAfterSplitMergeAndFailover) {
+  const Link link = create_gap();
+  split_shard(Section(hub).get_position_key(link).view());
+  merge_with_next(find_part(link));
+  replace_leader(find_part(link));
+  ASSERT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+  EXPECT_EQ(read_newest_link(), link);
+}
+
+TEST_P(HubTest, AddToSealedPartWaitsForHolder) {
+  const Link link = create_gap();
+  TestShard& holder = find_part(max_link);
+  holder.is_paused = true;
+  PendingResult<bool> is_added;
+  get_service(0).add_edge(get_list_edge(hub, link.neighbor), link.time_ms, {}, get_deadline(),
+                          store_result(is_added));
+  simulation.run_for(1s);
+  EXPECT_FALSE(is_added.has_value());
+  replace_leader(holder);
+  EXPECT_TRUE(wait_for_result(is_added).value());
+  EXPECT_EQ(read_newest_link(), link);
 }
 
 TEST_P(HubTest, FullSubPartitionsDoNotMerge) {

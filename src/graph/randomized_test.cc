@@ -61,6 +61,7 @@ class RandomizedRun : public TestCluster {
     GraphOptions options = small_options;
     options.max_write_lifetime = 150ms;
     options.stalled_commit_timeout = 30ms;
+    options.gap_probe_interval = 2ms;
     options.hot_reads_per_second = 20;
     options.read_sampling_period = 1;
     options.fetches_per_second_per_relay = 40;

@@ -27,6 +27,9 @@ enum class ReadKind : uint8_t {
   PropertyPage,
   CheckEdges,  // The request is followed by neighbor IDs. An EdgePresence for each.
   GetEdges,    // Like CheckEdges. The time and a string of properties follow each Present.
+  // The request is followed by the holder's key. Nothing; `next` is set if the seal is granted.
+  Seal,
+  RevokeSeal,  // Sent to a holder by the sub-partition that starts at `range.newest`. Nothing.
 };
 
 enum class EdgePresence : uint8_t {

@@ -23,6 +23,8 @@ enum class WriteStep : uint8_t {
   Abort,    // Finalizes the intent of a version as not committed, and undoes its change.
   // Like Confirm, for a leader's own intents. This byte is followed by 64-bit intent IDs only.
   ConfirmById,
+  Seal,    // Adds to the SealSet. The header has no edges, and is followed by the holder's key.
+  Unseal,  // Clears the SealSet.
 };
 
 // Returns the section whose shard executes `step` when it is sent as a request.

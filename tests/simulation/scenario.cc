@@ -20,6 +20,7 @@ graph::GraphOptions draw_graph_options(Scheduler& scheduler) {
   options.max_block_link_count = draw_choice(scheduler, {4U, 8U, 16U});
   options.split_link_count = draw_choice(scheduler, {32U, 64U, 1024U});
   options.merge_link_count = options.split_link_count / 4;
+  options.gap_probe_interval = 10ms;
   options.hot_reads_per_second = draw_choice(scheduler, {1U, 10U, 1000U});
   options.read_sampling_period = 1;
   options.fetches_per_second_per_relay = draw_choice(scheduler, {2U, 10U});

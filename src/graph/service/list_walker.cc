@@ -20,6 +20,13 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
         position_(walk_.request.range.newest),
         width_(walk_.initial_width) {}
 
+  void start_walk() {
+    if (walk_.expected_starts.empty()) request_parts();
+    request_part(position_);
+    for (const Link start : std::exchange(walk_.expected_starts, {})) request_part(start);
+  }
+
+ private:
   void request_parts() {
     const Section section(walk_.request.get_list());
     width_ =
@@ -27,7 +34,7 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
     std::optional<Link> start = position_;
     for (size_t count = 0; count < width_ && start && *start >= walk_.request.range.oldest;
          ++count) {
-      if (replies_.try_emplace(*start).second) request_part(*start);
+      request_part(*start);
       const kv::Route* route = routes_.find_route(section.get_position_key(*start).view());
       if (route == nullptr) break;
       start = section.parse_position_key(route->descriptor.range.end);
@@ -35,8 +42,8 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
     width_ *= width_growth_factor;
   }
 
- private:
   void request_part(Link start) {
+    if (start < walk_.request.range.oldest || !replies_.try_emplace(start).second) return;
     ReadRequest request = walk_.request;
     request.range.newest = start;
     fetcher_.fetch(
@@ -83,7 +90,7 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
 }  // namespace
 
 void walk_list(Fetcher& fetcher, const kv::RouteTable& routes, ListWalk walk) {
-  std::make_shared<ListWalker>(fetcher, routes, std::move(walk))->request_parts();
+  std::make_shared<ListWalker>(fetcher, routes, std::move(walk))->start_walk();
 }
 
 }  // namespace hivegraph::graph

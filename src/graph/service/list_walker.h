@@ -2,6 +2,8 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <span>
+
 #include "graph/service/fetcher.h"
 
 namespace hivegraph::graph {
@@ -15,6 +17,8 @@ struct ListWalk {
   // Receives the replies, newest first, and returns whether to continue.
   absl::AnyInvocable<bool(const ReadReply&)> visit_reply;
   Callback<const absl::Status&> on_done;
+  // If not empty, the first round reads only from these links. Valid during walk_list().
+  std::span<const Link> expected_starts;
 };
 
 inline constexpr size_t max_walk_width = 512;

@@ -3,12 +3,6 @@
 #include "graph/service/list_walker.h"
 
 namespace hivegraph::graph {
-namespace {
-
-// After an empty sub-partition, a purge has probably emptied the following ones too.
-constexpr size_t width_after_empty_part = 8;
-
-}  // namespace
 
 void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
                            ResultCallback<Page> on_done) {
@@ -18,8 +12,10 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
   operation.deadline = deadline;
   operation.on_done = std::move(on_done);
   const SpanHint& hint = get_span_hint(request.list);
-  if (hint.part_count > 1 && hint.list == request.list && request.range.newest == max_link) {
-    walk_parts(operation, max_link, hint.part_count);
+  if (hint.list == request.list && hint.part_starts.size() > 1 &&
+      request.range.newest == max_link) {
+    operation.next = max_link;
+    walk_parts(operation, hint.part_starts);
     return;
   }
   fetcher_.fetch(operation.request, deadline,
@@ -40,38 +36,39 @@ void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply
     return;
   }
   operation.links = reply.body;
-  operation.part_count = 1;
-  walk_parts(operation, *reply.next, links.empty() ? width_after_empty_part : 1);
+  operation.part_starts = {operation.request.range.newest};
+  operation.next = reply.next;
+  walk_parts(operation, {});
 }
 
-void PageReader::walk_parts(Operation& operation, Link newest, size_t initial_width) {
+void PageReader::walk_parts(Operation& operation, std::span<const Link> expected_starts) {
   ReadRequest rest = operation.request;
-  rest.range.newest = newest;
+  rest.range.newest = *operation.next;
   rest.limit -= LinkSpan(operation.links).size();
   walk_list(
       fetcher_, routes_,
       {.request = rest,
        .deadline = operation.deadline,
-       .initial_width = initial_width,
        .visit_reply = [&operation](const ReadReply& part) { return add_links(operation, part); },
        .on_done =
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
                if (operation.request.range.newest == max_link) {
                  const ListId list = operation.request.get_list();
-                 get_span_hint(list) = {list, operation.part_count};
+                 get_span_hint(list) = {list, operation.part_starts};
                }
                complete_page(operation, LinkSpan(operation.links), operation.next);
              } else {
                finish_operation(operation, status);
              }
-           }});
+           },
+       .expected_starts = expected_starts});
 }
 
 bool PageReader::add_links(Operation& operation, const ReadReply& reply) {
   const size_t missing_count = operation.request.limit - LinkSpan(operation.links).size();
   LinkSpan links(reply.body);
-  ++operation.part_count;
+  operation.part_starts.push_back(*operation.next);
   operation.next = reply.next;
   if (links.size() > missing_count) {
     links = links.slice(links.size() - missing_count, links.size());

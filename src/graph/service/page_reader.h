@@ -2,7 +2,9 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
+#include <vector>
 
 #include "graph/object_pool.h"
 #include "graph/service/fetcher.h"
@@ -25,21 +27,21 @@ class PageReader {
     // For a page that spans sub-partitions.
     std::string links;
     std::optional<Link> next;
-    size_t part_count = 0;
+    std::vector<Link> part_starts;
   };
 
-  // The number of sub-partitions that the last first page of a list spanned. After a purge of the
-  // newest links, the next one reads them all at once and so still takes one round trip.
+  // The sub-partitions that the last first page of a list visited. After a purge of the newest
+  // links, the next one reads them all at once and so still takes one round trip.
   struct SpanHint {
     ListId list;
-    size_t part_count = 0;
+    std::vector<Link> part_starts;
   };
 
   SpanHint& get_span_hint(const ListId& list) {
     return span_hints_[hash_vertex(list.vertex) % span_hints_.size()];
   }
-  // Reads the links that `operation` lacks, from `newest` down.
-  void walk_parts(Operation& operation, Link newest, size_t initial_width);
+  // Reads the links that `operation` lacks, from `operation.next` down.
+  void walk_parts(Operation& operation, std::span<const Link> expected_starts);
   void handle_first_reply(Operation& operation, const ReadReply& reply);
   // Returns whether the page needs more links.
   static bool add_links(Operation& operation, const ReadReply& reply);

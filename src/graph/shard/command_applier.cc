@@ -38,8 +38,12 @@ CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPo
 
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
   if (progress_.edge_index == 0) progress_.horizon = state_.get_horizon();
-  if (load_value<WriteStep>(bytes.data()) == WriteStep::ConfirmById) {
+  if (const auto step = load_value<WriteStep>(bytes.data()); step == WriteStep::ConfirmById) {
     confirm_intents(bytes.substr(1));
+  } else if (step == WriteStep::Seal) {
+    state_.seals.holder_keys.emplace(bytes.substr(sizeof(WriteHeader)));
+  } else if (step == WriteStep::Unseal) {
+    state_.seals.holder_keys.clear();
   } else {
     const WriteCommand command(bytes);
     if (!apply_records(command)) return kv::Progress::Blocked;
@@ -195,6 +199,7 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
   const OutcomeKey fence = get_outcome_key(header, record);
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
   if (header.expiry < progress_.horizon) return Outcome::Expired;
+  if (state_.seals.is_sealed(Section(edge.get_forward_list()))) return Outcome::Busy;
 
   const IntentRecord intent{.edge = edge,
                             .version = header.version,
@@ -230,7 +235,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
     if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
     if (!*is_found) return Outcome::Busy;  // A write may abort only once it has expired.
   }
-  if (header.step == WriteStep::Query) return Outcome::Busy;
+  if (header.step == WriteStep::Query || state_.seals.is_sealed(section)) return Outcome::Busy;
   const auto change_list = [&] {
     if (!list.load_header() || !list.set_presence(link, is_add)) return false;
     split_policy_.observe_list(list);

@@ -13,6 +13,7 @@ struct SavedState {
   uint64_t last_version = 0;
   IntentTable::Snapshot intents;
   CommandProgress command_progress;
+  SealSet seals;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -51,8 +52,8 @@ kv::Progress GraphStateMachine::apply_command(std::string_view command,
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record = encode(
-      SavedState{state_.last_version, state_.intents.save_snapshot(), state_.command_progress});
+  const std::string record = encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
+                                               state_.command_progress, state_.seals});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -65,6 +66,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   read_encoded(input, saved);
   state_.last_version = saved.last_version;
   state_.command_progress = saved.command_progress;
+  state_.seals = std::move(saved.seals);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
@@ -85,6 +87,8 @@ kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& ri
   // Outcomes are not stored by key, so both halves keep all of them until they expire.
   other.state_.outcomes.add_outcomes(state_.outcomes);
   other.state_.last_version = state_.last_version;
+  other.state_.seals = state_.seals.select_seals(right_range);
+  state_.seals = state_.seals.select_seals(left_range);
   other.split_policy_.add_candidates(split_policy_, right_range);
   return kv::Progress::Done;
 }
@@ -98,6 +102,8 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   }
   state_.outcomes.add_outcomes(other.state_.outcomes);
   state_.last_version = std::max(state_.last_version, other.state_.last_version);
+  const auto& holder_keys = other.state_.seals.holder_keys;
+  state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_horizon());
   split_policy_.add_candidates(other.split_policy_, right_range);
@@ -109,11 +115,15 @@ void GraphStateMachine::start_serving() {
   local_node_ = context_->common.endpoint.get_local_address().node;
   coordinator_ = std::make_shared<Coordinator>(state_, *context_);
   coordinator_->resume_intents();
+  sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
+  gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
   split_policy_.start_serving(context_->common.router.get_routes());
 }
 
 void GraphStateMachine::stop_serving() {
+  gap_tracker_.reset();
+  sealer_.reset();
   coordinator_.reset();
   vertex_scanner_.reset();
   split_policy_.stop_serving();
@@ -126,7 +136,9 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
   }
   count_request(request);
   const uint8_t relay_count = update_relay_count(load_value<ReadRequest>(request.payload.data()));
-  const ReadResult result = ReadExecutor(state_, request, relay_count, local_node_).execute_read();
+  const ReadResult result =
+      ReadExecutor(state_, *sealer_, *gap_tracker_, request, relay_count, local_node_)
+          .execute_read();
   if (result == ReadResult::NeedsOutcome) ++context_->common.statistics.intent_wait_count;
   return result == ReadResult::Replied ? kv::Progress::Done : kv::Progress::Blocked;
 }
@@ -142,6 +154,7 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
   count_request(request);
+  if (!state_.seals.holder_keys.empty() && sealer_->hold_write(request)) return;
   coordinator_->receive_write(request);
 }
 

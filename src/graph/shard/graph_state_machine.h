@@ -5,6 +5,8 @@
 
 #include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
+#include "graph/shard/gap_tracker.h"
+#include "graph/shard/sealer.h"
 #include "graph/shard/split_policy.h"
 #include "graph/shard/vertex_scanner.h"
 #include "kv/state_machine.h"
@@ -50,6 +52,8 @@ class GraphStateMachine final : public kv::StateMachine {
   // Set while the replica serves.
   NodeId local_node_{};
   std::shared_ptr<Coordinator> coordinator_;
+  std::unique_ptr<Sealer> sealer_;
+  std::unique_ptr<GapTracker> gap_tracker_;
   std::unique_ptr<VertexScanner> vertex_scanner_;
 };
 

@@ -36,12 +36,14 @@ std::vector<Link> undo_intents(const BlockList::Spans& spans,
 
 }  // namespace
 
-ReadExecutor::ReadExecutor(ShardState& state, const kv::Request& request, uint8_t relay_count,
-                           NodeId local_node)
+ReadExecutor::ReadExecutor(ShardState& state, Sealer& sealer, GapTracker& gap_tracker,
+                           const kv::Request& request, uint8_t relay_count, NodeId local_node)
     : state_(state),
+      sealer_(sealer),
+      gap_tracker_(gap_tracker),
       storage_(state.get_storage()),
       request_(load_value<ReadRequest>(request.payload.data())),
-      neighbor_bytes_(request.payload.substr(sizeof(ReadRequest))),
+      request_suffix_(request.payload.substr(sizeof(ReadRequest))),
       responder_(request.responder),
       read_index_(request.read_index),
       relay_count_(relay_count),
@@ -55,9 +57,11 @@ ReadResult ReadExecutor::execute_read() {
   if (request_.kind == ReadKind::CheckEdges || request_.kind == ReadKind::GetEdges)
     return read_edges();
   if (request_.kind == ReadKind::Index) return read_index();
+  if (request_.kind == ReadKind::RevokeSeal) return revoke_seal();
   BlockList list(storage_, Section(request_.get_list()));
   if (!list.load_header()) return ReadResult::NeedsLoad;
   if (request_.kind == ReadKind::Page) return read_page(list);
+  if (request_.kind == ReadKind::Seal) return seal_part(list);
   return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
 }
 
@@ -75,6 +79,31 @@ ReadExecutor::UndecidedIntents ReadExecutor::find_undecided_intents() const {
 std::optional<Link> ReadExecutor::find_next_part(const BlockList& list) const {
   const std::optional<Link> start = list.get_section().parse_position_key(storage_.range.end);
   return start && *start >= request_.range.oldest ? start : std::nullopt;
+}
+
+std::optional<Link> ReadExecutor::find_part_after_gap(const BlockList& list) const {
+  const std::optional<Link> gap_start = find_next_part(list);
+  if (!gap_start) return std::nullopt;
+  // A sealable sub-partition leaves that to the earlier one whose gap it can join.
+  if (!sealer_.is_sealable(list)) gap_tracker_.extend_gap(request_.get_list(), *gap_start);
+  const Link gap_end = gap_tracker_.get_gap_end(*gap_start);
+  return gap_end >= request_.range.oldest ? std::optional(gap_end) : std::nullopt;
+}
+
+ReadResult ReadExecutor::seal_part(const BlockList& list) {
+  const Sealer::SealStatus status = sealer_.request_seal(list, request_suffix_);
+  if (status == Sealer::SealStatus::Pending) return ReadResult::NeedsSeal;
+  allocate_reply(status == Sealer::SealStatus::Granted ? find_next_part(list) : std::nullopt, 0);
+  return ReadResult::Replied;
+}
+
+// After a merge, the shard can end in another list than the seal's. Truncating that gap is safe.
+ReadResult ReadExecutor::revoke_seal() {
+  const std::string& end_key = storage_.range.end;
+  if (const auto gap_start = Section::from_key(end_key).parse_position_key(end_key)) {
+    gap_tracker_.truncate_gap(*gap_start, request_.range.newest);
+  }
+  return send_empty_reply();
 }
 
 char* ReadExecutor::allocate_reply(std::optional<Link> next, size_t body_size_bytes) {
@@ -107,7 +136,7 @@ bool ReadExecutor::find_page(const BlockList& list, StoredPage& page) const {
     if (spans.back().empty()) spans.pop_back();
     page.next = get_predecessor(spans.back()[0]);
   } else {
-    page.next = find_next_part(list);
+    page.next = find_part_after_gap(list);
   }
   page.size_bytes = std::min(*link_count, limit) * link_size_bytes;
   return true;
@@ -165,7 +194,7 @@ ReadResult ReadExecutor::read_page_with_intents(const BlockList& list,
     if (links.size() < limit || intent->get_link() >= links.back()) return ReadResult::NeedsOutcome;
     has_more = true;
   }
-  const auto next = has_more ? get_predecessor(links.back()) : find_next_part(list);
+  const auto next = has_more ? get_predecessor(links.back()) : find_part_after_gap(list);
   return send_links(next, std::move(links));
 }
 
@@ -269,7 +298,7 @@ ReadResult ReadExecutor::read_edge() {
 
 ReadResult ReadExecutor::read_edges() {
   ByteBuffer body;
-  for (ByteReader neighbors(neighbor_bytes_); !neighbors.empty();) {
+  for (ByteReader neighbors(request_suffix_); !neighbors.empty();) {
     const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
     const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
     std::optional<EdgeValue> value;

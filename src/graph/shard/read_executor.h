@@ -5,11 +5,13 @@
 #include <optional>
 
 #include "graph/read_messages.h"
+#include "graph/shard/gap_tracker.h"
+#include "graph/shard/sealer.h"
 #include "graph/shard/shard_state.h"
 
 namespace hivegraph::graph {
 
-enum class ReadResult : uint8_t { Replied, NeedsLoad, NeedsOutcome };
+enum class ReadResult : uint8_t { Replied, NeedsLoad, NeedsOutcome, NeedsSeal };
 
 // Makes one attempt to answer a ReadRequest, without suspending.
 //
@@ -19,8 +21,8 @@ enum class ReadResult : uint8_t { Replied, NeedsLoad, NeedsOutcome };
 class ReadExecutor {
  public:
   // `relay_count` and `local_node` are copied to the reply.
-  ReadExecutor(ShardState& state, const kv::Request& request, uint8_t relay_count,
-               NodeId local_node);
+  ReadExecutor(ShardState& state, Sealer& sealer, GapTracker& gap_tracker,
+               const kv::Request& request, uint8_t relay_count, NodeId local_node);
 
   ReadResult execute_read();
 
@@ -53,6 +55,8 @@ class ReadExecutor {
   // Leaves `value` unset if the edge is absent.
   ReadResult find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) const;
   ReadResult read_index();
+  ReadResult seal_part(const BlockList& list);
+  ReadResult revoke_seal();
   // `links` are in descending order.
   ReadResult send_links(std::optional<Link> next, std::vector<Link> links);
   ReadResult send_empty_reply();
@@ -66,13 +70,17 @@ class ReadExecutor {
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
   // Returns the start of the following sub-partition if the requested range reaches into it.
   std::optional<Link> find_next_part(const BlockList& list) const;
+  // Like find_next_part(), but skips the gap, and starts to extend it.
+  std::optional<Link> find_part_after_gap(const BlockList& list) const;
   // Returns the body of the reply.
   char* allocate_reply(std::optional<Link> next, size_t body_size_bytes);
 
   ShardState& state_;
+  Sealer& sealer_;
+  GapTracker& gap_tracker_;
   ListStorage storage_;
   ReadRequest request_;
-  std::string_view neighbor_bytes_;
+  std::string_view request_suffix_;  // The bytes that follow `request_`.
   const kv::Responder& responder_;
   raft::Index read_index_;
   uint8_t relay_count_;

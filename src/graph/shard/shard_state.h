@@ -7,6 +7,7 @@
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
 #include "graph/shard/outcome_table.h"
+#include "graph/shard/seal_set.h"
 
 namespace hivegraph::graph {
 
@@ -36,6 +37,7 @@ struct ShardState {
   OutcomeTable outcomes;
   uint64_t last_version = 0;  // The greatest that the shard has assigned or prepared.
   CommandProgress command_progress;
+  SealSet seals;
 
   // The results so far of the command in progress, for the leader.
   Outcomes command_outcomes;

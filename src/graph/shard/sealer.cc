@@ -1,0 +1,98 @@
+#include "graph/shard/sealer.h"
+
+#include "graph/read_messages.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// A sub-partition that has just been written is not sealed for this many probe intervals.
+constexpr int reseal_interval_count = 10;
+// Further writes are proposed at once. They apply as Busy, and their senders retry.
+constexpr size_t max_held_write_count = 16;
+
+}  // namespace
+
+Sealer::Phase Sealer::get_phase() const {
+  return phase_ == Phase::Unsealing && state_.seals.holder_keys.empty() ? Phase::Idle : phase_;
+}
+
+bool Sealer::is_sealable(const BlockList& list) const {
+  const KeyRange& range = state_.shard.get_descriptor().range;
+  // The abort of a removal restores its link in spite of a seal, so no intent may remain.
+  return list.get_link_count() == 0 && state_.intents.empty() &&
+         list.get_section().parse_position_key(range.start) &&
+         list.get_section().parse_position_key(range.end) && get_phase() == Phase::Idle &&
+         context_.reactor.get_time() >= next_seal_time_;
+}
+
+Sealer::SealStatus Sealer::request_seal(const BlockList& list, std::string_view holder_key) {
+  if (!is_sealable(list)) return SealStatus::Refused;
+  phase_ = Phase::Idle;
+  if (state_.seals.holder_keys.contains(std::string(holder_key))) return SealStatus::Granted;
+  if (proposed_holder_keys_.emplace(holder_key).second) propose_step(WriteStep::Seal, holder_key);
+  return SealStatus::Pending;
+}
+
+bool Sealer::hold_write(const kv::Request& request) {
+  if (phase_ == Phase::Unsealing || held_writes_.size() == max_held_write_count ||
+      !writes_sealed_list(WriteCommand(request.payload))) {
+    return false;
+  }
+  HeldWrite& held = held_writes_.emplace_back(HeldWrite{std::string(request.payload), request});
+  held.request.key = held.request.payload = {};
+  if (phase_ == Phase::Idle) revoke_seals();
+  return true;
+}
+
+bool Sealer::writes_sealed_list(const WriteCommand& command) const {
+  const WriteHeader& header = command.get_header();
+  if (header.step != WriteStep::Prepare && header.step != WriteStep::Commit) return false;
+  for (size_t index = 0; index < header.edge_count; ++index) {
+    const Key key = command.get_record(index).get_key(header.type, get_step_section(header.step));
+    if (state_.seals.is_sealed(Section::from_key(key.view()))) return true;
+  }
+  return false;
+}
+
+void Sealer::revoke_seals() {
+  phase_ = Phase::Revoking;
+  pending_revocation_count_ = state_.seals.holder_keys.size();
+  has_failed_revocation_ = false;
+  const auto on_reply = [this](const absl::StatusOr<std::string_view>& reply) {
+    has_failed_revocation_ |= !reply.ok();
+    if (--pending_revocation_count_ == 0) finish_revocation();
+  };
+  // The held writes are answered before their senders consider this shard stalled.
+  const MonotonicTime deadline =
+      context_.reactor.get_time() + context_.options.stalled_commit_timeout / 2;
+  const std::string& start_key = state_.shard.get_descriptor().range.start;
+  for (const std::string& holder_key : state_.seals.holder_keys) {
+    const std::optional<Link> start = Section::from_key(holder_key).parse_position_key(start_key);
+    const ReadRequest request{.kind = ReadKind::RevokeSeal, .range = {start.value_or(max_link)}};
+    context_.router.send_request(holder_key, view_bytes(request),
+                                 {kv::RequestKind::Read, kv::Priority::Critical, deadline},
+                                 lifetime_.guard_callback(on_reply));
+  }
+}
+
+void Sealer::finish_revocation() {
+  next_seal_time_ =
+      context_.reactor.get_time() + reseal_interval_count * context_.options.gap_probe_interval;
+  phase_ = has_failed_revocation_ ? Phase::Idle : Phase::Unsealing;
+  if (phase_ == Phase::Unsealing) {
+    proposed_holder_keys_.clear();
+    propose_step(WriteStep::Unseal, {});
+  }
+  for (HeldWrite& held : std::exchange(held_writes_, {})) {
+    held.request.payload = held.payload;
+    coordinator_.receive_write(held.request);
+  }
+}
+
+void Sealer::propose_step(WriteStep step, std::string_view holder_key) {
+  std::string command(view_bytes(WriteHeader{.step = step}));
+  command += holder_key;
+  state_.shard.propose_command(command, nullptr);
+}
+
+}  // namespace hivegraph::graph

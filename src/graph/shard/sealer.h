@@ -1,0 +1,56 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "graph/shard/coordinator.h"
+
+namespace hivegraph::graph {
+
+// The leader's side of a shard's seals: grants them while a sub-partition is empty, and revokes
+// them at their holders before the next write. It exists while its replica serves.
+class Sealer {
+ public:
+  enum class SealStatus : uint8_t { Granted, Pending, Refused };
+
+  Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator)
+      : state_(state), context_(context), coordinator_(coordinator) {}
+
+  // Whether `list`, whose header is loaded, can be part of an earlier sub-partition's gap.
+  bool is_sealable(const BlockList& list) const;
+
+  // Call again after the next applied entry while the result is Pending.
+  SealStatus request_seal(const BlockList& list, std::string_view holder_key);
+
+  // If `request` writes to a sealed list, returns true and passes it to the coordinator after an
+  // attempt to revoke the seals.
+  [[nodiscard]] bool hold_write(const kv::Request& request);
+
+ private:
+  enum class Phase : uint8_t { Idle, Revoking, Unsealing };
+
+  struct HeldWrite {
+    std::string payload;
+    kv::Request request;  // Without its key and payload.
+  };
+
+  Phase get_phase() const;
+  bool writes_sealed_list(const WriteCommand& command) const;
+  void revoke_seals();
+  void finish_revocation();
+  void propose_step(WriteStep step, std::string_view holder_key);
+
+  ShardState& state_;
+  ReactorContext& context_;
+  Coordinator& coordinator_;
+  Phase phase_ = Phase::Idle;
+  absl::btree_set<std::string> proposed_holder_keys_;  // Since the last Unseal.
+  MonotonicTime next_seal_time_;
+  size_t pending_revocation_count_ = 0;
+  bool has_failed_revocation_ = false;
+  std::vector<HeldWrite> held_writes_;
+  Lifetime lifetime_;
+};
+
+}  // namespace hivegraph::graph
