@@ -114,6 +114,10 @@ bool ReplayScheduler::is_urgent(Replica& replica) const {
          replica.get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes() / 4 * 3;
 }
 
+bool ReplayScheduler::needs_warming_before_replay(Replica& replica) const {
+  return is_urgent(replica) && replays_faster_after_warming(replica);
+}
+
 bool ReplayScheduler::has_remaining_work() const {
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   return std::ranges::any_of(replicas, &Replica::is_replaying) ||
@@ -131,8 +135,8 @@ void ReplayScheduler::warm_new_shards() {
 Task<> ReplayScheduler::warm_cold_shards() {
   const auto get_priority = [this](Replica* replica) {
     return std::tuple(warmer_.is_cold(replica->get_name().shard),
-                      is_urgent(*replica) && replays_faster_after_warming(*replica),
-                      get_replay_priority(replica), replica->get_unapplied_size_bytes());
+                      needs_warming_before_replay(*replica), get_replay_priority(replica),
+                      replica->get_unapplied_size_bytes());
   };
   is_warming_ = true;
   while (true) {
@@ -140,7 +144,7 @@ Task<> ReplayScheduler::warm_cold_shards() {
     const auto next = std::ranges::max_element(replicas, {}, get_priority);
     if (next == replicas.end() || !warmer_.is_cold((*next)->get_name().shard)) break;
     Replica& replica = **next;
-    const bool precedes_replay = is_urgent(replica) && replays_faster_after_warming(replica);
+    const bool precedes_replay = needs_warming_before_replay(replica);
     if (has_urgent_replay_ && !precedes_replay) {
       co_await sleep_for(context_.reactor, poll_interval);
       continue;

@@ -32,6 +32,7 @@ class ReplayScheduler {
   bool may_delay_followers() const;
   bool may_have_remote_leader(Replica& replica) const;
   bool is_urgent(Replica& replica) const;
+  bool needs_warming_before_replay(Replica& replica) const;
   bool has_remaining_work() const;
 
   void warm_new_shards();
