@@ -20,6 +20,7 @@ LOAD_SHARE = 0.6
 LATENCY_TARGET_MS = 20
 DRIVER_STARTUP_SECONDS = 2
 FAULT_SECOND = 3
+RECOVERY_SECONDS = 3  # The latency target applies from this long after the fault.
 PROBE_EDGE_COUNT = 200  # Enough to reach a shard of every leader.
 PROBE_TIMEOUT_SECONDS = 60
 
@@ -119,17 +120,31 @@ def inject_fault(
     return outage_seconds
 
 
-def get_worst_p99_ms(second: Any) -> float:
-    values = [second[kind]["p99_ms"] for kind in ("reads", "writes")]
-    return math.inf if None in values else float(max(values))
+def compute_p99_ms(histograms: Sequence[Any]) -> float:
+    """Merges the driver's `histograms`. A failure has infinite latency."""
+    remaining_count = 0.99 * sum(histogram["count"] for histogram in histograms)
+    for latency_us, count in sorted(
+        bucket for histogram in histograms for bucket in histogram["buckets_us"]
+    ):
+        remaining_count -= count
+        if remaining_count <= 0:
+            return float(latency_us) / 1000
+    return math.inf
+
+
+def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
+    return max(compute_p99_ms([second[kind] for second in seconds]) for kind in ("reads", "writes"))
 
 
 def format_result(outage_seconds: float, run: Any) -> str:
-    latencies_ms = [get_worst_p99_ms(second) for second in run["timeline"][FAULT_SECOND:]]
+    seconds = run["timeline"][FAULT_SECOND:]
+    latencies_ms = [compute_worst_p99_ms([second]) for second in seconds]
     slow_seconds = [index for index, value in enumerate(latencies_ms) if value >= LATENCY_TARGET_MS]
     return (
-        f"serving after {outage_seconds:.2f} s; worst p99 of a second from 3 s on"
-        f" {max(latencies_ms[3:]):.1f} ms; seconds over {LATENCY_TARGET_MS} ms {slow_seconds};"
+        f"serving after {outage_seconds:.2f} s; from {RECOVERY_SECONDS} s on, p99"
+        f" {compute_worst_p99_ms(seconds[RECOVERY_SECONDS:]):.1f} ms and worst p99 of a second"
+        f" {max(latencies_ms[RECOVERY_SECONDS:]):.1f} ms; steal {run['steal_percent']:.1f}%;"
+        f" seconds over {LATENCY_TARGET_MS} ms {slow_seconds};"
         f" errors {run['error_counts']}; {run['wrong_count']} of {run['checked_count']} wrong\n"
         f"  p99 of each second: {' '.join(f'{value:.0f}' for value in latencies_ms)}"
     )
