@@ -15,7 +15,7 @@ struct ReactorContext {
   rpc::Endpoint& endpoint;
   GraphStatistics statistics;
   // Incremented by the leaders for each interactive request, and reset by BulkPacer.
-  int64_t interactive_request_count = 0;
+  int64_t leader_interactive_request_count = 0;
 };
 
 }  // namespace hivegraph::graph

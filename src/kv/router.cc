@@ -60,7 +60,7 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
 
 void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
-  interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
+  routed_interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
   // Reading the copy of the key instead would wait until its cache line has been loaded.
   start_attempt(add_request(key, payload, options, std::move(on_response)), routes_.find_route(key),
                 /*was_redirected=*/false);

@@ -30,7 +30,7 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
   record_sender(received);
   const bool is_read = received.kind == RequestKind::Read;
   const Priority priority = received.request.priority;
-  interactive_request_count += priority == Priority::Interactive ? 1 : 0;
+  routed_interactive_request_count += priority == Priority::Interactive ? 1 : 0;
   if (!is_read && priority == Priority::Bulk && !(bulk_writes_.empty() && can_admit_bulk_write())) {
     if (bulk_size_bytes_ > 2 * queue_limit_bytes_) return refuse_request(received);
     BulkWrite& write = bulk_writes_.emplace_back(received.deadline - bulk_refusal_margin);

@@ -44,7 +44,8 @@ GrowingRegion::GrowingRegion(size_t size_bytes, Executor* prefault_executor)
 
 void GrowingRegion::prepare_pages(std::span<char> pages) {
   const uint64_t request_count =
-      interactive_request_count - std::exchange(last_request_count_, interactive_request_count);
+      routed_interactive_request_count -
+      std::exchange(last_request_count_, routed_interactive_request_count);
   const bool uses_huge_pages =
       request_count <= max_interactive_request_count && pages.data() >= data() + huge_page_bytes;
   prefault_executor_->submit([pages, uses_huge_pages] {

@@ -44,8 +44,8 @@ bool BulkPacer::has_interactive_load() {
   const MonotonicTime now = context_.reactor.get_time();
   if (now >= load_sample_time_ + load_sample_interval) {
     load_sample_time_ = now;
-    has_interactive_load_ =
-        std::exchange(context_.interactive_request_count, 0) >= min_interactive_request_count;
+    has_interactive_load_ = std::exchange(context_.leader_interactive_request_count, 0) >=
+                            min_interactive_request_count;
   }
   return has_interactive_load_;
 }

@@ -165,7 +165,8 @@ ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
 }
 
 void GraphStateMachine::count_request(const kv::Request& request) {
-  if (request.priority == kv::Priority::Interactive) ++context_->common.interactive_request_count;
+  if (request.priority == kv::Priority::Interactive)
+    ++context_->common.leader_interactive_request_count;
 }
 
 std::string GraphStateMachine::choose_split_key(std::string_view key) {
