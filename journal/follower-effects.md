@@ -18,8 +18,9 @@ replica decides the write's outcome from the stored list.
 
 - A follower whose cache is full asks for effects with its Raft responses. Otherwise nothing is
   recorded or sent, and followers keep warm caches.
-- The state machine wraps its reads in `observe` and its writes in `modify`. A follower runs the same
-  code for intents and outcomes, takes the observations from the message, and skips the writes.
+- The state machine wraps its reads in `read_keys` and its writes in `write_keys`. A follower runs
+  the same code for intents and outcomes, takes the observations from the message, and skips the
+  writes.
 - The message's splices go to the cached values. Those of other values wait in a list that the next
   checkpoint writes as RocksDB merge operands.
 - A follower waits up to 200 ms for an entry's effects, once.

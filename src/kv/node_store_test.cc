@@ -124,6 +124,18 @@ class NodeStoreTest : public testing::Test {
     EXPECT_EQ(run_admin(request, key), absl::OkStatus());
   }
 
+  // Node 2 misses a split and the rows after it, and must then form a majority with node 1.
+  void expect_majority_after_missed_split(size_t missed_row_count) {
+    nodes_[2].reset();
+    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+    put_rows(missed_row_count);
+    simulation_.run_for(1s);
+    nodes_[0].reset();
+    start_node(2);
+    simulation_.run_for(10s);
+    expect_all_rows();
+  }
+
   StoreStatistics get_statistics(size_t index) {
     return nodes_[index]->get_store().get_statistics();
   }
@@ -159,13 +171,13 @@ class AppendingStateMachine final : public StateMachine {
 
   Progress apply_command(std::string_view key, const Responder* responder) override {
     ShardData& data = shard_.get_data();
-    const std::optional<size_t> size_bytes = data.observe([&] {
+    const std::optional<size_t> size_bytes = data.read_keys([&] {
       const auto value = data.find(key);
       return value ? std::optional(value->size()) : std::nullopt;
     });
     if (!size_bytes) return Progress::Blocked;
     const std::string suffix = fmt::format("{:100}", *size_bytes);
-    data.modify([&] { return !data.splice(key, *size_bytes, 0, suffix).empty(); });
+    data.write_keys([&] { return !data.splice(key, *size_bytes, 0, suffix).empty(); });
     if (responder != nullptr) shard_.send_reply(*responder, "");
     return Progress::Done;
   }
@@ -367,29 +379,22 @@ class CopiedStoreTest : public NodeStoreTest {
     expect_all_rows();
   }
 
-  void expect_majority_after_missed_split(size_t missed_row_count) {
+  void expect_vote_in_later_split(size_t missed_row_count) {
     start_cluster();
     put_rows(10);
     restart_as_copy();
-    nodes_[2].reset();
-    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
-    put_rows(missed_row_count);
-    simulation_.run_for(1s);
-    nodes_[0].reset();
-    start_node(2);
-    simulation_.run_for(10s);
-    expect_all_rows();
+    expect_majority_after_missed_split(missed_row_count);
   }
 };
 
 TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesByLog) {
-  expect_majority_after_missed_split(/*missed_row_count=*/0);
+  expect_vote_in_later_split(/*missed_row_count=*/0);
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
 }
 
 TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
   options_.raft_log_size_bytes = 4 * kibibyte;
-  expect_majority_after_missed_split(/*missed_row_count=*/200);
+  expect_vote_in_later_split(/*missed_row_count=*/200);
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
 }
 
@@ -449,14 +454,7 @@ TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
   put_rows(30);
   start_admin({.operation = AdminOperation::Merge});
   ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(0).merge_count > 0; }));
-  nodes_[2].reset();
-  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
-  put_rows(200);
-  simulation_.run_for(1s);
-  nodes_[0].reset();
-  start_node(2);
-  simulation_.run_for(10s);
-  expect_all_rows();
+  expect_majority_after_missed_split(/*missed_row_count=*/200);
 }
 
 TEST_F(NodeStoreTest, AppliesLoggedSplitBeforeInstallingLaterSnapshot) {

@@ -46,7 +46,7 @@ class ShardData {
 
   // `read` returns a fixed-width value, or nullopt if a key is not cached.
   template <typename Read, typename Result = std::invoke_result_t<Read>>
-  Result observe(Read read) {
+  Result read_keys(Read read) {
     if (replayed_observations_) [[unlikely]]
       return replayed_observations_->read_value<typename Result::value_type>();
     const Result result = read();
@@ -54,9 +54,9 @@ class ShardData {
     return result;
   }
   // `write` returns false, having changed nothing, if a key is not cached.
-  bool modify(auto write) { return is_replaying_effects() || write(); }
+  bool write_keys(auto write) { return is_replaying_effects() || write(); }
   // Runs `step`. If its result is false it will be repeated, so its observations are discarded.
-  auto attempt(auto step) {
+  auto attempt_step(auto step) {
     const size_t previous_size_bytes =
         recorded_effects_ ? recorded_effects_->observations.size() : 0;
     auto result = step();

@@ -93,7 +93,7 @@ class StateMachine {
   // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
   virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;
 
-  // Whether apply_command follows the rules of ShardData::observe().
+  // Whether apply_command follows the rules of ShardData::read_keys().
   virtual bool supports_effects() const { return false; }
 
   // The replicated state that is held in memory, for checkpoints and snapshots. save_state() runs

@@ -77,8 +77,8 @@ bool CommandApplier::apply_records(const WriteCommand& command) {
   const size_t edge_count = command.get_header().edge_count;
   for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
     if (!storage_.data.is_replaying_effects()) loader_.prepare_edge(command, index);
-    const std::optional<Outcome> outcome =
-        storage_.data.attempt([&] { return apply_record(command, command.get_record(index)); });
+    const std::optional<Outcome> outcome = storage_.data.attempt_step(
+        [&] { return apply_record(command, command.get_record(index)); });
     if (!outcome) {
       loader_.handle_blocked_edge(command, index);
       return false;
@@ -133,7 +133,7 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
 std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
                                                     IntentRecord intent, ForwardList& list) {
   const std::optional<IndexEntry> stored =
-      storage_.data.observe([&] { return read_index_entry(list, intent.edge.target); });
+      storage_.data.read_keys([&] { return read_index_entry(list, intent.edge.target); });
   if (!stored) return std::nullopt;
   const bool exists = stored->exists != 0;
   const std::string_view properties = command.get_properties();
@@ -169,7 +169,7 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
     split_policy_.observe_list(list.get_index());
     return true;
   };
-  if (!storage_.data.modify(change_list)) return nullptr;
+  if (!storage_.data.write_keys(change_list)) return nullptr;
 
   // An older intent of the link has been finalized at the index entry, and no longer matters.
   const auto is_superseded = [&](const Intent& intent) {
@@ -184,7 +184,7 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
 
 void CommandApplier::store_properties(const EdgeId& edge, std::string_view properties,
                                       ForwardList& list) const {
-  storage_.data.modify([&] {
+  storage_.data.write_keys([&] {
     if (!properties.empty()) list.mark_properties();
     if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
     return true;
@@ -210,7 +210,7 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
                             .is_repair = header.is_repair != 0,
                             .is_restore = header.is_restore != 0,
                             .is_prepared = true};
-  if (!storage_.data.modify([&] { return list.load_headers(); }) ||
+  if (!storage_.data.write_keys([&] { return list.load_headers(); }) ||
       log_intent(intent, list) == nullptr)
     return std::nullopt;
   state_.outcomes.record_outcome(fence, Outcome::Applied);
@@ -230,7 +230,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   const bool has_expired = header.expiry < progress_.horizon;
   if (has_expired || header.is_restore != 0) {
     const std::optional<bool> is_found =
-        storage_.data.observe([&] { return contains_link(list, link); });
+        storage_.data.read_keys([&] { return contains_link(list, link); });
     if (!is_found) return std::nullopt;
     if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
     if (!*is_found) return Outcome::Busy;  // A write may abort only once it has expired.
@@ -241,7 +241,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
     split_policy_.observe_list(list);
     return true;
   };
-  if (!storage_.data.modify(change_list)) return std::nullopt;
+  if (!storage_.data.write_keys(change_list)) return std::nullopt;
   state_.outcomes.record_outcome(fence, Outcome::Applied);
   return Outcome::Applied;
 }
@@ -275,7 +275,7 @@ bool CommandApplier::undo_change(const Intent& intent) {
     if (!intent.is_add && intent.has_properties) list.mark_properties();
     return true;
   };
-  if (!storage_.data.modify(restore_list)) return false;
+  if (!storage_.data.write_keys(restore_list)) return false;
   if (!intent.is_add) state_.last_restore_index = state_.shard.get_applying_index();
   return true;
 }
@@ -283,7 +283,7 @@ bool CommandApplier::undo_change(const Intent& intent) {
 void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
   const bool is_present = intent.is_add == (outcome == Outcome::Applied);
   if (intent.has_properties && !is_present) {
-    storage_.data.modify([&] {
+    storage_.data.write_keys([&] {
       storage_.data.put(get_properties_key(intent.edge).view(), {});
       return true;
     });
