@@ -190,7 +190,8 @@ absl::Status Checkpointer::commit_checkpoint(const storage::DirtySet& dirty_set,
   }
   RETURN_IF_ERROR(dirty_set.write_to(batch));
   RETURN_IF_ERROR(writes.commit(batch));
-  return change_file_.release_space();
+  change_file_.release_space();
+  return absl::OkStatus();
 }
 
 }  // namespace hivegraph::kv

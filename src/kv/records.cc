@@ -9,7 +9,7 @@ namespace {
 // A compaction holds one block of each input in memory, so a large state is stored in parts. Their
 // keys end with the part's index. Their number is fixed, so every write replaces all of them.
 void put_machine_state(ShardId shard, absl::Cord state, std::map<std::string, absl::Cord>& values) {
-  constexpr size_t part_count = 16;
+  constexpr size_t part_count = 16;  // Part of the store format.
   const size_t part_size_bytes = std::max(16 * kibibyte, (state.size() / part_count) + 1);
   for (size_t index = 0; index < part_count; ++index) {
     values[make_local_key(LocalKeyKind::StateMachine, shard) + static_cast<char>(index)] =

@@ -105,14 +105,13 @@ absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
     statuses[index] = absorb_reactor_changes(file_system, engine, directory, key, value);
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
-  // The other files are reused, because removing them can take seconds.
-  ASSIGN_OR_RETURN(auto names, file_system.list_directory(directory));
+  ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));
+  for (std::string& path : unused_paths) path = fmt::format("{}/{}", directory, path);
+  // Each reactor reuses its file, because removing it can take seconds.
   for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {
-    std::erase(names, std::to_string(index));
+    std::erase(unused_paths, get_change_file_path(directory, index));
   }
-  for (const std::string& name : names) {
-    RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", directory, name)));
-  }
+  for (const std::string& path : unused_paths) RETURN_IF_ERROR(file_system.remove_path(path));
   return absl::OkStatus();
 }
 

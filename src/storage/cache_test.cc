@@ -256,7 +256,7 @@ TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
     ASSERT_TRUE(dirty_set.is_partial());
     ASSERT_TRUE(dirty_set.append_changes(file).ok());
     commit_checkpoint(dirty_set);
-    ASSERT_TRUE(file.release_space().ok());
+    file.release_space();
   }
   std::erase_if(model, [](const auto& row) { return row.second.empty(); });
   EXPECT_NE(scan_engine(), model);

@@ -13,6 +13,7 @@ namespace {
 
 // A sync of the log waits behind at most this much in the disk's queue.
 constexpr size_t max_unsynced_bytes = mebibyte;
+// Part of the store format: an extent does not record the size of its parts.
 constexpr size_t max_part_size_bytes = 256 * kibibyte;
 constexpr size_t min_change_size_bytes = 6;
 
@@ -20,16 +21,9 @@ uint64_t align_size(uint64_t size_bytes) {
   return boost::alignment::align_up(size_bytes, File::alignment_bytes);
 }
 
-// Passes the offset and the aligned size of each part to `visit`, until that fails.
-absl::Status visit_parts(const ChangeExtent& extent,
-                         absl::FunctionRef<absl::Status(uint64_t, size_t)> visit) {
-  size_t remaining_bytes = align_size(extent.size_bytes);
-  for (const uint64_t offset : extent.part_offsets) {
-    const size_t size_bytes = std::min(remaining_bytes, max_part_size_bytes);
-    RETURN_IF_ERROR(visit(offset, size_bytes));
-    remaining_bytes -= size_bytes;
-  }
-  return absl::OkStatus();
+size_t get_aligned_part_size(const ChangeExtent& extent, size_t part_index) {
+  return std::min(align_size(extent.size_bytes) - part_index * max_part_size_bytes,
+                  max_part_size_bytes);
 }
 
 std::string_view get_change_key(const char* change) {
@@ -83,15 +77,13 @@ absl::Status ChangeFile::sync() {
   return std::exchange(unsynced_bytes_, 0) > 0 ? file_->sync() : absl::OkStatus();
 }
 
-absl::Status ChangeFile::release_space() {
+void ChangeFile::release_space() {
   allocated_sizes_.clear();
   for (const ChangeExtent& extent : extents_) {
-    RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
-      allocated_sizes_[offset] = size_bytes;
-      return absl::OkStatus();
-    }));
+    for (size_t index = 0; index < extent.part_offsets.size(); ++index) {
+      allocated_sizes_[extent.part_offsets[index]] = get_aligned_part_size(extent, index);
+    }
   }
-  return absl::OkStatus();
 }
 
 absl::Status ChangeFile::remove_file() {
@@ -99,24 +91,27 @@ absl::Status ChangeFile::remove_file() {
   return file_system_.remove_path(path_);
 }
 
-absl::StatusOr<std::string_view> ChangeFile::read_extent(const ChangeExtent& extent,
+absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const ChangeExtent& extent,
                                                          char* output) const {
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
   const std::string_view changes(output, extent.size_bytes);
-  RETURN_IF_ERROR(visit_parts(extent, [&](uint64_t offset, size_t size_bytes) {
+  for (size_t index = 0; index < extent.part_offsets.size(); ++index) {
+    const size_t size_bytes = get_aligned_part_size(extent, index);
     yield_to_reactors(/*work_ns=*/size_bytes / 2);
-    return file->read_at(offset, {std::exchange(output, output + size_bytes), size_bytes}).status();
-  }));
+    RETURN_IF_ERROR(file.read_at(extent.part_offsets[index], {output, size_bytes}).status());
+    output += size_bytes;
+  }
   if (XXH3_64bits(changes.data(), changes.size()) == extent.checksum) return changes;
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
 }
 
 absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRange> ranges) const {
   ChangeListWriter selected_changes;
+  if (extents_.empty()) return selected_changes;
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
   AlignedBytes buffer;
   for (const ChangeExtent& extent : extents_) {
     buffer.resize(std::max(buffer.size(), align_size(extent.size_bytes)));
-    ASSIGN_OR_RETURN(const std::string_view list, read_extent(extent, buffer.data()));
+    ASSIGN_OR_RETURN(const std::string_view list, read_extent(*file, extent, buffer.data()));
     visit_changes(list, [&](std::string_view key, const Splice& splice) {
       yield_to_reactors(/*work_ns=*/20);
       if (std::ranges::any_of(ranges, [&](const KeyRange& range) { return range.contains(key); })) {
@@ -128,32 +123,34 @@ absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRan
 }
 
 absl::Status ChangeFile::write_to(BatchWriter& batch) const {
+  if (extents_.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
   size_t total_size_bytes = File::alignment_bytes;
   for (const ChangeExtent& extent : extents_) total_size_bytes += align_size(extent.size_bytes);
   const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);
   char* output = region.data();
   std::vector<std::string_view> change_lists;
   for (const ChangeExtent& extent : extents_) {
-    ASSIGN_OR_RETURN(change_lists.emplace_back(), read_extent(extent, output));
+    ASSIGN_OR_RETURN(change_lists.emplace_back(), read_extent(*file, extent, output));
     output += align_size(extent.size_bytes);
   }
-  return visit_patches(change_lists, [&](std::string_view key, std::string_view patch) {
+  const auto write_patch = [&](std::string_view key, std::string_view patch) {
     if (ByteReader splices(patch); !read_splice(splices).replaces_value())
       return batch.patch(key, patch);
     std::string value;
     HIVEGRAPH_CHECK(apply_patch(patch, value), "malformed changes of key {:?}", key);
     return batch.put(key, value);
-  });
+  };
+  return visit_patches(change_lists, /*uses_huge_pages=*/true, write_patch);
 }
 
-absl::Status visit_patches(std::span<const std::string_view> change_lists, PatchVisitor visit) {
+absl::Status visit_patches(std::span<const std::string_view> change_lists, bool uses_huge_pages,
+                           PatchVisitor visit) {
   // An item is a change that has a key, and stands for the following ones that have none.
   size_t max_item_count = 0;
   for (const std::string_view list : change_lists)
     max_item_count += list.size() / min_change_size_bytes;
-  // Only a restart has several lists. Under load, faulting in a huge page would stall a reactor.
-  const MemoryRegion region(max_item_count * sizeof(SortItem<char>),
-                            /*uses_huge_pages=*/change_lists.size() > 1);
+  const MemoryRegion region(max_item_count * sizeof(SortItem<char>), uses_huge_pages);
   std::span items(reinterpret_cast<SortItem<char>*>(region.data()), max_item_count);
   size_t item_count = 0;
   std::vector<const char*> list_ends;

@@ -38,7 +38,7 @@ class ChangeFile {
   absl::Status sync();
   // Allows the reuse of the space of the removed lists. The engine must hold a record of the
   // current extents.
-  absl::Status release_space();
+  void release_space();
   // The engine must hold a record that there are no extents.
   absl::Status remove_file();
 
@@ -50,7 +50,8 @@ class ChangeFile {
  private:
   uint64_t allocate_space(uint64_t size_bytes);
   // `output` must be aligned, and have room for the aligned size.
-  absl::StatusOr<std::string_view> read_extent(const ChangeExtent& extent, char* output) const;
+  absl::StatusOr<std::string_view> read_extent(File& file, const ChangeExtent& extent,
+                                               char* output) const;
 
   FileSystem& file_system_;
   std::string path_;
@@ -63,7 +64,9 @@ class ChangeFile {
 using PatchVisitor = absl::FunctionRef<absl::Status(std::string_view key, std::string_view patch)>;
 
 // Visits the keys of `change_lists` in ascending order, each with all of its changes. Lists that
-// share a key must be at ascending addresses. Blocks.
-absl::Status visit_patches(std::span<const std::string_view> change_lists, PatchVisitor visit);
+// share a key must be at ascending addresses. `uses_huge_pages` speeds up the sort, but faulting in
+// a huge page can stall a reactor that is under load. Blocks.
+absl::Status visit_patches(std::span<const std::string_view> change_lists, bool uses_huge_pages,
+                           PatchVisitor visit);
 
 }  // namespace hivegraph::storage

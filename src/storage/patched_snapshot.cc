@@ -63,11 +63,11 @@ class PatchedSnapshot final : public EngineSnapshot {
 absl::StatusOr<std::shared_ptr<const EngineSnapshot>> create_patched_snapshot(
     std::shared_ptr<const EngineSnapshot> snapshot, std::string_view change_list) {
   auto patched = std::make_shared<PatchedSnapshot>(std::move(snapshot));
-  RETURN_IF_ERROR(
-      visit_patches({&change_list, 1}, [&](std::string_view key, std::string_view patch) {
-        patched->add_patch(key, patch);
-        return absl::OkStatus();
-      }));
+  RETURN_IF_ERROR(visit_patches({&change_list, 1}, /*uses_huge_pages=*/false,
+                                [&](std::string_view key, std::string_view patch) {
+                                  patched->add_patch(key, patch);
+                                  return absl::OkStatus();
+                                }));
   return patched;
 }
 

@@ -51,7 +51,8 @@ absl::Status DirtySet::write_to(BatchWriter& batch) const {
     const bool has_value = index < items.size() && items[index].object->get_key() == key;
     return has_value ? absl::OkStatus() : batch.patch(key, patch);
   };
-  RETURN_IF_ERROR(visit_patches(std::array{patches_.get_change_list()}, add_patch));
+  RETURN_IF_ERROR(
+      visit_patches(std::array{patches_.get_change_list()}, /*uses_huge_pages=*/false, add_patch));
   RETURN_IF_ERROR(put_values_before(std::nullopt));
   may_be_committed_ = true;
   return absl::OkStatus();
