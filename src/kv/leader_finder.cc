@@ -1,7 +1,6 @@
 #include "kv/leader_finder.h"
 
 #include "base/codec.h"
-#include "kv/protocol.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -11,6 +10,8 @@ constexpr Duration max_query_interval = 20ms;
 constexpr Duration unreachable_query_interval = 100ms;
 constexpr Duration unreachable_timeout = 5s;
 constexpr Duration idle_search_timeout = 30s;
+// By then the replicas have also noticed a leader that failed, so a failover uses no proxy.
+constexpr Duration proxy_delay = 400ms;
 
 }  // namespace
 
@@ -35,13 +36,39 @@ bool LeaderFinder::wait_for_leader(ShardId shard, std::string_view key, uint64_t
     // The request's age can come from a pause of this process, so only part of it counts.
     search = {.key = std::string(key),
               .start_time = std::max(start_time, now - unreachable_timeout / 2),
-              .query_interval = min_query_interval};
+              .query_interval = min_query_interval,
+              .earliest_proxy_time = now + proxy_delay};
     query_timer_->schedule_at(now);
   }
   search.last_request_time = now;
   if (now - search.start_time >= unreachable_timeout) return false;
   search.attempt_ids.push_back(attempt_id);
   return true;
+}
+
+NodeId LeaderFinder::find_proxy(ShardId shard) {
+  const auto entry = searches_.find(shard);
+  if (entry == searches_.end()) return NodeId{};
+  Search& search = entry->second;
+  if (search.proxy != NodeId{} && endpoint_.is_peer_down(search.proxy)) clear_proxy(search);
+  search.last_request_time = reactor_.get_time();
+  return search.proxy;
+}
+
+void LeaderFinder::update_proxy(Search& search, NodeId reporter, const LeaderReport& report) {
+  if (!report.can_proxy || !report.route) {
+    if (reporter == search.proxy) clear_proxy(search);
+  } else if (search.proxy == NodeId{} && reactor_.get_time() >= search.earliest_proxy_time &&
+             endpoint_.is_peer_down(report.route->leader)) {
+    search.proxy = reporter;
+    for (const uint64_t attempt_id : std::exchange(search.attempt_ids, {})) on_found_(attempt_id);
+  }
+}
+
+// The shard was reachable until now, so its requests may wait for `unreachable_timeout` again.
+void LeaderFinder::clear_proxy(Search& search) {
+  search.proxy = NodeId{};
+  search.start_time = reactor_.get_time();
 }
 
 bool LeaderFinder::has_moved(ShardId shard, const Search& search) const {
@@ -86,6 +113,8 @@ void LeaderFinder::receive_report(rpc::Address source, std::string_view message)
   if (has_moved(report.shard, search->second) ||
       (report.is_leader && routes_.find_route(search->second.key)->leader == source.node)) {
     finish_search(report.shard);
+  } else {
+    update_proxy(search->second, source.node, report);
   }
 }
 

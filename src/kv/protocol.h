@@ -31,7 +31,7 @@ struct RequestHeader {
   RequestKind kind;
   Priority priority;
   bool is_retry;
-  uint8_t reserved = 0;
+  uint8_t proxy_count = 0;  // The proxies that the request has passed.
 };
 
 // A request message and its envelope. The views point into the message.
@@ -82,6 +82,7 @@ struct LeaderReport {
   ShardId shard{};
   bool is_leader = false;
   std::optional<Route> route;  // For the query's key.
+  bool can_proxy = false;      // `route` names another node as leader, which the sender reaches.
 };
 
 inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,

@@ -257,9 +257,12 @@ void ReactorStore::receive_request(rpc::Address source, std::string_view message
 void ReactorStore::receive_leader_query(rpc::Address source, std::string_view message) {
   const auto query = decode_trusted<LeaderQuery>(message);
   Leader* leader = find_leader(query.shard, query.key);
-  context_.endpoint.send_message(
-      source, message_types::leader_report,
-      encode(LeaderReport{query.shard, leader != nullptr, context_.find_route(query.key)}));
+  LeaderReport report{query.shard, leader != nullptr, context_.find_route(query.key)};
+  rpc::Endpoint& endpoint = context_.endpoint;
+  const NodeId leader_node = report.route ? report.route->leader : NodeId{};
+  report.can_proxy = leader_node != NodeId{} && leader_node != endpoint.get_local_address().node &&
+                     !endpoint.is_peer_down(leader_node);
+  endpoint.send_message(source, message_types::leader_report, encode(report));
 }
 
 void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_view message) {

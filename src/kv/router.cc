@@ -18,6 +18,8 @@ constexpr Duration min_expiry_interval = 10ms;
 constexpr Duration proxy_deadline_margin = 100ms;
 // A router with more pending requests refuses to act as a proxy.
 constexpr size_t max_proxy_request_count = 65'536;
+// One proxy of the grid, and one that bypasses a broken link.
+constexpr uint8_t max_proxy_count = 2;
 
 uint16_t get_timeout_ms(Duration timeout) {
   return static_cast<uint16_t>(
@@ -86,7 +88,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
   request.start_time = reactor_.get_time();
   request.key_size_bytes = static_cast<uint16_t>(key.size());
   request.has_unanswered_attempt = false;
-  request.may_use_proxy = options.kind != RequestKind::Admin;
+  request.proxy_count = 0;
   schedule_expiry(options.deadline);
   return request;
 }
@@ -107,8 +109,8 @@ void Router::start_attempt(PendingRequest& request, const Route* route, bool was
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
   request.attempt_id += attempt_increment;
   request.shard = shard;
-  if (route && request.may_use_proxy) {
-    if (const NodeId proxy = select_proxy(*route); proxy != NodeId{}) {
+  if (route && request.options.kind != RequestKind::Admin) {
+    if (const NodeId proxy = select_proxy(*route, request.proxy_count); proxy != NodeId{}) {
       return send_attempt(request, {proxy, route->descriptor.lane}, message_types::proxy_request);
     }
   }
@@ -125,11 +127,16 @@ void Router::start_attempt(PendingRequest& request, const Route* route, bool was
   send_attempt(request, {leader, route->descriptor.lane}, message_types::request);
 }
 
-NodeId Router::select_proxy(const Route& route) {
-  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(route.get_probable_leader())) {
+NodeId Router::select_proxy(const Route& route, uint8_t proxy_count) {
+  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(route.get_probable_leader());
+      proxies && proxy_count == 0) {
     for (const NodeId proxy : *proxies) {
       if (!endpoint_.is_peer_down(proxy)) return proxy;
     }
+  }
+  const ShardId shard = route.descriptor.id;
+  if (leader_finder_.is_searching(shard) && proxy_count < max_proxy_count) [[unlikely]] {
+    return leader_finder_.find_proxy(shard);
   }
   return NodeId{};
 }
@@ -143,7 +150,8 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
       .timeout_ms = get_timeout_ms(request.options.deadline - reactor_.get_time()),
       .kind = request.options.kind,
       .priority = request.options.priority,
-      .is_retry = request.has_unanswered_attempt};
+      .is_retry = request.has_unanswered_attempt,
+      .proxy_count = request.proxy_count};
   char* message =
       endpoint_.allocate_message(receiver, type, sizeof(header) + request.key_and_payload.size());
   std::ranges::copy(request.key_and_payload, store_value(message, header));
@@ -167,7 +175,7 @@ void Router::receive_proxy_request(rpc::Address source, std::string_view message
       add_request(original.key, original.payload,
                   {received.kind, original.priority, received.deadline - margin}, respond);
   request.has_unanswered_attempt = original.is_retry;
-  request.may_use_proxy = false;
+  request.proxy_count = ByteReader(message).read_value<RequestHeader>().proxy_count + 1;
   start_attempt(request);
 }
 

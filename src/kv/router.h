@@ -34,7 +34,8 @@ using ResponseCallback = Callback<const absl::StatusOr<std::string_view>&>;
 // Delivers requests from one reactor to the leaders of the shards that own their keys. It follows
 // redirects and resends after leader changes, splits, merges and lost connections, so a request can
 // be delivered more than once. Once a shard has been unreachable for 5 s, its requests fail at once
-// until a background probe succeeds. Not thread-safe.
+// until a background probe succeeds. A broken link to a leader is bypassed through another replica.
+// Not thread-safe.
 class Router {
  public:
   Router(Reactor& reactor, rpc::Endpoint& endpoint);
@@ -71,7 +72,7 @@ class Router {
     ShardId shard{};
     uint16_t key_size_bytes = 0;
     bool has_unanswered_attempt = false;
-    bool may_use_proxy = false;
+    uint8_t proxy_count = 0;  // The proxies that it has passed, this router included.
     // Last, because a reply does not need it.
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
@@ -86,7 +87,7 @@ class Router {
   void start_attempt(PendingRequest& request, bool was_redirected = false);
   void start_attempt(PendingRequest& request, const Route* route, bool was_redirected);
   // Returns zero if the request should go directly to the leader of `route`.
-  NodeId select_proxy(const Route& route);
+  NodeId select_proxy(const Route& route, uint8_t proxy_count);
   void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
   void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
