@@ -14,13 +14,7 @@ namespace {
 
 constexpr size_t connections_per_reactor = 2;
 constexpr size_t max_default_connection_count = 128;
-// A long job should outlast a restart of the cluster.
 constexpr std::chrono::seconds bulk_retry_timeout{60};
-
-client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
-  options.retry_timeout = bulk_retry_timeout;
-  return options;
-}
 
 std::string get_info_field(client::Client& client, std::string_view name) {
   const std::string info = client.execute({"INFO"}, client::Retry::Always).get_string();
@@ -78,6 +72,11 @@ absl::Status run_worker(const ClientPool::Worker& worker, client::Client& client
 }
 
 }  // namespace
+
+client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
+  options.retry_timeout = bulk_retry_timeout;
+  return options;
+}
 
 ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
     : control_client_(extend_retry_timeout(std::move(options))) {

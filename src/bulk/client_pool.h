@@ -11,6 +11,9 @@
 
 namespace hivegraph::bulk {
 
+// Returns options with which a long job outlasts a restart of the cluster.
+client::ClientOptions extend_retry_timeout(client::ClientOptions options);
+
 // Like the client that they call, the functions of this layer throw client::Error.
 class ClientPool {
  public:

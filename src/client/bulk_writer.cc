@@ -14,6 +14,8 @@ constexpr size_t min_batch_edge_count = 64;
 constexpr size_t max_batch_edge_count = 8192;
 // Far below the 5 s after which a node fails a write.
 constexpr std::chrono::milliseconds target_latency{500};
+// The full batches of many writers to one list can keep expiring in its shard's queue.
+constexpr size_t failure_batch_divisor = 8;
 
 }  // namespace
 
@@ -21,19 +23,36 @@ BulkWriter::BulkWriter(Client& client, std::string edge_type)
     : client_(&client), command_{"EDGE.ADDMANY", std::move(edge_type), ""} {}
 
 void BulkWriter::add_edge(uint64_t source, uint64_t target, uint64_t time_ms) {
-  command_.back() += view_bytes(PackedEdge{source, target, time_ms});
-  if (command_.back().size() >= batch_edge_count_ * sizeof(PackedEdge)) flush();
+  buffer_ += view_bytes(PackedEdge{source, target, time_ms});
+  if (buffer_.size() >= batch_edge_count_ * sizeof(PackedEdge)) flush();
 }
 
 void BulkWriter::flush() {
-  if (command_.back().empty()) return;
-  const auto start_time = std::chrono::steady_clock::now();
-  created_count_ += client_->execute(command_, Retry::Always).get_unsigned();
-  command_.back().clear();
+  while (!buffer_.empty()) send_batch();
+}
+
+void BulkWriter::send_batch() {
+  std::chrono::steady_clock::time_point start_time;
+  const auto prepare_attempt = [&] {
+    command_.back().assign(buffer_, 0, batch_edge_count_ * sizeof(PackedEdge));
+    start_time = std::chrono::steady_clock::now();
+  };
+  prepare_attempt();
+  const std::vector<Reply> replies =
+      client_->execute_with_retries({&command_, 1}, Retry::Always, [&] {
+        set_batch_edge_count(batch_edge_count_ / failure_batch_divisor);
+        prepare_attempt();
+      });
+  replies.front().throw_if_error();
+  created_count_ += replies.front().get_unsigned();
+  buffer_.erase(0, command_.back().size());
   const auto latency = std::chrono::steady_clock::now() - start_time;
-  if (latency > 2 * target_latency) batch_edge_count_ /= 2;
-  if (latency < target_latency / 2) batch_edge_count_ *= 2;
-  batch_edge_count_ = std::clamp(batch_edge_count_, min_batch_edge_count, max_batch_edge_count);
+  if (latency > 2 * target_latency) set_batch_edge_count(batch_edge_count_ / 2);
+  if (latency < target_latency / 2) set_batch_edge_count(batch_edge_count_ * 2);
+}
+
+void BulkWriter::set_batch_edge_count(size_t edge_count) {
+  batch_edge_count_ = std::clamp(edge_count, min_batch_edge_count, max_batch_edge_count);
 }
 
 }  // namespace hivegraph::client

@@ -90,6 +90,11 @@ Reply Client::execute(const Command& command, Retry retry) {
 }
 
 std::vector<Reply> Client::execute_pipeline(std::span<const Command> commands, Retry retry) {
+  return execute_with_retries(commands, retry, [] {});
+}
+
+std::vector<Reply> Client::execute_with_retries(std::span<const Command> commands, Retry retry,
+                                                const std::function<void()>& before_retry) {
   std::vector<Reply> replies(commands.size());
   std::vector<size_t> pending_indexes(commands.size());
   std::iota(pending_indexes.begin(), pending_indexes.end(), 0);
@@ -100,6 +105,7 @@ std::vector<Reply> Client::execute_pipeline(std::span<const Command> commands, R
     if (std::erase_if(pending_indexes, is_finished) > 0) backoff = {};
     if (pending_indexes.empty() || !backoff.wait_before_retry(options_.retry_timeout)) break;
     retry_count_ += pending_indexes.size();
+    before_retry();
     // This node may be the one that is partitioned from the majority.
     if (connection_ && !has_error(replies[pending_indexes.front()], ErrorCode::Overloaded)) {
       select_next_address();

@@ -5,12 +5,15 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <functional>
 #include <optional>
 #include <thread>
 
+#include "base/bytes.h"
 #include "client/resp.h"
+#include "hivegraph/bulk_writer.h"
 
 namespace hivegraph::client {
 namespace {
@@ -152,6 +155,39 @@ TEST(ClientTest, CompletesPipelineLargerThanSocketBuffers) {
   for (size_t index = 0; index < commands.size(); ++index) {
     ASSERT_EQ(replies.at(index).get_string(), commands[index][1]);
   }
+}
+
+TEST(BulkWriterTest, StoresEachEdgeOnceInOrderWhenLargeBatchesExpire) {
+  constexpr uint64_t edge_count = 1000;
+  constexpr size_t edge_size_bytes = 24;
+  std::string expected_edges;
+  std::string stored_edges;
+  {
+    const FakeNode node([&](const Reply& command) -> std::string {
+      const std::string& edges = command.get_element(2).text;
+      if (edges.size() > 100 * edge_size_bytes) return "-INDETERMINATE the write expired\r\n";
+      stored_edges += edges;
+      return ":" + std::to_string(edges.size() / edge_size_bytes) + "\r\n";
+    });
+    Client client({.addresses = {node.get_address()}});
+    BulkWriter writer(client, "follow");
+    for (uint64_t source = 0; source < edge_count; ++source) {
+      writer.add_edge(source, 1, 2);
+      expected_edges += view_bytes(std::array<uint64_t, 3>{source, 1, 2});
+    }
+    writer.flush();
+    EXPECT_EQ(writer.get_created_count(), edge_count);
+    EXPECT_GT(client.get_retry_count(), 0);
+  }
+  EXPECT_EQ(stored_edges, expected_edges);
+}
+
+TEST(BulkWriterTest, FailsAfterRetryTimeoutWithoutProgress) {
+  const FakeNode node(reply_with("-INDETERMINATE the write expired\r\n"));
+  Client client({.addresses = {node.get_address()}, .retry_timeout = 100ms});
+  BulkWriter writer(client, "follow");
+  writer.add_edge(1, 2);
+  EXPECT_THROW(writer.flush(), Error);
 }
 
 }  // namespace

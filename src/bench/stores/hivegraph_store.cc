@@ -11,6 +11,7 @@
 #include "bench/model/graph_model.h"
 #include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
+#include "bulk/client_pool.h"
 #include "hivegraph/bulk_writer.h"
 #include "hivegraph/routing.h"
 
@@ -178,7 +179,8 @@ class HivegraphSession final : public StoreSession {
 
 class HivegraphSink final : public EdgeSink {
  public:
-  explicit HivegraphSink(client::ClientOptions options) : client_(std::move(options)) {}
+  explicit HivegraphSink(client::ClientOptions options)
+      : client_(bulk::extend_retry_timeout(std::move(options))) {}
 
   void write_edges(std::string_view type, std::span<const Edge> edges) override {
     client::BulkWriter& writer =

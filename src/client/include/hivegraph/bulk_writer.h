@@ -13,8 +13,9 @@ namespace hivegraph::client {
 inline constexpr uint64_t unspecified_time = std::numeric_limits<uint64_t>::max();
 
 // Sends one batch at a time, so of repeated edges the first wins. The batch size follows the
-// cluster's latency. A failed batch is retried even if its outcome is unknown, so do not remove
-// the same edges concurrently. `client` must outlive the writer. Functions throw Error.
+// cluster's latency. A failed batch is retried in smaller parts, even if its outcome is unknown, so
+// do not remove the same edges concurrently. `client` must outlive the writer. Functions throw
+// Error.
 class BulkWriter {
  public:
   BulkWriter(Client& client, std::string edge_type);
@@ -28,8 +29,13 @@ class BulkWriter {
   uint64_t get_created_count() const { return created_count_; }
 
  private:
+  // Stores a prefix of `buffer_`, and removes it.
+  void send_batch();
+  void set_batch_edge_count(size_t edge_count);
+
   Client* client_;
   Command command_;
+  std::string buffer_;
   size_t batch_edge_count_ = 512;
   uint64_t created_count_ = 0;
 };

@@ -3,6 +3,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -78,6 +79,11 @@ class Client {
   void wait_for_unanswered_writes() const;
 
  private:
+  friend class BulkWriter;
+
+  // `before_retry` may change the commands.
+  std::vector<Reply> execute_with_retries(std::span<const Command> commands, Retry retry,
+                                          const std::function<void()>& before_retry);
   void connect();
   // Sends the commands at `indexes` once, and stores their replies at the same indexes.
   void exchange(std::span<const Command> commands, std::span<const size_t> indexes,
