@@ -14,6 +14,7 @@
 #include "storage/engine/compaction_monitor.h"
 #include "storage/engine/garbage_estimator.h"
 #include "storage/engine/key_filter.h"
+#include "storage/engine/low_space_compactor.h"
 #include "storage/engine/nonblocking_reads.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/space_reclaimer.h"
@@ -34,6 +35,7 @@ struct Database {
   GarbageEstimator garbage_estimator;
   std::unique_ptr<rocksdb::DB> handle;
   std::optional<KeyFilter> key_filter;
+  std::optional<LowSpaceCompactor> low_space_compactor;
 };
 
 // RocksDB would create an empty database and delete the tables.
@@ -110,6 +112,7 @@ class IngestedBatch final : public BatchWriter {
     if (!writer_) return absl::OkStatus();
     key_inserter_.flush_keys();
     RETURN_IF_ERROR(convert_status(writer_->Finish()));
+    database_.low_space_compactor->wait_for_space();
     RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
     RETURN_IF_ERROR(ingest_file());
     writer_.reset();
@@ -165,6 +168,7 @@ class IngestingEngine final : public RocksDbEngine {
     database_.handle.reset(handle);
     database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
     database_.monitor->count_files(*handle);
+    database_.low_space_compactor.emplace(*handle, *database_.monitor, options);
     space_reclaimer_.emplace(*handle, *database_.monitor, database_.garbage_estimator, options);
     return absl::OkStatus();
   }

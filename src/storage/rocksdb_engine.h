@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -21,10 +22,13 @@ struct RocksDbOptions {
   Duration maintenance_delay = 0s;
   // A RocksDB options string, with which tests and benchmarks vary the settings.
   std::string option_overrides;
+  // Lets tests simulate a small disk. Null asks the file system.
+  std::function<uint64_t()> get_free_disk_bytes;
 };
 
 struct EngineStatistics {
   uint64_t disk_size_bytes = 0;
+  uint64_t largest_run_bytes = 0;  // Among the runs that compactions wrote.
   uint64_t file_count = 0;
   uint64_t sorted_run_count = 0;  // The filters that a read of an absent key consults.
   uint64_t memory_bytes = 0;

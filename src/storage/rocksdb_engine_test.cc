@@ -232,6 +232,27 @@ TEST_F(RocksDbEngineTest, ReclaimsDeletedRangeBeforeAndAfterRestart) {
   }
 }
 
+TEST_F(RocksDbEngineTest, LeavesSpaceForFullCompactionOnSmallDisk) {
+  constexpr size_t value_size = 1000;
+  constexpr size_t batch_row_count = 500;
+  constexpr size_t row_count = 8 * batch_row_count;
+  constexpr uint64_t live_bytes = row_count * value_size;
+  constexpr uint64_t capacity_bytes = 3 * live_bytes;
+  const auto get_free_bytes = [&] {
+    return capacity_bytes - std::min(capacity_bytes, engine_->get_statistics().disk_size_bytes);
+  };
+  engine_.reset();
+  engine_ =
+      open_rocksdb_engine(
+          {.directory = directory_, .idle_interval = 1h, .get_free_disk_bytes = get_free_bytes})
+          .value();
+  for (size_t index = 0; index < 8 * row_count; index += batch_row_count) {
+    write_rows(index % row_count, (index % row_count) + batch_row_count, value_size);
+    ASSERT_GT(get_free_bytes(), live_bytes) << "after row " << index;
+  }
+  EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), row_count);
+}
+
 TEST_F(RocksDbEngineTest, BoundsFileCountUnderConcurrentSmallBatches) {
   std::vector<std::jthread> threads;
   for (size_t start = 0; start < 180; start += 60) {

@@ -9,12 +9,12 @@ namespace hivegraph::storage {
 namespace {
 
 // Slow compactions merge more files each, so the pace rises only with the backlog.
-double compute_urgency(const EngineStatistics& statistics, uint64_t trigger_run_count,
-                       uint64_t largest_run_bytes) {
+double compute_urgency(const EngineStatistics& statistics, uint64_t trigger_run_count) {
   const double run_ratio =
       static_cast<double>(statistics.sorted_run_count) / static_cast<double>(trigger_run_count);
-  const double size_ratio = static_cast<double>(statistics.disk_size_bytes) /
-                            static_cast<double>(std::max(largest_run_bytes, 1024 * mebibyte));
+  const double size_ratio =
+      static_cast<double>(statistics.disk_size_bytes) /
+      static_cast<double>(std::max(statistics.largest_run_bytes, 1024 * mebibyte));
   return std::max(run_ratio - 1.5, size_ratio - 2.5);
 }
 
@@ -46,14 +46,25 @@ void CompactionMonitor::count_files(rocksdb::DB& database) {
   statistics_.disk_size_bytes = metadata.size;
   statistics_.file_count = metadata.file_count;
   statistics_.sorted_run_count = 0;
-  uint64_t largest_run_bytes = 0;
+  statistics_.largest_run_bytes = 0;
   for (const rocksdb::LevelMetaData& level : metadata.levels) {
     if (level.files.empty()) continue;
     statistics_.sorted_run_count += level.level == 0 ? level.files.size() : 1;
-    if (level.level > 0) largest_run_bytes = std::max(largest_run_bytes, level.size);
+    if (level.level > 0)
+      statistics_.largest_run_bytes = std::max(statistics_.largest_run_bytes, level.size);
   }
-  compaction_urgency_ = compute_urgency(statistics_, trigger_run_count_, largest_run_bytes);
+  update_urgency();
   state_changed_.notify_all();
+}
+
+void CompactionMonitor::set_urgent(bool is_urgent) {
+  const std::lock_guard lock(mutex_);
+  is_urgent_ = is_urgent;
+  update_urgency();
+}
+
+void CompactionMonitor::update_urgency() {
+  compaction_urgency_ = is_urgent_ ? 1 : compute_urgency(statistics_, trigger_run_count_);
 }
 
 absl::Status CompactionMonitor::wait_for_capacity() {

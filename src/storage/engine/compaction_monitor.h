@@ -21,6 +21,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
   // The time since the oldest sorted run was rewritten, or since the database was opened.
   Duration get_time_since_full_compaction() const;
   void count_files(rocksdb::DB& database);
+  // While it is set, compactions run at their highest pace.
+  void set_urgent(bool is_urgent);
 
   // Blocks while compaction is far behind, which bounds the number of files and the cost of a read.
   // Returns the error of a failed compaction.
@@ -36,6 +38,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
 
  private:
   bool has_capacity() const { return statistics_.sorted_run_count < 3 * trigger_run_count_; }
+  void update_urgency();
 
   const uint64_t trigger_run_count_;
   std::mutex counting_mutex_;  // Keeps an older count from replacing a newer one.
@@ -44,6 +47,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   EngineStatistics statistics_;
   std::chrono::steady_clock::time_point full_compaction_time_ = std::chrono::steady_clock::now();
   absl::Status background_error_;
+  bool is_urgent_ = false;
   std::atomic<double> compaction_urgency_ = 0;
 };
 

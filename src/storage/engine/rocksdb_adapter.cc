@@ -75,6 +75,13 @@ absl::Status convert_status(const rocksdb::Status& status) {
   return status.IsNoSpace() ? absl::ResourceExhaustedError(message) : absl::InternalError(message);
 }
 
+absl::Status compact_all_tables(rocksdb::DB& database) {
+  rocksdb::CompactRangeOptions options;
+  options.exclusive_manual_compaction = false;
+  options.allow_write_stall = true;
+  return convert_status(database.CompactRange(options, nullptr, nullptr));
+}
+
 absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options) {
   const size_t memory_bytes = engine_options.memory_bytes;
   rocksdb::Options options;

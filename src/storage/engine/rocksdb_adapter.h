@@ -22,6 +22,9 @@ constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_b
 
 absl::Status convert_status(const rocksdb::Status& status);
 
+// Merges all sorted runs into one. Blocks, while ingestions and other compactions continue.
+absl::Status compact_all_tables(rocksdb::DB& database);
+
 // journal/storage-engine.md has the measurements behind these settings.
 absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options);
 

@@ -93,10 +93,7 @@ absl::StatusOr<bool> SpaceReclaimer::reclaim_space(uint64_t disk_size_bytes, boo
       is_idle ? max_idle_garbage_percent : max_busy_garbage_percent;
   ASSIGN_OR_RETURN(const uint64_t garbage_bytes, estimator_.compute_upper_bound(database_));
   if (!is_significant(garbage_bytes, disk_size_bytes, max_garbage_percent)) return false;
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  RETURN_IF_ERROR(convert_status(database_.CompactRange(options, nullptr, nullptr)));
+  RETURN_IF_ERROR(compact_all_tables(database_));
   return true;
 }
 
