@@ -86,7 +86,11 @@ Task<> MembershipKeeper::release_removed_nodes() {
   }
   for (const NodeId node : removed_nodes) context_.transport.forget_peer(node);
   forgotten_nodes_.merge(removed_nodes);
-  if (has_removed_voter || !std::exchange(has_retired_stores_, false)) co_return;
+  // Otherwise the retired store is of another cluster, and can be the last copy of its data.
+  const bool was_member =
+      std::ranges::any_of(cache_.get_view()->nodes,
+                          [this](const NodeRecord& node) { return context_.self.replaces(node); });
+  if (has_removed_voter || !was_member || !std::exchange(has_retired_stores_, false)) co_return;
   const absl::Status status = co_await run_job(context_.file_executor, context_.reactor, [this] {
     return context_.directory.remove_retired_stores();
   });

@@ -71,8 +71,7 @@ void Metadata::merge_node(NodeRecord node, MetadataVersion min_version) {
     // The changes replace entries of node_versions_ and insert none.
     for (const auto& [id, version] : node_versions_) {
       const NodeRecord& other = *changes_.at(version)->node;
-      if (other.state == NodeState::Removed) continue;
-      if (other.peer_address != node.peer_address && id != node.predecessor) continue;
+      if (other.state == NodeState::Removed || !node.replaces(other)) continue;
       NodeRecord replaced = other;
       replaced.state = NodeState::Removed;
       replaced.is_replaced = true;

@@ -25,6 +25,11 @@ struct NodeRecord {
   NodeId predecessor{};      // The previous identity of its data directory, if known.
   bool is_replaced = false;  // It was removed by a new identity and not by an operator.
 
+  // Whether `other` is an earlier identity of this node.
+  bool replaces(const NodeRecord& other) const {
+    return other.id != id && (other.id == predecessor || other.peer_address == peer_address);
+  }
+
   bool operator==(const NodeRecord&) const = default;
 };
 

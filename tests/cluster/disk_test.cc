@@ -1,5 +1,6 @@
 #include "cluster/cluster_fixture.h"
 #include "cluster/record_file.h"
+#include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -62,6 +63,43 @@ TEST_F(DiskTest, CurrentCopyKeepsItsIdentity) {
   crash_node(0);
   expect_all_keys("old", 2);
   EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
+}
+
+TEST_F(DiskTest, StatusReportsAQuarantinedVoterAsLagging) {
+  crash_node(2);
+  simulation_.run_for(2s);
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  // The copy receives the entries of node 0, but stays quarantined until node 1 has answered.
+  simulation_.get_network().set_link_blocked("node1", "node2", true);
+  start_node(2);
+  simulation_.run_for(10s);
+
+  const ClusterStatus status = get_status();
+  ASSERT_TRUE(status.nodes[2].is_live);
+  ASSERT_GT(status.nodes[0].leader_count, 0);
+  EXPECT_EQ(status.unavailable_shard_count, 0);
+  EXPECT_EQ(status.under_replicated_shard_count, status.shards.size());
+  EXPECT_EQ(find_dependent_shards(status, nodes_[1].node->get_id()).size(), status.shards.size());
+
+  simulation_.get_network().heal_partitions();
+  ASSERT_TRUE(wait_until_healthy(10s));
+  EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
+  crash_node(1);
+  expect_all_keys("old");
+}
+
+TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/metadata"));
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_EQ(initialize_cluster(0), absl::OkStatus());
+  add_nodes(1);
+  ASSERT_TRUE(wait_for_status([](const auto& status) { return status.nodes.size() == 4; }, 10s));
+  decommission_node(3);
+  simulation_.run_for(5s);
+  EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
 }
 
 TEST_F(DiskTest, RestartedPeersDetectABlockLevelRollback) {
