@@ -1,0 +1,34 @@
+#include "storage/change_file.h"
+
+#include <gtest/gtest.h>
+#include <xxhash.h>
+
+#include "simulated_runtime/simulation.h"
+
+namespace hivegraph::storage {
+namespace {
+
+// An extent does not record the size of its parts, so that size must not change.
+TEST(ChangeFileTest, ReadsScatteredPartsOfStoreVersion1) {
+  constexpr size_t part_size_bytes = 256 * kibibyte;
+  ChangeListWriter changes;
+  changes.add_change("key", Splice::replace_value(std::string(300 * kibibyte, 'v')));
+  std::string content(changes.view().substr(part_size_bytes));
+  content.resize(part_size_bytes);
+  content += changes.view().substr(0, part_size_bytes);
+  simulation::Simulation simulation(/*seed=*/1);
+  FileSystem& disk = simulation.add_machine("node").disk;
+  ASSERT_EQ(disk.write_file("changes", content), absl::OkStatus());
+
+  const ChangeFile file(disk, "changes",
+                        {{.size_bytes = changes.size(),
+                          .checksum = XXH3_64bits(changes.view().data(), changes.size()),
+                          .part_offsets = {part_size_bytes, 0}}});
+  const KeyRange range{"a", "z"};
+  const auto actual_changes = file.read_changes({&range, 1});
+  ASSERT_EQ(actual_changes.status(), absl::OkStatus());
+  EXPECT_TRUE(actual_changes->view() == changes.view());
+}
+
+}  // namespace
+}  // namespace hivegraph::storage
