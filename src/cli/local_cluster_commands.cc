@@ -144,23 +144,43 @@ absl::Status wait_for_nodes(const LocalClusterOptions& options,
   return absl::OkStatus();
 }
 
-absl::Status wait_until_serving(const LocalClusterOptions& options) {
+// A new cluster would answer as if the edges of the previous one had never existed.
+absl::Status check_no_retired_store(const LocalClusterOptions& options) {
+  for (const LocalNode& node : list_local_nodes(options.directory)) {
+    if (const auto path = node.find_retired_store()) {
+      return absl::DataLossError(fmt::format(
+          "no node has a usable store; {} gives the cause, and {} holds the old files. To start an "
+          "empty cluster, move the retired stores away or choose another --dir",
+          node.get_log_path(), *path));
+    }
+  }
+  return absl::OkStatus();
+}
+
+// Returns the number of serving nodes, which excludes the decommissioned ones.
+absl::StatusOr<size_t> wait_until_serving(const LocalClusterOptions& options) {
   bool is_initialized = false;
   RETURN_IF_ERROR(wait_for_nodes(options, [&](InfoFields& info) {
     is_initialized |= info["cluster_id"] != "0";
     return true;
   }));
   if (!is_initialized) {
+    RETURN_IF_ERROR(check_no_retired_store(options));
     initialize_cluster(options.get_client_options(0), options.replica_count, start_timeout);
   }
-  RETURN_IF_ERROR(wait_for_nodes(options, [](InfoFields& info) { return info["serving"] == "1"; }));
+  size_t serving_count = 0;
+  RETURN_IF_ERROR(wait_for_nodes(options, [&](InfoFields& info) {
+    if (info["serving"] != "1") return info["decommissioned"] == "1";
+    ++serving_count;
+    return true;
+  }));
   client::Client client(options.get_client_options(0));
   const bool is_available = wait_until(start_timeout, [&] {
     const auto status = fetch_report(client, {"ADMIN.STATUS"});
-    return status.at("unavailable_shard_count") == 0 &&
-           status.at("nodes").size() >= options.node_count;
+    return status.at("unavailable_shard_count") == 0 && status.at("nodes").size() >= serving_count;
   });
-  return is_available ? absl::OkStatus() : absl::UnavailableError("some shards are unavailable");
+  if (!is_available) return absl::UnavailableError("some shards are unavailable");
+  return serving_count;
 }
 
 absl::Status stop_nodes(const std::vector<LocalNode>& nodes) {
@@ -193,10 +213,10 @@ absl::Status start_cluster(LocalClusterOptions options) {
   std::vector<LocalNode> started_nodes;
   absl::Cleanup stop_after_failure = [&] { stop_nodes(started_nodes).IgnoreError(); };
   RETURN_IF_ERROR(start_missing_nodes(options, started_nodes));
-  RETURN_IF_ERROR(wait_until_serving(options));
+  ASSIGN_OR_RETURN(const size_t serving_count, wait_until_serving(options));
   std::move(stop_after_failure).Cancel();
   fmt::print("{} nodes are serving on 127.0.0.1, ports {} to {}.\nDashboard: http://{}/\n",
-             options.node_count, options.base_port, options.base_port + options.node_count - 1,
+             serving_count, options.base_port, options.base_port + options.node_count - 1,
              options.get_address(0, Port::Http));
   return absl::OkStatus();
 }

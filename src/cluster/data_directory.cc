@@ -11,7 +11,6 @@ namespace {
 
 constexpr std::string_view identity_file_name = "identity";
 constexpr std::string_view invalidation_file_name = "invalid";
-constexpr std::string_view retired_prefix = "retired-";
 
 }  // namespace
 
@@ -86,7 +85,7 @@ absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() co
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
   std::vector<std::string> paths;
   for (const std::string& name : names) {
-    if (name.starts_with(retired_prefix)) paths.push_back(fmt::format("{}/{}", path_, name));
+    if (name.starts_with(retired_store_prefix)) paths.push_back(fmt::format("{}/{}", path_, name));
   }
   return paths;
 }
@@ -94,7 +93,7 @@ absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() co
 absl::Status DataDirectory::retire_store() {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   for (size_t number = 1;; ++number) {
-    const std::string target = fmt::format("{}/{}{}", path_, retired_prefix, number);
+    const std::string target = fmt::format("{}/{}{}", path_, retired_store_prefix, number);
     if (contains(retired_stores, target)) continue;
     log_warning("moving the store to {} until its replicas have been rebuilt", target);
     return file_system_.rename_path(store_path_, target);

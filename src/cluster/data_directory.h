@@ -10,6 +10,8 @@
 
 namespace hivegraph::cluster {
 
+inline constexpr std::string_view retired_store_prefix = "retired-";
+
 // The identity and the files of a node's store. The subdirectory `store` holds the current store,
 // and each `retired-N` a damaged or outdated one. Calls that return a status block; the const ones
 // are thread-safe. See journal/old-disks.md.

@@ -22,21 +22,55 @@ def base_port():
                 return
 
 
-def test_local_cluster_keeps_its_data_and_detects_a_port_conflict(tmp_path, base_port):
-    up = ("cluster", "up", "--base-port", base_port, "--threads", 1, "--memory-mib", 256, "--dir")
+@pytest.fixture
+def cluster_directory(tmp_path, base_port):
+    """A directory for `cluster up`, whose nodes are stopped before `base_port` is released."""
     directory = tmp_path / "cluster"
-    try:
-        run_hivegraph(*up, directory)
-        assert redis.Redis(HOST, base_port + 2).execute_command("EDGE.ADD", "follow", 1, 2) == 1
-        run_hivegraph(*up, directory)
-        assert "in use" in run_hivegraph(*up, tmp_path / "other", check=False).stderr
-        run_hivegraph("cluster", "down", "--dir", directory)
-        with pytest.raises(redis.ConnectionError):
-            redis.Redis(HOST, base_port).ping()
-        run_hivegraph(*up, directory)
-        assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
-    finally:
-        run_hivegraph("cluster", "down", "--dir", directory)
+    yield directory
+    stop_local_cluster(directory)
+
+
+def start_local_cluster(directory, base_port, *arguments, check=True):
+    options = ("--dir", directory, "--base-port", base_port, "--threads", 1, "--memory-mib", 256)
+    return run_hivegraph("cluster", "up", *options, *arguments, check=check)
+
+
+def stop_local_cluster(directory):
+    run_hivegraph("cluster", "down", "--dir", directory)
+
+
+def test_local_cluster_keeps_its_data_and_detects_a_port_conflict(
+    tmp_path, cluster_directory, base_port
+):
+    start_local_cluster(cluster_directory, base_port)
+    assert redis.Redis(HOST, base_port + 2).execute_command("EDGE.ADD", "follow", 1, 2) == 1
+    start_local_cluster(cluster_directory, base_port)
+    assert "in use" in start_local_cluster(tmp_path / "other", base_port, check=False).stderr
+    stop_local_cluster(cluster_directory)
+    with pytest.raises(redis.ConnectionError):
+        redis.Redis(HOST, base_port).ping()
+    start_local_cluster(cluster_directory, base_port)
+    assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
+
+
+def test_local_cluster_restarts_with_a_decommissioned_node(cluster_directory, base_port):
+    start_local_cluster(cluster_directory, base_port, "--replicas", 1)
+    assert redis.Redis(HOST, base_port).execute_command("EDGE.ADD", "follow", 1, 2) == 1
+    address = f"{HOST}:{base_port}"
+    run_hivegraph("node", "decommission", address, "--address", f"{HOST}:{base_port + 1}")
+    stop_local_cluster(cluster_directory)
+    start_local_cluster(cluster_directory, base_port)
+    assert scan_list(redis.Redis(HOST, base_port + 1), "IN", 2) == [b"1"]
+    wait_until(lambda: redis.Redis(HOST, base_port).info()["decommissioned"], "INFO reports it")
+
+
+def test_local_cluster_is_not_initialized_over_damaged_stores(cluster_directory, base_port):
+    start_local_cluster(cluster_directory, base_port, "--nodes", 1)
+    stop_local_cluster(cluster_directory)
+    (cluster_directory / "node0/store/metadata").write_text("damaged")
+    result = start_local_cluster(cluster_directory, base_port, check=False)
+    assert result.returncode == 1
+    assert "node0/retired-1 holds the old files" in result.stderr
 
 
 def test_init_names_the_failure_domains_and_runs_once(start_cluster):

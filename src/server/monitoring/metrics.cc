@@ -67,6 +67,7 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
   const rpc::TransportStatistics& transport = sample.transport;
   const std::initializer_list<Metric> node_metrics = {
       {"serving", sample.is_serving, "1 while the node serves."},
+      {"decommissioned", sample.is_decommissioned, "1 once the node has been decommissioned."},
       {"memory_limit_bytes", sample.memory_limit_bytes, "The limit set by --memory-mib."},
       {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},

@@ -13,6 +13,11 @@ constexpr rpc::MessageType get_traffic_call{128};
 constexpr size_t max_hot_list_count = 20;
 constexpr Duration traffic_timeout = 1s;
 
+bool is_decommissioned(const Services& services) {
+  const cluster::NodeRecord* record = services.get_view().find_node(services.node.get_id());
+  return record && record->state == cluster::NodeState::Removed && !record->is_replaced;
+}
+
 ReactorSample sample_reactor(Services& services, const Frontend& frontend) {
   kv::Store& store = services.node.get_store(services.reactor.get_index());
   ReactorSample sample{frontend.get_statistics(), store.get_statistics(),
@@ -95,6 +100,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
   NodeSample sample{.node = services.node.get_id(),
                     .cluster_id = services.get_view().cluster_id,
                     .is_serving = services.node.is_serving(),
+                    .is_decommissioned = is_decommissioned(services),
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
                     .engine = engine_.get_statistics(),

@@ -26,6 +26,7 @@ struct NodeSample {
   NodeId node{};
   uint64_t cluster_id = 0;
   bool is_serving = false;
+  bool is_decommissioned = false;
   Duration uptime{};
   size_t memory_limit_bytes = 0;
   ProcessUsage process;
