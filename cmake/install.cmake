@@ -7,6 +7,12 @@ write_basic_package_version_file(hivegraph-config-version.cmake COMPATIBILITY Sa
 install(FILES cmake/hivegraph-config.cmake ${CMAKE_BINARY_DIR}/hivegraph-config-version.cmake
   DESTINATION lib/cmake/hivegraph)
 install(FILES LICENSE DESTINATION share/doc/hivegraph RENAME copyright)
+# The licenses of the libraries that the binary contains. Slim images can lack these files.
+foreach(library libabsl libboost1.81 libbz2 libcli11 libcsv libfmt libjemalloc liblz4 librocksdb
+    libsnappy libspdlog libssl libtomlplusplus libxxhash libzstd nlohmann-json3 zlib1g)
+  file(REAL_PATH /usr/share/doc/${library}-dev/copyright license_path)
+  install(FILES ${license_path} DESTINATION share/doc/hivegraph/licenses RENAME ${library} OPTIONAL)
+endforeach()
 install(FILES packaging/alerts.yml DESTINATION share/hivegraph)
 
 # Only the package installs these, because they have fixed system paths.
