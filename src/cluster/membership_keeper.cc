@@ -50,9 +50,17 @@ Task<> MembershipKeeper::register_node() {
   if (const NodeRecord* record = cache_.get_view()->find_node(context_.self.id)) {
     update.nodes.front().state = record->state;
     if (record->state == NodeState::Removed || *record == update.nodes.front()) co_return;
+    if (record->peer_address != context_.self.peer_address) identify_join_addresses();
   }
   const absl::Status status = co_await client_.send_update(std::move(update));
   if (!status.ok()) log_warning("cannot register with the metadata shard: {}", status.ToString());
+}
+
+// The other nodes can have moved too. A handshake gives each side the other's address.
+void MembershipKeeper::identify_join_addresses() {
+  for (const std::string& address : context_.options.join_addresses) {
+    context_.transport.identify_peer(address, context_.reactor, [](const auto& /*identity*/) {});
+  }
 }
 
 // A replaced identity runs again if its data directory is restored, or if a new node took its

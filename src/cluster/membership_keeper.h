@@ -20,6 +20,7 @@ class MembershipKeeper {
  private:
   void refresh_if_metadata_voter();
   Task<> register_node();
+  void identify_join_addresses();
   Task<> leave_if_replaced();
   Task<> release_removed_nodes();
 

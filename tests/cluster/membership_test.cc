@@ -40,6 +40,31 @@ TEST_F(MembershipTest, InitializationNamesTheDomainsFoundUntilThereAreEnough) {
   EXPECT_TRUE(absl::IsAlreadyExists(initialize_cluster(1)));
 }
 
+TEST_F(MembershipTest, ResumesWhenEveryNodeHasANewPeerAddress) {
+  constexpr size_t node_count = 6;
+  create_cluster(node_count);
+  put_all_keys("old");
+  std::vector<std::string> addresses;
+  for (size_t index = 0; index < node_count; ++index) {
+    crash_node(index);
+    addresses.push_back(nodes_[index].machine.host + ":9");
+  }
+  for (size_t index = 0; index < node_count; ++index) {
+    NodeOptions& options = nodes_[index].options;
+    options.peer_listen_address = options.peer_address = addresses[index];
+    options.join_addresses = addresses;
+    start_node(index);
+    simulation_.run_for(2s);
+  }
+  ASSERT_TRUE(wait_until_healthy(20s));
+  expect_all_keys("old", node_count - 1);
+  const auto has_new_addresses = [&](const ClusterStatus& status) {
+    return std::ranges::equal(status.nodes, addresses, {},
+                              [](const NodeStatus& node) { return node.record.peer_address; });
+  };
+  EXPECT_TRUE(wait_for_status(has_new_addresses, 10s));
+}
+
 TEST_F(MembershipTest, ConcurrentInitializationsCreateOneCluster) {
   add_nodes(6);
   std::function<void(size_t)> start_initialization = [&](size_t index) {
