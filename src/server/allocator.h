@@ -1,18 +1,18 @@
+// Makes jemalloc return freed pages to the kernel: the sooner, the smaller `memory_mib` is. A large
+// node does so in short steps on a background thread, because it frees enough at once to block a
+// reactor for 20 ms. See journal/failover.md.
 #pragma once
 
 #include <cstddef>
 
-#include "runtime/task.h"
+#include "runtime/runtime.h"
 
 namespace hivegraph::server {
 
-// Makes jemalloc return freed pages to the kernel the sooner, the smaller `memory_mib` is. Call it
-// before any thread starts.
+// Call it before any thread starts.
 void configure_allocator(size_t memory_mib);
 
-// Keeps returning the pages that are due, which otherwise only the thread that freed them does,
-// when it next allocates. jemalloc's background thread does so in steps that block a CPU for too
-// long.
-Task<> release_free_pages(Reactor& reactor);
+// Keeps returning pages until `runtime` stops.
+void start_page_release(Runtime& runtime, size_t memory_mib);
 
 }  // namespace hivegraph::server

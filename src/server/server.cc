@@ -49,7 +49,7 @@ class Server {
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
     RETURN_IF_ERROR(start_listeners());
-    spawn_task(release_free_pages(runtime_.get_reactor(options_.reactor_count - 1)));
+    start_page_release(runtime_, options_.memory_mib);
     runtime_.set_termination_handler([this] { spawn_task(shut_down()); });
     log_info("hivegraph {} started: node={} listen={} peer={} threads={} memory_mib={}",
              HIVEGRAPH_VERSION, format_as(node_->get_id()), options_.listen_address,
