@@ -16,8 +16,10 @@ using boost::alignment::align_up;
 
 constexpr size_t max_prefault_bytes = 16 * mebibyte;
 constexpr size_t small_page_step_bytes = 128 * kibibyte;
-// A region grows by small pages if more than this many arrived since its last growth.
+// A region grows by small pages if more than this many arrived since its last growth, or if they
+// arrived more often than at the interval. Warming grows a region every few milliseconds.
 constexpr uint64_t max_interactive_request_count = 1000;
+constexpr Duration min_interactive_request_interval = 200us;
 
 }  // namespace
 
@@ -46,8 +48,12 @@ void GrowingRegion::prepare_pages(std::span<char> pages) {
   const uint64_t request_count =
       routed_interactive_request_count -
       std::exchange(last_request_count_, routed_interactive_request_count);
+  const auto now = std::chrono::steady_clock::now();
+  const Duration elapsed = now - std::exchange(last_growth_time_, now);
+  const uint64_t max_request_count =
+      std::min<uint64_t>(max_interactive_request_count, elapsed / min_interactive_request_interval);
   const bool uses_huge_pages =
-      request_count <= max_interactive_request_count && pages.data() >= data() + huge_page_bytes;
+      request_count <= max_request_count && pages.data() >= data() + huge_page_bytes;
   prefault_executor_->submit([pages, uses_huge_pages] {
     madvise(pages.data(), pages.size(), uses_huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     if (uses_huge_pages) madvise(pages.data(), pages.size(), MADV_POPULATE_WRITE);

@@ -41,6 +41,7 @@ class GrowingRegion : public MemoryRegion {
 
   Executor* prefault_executor_;
   uint64_t last_request_count_ = 0;
+  std::chrono::steady_clock::time_point last_growth_time_;  // It affects only the page size.
   size_t resident_bytes_ = 0;
 };
 
