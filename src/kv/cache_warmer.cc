@@ -22,7 +22,7 @@ Task<> CacheWarmer::warm_shard(ShardId shard, Runtime::JobPriority priority) {
   mark_cold(shard);
   const Replica* replica = replicas_.find_replica(shard);
   KeyRange range = replica ? replica->get_descriptor().range : KeyRange{};
-  while (range.start != range.end &&
+  while (range.start != range.end && replicas_.find_replica(shard) &&
          context_.cache.get_statistics().used_bytes < get_cache_size_bytes() / 4 * 3) {
     range.start = co_await preload_rows(range, priority);
   }
@@ -34,7 +34,7 @@ Task<std::string> CacheWarmer::preload_rows(KeyRange range, Runtime::JobPriority
   const storage::CacheVersion version = context_.cache.get_version();
   const size_t size_bytes = std::min((get_cache_size_bytes() / 128) + 1, max_scan_size_bytes);
   ByteBuffer rows;
-  co_await context_.run_storage_job(
+  co_await context_.run_transfer_job(
       is_urgent ? context_.scan_executor : context_.bulk_executor,
       [&] { return read_first_rows(*context_.engine.create_snapshot(), size_bytes, range, rows); });
   size_t preloaded_bytes = 0;

@@ -34,6 +34,10 @@ size_t Checkpointer::get_max_dirty_bytes() const {
   return context_.get_reactor_share(context_.options.cache_size_bytes) / 3;
 }
 
+double Checkpointer::get_waiter_urgency() const {
+  return waiters_.empty() ? 0 : context_.transfer_pacer.get_urgency();
+}
+
 void Checkpointer::on_changes(size_t logged_size_bytes) {
   logged_size_bytes_ += logged_size_bytes;
   if (context_.is_replaying) return;
@@ -43,10 +47,9 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   const MonotonicTime now = context_.reactor.get_time();
   if (is_writing_) {
     // The pace rises as the next checkpoint approaches.
-    const size_t percent = std::max(logged_size_bytes_ * 100 / (log_limit_bytes_ + 1),
-                                    exceeds_limit || !waiters_.empty() ? size_t{100} : 0);
-    if (const double urgency = static_cast<double>(percent) / 100; urgency > urgency_)
-      urgency_ = urgency;
+    const size_t percent = exceeds_limit ? 100 : logged_size_bytes_ * 100 / (log_limit_bytes_ + 1);
+    const double urgency = std::max(static_cast<double>(percent) / 100, get_waiter_urgency());
+    if (urgency > urgency_) urgency_ = urgency;
   } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
   } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
@@ -78,7 +81,7 @@ Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_
   auto snapshot = context_.engine.create_snapshot();
   if (is_engine_complete_) co_return snapshot;
   // This job precedes the next checkpoint's, so the file matches the snapshot.
-  co_await context_.run_storage_job(context_.commit_executor, [&] {
+  co_await context_.run_transfer_job(context_.commit_executor, [&] {
     ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
     if (!stored.record.state) return absl::OkStatus();
     const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
@@ -134,7 +137,7 @@ Task<> Checkpointer::write_checkpoint() {
   // A full checkpoint that was requested under load keeps the file for the next partial one.
   const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
-  urgency_ = !waiters_.empty() || !limits.records_changes ? 1 : 0;
+  urgency_ = limits.records_changes ? get_waiter_urgency() : 1;
   is_full_requested_ = false;
   logged_size_bytes_ = 0;
   log_limit_bytes_ = draw_log_limit();

@@ -47,6 +47,7 @@ class Checkpointer {
   void schedule_checkpoint(MonotonicTime due_time);
   size_t draw_log_limit();
   size_t get_max_dirty_bytes() const;
+  double get_waiter_urgency() const;
   storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
   Task<> write_checkpoint();
   // Runs on the commit executor.

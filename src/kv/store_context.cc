@@ -1,6 +1,7 @@
 #include "kv/store_context.h"
 
 #include "base/codec.h"
+#include "runtime/thread_scheduling.h"
 
 namespace hivegraph::kv {
 
@@ -19,6 +20,17 @@ Task<> StoreContext::run_storage_job(Executor& executor,
                       if (status.ok()) return on_success();
                       runtime.request_stop(status);
                     });
+  });
+}
+
+Task<> StoreContext::run_transfer_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
+  // The log grows until the replay ends, so warming is then not slowed further.
+  const std::atomic<double> urgency = is_replaying ? 1 : transfer_pacer.get_urgency();
+  co_await run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {
+    set_urgency_source(&urgency);
+    absl::Status status = job();
+    set_urgency_source(nullptr);
+    return status;
   });
 }
 

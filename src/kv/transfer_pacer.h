@@ -11,6 +11,7 @@ class TransferPacer {
   // About a fifth of what a reactor's leaders can serve.
   static constexpr uint64_t min_busy_requests_per_second = 20'000;
   static constexpr int busy_rate_divisor = 4;
+  static constexpr double busy_urgency = 0.5;
 
   TransferPacer(Reactor& reactor, size_t bytes_per_second)
       : reactor_(reactor), bytes_per_second_(static_cast<int64_t>(bytes_per_second)) {}
@@ -18,6 +19,8 @@ class TransferPacer {
   void record_request() { ++request_count_; }
   // Judges by the requests since an earlier call.
   bool is_busy();
+  // For the background jobs that a transfer waits for. See set_urgency_source().
+  double get_urgency() { return is_busy() ? busy_urgency : 1; }
   // Waits until `size_bytes` may be transferred.
   Task<> reserve_bytes(size_t size_bytes);
 
