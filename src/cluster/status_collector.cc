@@ -24,7 +24,7 @@ constexpr Duration confirmation_delay = 100ms;
 
 // Such a follower acknowledges entries, but its shard would pause if it had to lead.
 bool has_long_replay(const kv::ShardStatus& replica) {
-  return replica.is_recovering && replica.unapplied_size_bytes > 256 * kibibyte;
+  return replica.is_recovering && replica.unapplied_size_bytes > kv::min_long_replay_bytes;
 }
 
 // `leader_status` is null if no node claims to lead the shard.

@@ -290,6 +290,21 @@ TEST_F(NodeStoreTest, RestartedFollowerAppliesWithoutLoads) {
   EXPECT_FALSE(nodes_[2]->get_store().list_replicas().front().is_recovering);
 }
 
+TEST_F(NodeStoreTest, RestartedNodeDestroysReplacedReplicaWithoutReplay) {
+  start_cluster();
+  put_rows(3000);
+  nodes_[2].reset();
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  start_node(2);
+  simulation_.run_for(500ms);
+  EXPECT_EQ(get_statistics(2).replica_count, 0U);
+  EXPECT_EQ(get_statistics(2).cache.net_written_bytes, 0);
+  restart_servers();
+  expect_all_rows();
+  EXPECT_EQ(get_statistics(2).replica_count, 0U);
+}
+
 TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
   start_cluster();
   put_rows(100);

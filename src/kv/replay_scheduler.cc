@@ -10,12 +10,14 @@ constexpr Duration poll_interval = 1ms;
 constexpr Duration remote_leader_timeout = 100ms;
 constexpr Duration follower_election_delay = 300ms;
 constexpr Duration urgent_election_delay = 50ms;
-constexpr Duration first_voter_timeout = 2s;
+constexpr Duration first_voter_election_timeout = 200ms;
+constexpr Duration first_voter_transfer_timeout = 1s;
 constexpr Duration max_leader_warming_duration = 5s;  // In the foreground.
-constexpr size_t min_long_replay_bytes = 256 * kibibyte;
 // Replaying a byte with a cold cache costs about as much as warming this many.
 constexpr size_t cold_replay_cost_ratio = 48;
-// No checkpoint starts while followers are delayed, so this bounds the growth of the log.
+// No checkpoint starts during the replay, so this bounds the growth of the log.
+constexpr Duration max_checkpoint_delay = 25s;
+// Followers finish earlier, because a checkpoint copies their unapplied entries on the reactor.
 constexpr Duration max_follower_delay = 20s;
 // What the lagging followers together apply in one reactor iteration.
 constexpr size_t follower_bytes_per_iteration = 12 * kibibyte;
@@ -25,12 +27,8 @@ bool is_first_voter(const Replica& replica) {
   return !members.empty() && members.front().peer.replica == replica.get_name().replica;
 }
 
-bool has_long_replay(const Replica* replica) {
-  return replica->get_unapplied_size_bytes() > min_long_replay_bytes;
-}
-
 bool replays_faster_after_warming(const Replica& replica) {
-  return has_long_replay(&replica) &&
+  return replica.has_long_replay() &&
          replica.get_unapplied_size_bytes() * cold_replay_cost_ratio > replica.get_size_bytes();
 }
 
@@ -96,12 +94,17 @@ Duration ReplayScheduler::get_running_duration() const {
 }
 
 bool ReplayScheduler::may_delay_followers() const {
-  return get_running_duration() < max_follower_delay && !context_.is_cache_too_dirty() &&
+  return get_running_duration() < max_follower_delay && may_delay_checkpoints();
+}
+
+bool ReplayScheduler::may_delay_checkpoints() const {
+  return get_running_duration() < max_checkpoint_delay && !context_.is_cache_too_dirty() &&
          !checkpointer_.is_awaited();
 }
 
 bool ReplayScheduler::may_have_remote_leader(Replica& replica) const {
   const raft::Raft& raft = replica.get_raft();
+  if (replica.is_obsolete()) return true;
   if (raft.get_leader_node() != NodeId{}) return !raft.is_leader();
   return context_.reactor.get_time() < remote_leader_deadline_ ||
          (get_running_duration() < follower_election_delay &&
@@ -121,7 +124,8 @@ bool ReplayScheduler::needs_warming_before_replay(Replica& replica) const {
 bool ReplayScheduler::has_remaining_work() const {
   const std::vector<Replica*> replicas = replicas_.list_replicas();
   return std::ranges::any_of(replicas, &Replica::is_replaying) ||
-         (may_delay_followers() && (is_warming_ || std::ranges::any_of(replicas, has_long_replay)));
+         (may_delay_checkpoints() &&
+          (is_warming_ || std::ranges::any_of(replicas, &Replica::has_long_replay)));
 }
 
 void ReplayScheduler::warm_new_shards() {
@@ -165,7 +169,7 @@ void ReplayScheduler::set_apply_limits() {
   for (Replica* replica : replicas_.list_replicas()) {
     if (!is_urgent(*replica)) {
       followers.push_back(replica);
-    } else if (replica->is_replaying() && has_long_replay(replica)) {
+    } else if (replica->is_replaying() && replica->has_long_replay()) {
       urgent_replicas.push_back(replica);
     } else {
       replica->set_apply_limit(std::nullopt);
@@ -175,16 +179,26 @@ void ReplayScheduler::set_apply_limits() {
   limit_urgent_replicas(urgent_replicas);
   has_urgent_replay_ =
       !urgent_replicas.empty() || (context_.reactor.get_time() < remote_leader_deadline_ &&
-                                   std::ranges::any_of(followers, has_long_replay));
+                                   std::ranges::any_of(followers, &Replica::has_long_replay));
+}
+
+// First voters are spread evenly over the reactors, so electing them spreads the urgent replay. One
+// with a shorter log cannot win, so the winner sends it the rest and transfers the leadership.
+void ReplayScheduler::yield_to_first_voter(Replica& replica) const {
+  if (get_running_duration() < first_voter_election_timeout) {
+    replica.get_raft().postpone_election(urgent_election_delay);
+  } else if (get_running_duration() < first_voter_transfer_timeout &&
+             replica.get_raft().is_leader() && !replica.get_raft().is_transferring_leadership()) {
+    const NodeId first_voter = replica.get_descriptor().configuration.members.front().peer.node;
+    replica.deliver_to_raft(
+        [&](raft::Raft& raft) { raft.transfer_leadership(first_voter).IgnoreError(); });
+  }
 }
 
 void ReplayScheduler::limit_urgent_replicas(const std::vector<Replica*>& replicas) {
   Replica* next = nullptr;
   for (Replica* replica : replicas) {
-    // First voters are spread evenly over the reactors, so electing them spreads the urgent replay.
-    if (!is_first_voter(*replica) && get_running_duration() < first_voter_timeout) {
-      replica->get_raft().postpone_election(urgent_election_delay);
-    }
+    if (!is_first_voter(*replica)) yield_to_first_voter(*replica);
     const bool is_ready =
         !warmer_.is_cold(replica->get_name().shard) || !replays_faster_after_warming(*replica);
     if (is_ready && !replica->has_only_commands_to_replay()) {
@@ -207,7 +221,7 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
   for (Replica* follower : followers) {
     // If its leader fails too, another follower can serve sooner.
     raft::Raft& raft = follower->get_raft();
-    if (has_long_replay(follower) &&
+    if (follower->has_long_replay() &&
         (raft.get_leader_node() != NodeId{} || !is_first_voter(*follower))) {
       raft.postpone_election(follower_election_delay);
     }

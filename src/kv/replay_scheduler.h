@@ -30,6 +30,7 @@ class ReplayScheduler {
 
   Duration get_running_duration() const;
   bool may_delay_followers() const;
+  bool may_delay_checkpoints() const;
   bool may_have_remote_leader(Replica& replica) const;
   bool is_urgent(Replica& replica) const;
   bool needs_warming_before_replay(Replica& replica) const;
@@ -39,6 +40,7 @@ class ReplayScheduler {
   Task<> warm_cold_shards();
 
   void set_apply_limits();
+  void yield_to_first_voter(Replica& replica) const;
   void limit_urgent_replicas(const std::vector<Replica*>& replicas);
   void limit_followers(const std::vector<Replica*>& followers);
 

@@ -93,6 +93,7 @@ class Replica final : public Shard {
   }
   void process_events();
   size_t get_unapplied_size_bytes() const { return backlog_size_bytes_; }
+  bool has_long_replay() const { return backlog_size_bytes_ > min_long_replay_bytes; }
   // The part of that size which was committed after the node restarted.
   size_t get_catch_up_size_bytes() const { return backlog_size_bytes_ - replay_size_bytes_; }
   // Whether entries that were committed before the node restarted are unapplied.
@@ -112,6 +113,11 @@ class Replica final : public Shard {
   // Stops all activity for good, before the replica is destroyed or replaced.
   void suspend();
   bool is_suspended() const { return is_suspended_; }
+  // Marks a replica that has left its group and is yet to be destroyed.
+  void mark_obsolete() { is_obsolete_ = true; }
+  bool is_obsolete() const { return is_obsolete_; }
+  // False if its keys and state are still those that it was created with from the engine.
+  bool has_applied_entries() const { return has_applied_entries_; }
 
   ReplicaRecord export_record();
   // Adds the replica to a checkpoint if it has changed since the last full one.
@@ -190,6 +196,8 @@ class Replica final : public Shard {
 
   bool is_scheduled_ = false;
   bool is_suspended_ = false;
+  bool is_obsolete_ = false;
+  bool has_applied_entries_ = false;
   bool has_changed_ = true;
   std::unique_ptr<Timer> timer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();

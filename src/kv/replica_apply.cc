@@ -98,7 +98,7 @@ void Replica::apply_entries() {
     }
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
-    has_changed_ = true;
+    has_changed_ = has_applied_entries_ = true;
     if (apply_entry(entry) == Progress::Blocked) {
       prefetch_end_index_ =
           std::max(prefetch_end_index_, applied_index_ + prefetch_extension_entry_count);
@@ -257,6 +257,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   }
   auto right =
       std::make_unique<Replica>(context_, host_, std::move(record), "", data_.get_generation());
+  right->has_applied_entries_ = true;
   if (machine_->split(command.split_key, *right->machine_) == Progress::Blocked) {
     right->suspend();
     return Progress::Blocked;

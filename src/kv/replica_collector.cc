@@ -9,13 +9,19 @@ constexpr Duration describe_timeout = 2s;
 }  // namespace
 
 Task<> ReplicaCollector::check_periodically() {
+  co_await sleep_for(context_.reactor, 1ms);  // The replicas first compute their backlogs.
+  // A node that has been down for long must not replay the replicas that others have rebuilt.
+  for (Replica* replica : replicas_.list_replicas()) {
+    if (replica->is_initialized() && replica->has_long_replay()) check_replica(*replica);
+  }
   for (size_t round = 0;; ++round) {
     co_await sleep_for(context_.reactor, check_interval);
     const std::vector<Replica*> replicas = replicas_.list_replicas();
     for (Replica* replica : replicas) {
-      if (replica->is_initialized() && (replica == replicas[round % replicas.size()] ||
-                                        replica->get_raft().get_leader_node() == NodeId{} ||
-                                        replica->get_state().merge_phase == MergePhase::Frozen)) {
+      if (replica->is_initialized() &&
+          (replica == replicas[round % replicas.size()] || replica->is_obsolete() ||
+           replica->get_raft().get_leader_node() == NodeId{} ||
+           replica->get_state().merge_phase == MergePhase::Frozen)) {
         check_replica(*replica);
       }
     }

@@ -13,7 +13,8 @@ class ReplicaCollector {
   ReplicaCollector(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer)
       : context_(context), replicas_(replicas), replacer_(replacer) {}
 
-  // Checks the replicas that are frozen or have no leader periodically, and the others in turn.
+  // Checks the replicas that are frozen, obsolete or leaderless periodically, and the others in
+  // turn.
   Task<> check_periodically();
   // For an initialized replica.
   void check_replica(Replica& replica);

@@ -36,8 +36,13 @@ void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
 
 void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
   if (replica.is_suspended() || replica.has_unapplied_split()) return;
+  replica.mark_obsolete();
+  // A checkpoint would make the whole replay urgent, and copy this replica's unapplied entries.
+  if (context_.is_replaying && replica.has_applied_entries()) return;
   Replacement replacement{.batch = context_.engine.create_batch()};
   remove_replica(replica, tombstone, replacement);
+  // No partial checkpoint precedes the end of the replay, so the engine holds all of this replica.
+  if (context_.is_replaying) replacement.may_have_dirty_keys = false;
   spawn_task(commit_replacement(std::move(replacement)));
 }
 

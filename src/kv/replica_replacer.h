@@ -26,7 +26,8 @@ class ReplicaReplacer {
   // Creates a replica whose keys, if it has any, are all in the engine.
   Replica& add_replica(ReplicaRecord record, std::string_view machine_state = "");
 
-  // Does nothing if the replica is suspended or has an unapplied split; the collector repeats it.
+  // Does nothing if the replica is suspended or has an unapplied split, or if that needs a
+  // checkpoint during the replay. The collector repeats it.
   void destroy_replica(Replica& replica, ReplicaId tombstone);
   // Deletes keys that no replica owns.
   void discard_range(const KeyRange& range);
