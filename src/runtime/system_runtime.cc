@@ -1,7 +1,9 @@
 #include "runtime/system_runtime.h"
 
+#include <fcntl.h>
 #include <openssl/rand.h>
 #include <sys/resource.h>
+#include <unistd.h>
 #include <boost/asio/signal_set.hpp>
 
 #include <csignal>
@@ -118,6 +120,9 @@ void configure_process() {
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
     limit.rlim_cur = limit.rlim_max;
     setrlimit(RLIMIT_NOFILE, &limit);
+    // Once there are threads, each growth of the descriptor table blocks its caller for 30 ms.
+    constexpr rlim_t reserved_descriptor_count = 16'384;
+    close(fcntl(STDERR_FILENO, F_DUPFD, std::min(limit.rlim_cur, reserved_descriptor_count) - 1));
   }
 }
 
