@@ -19,7 +19,7 @@ namespace {
 
 constexpr Duration busy_decay_interval = 20ms;
 constexpr Duration idle_decay_interval = 500ms;
-constexpr Duration purge_interval_per_mib = 300us;
+constexpr Duration purge_interval_per_mib = 1ms;
 constexpr Duration max_purge_interval = 10s;
 constexpr ssize_t unlimited_decay_ms = -1;
 constexpr size_t purge_step_bytes = 256 * kibibyte;
