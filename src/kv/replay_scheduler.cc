@@ -225,7 +225,10 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
         (raft.get_leader_node() != NodeId{} || !is_first_voter(*follower))) {
       raft.postpone_election(follower_election_delay);
     }
-    if ((are_all_cold || warmer_.is_cold(follower->get_name().shard)) &&
+    // It may have been replaced, and can be destroyed at once only until it applies an entry.
+    const bool awaits_leader = follower->has_long_replay() && !follower->has_applied_entries() &&
+                               raft.get_leader_node() == NodeId{};
+    if ((are_all_cold || awaits_leader || warmer_.is_cold(follower->get_name().shard)) &&
         follower->get_catch_up_size_bytes() < context_.get_unapplied_limit_bytes() / 2) {
       follower->set_apply_limit(0);
     } else if (follower->get_unapplied_size_bytes() > follower_bytes_per_iteration) {
