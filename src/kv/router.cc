@@ -15,7 +15,8 @@ constexpr size_t callback_prefetch_distance = 4;
 constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
 constexpr Duration min_expiry_interval = 10ms;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
-constexpr Duration proxy_deadline_margin = 100ms;
+// The margins of two proxies together must not exceed 1% of the request's timeout.
+constexpr int timeout_to_proxy_margin_ratio = 200;
 // A router with more pending requests refuses to act as a proxy.
 constexpr size_t max_proxy_request_count = 65'536;
 // One proxy of the grid, and one that bypasses a broken link.
@@ -170,7 +171,7 @@ void Router::receive_proxy_request(rpc::Address source, std::string_view message
     return respond(absl::ResourceExhaustedError("a proxy has too many pending requests"));
   }
   const Duration margin =
-      std::min(proxy_deadline_margin, (received.deadline - received.arrival_time) / 4);
+      (received.deadline - received.arrival_time) / timeout_to_proxy_margin_ratio;
   PendingRequest& request =
       add_request(original.key, original.payload,
                   {received.kind, original.priority, received.deadline - margin}, respond);
