@@ -11,10 +11,10 @@
 
 namespace hivegraph::kv {
 
-// A replica's view of its shard. The fields after `route` are meaningful on the leader only.
 // A replica with more unapplied entries than this would pause its shard if it had to lead.
 inline constexpr size_t min_long_replay_bytes = 256 * kibibyte;
 
+// A replica's view of its shard. The fields after `route` are meaningful on the leader only.
 struct ShardStatus {
   Route route;
   uint64_t size_bytes = 0;
