@@ -8,16 +8,6 @@
 namespace hivegraph::storage {
 namespace {
 
-// Slow compactions merge more files each, so the pace rises only with the backlog.
-double compute_urgency(const EngineStatistics& statistics, uint64_t trigger_run_count) {
-  const double run_ratio =
-      static_cast<double>(statistics.sorted_run_count) / static_cast<double>(trigger_run_count);
-  const double size_ratio =
-      static_cast<double>(statistics.disk_size_bytes) /
-      static_cast<double>(std::max(statistics.largest_run_bytes, 1024 * mebibyte));
-  return std::max(run_ratio - 1.5, size_ratio - 2.5);
-}
-
 // Obsolete files are deleted at once while the disk could not hold the database twice more.
 void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
   uint64_t free_bytes = 0;
@@ -64,7 +54,7 @@ void CompactionMonitor::set_urgent(bool is_urgent) {
 }
 
 void CompactionMonitor::update_urgency() {
-  compaction_urgency_ = is_urgent_ ? 1 : compute_urgency(statistics_, trigger_run_count_);
+  compaction_urgency_ = is_urgent_ ? 1 : pacer_.compute_urgency(statistics_, compaction_count_);
 }
 
 absl::Status CompactionMonitor::wait_for_capacity() {
@@ -81,14 +71,19 @@ void CompactionMonitor::OnExternalFileIngested(
     rocksdb::DB* database, const rocksdb::ExternalFileIngestionInfo& ingestion) {
   count_files(*database);
   const rocksdb::TableProperties& table = ingestion.table_properties;
+  const uint64_t size_bytes = table.raw_key_size + table.raw_value_size;
   const std::lock_guard lock(mutex_);
-  statistics_.committed_bytes += table.raw_key_size + table.raw_value_size;
+  statistics_.committed_bytes += size_bytes;
+  pacer_.record_commit(size_bytes, std::chrono::steady_clock::now());
 }
 
 void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
                                           const rocksdb::CompactionJobInfo& /*job*/) {
   set_background_priority();
   set_urgency_source(&compaction_urgency_);
+  const std::lock_guard lock(mutex_);
+  ++compaction_count_;
+  update_urgency();
 }
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
@@ -97,6 +92,8 @@ void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
   update_deletion_rate(*database, get_statistics().disk_size_bytes);
   count_files(*database);
   const std::lock_guard lock(mutex_);
+  --compaction_count_;
+  update_urgency();
   statistics_.compacted_bytes += job.stats.total_output_bytes;
   if (job.output_level == database->NumberLevels() - 1) {
     full_compaction_time_ = std::chrono::steady_clock::now();

@@ -7,6 +7,7 @@
 #include <condition_variable>
 #include <mutex>
 
+#include "storage/engine/compaction_pacer.h"
 #include "storage/rocksdb_engine.h"
 
 namespace hivegraph::storage {
@@ -47,6 +48,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
   EngineStatistics statistics_;
   std::chrono::steady_clock::time_point full_compaction_time_ = std::chrono::steady_clock::now();
   absl::Status background_error_;
+  CompactionPacer pacer_{trigger_run_count_, full_compaction_time_};
+  int compaction_count_ = 0;  // In progress.
   bool is_urgent_ = false;
   std::atomic<double> compaction_urgency_ = 0;
 };

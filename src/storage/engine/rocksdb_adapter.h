@@ -10,7 +10,8 @@ namespace hivegraph::storage {
 // Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
 // A small engine could not hold the filters of many.
 constexpr int get_compaction_trigger_run_count(size_t memory_bytes) {
-  return memory_bytes < 256 * mebibyte ? 16 : 36;
+  if (memory_bytes < 256 * mebibyte) return 16;
+  return memory_bytes < 512 * mebibyte ? 36 : 64;
 }
 
 inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
