@@ -11,7 +11,7 @@ namespace {
 constexpr int idle_to_busy_ratio = 8;
 constexpr Duration max_idle_duration = 1s;
 // A restart absorbs a byte of changes several times as fast as it replays a byte of log.
-constexpr size_t change_file_to_log_ratio = 2;
+constexpr size_t change_file_to_log_ratio = 5;
 constexpr uint32_t machine_state_group = storage::dirty_partition_count;
 
 }  // namespace
@@ -148,7 +148,7 @@ Task<> Checkpointer::write_checkpoint() {
   const storage::LogPosition log_position = context_.log.get_end_position();
 
   LocalWrites writes;
-  replicas_.save_changes(writes, is_partial);
+  replicas_.save_changes(writes, dirty_set);
   absl::flat_hash_map<ShardId, raft::Index> indexes;
   for (Replica* replica : replicas_.list_replicas()) {
     indexes[replica->get_name().shard] = replica->get_applied_index();

@@ -208,12 +208,14 @@ ReplicaRecord Replica::export_record() {
           is_initialized() ? std::optional(state_) : std::nullopt};
 }
 
-void Replica::save_changes(LocalWrites& writes, bool is_partial) {
+void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
   if (!has_changed_) return;
-  has_changed_ = is_partial;
-  // A partial checkpoint writes back the oldest partition, which holds twice the mean share.
+  has_changed_ = dirty_set.is_partial();
+  // A partial checkpoint writes back the oldest partitions, which hold twice the mean share.
   constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
-  state_.unwritten_growth_bytes -= state_.unwritten_growth_bytes / (is_partial ? divisor : 1);
+  const auto written_count = static_cast<int64_t>(dirty_set.count_written_partitions());
+  state_.unwritten_growth_bytes -=
+      state_.unwritten_growth_bytes * std::min(written_count, divisor) / divisor;
   writes.put_replica(export_record(), machine_ ? machine_->save_state() : absl::Cord());
 }
 

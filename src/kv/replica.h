@@ -121,7 +121,7 @@ class Replica final : public Shard {
 
   ReplicaRecord export_record();
   // Adds the replica to a checkpoint if it has changed since the last full one.
-  void save_changes(LocalWrites& writes, bool is_partial);
+  void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
   void discard_changes() { has_changed_ = false; }
 
   // Shard

@@ -53,8 +53,8 @@ void ReplicaSet::erase_merged_replica(ShardId shard) {
   merged_shards_.push_back(shard);
 }
 
-void ReplicaSet::save_changes(LocalWrites& writes, bool is_partial) {
-  for (const auto& [shard, replica] : replicas_) replica->save_changes(writes, is_partial);
+void ReplicaSet::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
+  for (const auto& [shard, replica] : replicas_) replica->save_changes(writes, dirty_set);
   for (const ShardId shard : std::exchange(merged_shards_, {})) {
     writes.remove_replica(shard, merged_shard_tombstone);
   }

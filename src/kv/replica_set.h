@@ -43,7 +43,7 @@ class ReplicaSet {
   Tombstones& get_tombstones() { return tombstones_; }
 
   // Adds the changed replicas, and the removal of the merged ones, to a checkpoint.
-  void save_changes(LocalWrites& writes, bool is_partial);
+  void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
 
  private:
   absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;

@@ -282,6 +282,37 @@ TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
   EXPECT_TRUE(absl::IsDataLoss(file.write_to(*engine_->create_batch())));
 }
 
+TEST_F(CacheTest, PostponesWriteBackOnlyWhileChangesRepeatInLargeValues) {
+  constexpr size_t round_count = 6 * dirty_partition_count;
+  constexpr size_t key_count = 400;
+  store_rows(key_count * round_count, std::string(2000, 'v'));
+  create_cache(256 * mebibyte);
+  ChangeFile file(machine_.disk, "changes");
+  Rows model = scan_engine();
+  const auto count_write_backs = [&](size_t key_step) {
+    size_t write_back_count = 0;
+    for (size_t round = 0; round < round_count; ++round) {
+      for (size_t index = 0; index < key_count; ++index) {
+        const std::string key = make_key((round * key_step) + index);
+        load_value(key);
+        model[key] = cache_->splice(key, Splice(round, 0, "w"));
+      }
+      const DirtySet& dirty_set = cache_->begin_checkpoint({64 * mebibyte, 64 * mebibyte});
+      write_back_count += dirty_set.count_written_partitions();
+      EXPECT_TRUE(dirty_set.append_changes(file).ok());
+      commit_checkpoint(dirty_set);
+      file.release_space();
+    }
+    return write_back_count;
+  };
+  EXPECT_GE(count_write_backs(/*key_step=*/key_count), round_count - 2);
+  EXPECT_LT(count_write_backs(/*key_step=*/0), round_count * 2 / 3);
+
+  const auto batch = engine_->create_batch();
+  ASSERT_TRUE(file.write_to(*batch).ok() && batch->commit().ok());
+  EXPECT_TRUE(scan_engine() == model);
+}
+
 TEST_F(CacheTest, WritesBackPartitionsUntilLimitsHold) {
   create_cache(4 * mebibyte);
   for (size_t index = 0; index < 2000; ++index) cache_->put(make_key(index), std::string(100, 'v'));

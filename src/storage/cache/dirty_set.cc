@@ -19,8 +19,8 @@ void prefetch_value_ahead(std::span<const SortItem<CacheEntry>> items, size_t in
 
 }  // namespace
 
-bool DirtySet::is_partial() const {
-  return !std::ranges::all_of(partitions_, &Partition::is_written_back);
+size_t DirtySet::count_written_partitions() const {
+  return std::ranges::count_if(partitions_, &Partition::is_written_back);
 }
 
 absl::Status DirtySet::write_to(BatchWriter& batch) const {

@@ -33,7 +33,8 @@ struct DirtyEntries {
 class DirtySet {
  public:
   // Whether some values stay dirty, and need append_changes() to become durable.
-  bool is_partial() const;
+  bool is_partial() const { return count_written_partitions() < dirty_partition_count; }
+  size_t count_written_partitions() const;
 
   // Sorts the values and the patches of uncached values, and adds them to `batch`. Blocks.
   absl::Status write_to(BatchWriter& batch) const;

@@ -145,6 +145,18 @@ void DirtyTracker::freeze_values(size_t partition_index) {
   frozen_size_.overhead_bytes += frozen.values.overhead_bytes;
   partition.changes.clear();
   partition.change_file_bytes = 0;
+  partition.checkpoint_count = 0;
+}
+
+// A longer cycle lengthens a restart. It pays if the values are much larger than their changes, and
+// most further changes would hit values that are dirty already. See journal/background-pacing.md.
+bool DirtyTracker::should_postpone_write_back() const {
+  const Partition& oldest = partitions_[next_partition_index_ % dirty_partition_count];
+  const size_t size_bytes = oldest.values.entry_bytes;
+  const size_t growth_bytes = size_bytes - std::min(size_bytes, oldest.previous_entry_bytes);
+  return oldest.checkpoint_count >= dirty_partition_count &&
+         size_bytes > oldest.change_file_bytes * 5 / 2 &&
+         growth_bytes < size_bytes / oldest.checkpoint_count / 2;
 }
 
 DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
@@ -164,9 +176,10 @@ DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
     }
     return size_bytes > limits.max_change_file_bytes || get_dirty_bytes() > limits.max_dirty_bytes;
   };
-  do {
+  if (!should_postpone_write_back()) freeze_values(next_partition_index_++ % dirty_partition_count);
+  while (frozen_.is_partial() && exceeds_limits()) {
     freeze_values(next_partition_index_++ % dirty_partition_count);
-  } while (frozen_.is_partial() && exceeds_limits());
+  }
 
   for (size_t index = 0; index < dirty_partition_count; ++index) {
     Partition& partition = partitions_[index];
@@ -176,6 +189,8 @@ DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
     changes = replace_changes(partition, ChangeListWriter(capacity_bytes));
     frozen_size_.overhead_bytes += changes.capacity();
     partition.change_file_bytes += changes.size();
+    ++partition.checkpoint_count;
+    partition.previous_entry_bytes = partition.values.entry_bytes;
     partition.records_changes = limits.records_changes;
   }
   return frozen_;

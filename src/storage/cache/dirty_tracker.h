@@ -80,6 +80,8 @@ class DirtyTracker {
     ChangeListWriter changes;
     bool records_changes = true;  // Otherwise the next checkpoint must write back `values`.
     size_t change_file_bytes = 0;
+    size_t checkpoint_count = 0;  // Since its last write-back, including that one.
+    size_t previous_entry_bytes = 0;  // Of `values` at the last checkpoint.
   };
 
   // Sums over the partitions. The overhead includes the capacity of the change lists.
@@ -100,6 +102,7 @@ class DirtyTracker {
   void add_overhead(Partition& partition, size_t size_bytes);
   ChangeListWriter replace_changes(Partition& partition, ChangeListWriter changes);
   void freeze_values(size_t partition_index);
+  bool should_postpone_write_back() const;
 
   // A partition records this much even if its changes exceed its values.
   size_t negligible_change_bytes_;
