@@ -88,6 +88,8 @@ class Server {
     node.store.checkpoint_log_size_bytes =
         std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
                   options_.reactor_count * max_replay_bytes_per_reactor});
+    // With more cores to share their cost, more syncs pay. See journal/background-pacing.md.
+    if (options_.reactor_count >= 3) node.log.min_sync_interval = 650us;
     node.open_engine = [this](const std::string& directory) {
       auto engine = storage::open_rocksdb_engine(
           {.directory = directory, .memory_bytes = budget_.engine_bytes, .maintenance_delay = 8s});

@@ -95,7 +95,8 @@ class Frontend {
   FrontendStatistics statistics_;
   PollMonitor poll_monitor_;
   ConflictTable conflicts_;
-  BufferPool buffer_pool_;
+  // Covers the replies that a short stall accumulates, for which new pages would prolong it.
+  BufferPool buffer_pool_{std::max(mebibyte, options_.memory_bytes / 8)};
   ParsedCommand parsed_command_;
   std::vector<std::unique_ptr<Request>> request_pool_;
   std::vector<ClaimSet*> unblocked_requests_;
