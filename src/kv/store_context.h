@@ -63,7 +63,8 @@ struct StoreContext : NodeResources {
 
   // Runs `job` on `executor`. If it fails, stops the node and never returns.
   Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
-  // The same for a part of a snapshot or of cache warming, at the urgency of `transfer_pacer`.
+  // The same for a snapshot, cache warming or a size measurement, at the urgency of
+  // `transfer_pacer`.
   Task<> run_transfer_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
 
   std::optional<Route> find_route(std::string_view key) const;

@@ -80,7 +80,7 @@ class DirtyTracker {
     ChangeListWriter changes;
     bool records_changes = true;  // Otherwise the next checkpoint must write back `values`.
     size_t change_file_bytes = 0;
-    size_t checkpoint_count = 0;  // Since its last write-back, including that one.
+    size_t checkpoint_count = 0;      // Since its last write-back, including that one.
     size_t previous_entry_bytes = 0;  // Of `values` at the last checkpoint.
   };
 
