@@ -31,8 +31,9 @@ bool defers_purges(size_t memory_mib) { return memory_mib >= 2048; }
 
 Duration get_process_cpu_time() { return std::clock() * (Duration(1s) / CLOCKS_PER_SEC); }
 
+// NOLINTBEGIN(bugprone-sizeof-expression): the value of an option can be a pointer.
 void set_allocator_option(const std::string& name, auto value) {
-  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(decltype(value)));
+  mallctl(name.c_str(), nullptr, nullptr, static_cast<void*>(&value), sizeof(value));
 }
 
 template <typename T>
@@ -42,6 +43,7 @@ T get_allocator_option(const std::string& name) {
   mallctl(name.c_str(), static_cast<void*>(&value), &size_bytes, nullptr, 0);
   return value;
 }
+// NOLINTEND(bugprone-sizeof-expression)
 
 // An extent_purge_t, which returns true if it fails.
 bool purge_in_steps(extent_hooks_t* /*hooks*/, void* address, size_t /*extent_size_bytes*/,
