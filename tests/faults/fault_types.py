@@ -105,10 +105,10 @@ def fill_disks(run, nodes):
     full_nodes = [node for node in nodes if node.has_own_file_system]
     for node in full_nodes:
         run.count_fault("full disk", [node])
-        node.set_disk_full(True)
+        node.limit_free_space(0)
     yield
     for node in full_nodes:
-        node.set_disk_full(False)
+        node.limit_free_space(None)
     time.sleep(1)  # A node whose write failed at the last moment is still exiting.
 
 

@@ -49,13 +49,15 @@ class FaultyNode(Node):
     def set_clock_offset(self, offset_seconds: int) -> None:
         self._write_setting(1, offset_seconds)
 
-    def set_disk_full(self, is_full: bool) -> None:
+    def limit_free_space(self, free_bytes: int | None) -> None:
+        """None restores the volume's original size."""
         assert self.has_own_file_system
+        is_limited = free_bytes is not None
         while True:
-            size = shutil.disk_usage(self.volume).used if is_full else "1g"
+            size = shutil.disk_usage(self.volume).used + free_bytes if is_limited else "1g"
             # The remount fails if the node has written more since the measurement.
             options = ("--options", f"remount,size={size}")
-            if run_program("mount", *options, self.volume, check=not is_full).returncode == 0:
+            if run_program("mount", *options, self.volume, check=not is_limited).returncode == 0:
                 return
 
     def copy_data(self) -> Path:

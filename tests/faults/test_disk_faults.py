@@ -4,6 +4,7 @@ import time
 from contextlib import closing
 
 import pytest
+from cold_edges import write_cold_edges
 from fault_types import (
     DISK_LOSS_FAULTS,
     delay_disks,
@@ -83,3 +84,27 @@ def test_node_exits_on_a_full_disk_and_keeps_its_data(start_run):
         assert "No space left" in node.read_log()
         run.wait_for_recovery()
         assert {entry["id"] for entry in node.query_json("ADMIN.STATUS")["nodes"]} == node_ids
+
+
+def trigger_low_space_compaction(node) -> bool:
+    """Waits for the compaction to start. Returns False if the node exits for lack of space."""
+    message = "of tables; compacting them"
+    initial_count = node.read_log().count(message)
+    node.limit_free_space(100 * 2**20)  # Under twice the size of the cold edges.
+    wait_until(
+        lambda: node.read_log().count(message) > initial_count or not node.is_running(),
+        f"{node.name} compacts its tables",
+    )
+    return node.is_running()
+
+
+def test_kills_during_compactions_on_a_nearly_full_disk(start_run):
+    with start_run() as run, write_cold_edges(run):
+        for node in run.nodes[::2] * 4:
+            run.totals["low_space_compactions"] += trigger_low_space_compaction(node)
+            run.sleep_between(*run.random.choice([(0, 0.1), (0.1, 2)]))
+            with kill_nodes(run, [node]):
+                node.limit_free_space(None)
+            run.wait_for_recovery()
+        assert run.cluster.run_json("verify")["findings"] == []
+    assert run.totals["low_space_compactions"] > 0

@@ -58,6 +58,16 @@ def test_failover_causes_no_errors_on_other_nodes(start_run, inject_fault):
             time.sleep(2)
 
 
+@pytest.mark.parametrize("node_count", [3, 4])
+def test_one_broken_link_causes_no_errors_on_any_node(start_run, node_count):
+    with start_run(node_count=node_count) as run:
+        for node in run.nodes:
+            with run.expect_state("available", run.nodes), cut_some_links(run, [node]):
+                time.sleep(12)
+            run.wait_for_recovery()
+            time.sleep(2)
+
+
 @pytest.mark.parametrize(
     "inject_fault",
     [pytest.param(pause_nodes, marks=pytest.mark.quick), isolate_nodes, cut_some_links],

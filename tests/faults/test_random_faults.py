@@ -1,8 +1,11 @@
 """Seeded sequences of faults, alone and combined, while shards split, merge and move."""
 
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 
-from cold_edges import write_cold_edges
+from cold_edges import EDGE_TYPE, write_cold_edges
+from edge_files import import_edges
 from fault_types import (
     CLUSTER_FAULTS,
     MINORITY_FAULTS,
@@ -10,6 +13,8 @@ from fault_types import (
     kill_nodes,
     shift_clocks,
 )
+from harness import wait_until
+from purged_hubs import purge_hubs
 from shard_churn import churn_shards
 
 ROUND_COUNT = 10
@@ -123,3 +128,54 @@ def test_faults_with_long_replays(start_run, seed):
     server_options = {"checkpoint-log-mib": 32, "checkpoint-interval-ms": 30000}
     with start_run(**get_run_options(seed), server_options=server_options) as run:
         inject_rounds_with_cold_edges(run)
+
+
+def test_faults_with_purged_hubs(start_run, seed):
+    """Links are added to sub-partitions that pages skip, while their leaders change."""
+    with start_run(**get_run_options(seed)) as run, purge_hubs(run):
+        inject_rounds(run, ROUND_COUNT // 2)
+        with churn_shards(run):
+            inject_rounds(run, ROUND_COUNT // 2)
+    assert run.totals["checked_pages_of_purged_hubs"] > 0
+
+
+def import_edges_under_faults(run, edges):
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(import_edges, run.cluster, EDGE_TYPE, edges)
+        wait_until(
+            lambda: future.done() or run.nodes[0].try_command("EDGE.DEGREE", EDGE_TYPE, "IN", 0),
+            "the import has started",
+        )
+        kill_majority(run)
+        run.wait_for_recovery()
+        future.result()
+
+
+def wait_for_partial_checkpoints(node, checkpoint_count):
+    def read_count():
+        return node.try_command("INFO")["partial_checkpoints_total"]
+
+    final_count = read_count() + checkpoint_count
+    description = f"{node.name} has written {checkpoint_count} partial checkpoints"
+    wait_until(lambda: read_count() >= final_count, description, timeout_seconds=180)
+
+
+def test_faults_with_postponed_write_backs(start_run, seed):
+    """Small changes keep large values dirty for more than a cycle of 16 partial checkpoints."""
+    server_options = {
+        "checkpoint-log-mib": 1,
+        "checkpoint-interval-ms": 30000,
+        "split-link-count": 8192,  # A split would force a full checkpoint.
+    }
+    with start_run(**get_run_options(seed), server_options=server_options) as run:
+        edges = {edge: (run.random.getrandbits(40), b"") for edge in product(range(700), repeat=2)}
+        changing_edges = run.random.sample(list(edges), 20000)
+        for edge in changing_edges:
+            del edges[edge]
+        import_edges_under_faults(run, edges)
+        with write_cold_edges(run, changing_edges, property_sizes=[0], constant_edges=edges):
+            for inject_faults in (restart_repeatedly, inject_minority_fault, kill_majority):
+                wait_for_partial_checkpoints(run.nodes[0], 30 * run.cluster.thread_count)
+                inject_faults(run)
+                run.wait_for_recovery()
+            assert run.cluster.run_json("verify")["findings"] == []
