@@ -24,10 +24,7 @@ Task<> initialize_cluster(SimulatedCluster& cluster) {
   HIVEGRAPH_CHECK(status.ok(), "the cluster cannot be initialized: {}", status.ToString());
 }
 
-Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
-  co_await initialize_cluster(cluster);
-  co_await wait_for_repair(cluster);
-  co_await workload.load_graph();
+Task<> run_checked_rounds(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
   cluster.set_short_timeouts(true);
   for (uint64_t round_count = 1 + cluster.draw_below(2); round_count > 0; --round_count) {
     co_await injector.inject_faults(cluster.draw_delay({2s, 10s}));
@@ -43,6 +40,18 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
   co_await check_writes_succeed(cluster, workload);
   check_histories(workload);
   co_await check_replica_checksums(cluster);
+}
+
+Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
+  co_await initialize_cluster(cluster);
+  co_await wait_for_repair(cluster);
+  co_await workload.load_graph();
+  co_await run_checked_rounds(cluster, workload, injector);
+  // Pages can skip a sub-partition only if its list has at least three.
+  if (workload.get_graph().get_hub_size() > cluster.get_scenario().graph_options.split_link_count) {
+    workload.start_purge();
+    co_await run_checked_rounds(cluster, workload, injector);
+  }
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ GraphModel::GraphModel(Scheduler& scheduler)
   for (const graph::VertexId source : clique) {
     for (const graph::VertexId target : clique) add_edge(source, target);
   }
-  for (int count = draw_choice(scheduler, {20, 60, 120}); count > 0; --count) {
+  hub_size_ = draw_choice(scheduler, {20U, 60U, 120U});
+  for (size_t count = hub_size_; count > 0; --count) {
     const graph::VertexId neighbor = draw_vertex();
     add_edge(neighbor, reverse_hub);
     add_edge(forward_hub, neighbor);
@@ -41,6 +42,11 @@ TrackedEdge& GraphModel::draw_edge() {
 const TrackedList& GraphModel::draw_list_of(const TrackedEdge& edge) {
   return lists_.at(
       draw_choice(scheduler_, {edge.id.get_forward_list(), edge.id.get_reverse_list()}));
+}
+
+uint64_t GraphModel::draw_time() {
+  if (prefers_oldest_time_ && scheduler_.draw_boolean(0.85)) return 1;
+  return 1 + scheduler_.draw_below(time_count_);
 }
 
 void GraphModel::add_edge(graph::VertexId source, graph::VertexId target) {

@@ -32,18 +32,23 @@ class GraphModel {
 
   std::deque<TrackedEdge>& get_edges() { return edges_; }
   const std::map<graph::ListId, TrackedList>& get_lists() const { return lists_; }
+  size_t get_hub_size() const { return hub_size_; }
 
   // Mostly returns one of a few contended edges, and often the same one as the last call.
   TrackedEdge& draw_edge();
   const TrackedList& draw_list_of(const TrackedEdge& edge);
   // Returns a time anywhere in a list. Some seeds use so few that most links share theirs.
-  uint64_t draw_time() { return 1 + scheduler_.draw_below(time_count_); }
+  uint64_t draw_time();
+  // From now on, draw_time() mostly returns the oldest time.
+  void prefer_oldest_time() { prefers_oldest_time_ = true; }
 
  private:
   void add_edge(graph::VertexId source, graph::VertexId target);
 
   Scheduler& scheduler_;
   uint64_t time_count_;
+  bool prefers_oldest_time_ = false;
+  size_t hub_size_ = 0;  // Without the links of the clique.
   std::deque<TrackedEdge> edges_;
   std::map<graph::ListId, TrackedList> lists_;
   std::vector<TrackedEdge*> contended_edges_;

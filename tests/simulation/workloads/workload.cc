@@ -13,6 +13,16 @@ Task<> Workload::load_graph() {
   co_await add_edges(cluster_, graph_, std::move(edges));
 }
 
+void Workload::start_purge() {
+  graph_.prefer_oldest_time();
+  for (TrackedEdge& edge : graph_.get_edges()) start_operation(remove_edge(cluster_, edge));
+}
+
+void Workload::start_operation(Task<> operation) {
+  ++pending_operation_count_;
+  spawn_task(std::move(operation), [this] { --pending_operation_count_; });
+}
+
 Task<> Workload::generate_load(Duration duration) {
   const Duration end_time = cluster_.get_elapsed_time() + duration;
   while (cluster_.get_elapsed_time() < end_time) {
@@ -23,8 +33,7 @@ Task<> Workload::generate_load(Duration duration) {
 
 Task<> Workload::generate_burst(uint64_t operation_count) {
   for (; operation_count > 0; --operation_count) {
-    ++pending_operation_count_;
-    spawn_task(run_operation(), [this] { --pending_operation_count_; });
+    start_operation(run_operation());
     co_await cluster_.sleep_for({0ms, draw_choice<Duration>(cluster_, {0ms, 2ms})});
   }
 }

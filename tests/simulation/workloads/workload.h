@@ -15,6 +15,9 @@ class Workload {
   KeyValueWorkload& get_key_value() { return key_value_; }
 
   Task<> load_graph();
+  // Removes all edges in the background. Most sub-partitions then stay empty for long enough to be
+  // sealed.
+  void start_purge();
   // Operations can still be in progress afterwards.
   Task<> generate_load(Duration duration);
   // Starts `operation_count` operations within a few milliseconds each.
@@ -23,6 +26,7 @@ class Workload {
   Task<> write_edge(TrackedEdge& edge);
 
  private:
+  void start_operation(Task<> operation);
   Task<> run_operation();
   Task<> read_edge(TrackedEdge& edge);
 
