@@ -22,7 +22,10 @@ list_packages() {
       ;;
     fault-test) echo iproute2 mount nftables ;;
     profile) echo libclang-rt-19-dev ;;
-    lint) echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy shellcheck ;;
+    lint)
+      echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy \
+        python3-typeshed shellcheck
+      ;;
     browser) echo chromium ;;
     package) echo dpkg-dev file ;;
     *)
