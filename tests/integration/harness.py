@@ -73,17 +73,20 @@ def run_hivegraph(*arguments: object, **options: Any) -> subprocess.CompletedPro
 
 
 @contextmanager
-def reserve_port() -> Iterator[int]:
+def reserve_port(offsets: tuple[int, ...] = (0,)) -> Iterator[int]:
     """Yields a free port that no concurrent test process takes, even while its node is down.
 
-    The lock is an abstract Unix socket, which the kernel releases if this process dies.
+    It reserves the ports at `offsets` from that one. Each lock is an abstract Unix socket, which
+    the kernel releases if this process dies.
     """
     first_port, last_port = os.environ.get("HIVEGRAPH_TEST_PORTS", "18000-19999").split("-")
-    for port in range(int(first_port), int(last_port) + 1):
-        with socket.socket(socket.AF_UNIX) as lock:
+    for port in range(int(first_port), int(last_port) + 1 - max(offsets)):
+        with ExitStack() as locks:
             try:
-                lock.bind(f"\0hivegraph-test-port-{port}")
-                socket.create_server((HOST, port)).close()
+                for offset in offsets:
+                    lock = locks.enter_context(socket.socket(socket.AF_UNIX))
+                    lock.bind(f"\0hivegraph-test-port-{port + offset}")
+                    socket.create_server((HOST, port + offset)).close()
             except OSError:
                 continue
             yield port

@@ -1,7 +1,6 @@
 """The subcommands server, init, cluster, status, node and shard."""
 
 import json
-from contextlib import ExitStack
 
 import pytest
 import redis
@@ -11,15 +10,9 @@ from harness import HOST, reserve_port, run_hivegraph, run_program, scan_list, w
 @pytest.fixture
 def base_port():
     """A port with which all nine ports of a local cluster of three nodes are free."""
-    offsets = [group + index for group in (0, 100, 200) for index in range(3)]
-    with ExitStack() as reservations:
-        ports = set()
-        while True:
-            ports.add(reservations.enter_context(reserve_port()))
-            candidate = max(ports) - max(offsets)
-            if all(candidate + offset in ports for offset in offsets):
-                yield candidate
-                return
+    offsets = tuple(group + index for group in (0, 100, 200) for index in range(3))
+    with reserve_port(offsets) as port:
+        yield port
 
 
 @pytest.fixture
