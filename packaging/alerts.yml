@@ -35,7 +35,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} exceeds --memory-mib"}
       - alert: HivegraphDiskNearlyFull
-        expr: hivegraph_free_disk_bytes < 0.25 * hivegraph_used_disk_bytes + 2^30
+        expr: hivegraph_free_disk_bytes < hivegraph_used_disk_bytes + 2^30
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has little room for compactions"}
