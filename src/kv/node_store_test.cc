@@ -413,6 +413,27 @@ TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
 }
 
+TEST_F(CopiedStoreTest, VotesInLaterSplitOfMergedRange) {
+  start_with_stopped_copy();
+  start_node(2);
+  simulation_.run_for(5s);
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "kg"});
+  simulation_.run_for(1s);
+  nodes_[2].reset();
+  // A snapshot makes the left half an ancestor, but not the right one.
+  for (int count = 0; count < 200; ++count) {
+    expected_rows_["a"] = fmt::format("{:100}", count);
+    ASSERT_TRUE(write_value({.key = "a", .value = expected_rows_["a"]}).ok());
+  }
+  simulation_.run_for(1s);
+  start_node(2);
+  simulation_.run_for(5s);
+  ASSERT_EQ(get_statistics(2).installed_snapshot_count, 1U);
+  expect_admin_success({.operation = AdminOperation::Merge});
+  simulation_.run_for(5s);
+  expect_majority_after_missed_split(/*missed_row_count=*/200);
+}
+
 TEST_F(CopiedStoreTest, DoesNotVoteInSplitThatItHasForgotten) {
   start_cluster();
   put_rows(10);

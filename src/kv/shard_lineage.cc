@@ -21,7 +21,11 @@ bool has_applied_all_earlier_splits(Replica& replica) {
 
 void ShardLineage::record_replica(Replica& replica) {
   if (!has_applied_all_earlier_splits(replica)) return;
-  ancestors_.try_emplace(replica.get_name().shard, replica.get_descriptor());
+  const ShardDescriptor& current = replica.get_descriptor();
+  ShardDescriptor& ancestor =
+      ancestors_.try_emplace(replica.get_name().shard, current).first->second;
+  // A shard that has outgrown that range has absorbed every shard that had split off from it.
+  if (current.range.end > ancestor.range.end) ancestor = current;
 }
 
 void ShardLineage::save_replica(Replica& replica, LocalWrites& writes) {
