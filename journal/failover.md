@@ -101,12 +101,60 @@ Earlier restarts were timed on 20M edges. On 40M, with change files to absorb, o
 | And every leader's shard is scanned in the foreground (another machine) | 5.2 |
 | And compactions and file deletions wait after a start | 4.2 |
 
-## Result
+## First result
 
 On 40M edges at 900,000 operations a second, the worst second from 3 s on had a p99 of 23 ms after a
 kill, 15 ms after a pause and 29 ms with an erased disk. Before these changes and partial checkpoints, a
-graph of half the size gave 70, 120 and 65 ms on another machine. A repair still has single seconds of up
-to 80 ms, whose cause was not found. Earlier spikes of that size coincided with stalls of the shared disk.
+graph of half the size gave 70, 120 and 65 ms on another machine. A repair still had single seconds of up
+to 80 ms.
+
+## The remaining stalls
+
+A temporary patch logged each reactor iteration over 5 ms with its own CPU time, each sync over 8 ms, the
+driver's misses every 50 ms, and each checkpoint, snapshot and warming. The `perf` samples inside each long
+iteration named its cause. The evidence for each change is that its stalls left the trace; only their sum
+was timed.
+
+| Stall | Cause | Change |
+|---|---|---|
+| 190 to 370 ms, and hundreds of 8 to 30 ms | A node returned after the repair. Its replaced replicas had no leader, so they were replayed urgently. Destroying them needed a checkpoint, which copied their unapplied entries on the reactor. | Replicas with a long replay are checked at the start. One that has applied nothing is destroyed without a checkpoint: all 18 within 35 ms of the start. Others wait for the end of the replay. |
+| 5 to 10 ms, every 20 to 30 ms | jemalloc purged the entries that had been retained for the failed node, on a reactor | A background thread purges 256 KiB at a time, on nodes of 2 GiB or more |
+| 11 to 20 ms after a checkpoint | A purge too, probably because jemalloc purges 8 MiB of adjacent free pages at once | The same |
+| 5 to 22 ms during warming | Huge-page faults. The cache grew so often that under 1,000 requests arrived in between, which counted as idle. | The rule also considers the request rate |
+| 28 to 46 ms with an idle CPU, on a new process | Inferred: the kernel waits for an RCU grace period when it grows the descriptor table | The table is grown before threads start |
+| None, but misses while snapshots were created | Their checkpoints and scans each took a third of a core | A seventh while the reactor is busy. The rebuild took 33 s instead of 30. |
+| 50 to 140 ms, 20 s after a restart | The replay timed out with a backlog, which the first checkpoint copied | Checkpoints wait 5 s longer than followers |
+
+After a restart the last shards served over 1 s later than most. Their first voters had shorter logs and could
+not win, so some reactors warmed and replayed four shards. The winner now transfers the leadership to the first
+voter before it replays anything.
+
+Alternating runs at 1,080,000 operations a second. The p99 is that of the whole window from 3 s on.
+
+| | Before (95db53b) | After |
+|---|---|---|
+| No fault, p99 in ms | 10.8, 7.7, 11.1 | 7.3, 7.7, 8.4 |
+| `kill`, p99 in ms | 9.3, 9.2, 13.4 | 8.6, 8.6, 10.6 |
+| `kill`, worst second | 11, 17, 28 | 13, 14, 18 |
+| `repair`, p99 in ms | 84, 89 | 14.3, 19.2, 500 |
+| `repair`, slow seconds of the 20 after the return | 20, 19 | 6, 7, 1 |
+| Restart, seconds until it serves | 3.55, 3.89, 3.68 | 3.29, 2.94, 3.28 |
+
+The later `repair` runs (574b9a8) also have the changes of `background-pacing.md`; the other rows (ab2f131) do
+not. A time limit left two `repair` runs before. The restart that once took 5.3 s took 3.7 s on this machine
+without any change, so most of that difference is the machine or the run.
+
+Not fixed:
+
+- The 500 ms run stalled before any rebuild, and three more runs did not repeat it. In a trace on a shared
+  disk, stalls of that length were syncs of up to 690 ms on all nodes at once.
+- The 20 s after a replaced node's return still have seconds of 20 to 60 ms, and two of about 150 ms. They were
+  not traced. Each replica that moves back costs its source a full checkpoint.
+- When a paused node resumes or a killed one exits, the other nodes spin for 10 to 110 ms on a lock of the
+  kernel's page allocator. Separate machines do not share that lock.
+- A killed process closes its sockets only after its memory is freed. With a cache of small pages that takes
+  0.3 to 0.4 s, and warming under load now always makes such a cache.
+- One virtual CPU stopped for 10 to 25 ms about once a second, without any sample, at 0.2% steal time.
 
 ## Mistakes
 

@@ -83,13 +83,42 @@ test covers that case, and only interactive bytes now count toward such a refusa
 
 Removing the newest 90% of a hub leaves empty parts in front. The last of them never merges with a
 full neighbor, so every first page took at least two round trips, and its p50 was 1.76 times that
-before the purge. A reactor now remembers how many parts a list's last first page spanned, and reads
-that many at once. `docs/performance-hubs.md` has the result.
+before the purge. A reactor now remembers the parts that a list's last first page spanned, and reads
+them at once. That alone gave a ratio of 1.37, because a page waited for the slowest of them.
 
 Merging a purged part at once, instead of after 20 s, was tried in commit 8c6f369 and reverted. The
 merges need moves, so they lagged behind the purge and competed with the pages: the p50 ratio was 1.64,
-1.29 and 1.58, against 1.13, 1.27 and 1.25 without. Skipping the empty parts would need a lease, because
-an add with an old time can reach any of them. None of these six runs, on nodes of 2 GiB, had a failure.
+1.29 and 1.58, against 1.13, 1.27 and 1.25 without. None of these six runs, on nodes of 2 GiB, had a
+failure.
+
+### Seals
+
+An add with an old time can reach any empty part, so skipping them seemed to need a lease. It needs only
+a promise that is revoked explicitly:
+
+1. A leader whose pages continue past its part asks the next part for a seal, at most every 100 ms.
+2. An empty part logs the seal with a key of that holder, and then applies no write of the list. The
+   holder continues with the following part, and its pages cover all sealed ones, its gap.
+3. Before a write, the sealed part sends a linearizable read to the holder, which truncates its gap. The
+   part then logs the end of the seal, and grants no new one for 1 s.
+
+The gap is not replicated, so a new leader, a split or a merge of the holder simply starts without one.
+Seals follow splits and merges. The price is paid by the first write into a gap: one more read, and the
+holder's shard must have a majority. Adds with the current time go to the first part, which is never sealed.
+
+| Alternating runs | p50 ratio | p99, ms |
+|---|---|---|
+| All parts in parallel (ebcaa3f) | 1.46, 1.38, 1.37 | 1.47, 1.26, 1.47 |
+| **Seals** (ebc9616) | 1.00, 1.00, 0.96 | 0.98, 0.85, 1.01 |
+
+| Not built | Why |
+|---|---|
+| Seals held only in the leader's memory | After any election, each older part of every hub would need the first part before its next write |
+| Gaps cached by the readers | Each reactor would walk all empty parts once for each hub |
+| Sealing all parts in parallel | Sealing in turn takes an estimated 1 s for 400 parts, and seals none needlessly |
+
+Two planted defects checked the tests. A holder that ignores revocations fails the randomized graph test, and
+one simulator seed in 100. A holder that accepts a seal whose revocation has overtaken it fails the former.
 
 ## Pages with properties
 
@@ -107,5 +136,16 @@ pages of one reactor iteration share them. Two alternating runs of 0.3 s, with p
 
 The two changes were not measured separately, but without pipelining the difference was within the
 noise (6k to 16k before, 5k to 18k after), so the gain is the sharing. The builds also differed by other
-commits, and the lower plain rate was not examined. One read for any `IN` page would require sending
+commits. One read for any `IN` page would require sending
 every property update to the reverse shard too; that was not built.
+
+The plain rate was timed again on a quiet machine, in thousands of pages a second and without a compiler profile:
+
+| Pages | ebcaa3f, before | ebc9616 | Medians |
+|---|---|---|--:|
+| Hub | 1,312, 1,413, 1,385 | 1,284, 1,095, 1,262 | -9% |
+| Hub, `PACKED` | 2,048, 2,391, 2,508 | 2,093, 1,733, 2,041 | -15% |
+| Small lists | 1,801, 1,731, 1,727 | 1,593, 1,574, 1,665 | -8% |
+
+The loss is smaller than 23%, and small lists have it too, so it is probably not in the code for hubs. The commits
+between the two were not bisected.
