@@ -1,6 +1,6 @@
 # Scaling
 
-All numbers are single runs of the standard workload on the 4-core virtual machines and tunneled
+All numbers are single runs of the standard workload on the virtual machines (4 cores unless stated) and tunneled
 network of `docs/scaling.md`. Rates are thousands of operations per second per machine.
 
 ## Problem
@@ -171,7 +171,32 @@ known. The checker then found hub edges missing. An import of the missing ranges
 clients' shares, because `generate FILE` and `generate --load` number their batches differently. The 502
 distinct edges in the checker's reports all lie in the last million of a failed client's share.
 
-## Unresolved: failures after a rejoin
+### What takes the space
+
+Six 8-core machines with 8 GB disks loaded 128M edges, 2.1 GB each. Three stopped at 98%. In a repeat with
+larger disks on five of them, a node's peak had 4.4 to 6.2 GB of tables, about 1 to 2 GB of unfinished
+compaction output, 0.8 to 1.3 GB of log and change files, and up to 1 GB awaiting deletion. The tables were mostly
+old versions of lists: compaction was at its limit of 108 sorted runs, and nothing tied it to the free space.
+
+`LowSpaceCompactor` now starts a full compaction when the free space falls below 1.75 times the tables, and
+delays commits that would take the space for its output. In the same test no node stopped, and the peaks
+were 6.4 to 6.7 GB on the five nodes sampled to the end. While commits waited the log grew to 2.3 GB.
+
+It then failed on 1B edges and 24 machines: two nodes filled 24 GB with 18 GB of tables, and no node
+had started the compaction. For root, RocksDB's `GetFreeSpace` reports `f_bfree`. Those file systems
+had about 200 GB of reserved blocks that root could not use, and the 8 GB ones almost none.
+**Open:** read `f_bavail`, there and in `update_deletion_rate`. `SpaceReclaimer` also starts a
+full compaction that cannot fit; it filled one disk twice, which that node survived.
+
+### Loaders
+
+`generate` retried for 15 s, and `import` for 60 s, both with an unchanged batch of up to 8,192 edges. Now both
+retry for 60 s, and each failure divides the batch by 8. A unit test covers batches that keep expiring. The
+gain on machines was not isolated. There 384 connections loaded nearly all of 1.02B edges in 310 s, but the
+two full disks and a deliberate kill took three nodes down within 20 s, and 11 loaders gave up after
+their 60 s. Repeating their shares took about 20 s.
+
+## Failures after a rejoin
 
 On that graph, 0.046% of the requests failed from the restart until about 30 s later, which is 1 / 47² of
 them: one machine's requests to one other. The network was reconnected in the same second as the restart,
@@ -179,6 +204,35 @@ and it retries a missed configuration every 30 s, so one link may have stayed do
 dead and returned at about that time, and the restarted one had 2 GB to warm, so a defect is not excluded.
 The node's log was lost. Runs on 170M and 540M edges had no such failure, and neither had a restart
 beside a dead node among 20 local processes with 1M edges.
+
+A reading of the transport found no state that lasts 30 s. Cutting one link among 6 machines for 14 s gave
+the same pattern: latencies of 4.8 s, then a steady share of `UNAVAILABLE`, which ended within a second of
+the link's return. So the link probably was down, and the defect was that one link could fail requests at all.
+
+A replica's answer to a leader query now says whether it reaches the leader. After 400 ms of searching, a
+router whose own link is down uses that replica as a proxy, and keeps searching. The delay is meant to keep an
+ordinary failover off this path.
+
+| One link cut, 1.68M requests | Failed | Latency |
+|---|--:|---|
+| Before | 55,787 | Write p50 of 4.8 s at first, and above 1 s for 9 s |
+| Through a replica | 0 | One delay of up to 1.6 s, then p99 of 57 to 91 ms, against 54 to 71 before the cut |
+
+## The peak on 8-core machines
+
+The guess was that 24 machines of 8 cores, with a quarter of the pairs, would have a lower latency than 48
+of 4. Six of them had completed 200 each. Only 21 remained for the measurement: two had stopped in the load,
+and one virtual machine was lost. In the first run, half of the standard clients still listed that machine
+and missed their start, hence 1.2M operations/s. Of the second run, half of the clients' reports were lost.
+
+The second run, at 114 per machine and the hot hub, was saturated before its fault, with 22–43% of each machine idle.
+Probes beside it took 13 ms at the median, so five round trips explain about 65 ms of a write, but not 0.6 s.
+Untested causes: the single-threaded tunnel (81% of a core at 100 per machine in the cluster of six), the
+clients' 20% of steal time, and the nearly full loop device of the machine that lost power. The comparison
+with pacing turned off was not run.
+
+In the first run the restarted node reported a pause 9 s after its start, and reset stalled
+connections from 8 to 18 s. No other node reported a stall. Cache warming and its disk are the suspects; there is no profile.
 
 ## What bounds it now
 
