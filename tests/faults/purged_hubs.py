@@ -66,7 +66,10 @@ class PurgedHub:
                 raise
             return
         states = {self._get_edge(int(neighbor)): (int(time_ms), b"") for neighbor, time_ms in page}
-        oldest_time_ms = 0 if cursor == b"0" else int(page[-1][1])
+        times_ms = [int(time_ms) for _, time_ms in page]
+        assert times_ms == sorted(set(times_ms), reverse=True), page
+        assert len(page) == PAGE_LIMIT or cursor == b"0", page
+        oldest_time_ms = 0 if cursor == b"0" else times_ms[-1]
         for edge in settled_edges:
             if self._states[edge][0] >= oldest_time_ms:
                 self.model.observe_state(edge, states.get(edge))
