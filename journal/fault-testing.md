@@ -133,6 +133,41 @@ No fault schedule has enough keys for a second layer of the key filter. On one n
 whose filter has room for that layer, a second import of 30M edges between distinct vertices created
 none.
 
+## Repeat with seals, proxies and postponed write-backs
+
+Neither the recorder nor the simulator kept a sub-partition empty: 40 seeds revoked no seal. The
+suite gained purged hubs with an exact model, and the simulator a second phase after a purge, in which
+200 seeds revoke 291 seals. No counter shows a postponed write-back. A temporary log line showed that
+the new schedule keeps values dirty for up to 35 checkpoints, and that the simulator already did so.
+
+| Symptom | Cause | Regression test |
+|---|---|---|
+| Behind a broken link, 2 of 561,841 requests failed before their `DEADLINE`. | A proxy gave up after 75% of a short timeout. It now uses 99.5%. | `test_one_broken_link_causes_no_errors_on_any_node` |
+| A shard had no leader after the loss of one disk (bf80f34, seed 421333, the only failure of seeds 400,001 to 450,000). | `ShardLineage` kept a shard's first range. After merges, a copied store could not prove that a missed split of the absorbed range was new, so that replica stayed quarantined. | `VotesInLaterSplitOfMergedRange` |
+
+The recorded runs found no violation on either commit. On dcc8610, which has the second fix, seeds
+421,001 to 422,000 and 500,001 to 560,000 passed too.
+
+| Commit | Run | Schedules | Operations | Acknowledged writes | Faults |
+|---|---|---|--:|--:|--:|
+| bf80f34 | Suite, seeds 1 to 33 | 165 random, 30 fixed | 481,575,338 | 121,686,102 | 3,263 |
+| bf80f34 | Nine machines | 1, on 4 clusters | 35,980,877 | 7,853,145 | 43 |
+| dcc8610 | Suite, seeds 1 to 33 | 165 random, 30 fixed | 481,458,865 | 121,713,937 | 3,263 |
+| dcc8610 | Nine machines | 1, on 4 clusters | 37,848,882 | 8,410,323 | 50 |
+
+| Nodes | Settings | `O_DIRECT` | Load beside the recorder |
+|--:|---|---|---|
+| 9 | 8 GiB, default tuning | No | 42M edges, the standard workload at 100,000/s, shard changes |
+| 9 | 512 MiB, two-hop routing, long replays | No | Cold edges, purged hubs |
+| 5 | 128 MiB | Yes | Cold edges, purged hubs, shard changes |
+| 4 | 512 MiB, a checkpoint after 1 MiB | No | Small changes to large lists |
+
+The clusters shared their machines' file systems, so one's sync may have saved another's creates and
+renames. A heartbeat process on each machine supplied the checker's intervals: a gap meant
+`unresponsive`, and hearing no other machine meant `no_majority`. The second schedule included an
+outage of 80 s, longer than the dead-node timeout, and an erased disk. The standard workload's driver
+checked 16M and 15M answers, and 8% and 11% of its requests failed.
+
 ## Planted defects
 
 | Defect | Failing simulator seeds, of 40 | Quick subset | Power loss |
@@ -144,6 +179,7 @@ none.
 | Sharing a fetch that was already sent | 2 | Missed | |
 | A cursor that is off by one at a split | 19 | Omission from a scan | |
 | Voting from an old disk | 0 | A Raft assertion, and no recovery | |
+| Ignoring the revocation of a seal | 7; 0 without the purge | Not run; `test_faults_with_purged_hubs` caught it | |
 
 The quick subset first missed the skipped confirmation. Ten pauses under shard changes catch it, so
 that test joined the subset. Neither the simulator nor the suite catches everything at this volume.
