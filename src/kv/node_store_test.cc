@@ -430,7 +430,7 @@ TEST_F(CopiedStoreTest, VotesInLaterSplitOfMergedRange) {
   simulation_.run_for(5s);
   ASSERT_EQ(get_statistics(2).installed_snapshot_count, 1U);
   expect_admin_success({.operation = AdminOperation::Merge});
-  simulation_.run_for(5s);
+  simulation_.run_for(2 * options_.checkpoint_interval);  // The restart finds no right half.
   expect_majority_after_missed_split(/*missed_row_count=*/200);
 }
 
