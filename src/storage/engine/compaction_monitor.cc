@@ -10,8 +10,7 @@ namespace {
 
 // Obsolete files are deleted at once while the disk could not hold the database twice more.
 void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
-  uint64_t free_bytes = 0;
-  if (!database.GetEnv()->GetFreeSpace(database.GetName(), &free_bytes).ok()) return;
+  const uint64_t free_bytes = read_available_bytes(database.GetName());
   database.GetDBOptions().sst_file_manager->SetDeleteRateBytesPerSecond(
       free_bytes < 2 * disk_size_bytes ? 0 : file_deletion_bytes_per_second);
 }

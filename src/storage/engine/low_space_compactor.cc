@@ -30,9 +30,7 @@ void LowSpaceCompactor::wait_for_space() {
 
 uint64_t LowSpaceCompactor::read_free_bytes() const {
   if (get_free_disk_bytes_) return get_free_disk_bytes_();
-  uint64_t free_bytes = 0;
-  return database_.GetEnv()->GetFreeSpace(database_.GetName(), &free_bytes).ok() ? free_bytes
-                                                                                 : UINT64_MAX;
+  return read_available_bytes(database_.GetName());
 }
 
 void LowSpaceCompactor::start_compaction_if_needed() {

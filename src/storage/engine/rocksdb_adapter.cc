@@ -6,6 +6,7 @@
 #include <array>
 #include <climits>
 #include <cstdio>
+#include <filesystem>
 
 #include "base/logging.h"
 #include "storage/engine/patch_operator.h"
@@ -80,6 +81,11 @@ absl::Status compact_all_tables(rocksdb::DB& database) {
   options.exclusive_manual_compaction = false;
   options.allow_write_stall = true;
   return convert_status(database.CompactRange(options, nullptr, nullptr));
+}
+
+uint64_t read_available_bytes(const std::string& directory) {
+  std::error_code error;
+  return std::filesystem::space(directory, error).available;
 }
 
 absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options) {

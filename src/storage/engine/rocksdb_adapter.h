@@ -23,6 +23,10 @@ constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_b
 
 absl::Status convert_status(const rocksdb::Status& status);
 
+// Excludes reserved blocks, which Env::GetFreeSpace() counts for root even if root cannot use them.
+// Returns the maximum if the file system reports an error.
+uint64_t read_available_bytes(const std::string& directory);
+
 // Merges all sorted runs into one. Blocks, while ingestions and other compactions continue.
 absl::Status compact_all_tables(rocksdb::DB& database);
 
