@@ -128,7 +128,8 @@ Rows are in the order of execution. No answer was wrong.
 ## Round 4: the full graph (53d3bf4 and f3e37ec)
 
 Three rounds on 40M edges gave ratios of 0.03, 2.30 and 1.80; steal time spoiled the first. Four more on
-the later commit gave 2.07, 2.34, 1.85 and 1.41. `docs/performance.md` lists all seven.
+the later commit gave 2.07, 2.34, 1.85 and 1.41. Hivegraph's seven results were 800, 117,200, 83,100,
+98,600, 108,600, 94,400 and 76,600 per core.
 
 - Valkey's result varies little, because its p99 rises steadily with the rate. Hivegraph's p99 was 9 to
   16 ms at the rates that passed, and single stalls failed the higher ones: one confirmation at 1.77M
@@ -137,3 +138,9 @@ the later commit gave 2.07, 2.34, 1.85 and 1.41. `docs/performance.md` lists all
   tries a rate above one that has failed.
 - In five rounds the search doubled to 3.74M, far above saturation. Whether that overload disturbs the
   following steps was not tested. The search was left unchanged for all stores.
+
+## Round 5: after `background-pacing.md` (dcc8610)
+
+Seven rounds gave a median of 101,000 per core and a median ratio of 2.17; `docs/performance.md` lists
+them. The ranges of rounds 4 and 5 overlap, so this does not show a gain for runs of 10 s. The two lowest
+results had 3 and 7% of steal time, while Valkey had almost none in the same rounds. The search is unchanged.

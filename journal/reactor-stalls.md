@@ -113,11 +113,13 @@ stall, and so did a test without Hivegraph. So the first host's disk was probabl
 
 ## Thirty minutes
 
-The first 30-minute run (2b45b94, 1.2M operations/s) had a p99 of 48 ms; `docs/performance.md` has its
-table. Even in its seven quiet minutes, one second in eight missed 20 ms. From minute 18 on the latency
+The first 30-minute run (2b45b94, 1.2M operations/s) had a p99 of 48 ms, and 0.013% of its requests
+were refused. Even in its seven quiet minutes, one second in eight missed 20 ms. From minute 18 on the latency
 rose without much steal time, and in minutes 20 and 21 requests were refused. Candidates, none tested:
 
 - Disk writes doubled over the run, because a checkpoint rewrites whole values and they grow.
 - With little free space, the engine deletes files at once instead of in steps.
 - By then most of each cache was in small pages.
 - Pages were several times as long, which raises the cost of every read.
+
+`background-pacing.md` continues this entry.

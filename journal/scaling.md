@@ -185,7 +185,7 @@ were 6.4 to 6.7 GB on the five nodes sampled to the end. While commits waited th
 It then failed on 1B edges and 24 machines: two nodes filled 24 GB with 18 GB of tables, and no node
 had started the compaction. For root, RocksDB's `GetFreeSpace` reports `f_bfree`. Those file systems
 had about 200 GB of reserved blocks that root could not use, and the 8 GB ones almost none.
-**Open:** read `f_bavail`, there and in `update_deletion_rate`. `SpaceReclaimer` also starts a
+The engine now reads `f_bavail`; the load was not repeated. **Open:** `SpaceReclaimer` starts a
 full compaction that cannot fit; it filled one disk twice, which that node survived.
 
 ### Loaders
