@@ -34,9 +34,9 @@ Task<std::string> CacheWarmer::preload_rows(KeyRange range, Runtime::JobPriority
   const storage::CacheVersion version = context_.cache.get_version();
   const size_t size_bytes = std::min((get_cache_size_bytes() / 128) + 1, max_scan_size_bytes);
   ByteBuffer rows;
-  co_await context_.run_transfer_job(
-      is_urgent ? context_.scan_executor : context_.bulk_executor,
-      [&] { return read_first_rows(*context_.engine.create_snapshot(), size_bytes, range, rows); });
+  co_await context_.run_paced_job(is_urgent ? context_.scan_executor : context_.bulk_executor, [&] {
+    return read_first_rows(*context_.engine.create_snapshot(), size_bytes, range, rows);
+  });
   size_t preloaded_bytes = 0;
   for (ByteReader reader(rows.view()); !reader.empty();) {
     const std::string_view key = reader.read_string();

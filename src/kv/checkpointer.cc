@@ -1,7 +1,6 @@
 #include "kv/checkpointer.h"
 
 #include "kv/shard_scanner.h"
-#include "runtime/thread_scheduling.h"
 #include "storage/patched_snapshot.h"
 
 namespace hivegraph::kv {
@@ -81,7 +80,7 @@ Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_
   auto snapshot = context_.engine.create_snapshot();
   if (is_engine_complete_) co_return snapshot;
   // This job precedes the next checkpoint's, so the file matches the snapshot.
-  co_await context_.run_transfer_job(context_.commit_executor, [&] {
+  co_await context_.run_paced_job(context_.commit_executor, [&] {
     ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
     if (!stored.record.state) return absl::OkStatus();
     const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
@@ -153,13 +152,11 @@ Task<> Checkpointer::write_checkpoint() {
   for (Replica* replica : replicas_.list_replicas()) {
     indexes[replica->get_name().shard] = replica->get_applied_index();
   }
-  co_await context_.run_storage_job(
-      context_.commit_executor,
+  co_await context_.run_job_at_urgency(
+      context_.commit_executor, urgency_,
       [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
-        set_urgency_source(&urgency_);
-        absl::Status status = commit_checkpoint(dirty_set, std::move(writes), *batch);
-        set_urgency_source(nullptr);
-        return status.ok() && removes_change_file ? change_file_.remove_file() : status;
+        RETURN_IF_ERROR(commit_checkpoint(dirty_set, std::move(writes), *batch));
+        return removes_change_file ? change_file_.remove_file() : absl::OkStatus();
       });
 
   context_.cache.finish_checkpoint();

@@ -128,10 +128,10 @@ Task<ScanResult> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
 Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration max_delay) {
   co_await checkpointer_.wait_until_measurable(shard, max_delay);
   ShardMeasurement measurement;
-  co_await context_.run_transfer_job(context_.bulk_executor,
-                                     [&, snapshot = context_.engine.create_snapshot()] {
-                                       return measure_stored_shard(*snapshot, shard, measurement);
-                                     });
+  co_await context_.run_paced_job(context_.bulk_executor,
+                                  [&, snapshot = context_.engine.create_snapshot()] {
+                                    return measure_stored_shard(*snapshot, shard, measurement);
+                                  });
   co_return measurement;
 }
 

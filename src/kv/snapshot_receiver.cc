@@ -65,7 +65,7 @@ Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   transfer.machine_state.append(chunk.machine_state);
   if (chunk.is_last)
     co_return co_await finish_transfer(std::move(transfers_.extract(entry).mapped()));
-  co_await context_.run_transfer_job(context_.bulk_executor, [&chunk, batch = transfer.batch] {
+  co_await context_.run_paced_job(context_.bulk_executor, [&chunk, batch = transfer.batch] {
     for (ByteReader rows(chunk.rows); !rows.empty();) {
       const std::string_view key = rows.read_string();
       RETURN_IF_ERROR(batch->put(key, rows.read_string()));

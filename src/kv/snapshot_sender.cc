@@ -57,7 +57,7 @@ Task<absl::StatusOr<raft::Index>> SnapshotSender::run_transfer(Transfer transfer
   const auto snapshot = co_await checkpointer_.create_shard_snapshot(
       shard, std::max(replica.get_descriptor_index(), replica.get_raft().get_base_index()));
   StoredReplica stored;
-  co_await context_.run_transfer_job(context_.bulk_executor, [&] {
+  co_await context_.run_paced_job(context_.bulk_executor, [&] {
     ASSIGN_OR_RETURN(stored, read_stored_replica(*snapshot, shard));
     return absl::OkStatus();
   });
@@ -85,7 +85,7 @@ Task<absl::Status> SnapshotSender::send_rows(
     Transfer transfer, std::shared_ptr<const storage::EngineSnapshot> snapshot, KeyRange range) {
   ByteBuffer rows;
   while (range.start != range.end) {
-    co_await context_.run_transfer_job(context_.bulk_executor, [&] {
+    co_await context_.run_paced_job(context_.bulk_executor, [&] {
       return read_first_rows(*snapshot, context_.options.snapshot_chunk_size_bytes, range, rows);
     });
     CO_RETURN_IF_ERROR(co_await send_chunk(transfer, {.rows = rows.view()}));

@@ -23,10 +23,15 @@ Task<> StoreContext::run_storage_job(Executor& executor,
   });
 }
 
-Task<> StoreContext::run_transfer_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
+Task<> StoreContext::run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
   // The log grows until the replay ends, so warming is then not slowed further.
   const std::atomic<double> urgency = is_replaying ? 1 : transfer_pacer.get_urgency();
-  co_await run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {
+  co_await run_job_at_urgency(executor, urgency, std::move(job));
+}
+
+Task<> StoreContext::run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
+                                        absl::AnyInvocable<absl::Status()> job) const {
+  return run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {
     set_urgency_source(&urgency);
     absl::Status status = job();
     set_urgency_source(nullptr);

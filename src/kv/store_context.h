@@ -63,9 +63,12 @@ struct StoreContext : NodeResources {
 
   // Runs `job` on `executor`. If it fails, stops the node and never returns.
   Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
+  // The same at `urgency`, which may change meanwhile. See set_urgency_source().
+  Task<> run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
+                            absl::AnyInvocable<absl::Status()> job) const;
   // The same for a snapshot, cache warming or a size measurement, at the urgency of
   // `transfer_pacer`.
-  Task<> run_transfer_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
+  Task<> run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
 
   std::optional<Route> find_route(std::string_view key) const;
   void send_redirect(const Responder& responder, std::string_view key) const;
