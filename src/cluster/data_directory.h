@@ -11,6 +11,7 @@
 namespace hivegraph::cluster {
 
 inline constexpr std::string_view retired_store_prefix = "retired-";
+inline constexpr std::string_view metadata_file_name = "metadata";
 
 // The identity and the files of a node's store. The subdirectory `store` holds the current store,
 // and each `retired-N` a damaged or outdated one. Calls that return a status block; the const ones

@@ -39,12 +39,33 @@ absl::Status Discovery::load_proposal() {
   return absl::OkStatus();
 }
 
-Task<> Discovery::find_cluster() {
-  log_info("waiting for `init` or for a member of a cluster at a join address");
+bool Discovery::has_log_records() const {
+  return context_.stores.get_log().get_durable_position() > 0;
+}
+
+std::string Discovery::describe_missing_metadata() const {
+  return fmt::format(
+      "node {} holds the data of a cluster, but {} is missing. Start a member of that cluster or "
+      "restore the file; to start without the data, move the data directory away",
+      context_.self.client_address, context_.directory.get_path(metadata_file_name));
+}
+
+StatusTask Discovery::find_cluster() {
+  if (has_log_records()) {
+    log_warning("{}", describe_missing_metadata());
+  } else {
+    log_info("waiting for `init` or for a member of a cluster at a join address");
+  }
   co_await await_callback([this](auto on_found) {
     on_found_ = std::move(on_found);
     spawn_task(contact_join_addresses());
   });
+  if (has_log_records() && !cache_.get_metadata().create_view().find_node(context_.self.id)) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("cannot join cluster {}, which does not list this node: {}", chosen_cluster_id_,
+                    describe_missing_metadata()));
+  }
+  co_return absl::OkStatus();
 }
 
 Task<> Discovery::contact_join_addresses() {
@@ -91,6 +112,7 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
   if (known_addresses_.size() < max_known_address_count)
     known_addresses_.insert(request.peer_address);
   if (request.token != 0) {
+    if (has_log_records()) co_return absl::DataLossError(describe_missing_metadata());
     token_ = request.token;
     response.known_addresses.assign(known_addresses_.begin(), known_addresses_.end());
     response.accepted_proposal = proposal_;

@@ -45,14 +45,16 @@ class Discovery {
   absl::Status load_proposal();
 
   // Contacts the join addresses until one is a member of a cluster or a member contacts this node.
-  // On return the cache holds that cluster's metadata.
-  Task<> find_cluster();
+  // On return the cache holds that cluster's metadata. Returns FailedPrecondition if the store
+  // holds the data of another cluster.
+  StatusTask find_cluster();
 
   // Returns the shards of the cluster's accepted proposal, until discard_proposal().
   std::vector<kv::ShardDescriptor> list_initial_shards() const;
   StatusTask discard_proposal();
 
   // Exchanges addresses and cluster IDs. If exactly one side is a member, the other joins.
+  // With a `token`, returns DataLoss if that node has data but has lost its metadata.
   ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0);
   // Tells `node` that the proposal for `cluster_id` has been chosen.
   StatusTask announce_cluster(NodeId node, rpc::ClusterId cluster_id);
@@ -63,6 +65,9 @@ class Discovery {
   Task<> contact_join_addresses();
   Task<> join_cluster(NodeId member, rpc::ClusterId cluster_id);
   bool has_proposal_for(rpc::ClusterId cluster_id) const;
+  // Only a member writes to its log, so a node that has a log but no cluster has lost its metadata.
+  bool has_log_records() const;
+  std::string describe_missing_metadata() const;
 
   NodeContext& context_;
   MetadataCache& cache_;

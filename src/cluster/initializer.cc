@@ -35,6 +35,9 @@ ResultTask<Survey> survey_nodes(NodeContext& context, Discovery& discovery, uint
         std::exchange(pending_addresses, {}),
         [&](const std::string& address) { return discovery.contact_address(address, token); });
     for (absl::StatusOr<DiscoveryResponse>& response : responses) {
+      if (absl::IsDataLoss(response.status())) {
+        co_return absl::FailedPreconditionError(response.status().message());
+      }
       survey.has_unreachable_address |= !response.ok();
       if (!response.ok()) continue;
       if (response->cluster_id != 0) {

@@ -13,8 +13,8 @@ namespace hivegraph::cluster {
 // any of them has accepted. The cluster exists once all have durably accepted the proposal. Hence
 // concurrent runs, and a run after an interrupted one, agree on one cluster.
 //
-// Returns AlreadyExists if any node is a member of a cluster, and Unavailable if a later call can
-// succeed.
+// Returns AlreadyExists if any node is a member of a cluster, FailedPrecondition if one holds the
+// data of a cluster, and Unavailable if a later call can succeed.
 StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t replication_factor);
 
 }  // namespace hivegraph::cluster

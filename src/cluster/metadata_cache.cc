@@ -5,7 +5,6 @@
 namespace hivegraph::cluster {
 namespace {
 
-constexpr std::string_view metadata_file_name = "metadata";
 constexpr Duration min_save_interval = 250ms;
 // The file is written whole. Routes are only hints, so they cause at most 150 KB of writes a
 // second.

@@ -149,8 +149,8 @@ class ClusterNode final : public Node {
   Task<> start() {
     log_info("starting node {} at peer address {}", get_id(), transport_->get_advertised_address());
     if (!components_->cache.is_member()) {
-      co_await components_->discovery.find_cluster();
-      const absl::Status status = co_await components_->cache.become_member();
+      absl::Status status = co_await components_->discovery.find_cluster();
+      if (status.ok()) status = co_await components_->cache.become_member();
       if (!status.ok()) co_return runtime_.request_stop(status);
       log_info("joined cluster {}", get_view(0).cluster_id);
     }

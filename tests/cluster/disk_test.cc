@@ -19,6 +19,11 @@ class DiskTest : public ClusterFixture {
 
   simulation::SimulatedDisk& get_disk() { return nodes_[2].machine.disk; }
 
+  void crash_and_remove_metadata(size_t index) {
+    crash_node(index);
+    ASSERT_EQ(nodes_[index].machine.disk.remove_path("/data/store/metadata"), absl::OkStatus());
+  }
+
   // Checks that node 2 gets a new identity with complete replicas, long before the dead-node
   // timeout.
   void expect_replacement(const std::string& expected_value) {
@@ -100,6 +105,27 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   decommission_node(3);
   simulation_.run_for(5s);
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
+}
+
+TEST_F(DiskTest, StoresWithoutMetadataRefuseInitializationAndResumeFromOneCopy) {
+  const std::string metadata = get_disk().read_file("/data/store/metadata").value();
+  for (const size_t index : {0, 1, 2}) crash_and_remove_metadata(index);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_THAT(initialize_cluster(0).ToString(), testing::HasSubstr("store/metadata is missing"));
+
+  crash_node(2);
+  ASSERT_EQ(get_disk().write_file("/data/store/metadata", metadata), absl::OkStatus());
+  start_node(2);
+  ASSERT_TRUE(wait_until_healthy(10s, 2));
+  expect_all_keys("old");
+}
+
+TEST_F(DiskTest, StoreWithoutMetadataRejoinsItsCluster) {
+  crash_and_remove_metadata(2);
+  start_node(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[2].node->is_serving(); }, 10s));
+  expect_all_keys("old", 2);
+  EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
 }
 
 TEST_F(DiskTest, RestartedPeersDetectABlockLevelRollback) {
