@@ -178,15 +178,21 @@ larger disks on five of them, a node's peak had 4.4 to 6.2 GB of tables, about 1
 compaction output, 0.8 to 1.3 GB of log and change files, and up to 1 GB awaiting deletion. The tables were mostly
 old versions of lists: compaction was at its limit of 108 sorted runs, and nothing tied it to the free space.
 
-`LowSpaceCompactor` now starts a full compaction when the free space falls below 1.75 times the tables, and
+`FullCompactor` now starts a full compaction when the free space falls below 1.75 times the tables, and
 delays commits that would take the space for its output. In the same test no node stopped, and the peaks
 were 6.4 to 6.7 GB on the five nodes sampled to the end. While commits waited the log grew to 2.3 GB.
 
 It then failed on 1B edges and 24 machines: two nodes filled 24 GB with 18 GB of tables, and no node
 had started the compaction. For root, RocksDB's `GetFreeSpace` reports `f_bfree`. Those file systems
 had about 200 GB of reserved blocks that root could not use, and the 8 GB ones almost none.
-The engine now reads `f_bavail`; the load was not repeated. **Open:** `SpaceReclaimer` starts a
-full compaction that cannot fit; it filled one disk twice, which that node survived.
+The engine now reads `f_bavail`; the load was not repeated.
+
+`SpaceReclaimer` also started full compactions, without a check of the free space; it filled one disk twice,
+which that node survived. It now requests them from `FullCompactor`. The output's size is unknown in advance.
+Requiring space for all tables would be safe, but a disk that is half full of garbage would then never be
+reclaimed. So the check uses the largest sorted run less the estimated deletions, and a compaction that
+outgrows the estimate is cancelled before the disk is full. Unit tests with simulated free space cover this;
+it was not run on machines. RocksDB's automatic compactions remain unchecked.
 
 ### Loaders
 

@@ -60,6 +60,7 @@ class Server {
   // Clients go first, because their requests need a majority when all nodes stop together.
   Task<> shut_down() {
     log_info("shutting down");
+    engine_->begin_shutdown();
     listener_.reset();
     for (Frontend& frontend : frontends_) {
       frontend.get_reactor().post([&frontend] { frontend.drain_connections(); });
@@ -137,7 +138,7 @@ class Server {
   const MemoryBudget budget_;
   Authenticator authenticator_;
   graph::GraphNode graph_;
-  const storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.
+  storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.
   std::unique_ptr<cluster::Node> node_;
   std::optional<Monitor> monitor_;
   ConnectionCounters connection_counters_;

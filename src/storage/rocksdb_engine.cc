@@ -12,9 +12,9 @@
 #include "runtime/system_runtime.h"
 #include "runtime/thread_scheduling.h"
 #include "storage/engine/compaction_monitor.h"
+#include "storage/engine/full_compactor.h"
 #include "storage/engine/garbage_estimator.h"
 #include "storage/engine/key_filter.h"
-#include "storage/engine/low_space_compactor.h"
 #include "storage/engine/nonblocking_reads.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/space_reclaimer.h"
@@ -35,7 +35,7 @@ struct Database {
   GarbageEstimator garbage_estimator;
   std::unique_ptr<rocksdb::DB> handle;
   std::optional<KeyFilter> key_filter;
-  std::optional<LowSpaceCompactor> low_space_compactor;
+  std::optional<FullCompactor> full_compactor;
 };
 
 // RocksDB would create an empty database and delete the tables.
@@ -112,7 +112,7 @@ class IngestedBatch final : public BatchWriter {
     if (!writer_) return absl::OkStatus();
     key_inserter_.flush_keys();
     RETURN_IF_ERROR(convert_status(writer_->Finish()));
-    database_.low_space_compactor->wait_for_space();
+    database_.full_compactor->wait_for_space();
     RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
     RETURN_IF_ERROR(ingest_file());
     writer_.reset();
@@ -150,6 +150,10 @@ class IngestedBatch final : public BatchWriter {
 
 class IngestingEngine final : public RocksDbEngine {
  public:
+  ~IngestingEngine() override {
+    if (database_.full_compactor) database_.full_compactor->cancel_compactions();
+  }
+
   absl::Status open_database(const RocksDbOptions& options) {
     ASSIGN_OR_RETURN(database_.options, make_database_options(options));
     database_.options.env = database_.environment.get();
@@ -168,8 +172,9 @@ class IngestingEngine final : public RocksDbEngine {
     database_.handle.reset(handle);
     database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
     database_.monitor->count_files(*handle);
-    database_.low_space_compactor.emplace(*handle, *database_.monitor, options);
-    space_reclaimer_.emplace(*handle, *database_.monitor, database_.garbage_estimator, options);
+    database_.full_compactor.emplace(*handle, *database_.monitor, options);
+    space_reclaimer_.emplace(*handle, *database_.monitor, *database_.full_compactor,
+                             database_.garbage_estimator, options);
     return absl::OkStatus();
   }
 
@@ -221,6 +226,11 @@ class IngestingEngine final : public RocksDbEngine {
     statistics.memory_bytes =
         static_cast<const BoundedTableFactory&>(*database_.options.table_factory).get_used_bytes();
     return statistics;
+  }
+
+  void begin_shutdown() override {
+    database_.full_compactor->cancel_compactions();
+    database_.monitor->disable_capacity_limit();
   }
 
  private:

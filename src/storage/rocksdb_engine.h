@@ -42,6 +42,9 @@ class RocksDbEngine : public Engine {
  public:
   // Does not block.
   virtual EngineStatistics get_statistics() const = 0;
+  // Cancels a full compaction. Commits still succeed, but none waits for a compaction any longer.
+  // Does not block.
+  virtual void begin_shutdown() = 0;
 };
 
 // Opens or creates an engine. Blocks. Returns DataLoss if its files are damaged.

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 
 #include <filesystem>
+#include <future>
 #include <thread>
 
 #include "runtime/system_runtime.h"
@@ -43,6 +44,10 @@ absl::StatusOr<std::vector<std::string>> read_values(Engine& engine,
 class RocksDbEngineTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(reopen_engine(), absl::OkStatus()); }
+  // Ends the calls of `get_free_disk_bytes`, which can refer to the fixture.
+  void TearDown() override {
+    if (engine_) engine_->begin_shutdown();
+  }
 
   absl::Status reopen_engine(Duration idle_interval = 1h) {
     engine_.reset();
@@ -265,6 +270,103 @@ TEST_F(RocksDbEngineTest, BoundsFileCountUnderConcurrentSmallBatches) {
   }
   threads.clear();
   EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), 180);
+}
+
+class FullCompactionTest : public RocksDbEngineTest {
+ protected:
+  static constexpr uint64_t ample_bytes = 1024 * mebibyte;
+  // Half the duration of a throttled compaction.
+  static constexpr Duration cancellation_timeout = 10s;
+
+  void reopen_on_simulated_disk(Duration idle_interval, const std::string& option_overrides = "") {
+    engine_.reset();
+    engine_ = open_rocksdb_engine({.directory = directory_,
+                                   .idle_interval = idle_interval,
+                                   .option_overrides = option_overrides,
+                                   .get_free_disk_bytes = [this] { return free_bytes_.load(); }})
+                  .value();
+  }
+
+  // Leaves one sorted run of 4 MB, and 1 MiB of free space.
+  void fill_disk_with_compacted_rows() {
+    for (int round = 0; round < 2; ++round) write_rows(0, 4000, 1000);
+    reopen_on_simulated_disk(10ms);
+    ASSERT_TRUE(wait_for_disk_size_below(5 * mebibyte));
+    free_bytes_ = mebibyte;
+  }
+
+  void prepare_throttled_compaction() {
+    reopen_on_simulated_disk(1h, "rate_limiter_bytes_per_sec=1000000");
+    write_rows(0, 20'000, 1000);
+  }
+
+  std::future<void> start_commit_that_waits_for_space() {
+    prepare_throttled_compaction();
+    write_rows(0, 1, 1000);
+    free_bytes_ = 10 * mebibyte;
+    auto commit = std::async(std::launch::async, [this] { write_rows(0, 1, 1); });
+    EXPECT_EQ(commit.wait_for(500ms), std::future_status::timeout);
+    return commit;
+  }
+
+  void expect_prompt_shutdown(std::future<void> commit) {
+    const auto start_time = std::chrono::steady_clock::now();
+    engine_->begin_shutdown();
+    commit.get();
+    ASSERT_EQ(reopen_engine(), absl::OkStatus());
+    EXPECT_LT(std::chrono::steady_clock::now() - start_time, cancellation_timeout);
+    EXPECT_THAT(read_values(*engine_, {make_key(0)}).value(), testing::ElementsAre("v"));
+    EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), 20'000);
+  }
+
+  std::atomic<uint64_t> free_bytes_ = ample_bytes;
+};
+
+TEST_F(FullCompactionTest, ReclaimsOverwrittenValuesOnlyOnceOutputFits) {
+  fill_disk_with_compacted_rows();
+  write_rows(0, 4000, 1000);
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(engine_->get_statistics().sorted_run_count, 2);
+  free_bytes_ = ample_bytes;
+  EXPECT_TRUE(wait_for_disk_size_below(5 * mebibyte));
+}
+
+TEST_F(FullCompactionTest, ReclaimsDeletedValuesOnNearlyFullDisk) {
+  fill_disk_with_compacted_rows();
+  write_rows(100, 4000, 0);
+  EXPECT_TRUE(wait_for_disk_size_below(mebibyte));
+}
+
+TEST_F(FullCompactionTest, IsCancelledAndDeletesItsOutputBeforeDiskIsFull) {
+  const std::future<void> commit = start_commit_that_waits_for_space();
+  free_bytes_ = 0;
+  EXPECT_EQ(commit.wait_for(cancellation_timeout), std::future_status::ready);
+  EXPECT_EQ(engine_->get_statistics().sorted_run_count, 3);
+  const auto count_table_files = [this] {
+    return std::ranges::count(fs::directory_iterator(directory_), ".sst",
+                              [](const auto& entry) { return entry.path().extension().string(); });
+  };
+  for (int attempt = 0; attempt < 500 && count_table_files() > 3; ++attempt) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_EQ(count_table_files(), 3);
+}
+
+TEST_F(FullCompactionTest, ShutdownUnblocksCommitThatWaitsForSpace) {
+  expect_prompt_shutdown(start_commit_that_waits_for_space());
+}
+
+TEST_F(FullCompactionTest, ShutdownDoesNotWaitForAutomaticCompaction) {
+  prepare_throttled_compaction();
+  // Size amplification makes RocksDB merge all runs as soon as there are 16.
+  for (int round = 0; round < 15; ++round) write_rows(0, 2000, 1000);
+  free_bytes_ = 10 * mebibyte;
+  auto commit = std::async(std::launch::async, [this] {
+    // These exceed the limit of sorted runs.
+    for (int round = 0; round < 50; ++round) write_rows(0, 1, 1);
+  });
+  EXPECT_EQ(commit.wait_for(500ms), std::future_status::timeout);
+  expect_prompt_shutdown(std::move(commit));
 }
 
 class EngineModelTest : public testing::WithParamInterface<int>, public RocksDbEngineTest {

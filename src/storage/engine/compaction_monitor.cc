@@ -62,6 +62,12 @@ absl::Status CompactionMonitor::wait_for_capacity() {
   return background_error_;
 }
 
+void CompactionMonitor::disable_capacity_limit() {
+  const std::lock_guard lock(mutex_);
+  has_capacity_limit_ = false;
+  state_changed_.notify_all();
+}
+
 bool CompactionMonitor::is_near_capacity() const {
   return get_statistics().sorted_run_count >= trigger_run_count_ * 5 / 2;
 }

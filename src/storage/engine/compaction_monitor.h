@@ -28,6 +28,8 @@ class CompactionMonitor final : public rocksdb::EventListener {
   // Blocks while compaction is far behind, which bounds the number of files and the cost of a read.
   // Returns the error of a failed compaction.
   absl::Status wait_for_capacity();
+  // Makes wait_for_capacity() return at once, now and from now on.
+  void disable_capacity_limit();
   // Whether a few more ingestions would make wait_for_capacity() block.
   bool is_near_capacity() const;
 
@@ -38,7 +40,9 @@ class CompactionMonitor final : public rocksdb::EventListener {
   void OnBackgroundError(rocksdb::BackgroundErrorReason reason, rocksdb::Status* error) override;
 
  private:
-  bool has_capacity() const { return statistics_.sorted_run_count < 3 * trigger_run_count_; }
+  bool has_capacity() const {
+    return !has_capacity_limit_ || statistics_.sorted_run_count < 3 * trigger_run_count_;
+  }
   void update_urgency();
 
   const uint64_t trigger_run_count_;
@@ -51,6 +55,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   CompactionPacer pacer_{trigger_run_count_, full_compaction_time_};
   int compaction_count_ = 0;  // In progress.
   bool is_urgent_ = false;
+  bool has_capacity_limit_ = true;
   std::atomic<double> compaction_urgency_ = 0;
 };
 

@@ -90,7 +90,7 @@ void GarbageEstimator::add_deleted_range(rocksdb::DB& database, const KeyRange& 
     range_deleted_bytes_ += size_bytes;
 }
 
-absl::StatusOr<uint64_t> GarbageEstimator::compute_upper_bound(rocksdb::DB& database) {
+absl::StatusOr<GarbageEstimate> GarbageEstimator::compute_estimate(rocksdb::DB& database) {
   const uint64_t range_deleted_bytes = range_deleted_bytes_;
   const std::set<std::string> compacted_paths = list_fully_compacted_files(database);
   rocksdb::TablePropertiesCollection tables;
@@ -99,9 +99,14 @@ absl::StatusOr<uint64_t> GarbageEstimator::compute_upper_bound(rocksdb::DB& data
   SizeHistogram histogram;
   uint64_t recent_entry_count = 0;
   uint64_t range_deletion_count = 0;
+  uint64_t deletion_count = 0;
+  SizeBucket values;
   for (const auto& [path, table] : tables) {
     if (!compacted_paths.contains(path)) recent_entry_count += table->num_entries;
     range_deletion_count += table->num_range_deletions;
+    deletion_count += table->num_deletions;
+    values.entry_count += table->num_entries - table->num_deletions;
+    values.size_bytes += table->data_size;
     const auto property = table->user_collected_properties.find(histogram_name);
     if (property == table->user_collected_properties.end()) continue;
     ByteReader buckets(property->second);
@@ -112,7 +117,11 @@ absl::StatusOr<uint64_t> GarbageEstimator::compute_upper_bound(rocksdb::DB& data
     }
   }
   if (range_deletion_count == 0) range_deleted_bytes_ -= range_deleted_bytes;
-  return range_deleted_bytes_ + sum_largest_entries(histogram, recent_entry_count);
+  const uint64_t mean_entry_bytes = values.size_bytes / std::max<uint64_t>(values.entry_count, 1);
+  return GarbageEstimate{
+      .max_garbage_bytes =
+          range_deleted_bytes_ + sum_largest_entries(histogram, recent_entry_count),
+      .deleted_bytes = range_deleted_bytes_ + (deletion_count * mean_entry_bytes)};
 }
 
 }  // namespace hivegraph::storage

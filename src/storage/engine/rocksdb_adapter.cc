@@ -76,13 +76,6 @@ absl::Status convert_status(const rocksdb::Status& status) {
   return status.IsNoSpace() ? absl::ResourceExhaustedError(message) : absl::InternalError(message);
 }
 
-absl::Status compact_all_tables(rocksdb::DB& database) {
-  rocksdb::CompactRangeOptions options;
-  options.exclusive_manual_compaction = false;
-  options.allow_write_stall = true;
-  return convert_status(database.CompactRange(options, nullptr, nullptr));
-}
-
 uint64_t read_available_bytes(const std::string& directory) {
   std::error_code error;
   return std::filesystem::space(directory, error).available;

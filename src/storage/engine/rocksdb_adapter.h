@@ -27,9 +27,6 @@ absl::Status convert_status(const rocksdb::Status& status);
 // Returns the maximum if the file system reports an error.
 uint64_t read_available_bytes(const std::string& directory);
 
-// Merges all sorted runs into one. Blocks, while ingestions and other compactions continue.
-absl::Status compact_all_tables(rocksdb::DB& database);
-
 // journal/storage-engine.md has the measurements behind these settings.
 absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options);
 

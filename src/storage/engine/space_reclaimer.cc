@@ -31,16 +31,18 @@ bool is_significant(uint64_t size_bytes, uint64_t disk_size_bytes, uint64_t max_
 }  // namespace
 
 SpaceReclaimer::SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
-                               GarbageEstimator& estimator, const RocksDbOptions& options)
-    : database_(database), monitor_(monitor), estimator_(estimator), thread_([this, options] {
+                               FullCompactor& compactor, GarbageEstimator& estimator,
+                               const RocksDbOptions& options)
+    : database_(database),
+      monitor_(monitor),
+      compactor_(compactor),
+      estimator_(estimator),
+      thread_([this, options] {
         start_maintenance(options.maintenance_delay);
         run_until_stopped(options.idle_interval);
       }) {}
 
-SpaceReclaimer::~SpaceReclaimer() {
-  stop_request_.Notify();
-  database_.DisableManualCompaction();
-}
+SpaceReclaimer::~SpaceReclaimer() { stop_request_.Notify(); }
 
 void SpaceReclaimer::start_maintenance(Duration delay) {
   if (delay == 0s) return;
@@ -79,9 +81,11 @@ void SpaceReclaimer::run_until_stopped(Duration idle_interval) {
       continue;
     }
     const absl::StatusOr<bool> has_compacted = reclaim_space(statistics.disk_size_bytes, is_idle);
-    // A snapshot can have kept obsolete data through the compaction.
-    may_have_garbage = !is_idle || has_compacted.value_or(false);
-    if (!has_compacted.ok() && !stop_request_.HasBeenNotified()) {
+    // A snapshot can have kept obsolete data through the compaction. One that did not fit is
+    // requested again, because space can return without a write.
+    may_have_garbage = !is_idle || has_compacted.value_or(false) ||
+                       absl::IsFailedPrecondition(has_compacted.status());
+    if (!has_compacted.ok() && !absl::IsCancelled(has_compacted.status())) {
       log_warning("cannot reclaim disk space: {}", has_compacted.status().ToString());
     }
     earliest_start_time = now + (Clock::now() - now) * wait_to_compaction_ratio;
@@ -91,9 +95,10 @@ void SpaceReclaimer::run_until_stopped(Duration idle_interval) {
 absl::StatusOr<bool> SpaceReclaimer::reclaim_space(uint64_t disk_size_bytes, bool is_idle) {
   const uint64_t max_garbage_percent =
       is_idle ? max_idle_garbage_percent : max_busy_garbage_percent;
-  ASSIGN_OR_RETURN(const uint64_t garbage_bytes, estimator_.compute_upper_bound(database_));
-  if (!is_significant(garbage_bytes, disk_size_bytes, max_garbage_percent)) return false;
-  RETURN_IF_ERROR(compact_all_tables(database_));
+  ASSIGN_OR_RETURN(const GarbageEstimate estimate, estimator_.compute_estimate(database_));
+  if (!is_significant(estimate.max_garbage_bytes, disk_size_bytes, max_garbage_percent))
+    return false;
+  RETURN_IF_ERROR(compactor_.compact_tables(estimate.deleted_bytes));
   return true;
 }
 

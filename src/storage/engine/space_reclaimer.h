@@ -6,18 +6,19 @@
 #include <thread>
 
 #include "storage/engine/compaction_monitor.h"
+#include "storage/engine/full_compactor.h"
 #include "storage/engine/garbage_estimator.h"
 
 namespace hivegraph::storage {
 
-// Runs a full compaction when writes have nearly stopped and much of the data may be obsolete.
+// Requests a full compaction when writes have nearly stopped and much of the data may be obsolete.
 // Under continuing writes it does so less eagerly. RocksDB itself compacts only in response to the
 // volume of further writes.
 class SpaceReclaimer {
  public:
-  SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor,
+  SpaceReclaimer(rocksdb::DB& database, const CompactionMonitor& monitor, FullCompactor& compactor,
                  GarbageEstimator& estimator, const RocksDbOptions& options);
-  // Cancels a compaction in progress.
+  // Waits for a requested compaction, unless `compactor` has been cancelled.
   ~SpaceReclaimer();
 
  private:
@@ -28,6 +29,7 @@ class SpaceReclaimer {
 
   rocksdb::DB& database_;
   const CompactionMonitor& monitor_;
+  FullCompactor& compactor_;
   GarbageEstimator& estimator_;
   absl::Notification stop_request_;
   std::jthread thread_;
