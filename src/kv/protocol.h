@@ -39,6 +39,7 @@ struct ReceivedRequest {
   Request request;
   ShardId shard;
   RequestKind kind;
+  uint8_t proxy_count;
   MonotonicTime arrival_time;
   MonotonicTime deadline;
   std::string_view message;
@@ -56,6 +57,7 @@ inline ReceivedRequest parse_request(rpc::Address source, std::string_view messa
                       .is_retry = header.is_retry},
           .shard = header.shard,
           .kind = header.kind,
+          .proxy_count = header.proxy_count,
           .arrival_time = arrival_time,
           .deadline = arrival_time + std::chrono::milliseconds(header.timeout_ms),
           .message = message};

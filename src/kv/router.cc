@@ -176,7 +176,7 @@ void Router::receive_proxy_request(rpc::Address source, std::string_view message
       add_request(original.key, original.payload,
                   {received.kind, original.priority, received.deadline - margin}, respond);
   request.has_unanswered_attempt = original.is_retry;
-  request.proxy_count = ByteReader(message).read_value<RequestHeader>().proxy_count + 1;
+  request.proxy_count = received.proxy_count + 1;
   start_attempt(request);
 }
 
