@@ -1,18 +1,20 @@
-"""Resident memory at the lowest --memory-mib, with a graph that exceeds the cache."""
+"""Resident memory: the limit at the lowest --memory-mib, and the release of freed pages."""
 
 import re
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import run_hivegraph
+from harness import execute_pipeline, run_hivegraph, wait_until
 
 MEMORY_MIB = 128
+MIN_BACKGROUND_RELEASE_MEMORY_MIB = 2048
 GRAPH = "--scale=0.01"
 
 
-def read_peak_resident_mib(node):
+def read_memory_mib(node, field):
     status = Path(f"/proc/{node.process.pid}/status").read_text()
-    return int(re.search(r"VmHWM:\s+(\d+) kB", status)[1]) / 1024
+    return int(re.search(rf"{field}:\s+(\d+) kB", status)[1]) / 1024
 
 
 @pytest.mark.release_only
@@ -27,4 +29,26 @@ def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
     for node in cluster.nodes:
         metrics = node.connect().info()
         assert metrics["cache_loads_total"] + metrics["cache_patches_total"] > 10_000
-        assert read_peak_resident_mib(node) <= MEMORY_MIB
+        assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
+
+
+@pytest.mark.release_only
+def test_large_node_releases_freed_pages_in_the_background(start_cluster):
+    cluster = start_cluster(1, replica_count=1, memory_mib=MIN_BACKGROUND_RELEASE_MEMORY_MIB)
+    [node] = cluster.nodes
+    node.connect().execute_command("KV.PUT", "key", bytes(2**20))
+    initial_mib = read_memory_mib(node, "VmRSS")
+
+    def read_large_replies(_):
+        with node.connect() as client:
+            execute_pipeline(client, [("KV.GET", "key")] * 16)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(read_large_replies, range(4)))
+    growth_mib = read_memory_mib(node, "VmHWM") - initial_mib
+    assert growth_mib > 16
+    wait_until(
+        lambda: read_memory_mib(node, "VmRSS") < initial_mib + growth_mib / 2,
+        "the reply buffers are released",
+        timeout_seconds=15,
+    )
