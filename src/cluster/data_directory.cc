@@ -4,6 +4,7 @@
 
 #include "base/containers.h"
 #include "base/logging.h"
+#include "cluster/metadata.h"
 #include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
@@ -100,9 +101,26 @@ absl::Status DataDirectory::retire_store() {
   }
 }
 
-absl::Status DataDirectory::remove_retired_stores() const {
+// Either file suffices, because damage to the other can be why the store was retired.
+bool DataDirectory::is_store_of_cluster(const std::string& store_path,
+                                        const ClusterView& cluster) const {
+  const auto identity = read_record_file<Identity>(
+      file_system_, fmt::format("{}/{}", store_path, identity_file_name));
+  if (identity.ok() && cluster.find_node(identity->node)) return true;
+  const auto metadata = read_record_file<ChangePage>(
+      file_system_, fmt::format("{}/{}", store_path, metadata_file_name));
+  return metadata.ok() && std::ranges::any_of(metadata->changes, [&](const auto& change) {
+           return change->settings && change->settings->cluster_id == cluster.cluster_id;
+         });
+}
+
+absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) const {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   for (const std::string& path : retired_stores) {
+    if (!is_store_of_cluster(path, cluster)) {
+      log_warning("keeping {}, which may hold the data of another cluster", path);
+      continue;
+    }
     log_info("removing {}, whose replicas have been rebuilt", path);
     RETURN_IF_ERROR(file_system_.remove_path(path));
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "cluster/cluster_view.h"
 #include "runtime/file_system.h"
 
 namespace hivegraph::cluster {
@@ -29,7 +30,9 @@ class DataDirectory {
   // for a restart, or else the error of that write. Otherwise returns `status`.
   absl::Status invalidate_on_data_loss(absl::Status status) const;
   absl::Status retire_store();
-  absl::Status remove_retired_stores() const;
+  // Keeps a store that is not known to be of `cluster`, because it can be the last copy of its
+  // data.
+  absl::Status remove_retired_stores(const ClusterView& cluster) const;
 
   NodeId get_node_id() const { return identity_.node; }
   NodeId get_predecessor() const { return identity_.predecessor; }
@@ -52,6 +55,7 @@ class DataDirectory {
   absl::Status create_store(NodeId id);
   absl::Status load_store(const std::vector<std::string>& file_names);
   absl::StatusOr<std::vector<std::string>> list_retired_stores() const;
+  bool is_store_of_cluster(const std::string& store_path, const ClusterView& cluster) const;
   std::string get_marker_path() const;
 
   FileSystem& file_system_;

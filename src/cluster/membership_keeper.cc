@@ -99,9 +99,9 @@ Task<> MembershipKeeper::release_removed_nodes() {
       std::ranges::any_of(cache_.get_view()->nodes,
                           [this](const NodeRecord& node) { return context_.self.replaces(node); });
   if (has_removed_voter || !was_member || !std::exchange(has_retired_stores_, false)) co_return;
-  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor, [this] {
-    return context_.directory.remove_retired_stores();
-  });
+  const absl::Status status = co_await run_job(
+      context_.file_executor, context_.reactor,
+      [this, view = cache_.get_view()] { return context_.directory.remove_retired_stores(*view); });
   if (!status.ok()) log_warning("cannot remove a retired store: {}", status.ToString());
 }
 

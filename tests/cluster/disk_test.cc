@@ -105,6 +105,13 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   decommission_node(3);
   simulation_.run_for(5s);
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
+
+  // A later repair removes only the store that it retired.
+  crash_node(2);
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/metadata"));
+  start_node(2);
+  simulation_.run_for(15s);
+  EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
 }
 
 TEST_F(DiskTest, StoresWithoutMetadataRefuseInitializationAndResumeFromOneCopy) {
