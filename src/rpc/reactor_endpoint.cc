@@ -440,9 +440,11 @@ void ReactorEndpoint::handle_refusal(NodeId node) {
   run_after(reactor_, refusal_report_delay, [this, node] {
     Peer& peer = get_peer(node);
     peer.is_refusal_pending = false;
-    if (std::exchange(peer.state.is_down, true)) return;
+    if (peer.state.is_down) return;
+    // The peer sees no Down event, so the messages that the listeners send must not be dropped.
+    peer.is_reporting_refusal = true;
     notify_listeners(node, PeerEvent::Down);
-    peer.state.is_down = false;
+    peer.is_reporting_refusal = false;
     notify_listeners(node, PeerEvent::Up);
   });
 }
@@ -477,7 +479,8 @@ void ReactorEndpoint::apply_peer_state(PeerState state) {
 
 bool ReactorEndpoint::is_peer_down(NodeId node) {
   const auto entry = peers_.find(node);
-  if (entry == peers_.end() || !entry->second->state.is_down) return false;
+  if (entry == peers_.end()) return false;
+  if (!entry->second->state.is_down) return entry->second->is_reporting_refusal;
   request_reconnect(*entry->second);
   return true;
 }

@@ -61,6 +61,7 @@ class ReactorEndpoint final : public Endpoint {
     bool is_flush_pending = false;
     bool has_overflowed = false;
     bool is_refusal_pending = false;
+    bool is_reporting_refusal = false;
     MonotonicTime last_send_time = MonotonicTime::min();
     MonotonicTime next_demand_time = MonotonicTime::min();
     std::vector<std::unique_ptr<Connection>> connections;

@@ -135,6 +135,14 @@ TEST_F(DiskTest, StoreWithoutMetadataRejoinsItsCluster) {
   EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
 }
 
+TEST_F(DiskTest, NodeServesWhenAPeerCrashesJustAfterItRejoins) {
+  crash_and_remove_metadata(2);
+  start_node(2);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[2].node->is_serving(); }, 10s));
+  crash_node(0);
+  expect_all_keys("old", 2);
+}
+
 TEST_F(DiskTest, RestartedPeersDetectABlockLevelRollback) {
   const auto image = get_disk().copy_image();
   put_all_keys("new");
