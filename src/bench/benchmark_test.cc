@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "base/bytes.h"
+#include "bench/check/write_sequences.h"
 #include "bench/generator.h"
 
 namespace hivegraph::bench {
@@ -190,6 +191,25 @@ TEST(BenchmarkTest, WritesStayValidInLaterInvocations) {
   for (const int value_write_count : {2, 1, 2}) {
     store.remaining_value_write_count = value_write_count;
     EXPECT_THAT(run_benchmark(store, options).runs.at(0).violations, testing::IsEmpty());
+  }
+}
+
+TEST(BenchmarkTest, SimultaneousWorkloadsKeepTheirOwnCounters) {
+  const GraphOptions graph = create_options().graph;
+  MemoryStore store(graph, Defect::None);
+  const auto open_sequences = [&](uint64_t run_id, size_t workload_index) {
+    return WriteSequences(
+        store, graph, {.run_id = run_id, .workload_index = workload_index, .workload_count = 2});
+  };
+  WriteSequences first = open_sequences(1, 0);
+  WriteSequences second = open_sequences(1, 1);
+  const uint64_t used_value = first.take_value(WriteSequences::removal_sequence);
+  first.reserve_values(0);
+  second.reserve_values(0);
+
+  for (const size_t workload_index : {0, 1}) {
+    EXPECT_GT(open_sequences(2, workload_index).take_value(WriteSequences::removal_sequence),
+              used_value);
   }
 }
 

@@ -23,30 +23,37 @@ double get_max_share(size_t sequence) {
 
 }  // namespace
 
-// A record is the run ID, then each sequence's initial value and reserved end.
 WriteSequences::WriteSequences(Store& store, const GraphOptions& graph, ClientIdentity client)
     : store_(store),
       graph_(graph),
       client_(client),
       initial_(sequence_count),
       next_(sequence_count) {
-  for (uint64_t index = 0; const auto record = store.read_value(get_key(index)); ++index) {
+  for (size_t index = 0; index < client.workload_count; ++index) read_records(index);
+  for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
+    initial_[sequence] = (initial_[sequence] + client.count - 1) / client.count * client.count;
+    next_[sequence] = get_first_value(sequence);
+  }
+  reserved_ = initial_;
+}
+
+// A record is the run ID, then each sequence's initial value and reserved end.
+void WriteSequences::read_records(size_t workload_index) {
+  for (uint64_t client_index = 0;; ++client_index) {
+    const std::string key = get_key(workload_index, client_index);
+    const auto record = store_.read_value(key);
+    if (!record) return;
     ByteReader reader(*record);
-    const bool is_same_run = reader.read_value<uint64_t>() == client.run_id;
+    const bool is_same_run = reader.read_value<uint64_t>() == client_.run_id;
     for (uint64_t& value : initial_) {
       const auto initial_value = reader.read_value<uint64_t>();
       const auto reserved_end = reader.read_value<uint64_t>();
       value = std::max(value, is_same_run ? initial_value : reserved_end);
     }
     if (!reader.ok() || !reader.empty()) {
-      throw std::runtime_error(fmt::format("key '{}' holds no driver state", get_key(index)));
+      throw std::runtime_error(fmt::format("key '{}' holds no driver state", key));
     }
   }
-  for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
-    initial_[sequence] = (initial_[sequence] + client.count - 1) / client.count * client.count;
-    next_[sequence] = get_first_value(sequence);
-  }
-  reserved_ = initial_;
 }
 
 void WriteSequences::reserve_values(double operation_count) {
@@ -59,11 +66,12 @@ void WriteSequences::reserve_values(double operation_count) {
     record.append_value(initial_[sequence]);
     record.append_value(reserved_[sequence]);
   }
-  store_.write_value(get_key(client_.index), std::string(record.view()));
+  store_.write_value(get_key(client_.workload_index, client_.index), std::string(record.view()));
 }
 
-std::string WriteSequences::get_key(uint64_t client_index) const {
-  return fmt::format("bench:v1:{}:{}:{}", graph_.seed, graph_.scale, client_index);
+std::string WriteSequences::get_key(size_t workload_index, uint64_t client_index) const {
+  return fmt::format("bench:v1:{}:{}:{}:{}", graph_.seed, graph_.scale, workload_index,
+                     client_index);
 }
 
 }  // namespace hivegraph::bench

@@ -15,6 +15,9 @@ struct ClientIdentity {
   uint64_t index = 0;
   uint64_t count = 1;
   uint64_t run_id = 0;  // The same in all of them, and different in every other invocation.
+  // Processes with different workloads can run at the same time, so each has its own record.
+  size_t workload_index = 0;
+  size_t workload_count = 1;
 };
 
 // No sequence yields a value twice, in any client or run against the same store, even after a
@@ -46,7 +49,8 @@ class WriteSequences {
   }
 
  private:
-  std::string get_key(uint64_t client_index) const;
+  void read_records(size_t workload_index);
+  std::string get_key(size_t workload_index, uint64_t client_index) const;
 
   Store& store_;
   GraphOptions graph_;

@@ -1,11 +1,25 @@
 #include "bench/workloads/workload_runner.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "base/progress.h"
 #include "bench/driver/rate_search.h"
 
 namespace hivegraph::bench {
+namespace {
+
+ClientIdentity create_identity(const BenchmarkOptions& options, WallTime start_time) {
+  const std::vector<std::string> names = get_workload_names();
+  const auto name = std::ranges::find(names, options.workload);
+  return {.index = options.client.index,
+          .count = options.client.count,
+          .run_id = static_cast<uint64_t>(start_time.time_since_epoch().count()),
+          .workload_index = static_cast<size_t>(name - names.begin()),
+          .workload_count = names.size()};
+}
+
+}  // namespace
 
 WorkloadRunner::WorkloadRunner(Store& store, const BenchmarkOptions& options)
     : store_(store),
@@ -15,9 +29,7 @@ WorkloadRunner::WorkloadRunner(Store& store, const BenchmarkOptions& options)
                             ? WallTime(convert_seconds(*options.start_unix_seconds))
                             : std::chrono::system_clock::now()),
       origin_time_(Clock::now() + (origin_wall_time_ - std::chrono::system_clock::now())),
-      client_{.index = options.client.index,
-              .count = options.client.count,
-              .run_id = static_cast<uint64_t>(origin_wall_time_.time_since_epoch().count())},
+      client_(create_identity(options, origin_wall_time_)),
       graph_(model_, store, client_, options.check_interval),
       report_{.workload = options.workload} {}
 
