@@ -28,7 +28,7 @@ class FaultyNode(Node):
         if self.has_own_file_system:
             run_program("mount", "--types", "tmpfs", "--options", "size=1g", name, self.volume)
         self._settings_path = cluster.directory / f"{name}.faults"
-        self._settings_path.write_bytes(bytes(16))
+        self._settings_path.write_bytes(bytes(24))
         environment = {
             "LD_PRELOAD": str(TOOL_DIRECTORY / "libhivegraph_preload.so"),
             "HIVEGRAPH_FAULT_FILE": str(self._settings_path),
@@ -48,6 +48,9 @@ class FaultyNode(Node):
 
     def set_clock_offset(self, offset_seconds: int) -> None:
         self._write_setting(1, offset_seconds)
+
+    def set_compaction_delay(self, seconds_per_mib: float) -> None:
+        self._write_setting(2, round(seconds_per_mib * 1e6))
 
     def limit_free_space(self, free_bytes: int | None) -> None:
         """None restores the volume's original size."""
@@ -84,6 +87,7 @@ class FaultyCluster(Cluster):
     def __init__(self, directory: Path, node_count: int, server_options: dict, **options):
         enter_private_namespaces()
         arguments = [f"--{name}={value}" for name, value in server_options.items()]
+        arguments += options.pop("server_arguments", [])
         super().__init__(directory, node_count, server_arguments=arguments, **options)
 
     def close(self) -> None:

@@ -58,6 +58,7 @@ int run_command(int argument_count, char** arguments) {
   record->add_option("--seed", options.seed, "Seed of the workload");
   record->add_option("--user", options.client.user, "User to authenticate as");
   record->add_option("--password-file", password_path, "File with the user's password");
+  record->add_option("--tls-ca", options.client.tls.ca_file, "Certificate authority; enables TLS");
   CLI::App* check = app.add_subcommand("check", "Print totals as JSON; exit with 1 on a violation");
   check
       ->add_option("--intervals", intervals_path,

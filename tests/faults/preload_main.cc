@@ -4,19 +4,23 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <unistd.h>
 
+#include <array>
 #include <atomic>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <string_view>
 
 namespace {
 
 struct Settings {
   std::atomic<int64_t> disk_delay_microseconds;
   std::atomic<int64_t> clock_offset_seconds;
+  std::atomic<int64_t> compaction_microseconds_per_mib;
 };
 
 const Settings* map_settings() {
@@ -46,12 +50,24 @@ void delay_disk_access() {
   if (const int64_t delay = get_settings().disk_delay_microseconds; delay > 0) usleep(delay);
 }
 
+bool is_compaction_thread() {
+  std::array<char, 16> name{};
+  prctl(PR_GET_NAME, name.data());
+  return std::string_view(name.data()).starts_with("rocksdb:");
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offset) {
   delay_disk_access();
   return call_original<pwrite>("pwrite", descriptor, bytes, size_bytes, offset);
+}
+
+extern "C" ssize_t write(int descriptor, const void* bytes, size_t size_bytes) {
+  const int64_t delay = get_settings().compaction_microseconds_per_mib;
+  if (delay > 0 && is_compaction_thread()) usleep(delay * size_bytes >> 20);
+  return call_original<write>("write", descriptor, bytes, size_bytes);
 }
 
 extern "C" int fdatasync(int descriptor) {

@@ -98,7 +98,7 @@ class RecordedRun:
 
 
 @contextmanager
-def record_run(
+def start_unloaded_run(
     directory: Path,
     *,
     seed: int = 1,
@@ -108,9 +108,8 @@ def record_run(
     server_options: dict | None = None,
     **cluster_options,
 ) -> Iterator[RecordedRun]:
-    """Yields a loaded cluster. Spare nodes get load once the test starts them."""
+    """Yields a healthy, empty cluster whose spare nodes have not been started."""
     print(f"seed {seed}; node logs and the history are in {directory}")
-    history_path = directory / "history"
     total_count = node_count + spare_node_count
     options = SMALL_THRESHOLDS | (server_options or {})
     with closing(FaultyCluster(directory, total_count, options, **cluster_options)) as cluster:
@@ -119,9 +118,17 @@ def record_run(
         cluster.initialize(replica_count)
         run = RecordedRun(cluster, seed, replica_count)
         run.wait_for_recovery()
-        addresses = ",".join(node.address for node in cluster.nodes)
+        yield run
+
+
+@contextmanager
+def record_run(directory: Path, *, seed: int = 1, **options) -> Iterator[RecordedRun]:
+    """Like start_unloaded_run, with load. Spare nodes get load once the test starts them."""
+    history_path = directory / "history"
+    with start_unloaded_run(directory, seed=seed, **options) as run:
+        addresses = ",".join(node.address for node in run.cluster.nodes)
         command = (HISTORY_TOOL, "record", history_path, "--seed", seed, "--address", addresses)
-        with start_program(*command) as recorder:
+        with start_program(*command, *run.cluster.client_arguments) as recorder:
             time.sleep(2)
             yield run
             run.wait_for_recovery()

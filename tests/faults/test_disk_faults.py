@@ -11,6 +11,7 @@ from fault_types import (
     fill_disks,
     kill_nodes,
     restore_old_disks,
+    terminate_nodes,
 )
 from faulty_cluster import FaultyCluster
 from harness import wait_until
@@ -37,6 +38,18 @@ def test_old_disk_and_lagging_replica_form_no_majority(start_run):
             lagging_node.start()
             restored_node.start()
             time.sleep(10)
+
+
+def test_nodes_without_metadata_rejoin_with_their_data(start_run):
+    """A majority loses the file, so the cluster recovers only if those nodes keep their stores."""
+    with start_run() as run:
+        for intact_node in run.nodes:
+            with kill_nodes(run, run.nodes):
+                for node in run.get_other_nodes([intact_node]):
+                    run.count_fault("lost metadata", [node])
+                    (node.data_directory / "store/metadata").unlink()
+            run.wait_for_recovery()
+            time.sleep(2)
 
 
 def test_writes_wait_for_slow_disks(start_run):
@@ -108,3 +121,19 @@ def test_kills_during_compactions_on_a_nearly_full_disk(start_run):
             run.wait_for_recovery()
         assert run.cluster.run_json("verify")["findings"] == []
     assert run.totals["low_space_compactions"] > 0
+
+
+def test_sigterm_cancels_a_full_compaction(start_run):
+    """The delay makes a compaction of the cold edges last over 20 s."""
+    with start_run() as run, write_cold_edges(run):
+        for node in run.nodes[::2] * 2:
+            node.set_compaction_delay(seconds_per_mib=1)
+            assert trigger_low_space_compaction(node)
+            node.limit_free_space(None)
+            run.sleep_between(0, 4)
+            start_time = time.monotonic()
+            with terminate_nodes(run, [node]):
+                assert time.monotonic() - start_time < 10
+                node.set_compaction_delay(seconds_per_mib=0)
+            run.wait_for_recovery()
+        assert run.cluster.run_json("verify")["findings"] == []

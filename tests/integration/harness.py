@@ -72,6 +72,19 @@ def run_hivegraph(*arguments: object, **options: Any) -> subprocess.CompletedPro
     return run_program(BINARY_PATH, *arguments, **options)
 
 
+def create_tls_options(directory: Path) -> dict[str, Any]:
+    """Creates a self-signed certificate in `directory`. Returns keyword arguments for Cluster."""
+    certificate, key = directory / "node.crt", directory / "node.key"
+    request = ("openssl", "req", "-x509", "-nodes", "-subj", "/CN=node", "-addext")
+    run_program(*request, f"subjectAltName=IP:{HOST}", "-out", certificate, "-keyout", key)
+    authority = f"--tls-ca={certificate}"
+    return {
+        "server_arguments": ["--tls-cert", certificate, "--tls-key", key, authority],
+        "client_arguments": [authority],
+        "redis_options": {"ssl": True, "ssl_ca_certs": str(certificate)},
+    }
+
+
 @contextmanager
 def reserve_port(offsets: tuple[int, ...] = (0,)) -> Iterator[int]:
     """Yields a free port that no concurrent test process takes, even while its node is down.

@@ -4,7 +4,7 @@ import ssl
 import time
 
 import pytest
-from harness import run_hivegraph, run_program
+from harness import create_tls_options, run_hivegraph
 from http_client import fetch_path
 from raw_client import RawClient
 
@@ -66,15 +66,7 @@ def test_node_with_another_peer_secret_does_not_join(start_cluster, tmp_path):
 
 
 def test_tls_covers_clients_peers_and_http(start_cluster, tmp_path):
-    certificate, key = tmp_path / "node.crt", tmp_path / "node.key"
-    request = ("openssl", "req", "-x509", "-nodes", "-subj", "/CN=node", "-addext")
-    run_program(*request, "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key)
-    authority = f"--tls-ca={certificate}"
-    cluster = start_cluster(
-        server_arguments=["--tls-cert", certificate, "--tls-key", key, authority],
-        client_arguments=[authority],
-        redis_options={"ssl": True, "ssl_ca_certs": str(certificate)},
-    )
+    cluster = start_cluster(**create_tls_options(tmp_path))
     first, second, _ = cluster.nodes
     value = bytes(range(256)) * 4096
     first.connect().execute_command("KV.PUT", "key", value)
@@ -83,10 +75,10 @@ def test_tls_covers_clients_peers_and_http(start_cluster, tmp_path):
     untrusted = run_hivegraph("status", "--tls", "--address", first.address, check=False)
     assert "certificate verify failed" in untrusted.stderr
     wrong_host = run_hivegraph(
-        "status", authority, f"--address=localhost:{first.port}", check=False
+        "status", *cluster.client_arguments, f"--address=localhost:{first.port}", check=False
     )
     assert "certificate verify failed" in wrong_host.stderr
-    tls_context = ssl.create_default_context(cafile=certificate)
+    tls_context = ssl.create_default_context(cafile=cluster.redis_options["ssl_ca_certs"])
     assert fetch_path(first, "/metrics", tls_context=tls_context)[0] == 200
     with RawClient(first) as client:
         assert b"PONG" not in client.execute_command("PING")
