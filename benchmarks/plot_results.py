@@ -82,7 +82,5 @@ def plot_timeline(name: str, title: str) -> None:
 if __name__ == "__main__":
     plot_scaling()
     plot_latency()
-    plot_timeline("power-loss", "One of 47 machines loses power (tunneled network)")
-    plot_timeline("power-loss-half-rate", "One of 21 machines loses power (tunneled network)")
-    plot_timeline("power-loss-saturated", "21 saturated machines, 12 of 24 clients (tunneled)")
+    plot_timeline("power-loss", "One of 48 machines loses power (tunneled network)")
     plot_timeline("domain-loss", "100 of 1,000 machines lose power (tunneled network)")

@@ -43,5 +43,16 @@ with `benchmarks/evict_page_cache.py`. One run of 8 to 10 s for each row.
 | Effects | 60,000 | 59,900 | 0.55 | 110 |
 | Effects | 75,000 | 61,500 | | Failures |
 
+Three changes to the loads were then tried at 51,000 operations/s, in four rotating runs of 4 s each, on a
+busy machine and without the compiler profile. None gained, so none was kept. The load threads' profile is
+flat: no function has over 3.5% of the samples.
+
+| Variant | p50 of each run, ms |
+|---|---|
+| Unchanged | 9, 17, 8, 36 |
+| A batch of one key skips the nonblocking attempt | 12, 10, 34, 89 |
+| At most one batch in flight, so that batches fill; at most two | 23, 30, 64, 51; 17, 31, 22, 37 |
+| Sleep 200 µs between the two attempts, to wake once | 34, 16, 12, 95 |
+
 The cost is that a follower's cache holds little of the shards that it follows, and that a value's
 operands lie in several runs, so a new leader's first loads are slower. That was not measured.

@@ -231,6 +231,15 @@ of 4. Six of them had completed 200 each. Only 21 remained for the measurement: 
 and one virtual machine was lost. In the first run, half of the standard clients still listed that machine
 and missed their start, hence 1.2M operations/s. Of the second run, half of the clients' reports were lost.
 
+| Commit 0b31a13 | 1.2M operations/s | 2.4M operations/s |
+|---|---|---|
+| Write p50 / read p99 before the power loss | 110–231 / 190–582 ms | 0.6–1.3 / 1.2–3.7 s |
+| From 3 s on, read p99 of each second | 135–598 ms, and once 1.7 s | 3.6 s to over 24 s |
+| `UNAVAILABLE` or `INDETERMINATE` | 726 of 130M | 0.24% |
+| Wrong answers | 0 of 34M | 0 of 27M |
+
+The machine that lost power alone had an 8 GB disk, too small to compact its 4.6 GB of data.
+
 The second run, at 114 per machine and the hot hub, was saturated before its fault, with 22–43% of each machine idle.
 Probes beside it took 13 ms at the median, so five round trips explain about 65 ms of a write, but not 0.6 s.
 Untested causes: the single-threaded tunnel (81% of a core at 100 per machine in the cluster of six), the
@@ -239,6 +248,25 @@ with pacing turned off was not run.
 
 In the first run the restarted node reported a pause 9 s after its start, and reset stalled
 connections from 8 to 18 s. No other node reported a stall. Cache warming and its disk are the suspects; there is no profile.
+
+## The peak on 4-core machines, repeated
+
+Two clusters of 48 machines loaded 1.02B edges completely, and lost a machine at the peak with no failure
+but its clients' closed connections (`docs/scaling.md`). No node reset a stalled connection. The restarted
+node was still warming its cache and key filter 30 s later, with 0 to 20% of its time idle; the p99 did not
+show it. Its 8 GB disk kept at least 2.4 GB free in the samples read, with three or four low-space compactions.
+
+The second load took 95 s for its last 5%, the hub, and fell to about 300,000 links a second. That was not investigated.
+
+On the first cluster, two later runs without a fault reported 982 wrong answers. Those printed were adds and
+removals that returned 0. Each client had either none or dozens, although the clients shared their servers. The cause was
+the driver. The standard and the hot-hub process of a client stored their write counters under one key, so
+the later one erased the other's, and the next run repeated edges. Six local clients reproduced it in three
+of three later runs, and in none with a key for each workload. The same sequence on the second cluster had
+no wrong answer among 109M.
+
+A last run there added the history recorder, on 12 of the nodes, to the peak and the hot hub. One machine was
+isolated for 7 s and another lost power. The checker found no violation in 904,782 operations.
 
 ## What bounds it now
 
