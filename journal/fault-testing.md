@@ -168,6 +168,37 @@ renames. A heartbeat process on each machine supplied the checker's intervals: a
 outage of 80 s, longer than the dead-node timeout, and an erased disk. The standard workload's driver
 checked 16M and 15M answers, and 8% and 11% of its requests failed.
 
+## Repeat with TLS, backups and cancelled compactions
+
+A new list of the documented promises had four without a fault test: TLS, backup and restore, SIGTERM
+during a full compaction, and a store without its `metadata` file. Each now has one, and none found a
+defect.
+
+- A compaction of the cold edges on tmpfs could end before the signal, and the disk delay does not cover
+  RocksDB's `write` calls. The preloaded library therefore slows the compaction threads to 1 MiB/s. A
+  server from before 73efc07 fails the test: it had not exited after 60 s.
+- Backups run back to back, and only the two slowest are restored. The guess was that a backup takes
+  under a second and rarely meets a fault. Beside the recorder on a busy machine, the slowest took 6 to
+  26 s, and a schedule completes only two or three. In all, 36 completed and 28 were restored. Another
+  146 could connect to no node, and left no manifest.
+
+No run on commit 6b51b22 found a violation. Simulator seeds 600,001 to 640,000 passed.
+
+| Run | Schedules | Operations | Acknowledged writes | Faults |
+|---|---|--:|--:|--:|
+| Suite, seeds 5001 to 5005, 6003 and part of 6004; 1 to 10 for backups, 1 and 2 for TLS | 50 random, 36 fixed | 151,718,919 | 37,318,948 | 918 |
+| Nine 1-core machines, saturated | 1, on 4 clusters | 2,810,803 | 487,566 | 3 |
+| Nine 8-core machines | 1, on 4 clusters | 34,831,032 | 7,187,442 | 50 |
+| 48 machines at the full peak | 1 | 904,782 | 132,850 | 2 |
+
+The suite had less time than on dcc8610, and so a third of the operations. One more schedule
+(`test_faults_with_long_replays`, seed 6004) was stopped during its history check to free the machine.
+That history of 8,822,427 operations passed on another machine in 79 s, and is not in the table.
+
+The four clusters were those of the previous section, except that the two-hop cluster also had TLS and
+shard changes. In the 48-machine run, the isolated node was listed as `unresponsive`, so its refusals
+and reply times were not checked.
+
 ## Planted defects
 
 | Defect | Failing simulator seeds, of 40 | Quick subset | Power loss |
