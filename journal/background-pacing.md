@@ -99,5 +99,33 @@ being truncated.
 On dcc8610 at 1.2M operations/s, the latency no longer rises as the graph grows: the p50 is 4.8 ms instead
 of 10, nothing is refused, and 7% of the seconds miss 20 ms instead of about 60%. That run had less steal
 time and twice the memory limit. Its p99 is still 45 ms, because one minute had stalls of up to 3 s, which
-resemble the collapse above. It had no instrumentation. The next run should time the syncs, in the
-nodes and in a separate process.
+resemble the collapse above. It had no instrumentation.
+
+## The late stalls
+
+The disk was a wrong guess, at least for the next run. A separate process synced the same disk 45 times a
+second, and its slowest sync in 30 minutes took 23 ms. The run, at 1.2M, still stalled in minutes 23, 24 and
+28, and had a p99 of 23.3 ms. In two of those half minutes, checkpoints took 0.56 cores instead of 0.4 for
+the same bytes. Waits for log segments, heap evacuation and the driver's hash tables were suspected from
+reading the code. A cluster aged for 12 minutes at 2M did not stall in 4 minutes at 1.2M.
+
+A run at 1.0M with a continuous profile stalled in its last minute, for 0.6 s:
+
+| Measure | Minute 16 | Around the stall |
+|---|--:|--:|
+| Data directories, GB | 23 to 28 | 42, their maximum |
+| Clearing new pages, share of checkpoints; of compactions | Not among the top 14 | 46%; 41% |
+| Compaction output per core, MB/s | 140 | 102 |
+| The slowest reactor's wait for its core | | Up to 52% |
+| Page faults of a reactor, per second | | Up to 40,000, and 45% of its time |
+
+The first access to 2 MiB takes 0.1 to 0.4 ms on this guest, or 10 to 16 ms if the host has taken that memory
+back. Tables are written through the page cache, so background work slows when they outgrow the memory in
+recent use. The likely sequence is that its backlog then raises its urgency, several such threads share one
+reactor's core, and the requests that queue need new buffer pages too. Only this stall was profiled.
+
+Not tried: direct I/O for checkpoints and compactions while the cache holds all data (`storage-engine.md` has
+its cost to cold reads), and one budget for all background threads of a core.
+
+That run's p99 was 22.8 ms, with five minutes at 1 to 3% steal time. A third at 0.8M met 8% steal time, and had
+154 ms. A lower rate does not help on this guest.
