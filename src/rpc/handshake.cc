@@ -13,6 +13,13 @@ std::span<char> get_writable_bytes(T& value) {
   return {reinterpret_cast<char*>(&value), sizeof(T)};
 }
 
+// Checks that the sender of `hello` can run in the cluster of the sender of `member`.
+absl::Status validate_support(const Hello& hello, const Hello& member) {
+  if (member.cluster_version == 0) return absl::OkStatus();
+  return hello.supported_versions.validate_version(
+      static_cast<ClusterVersion>(member.cluster_version), "node " + hello.get_address());
+}
+
 }  // namespace
 
 Handshake::Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done)
@@ -65,9 +72,10 @@ void Handshake::handle_greeting() {
     return fail(absl::FailedPreconditionError("it does not use the peer protocol"));
   }
   if (remote_greeting_.version != protocol_version) {
-    return fail(
-        absl::FailedPreconditionError(fmt::format("the peer protocol version must be {}, got {}",
-                                                  protocol_version, remote_greeting_.version)));
+    return fail(absl::FailedPreconditionError(
+        fmt::format("the peer protocol version must be {}, got {}{}", protocol_version,
+                    remote_greeting_.version,
+                    remote_greeting_.version == 1 ? "; upgrade that node from release 0.1" : "")));
   }
   if (is_initiator_) {
     prepare_hello();
@@ -96,7 +104,22 @@ void Handshake::complete_exchange() {
   if (differs(receiver_, remote.node) || differs(remote.receiver.node, local_.get_options().node)) {
     return fail(absl::UnavailableError("the address now belongs to another node"));
   }
+  if (const absl::Status status = validate_versions(); !status.ok()) return fail(status);
   finish(AuthenticatedStream{std::move(stream_), remote});
+}
+
+// Both sides evaluate the same two hellos, so they agree on the result.
+absl::Status Handshake::validate_versions() const {
+  const Hello& local = local_hello_.hello;
+  const Hello& remote = remote_hello_.hello;
+  RETURN_IF_ERROR(validate_support(local, remote));
+  RETURN_IF_ERROR(validate_support(remote, local));
+  const auto [local_min, local_max] = local.supported_versions;
+  const auto [remote_min, remote_max] = remote.supported_versions;
+  if (local_min <= remote_max && remote_min <= local_max) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("it supports cluster versions {} to {}, and this node {} to {}", remote_min,
+                  remote_max, local_min, local_max));
 }
 
 void Handshake::prepare_hello() {
@@ -105,6 +128,8 @@ void Handshake::prepare_hello() {
            .incarnation = local_.get_incarnation(),
            .start_position = local_.get_start_position(),
            .reactor_count = local_.get_runtime().get_reactor_count(),
+           .supported_versions = local_.get_options().supported_versions,
+           .cluster_version = local_.get_cluster_version(),
            .stamp = local_.create_stamp(local_.get_control_reactor()),
            .purpose = purpose_,
            .receiver = local_.get_peer_record(receiver_)};

@@ -4,6 +4,10 @@
 // 2. The initiator sends its hello, with an HMAC over its role, both nonces and the hello.
 // 3. The acceptor does the same, but only if that HMAC was valid, so it reveals nothing to a
 //    stranger. Otherwise it sends zeros, which the initiator reports as a different secret.
+//
+// Each hello carries the sender's range of cluster versions. The two ranges must overlap, and each
+// must include the other node's cluster version. Later releases keep the layout of the greeting and
+// the hello, so that they can connect to this one.
 #pragma once
 
 #include <array>
@@ -16,7 +20,7 @@
 
 namespace hivegraph::rpc {
 
-inline constexpr uint32_t protocol_version = 1;
+inline constexpr uint32_t protocol_version = 2;
 inline constexpr size_t max_address_length = 264;
 
 // Names a data connection of a session. On each node it belongs to the reactor of `lane`, and it
@@ -45,6 +49,8 @@ struct Hello {
   uint64_t incarnation = 0;
   uint64_t start_position = 0;
   uint64_t reactor_count = 0;
+  VersionRange supported_versions;
+  uint64_t cluster_version = 0;  // Zero until the sender is a member of a cluster.
   SenderStamp stamp;
   ConnectionPurpose purpose;
   // What the sender remembers of the node that it expects to reach; zeros if it expects none.
@@ -94,6 +100,7 @@ class Handshake {
   void prepare_hello();
   Signature compute_signature(const Hello& hello, bool is_from_initiator) const;
   bool is_remote_authentic() const;
+  absl::Status validate_versions() const;
   void fail(const absl::Status& status);
   void finish(absl::StatusOr<AuthenticatedStream> result);
 

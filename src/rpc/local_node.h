@@ -25,6 +25,8 @@ class LocalNode {
 
   ClusterId get_cluster_id() const { return cluster_id_; }
   void set_cluster_id(ClusterId cluster_id);
+  ClusterVersion get_cluster_version() const { return cluster_version_; }
+  void set_cluster_version(ClusterVersion version) { cluster_version_ = version; }
 
   // `reactor` is that of the calling thread.
   ClusterTime get_cluster_time(const Reactor& reactor) const {
@@ -48,6 +50,7 @@ class LocalNode {
   const uint64_t incarnation_;
   const uint64_t start_position_;
   std::atomic<ClusterId> cluster_id_;
+  std::atomic<ClusterVersion> cluster_version_ = 0;
   std::atomic<Duration> cluster_time_offset_;
 
   mutable std::mutex mutex_;

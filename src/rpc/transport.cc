@@ -43,6 +43,7 @@ class PeerTransport final : public Transport {
   std::string get_advertised_address() const override { return options_.advertised_address; }
   ClusterId get_cluster_id() const override { return local_.get_cluster_id(); }
   void set_cluster_id(ClusterId cluster_id) override { local_.set_cluster_id(cluster_id); }
+  void set_cluster_version(ClusterVersion version) override { local_.set_cluster_version(version); }
 
   void set_peer_address(NodeId node, std::string address) override {
     manager_.post_task(&PeerManager::set_peer_address, node, std::move(address));

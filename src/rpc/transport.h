@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "rpc/cluster_version.h"
 #include "rpc/endpoint.h"
 #include "runtime/runtime.h"
 
@@ -42,6 +43,7 @@ struct TransportOptions {
   std::string listen_address;
   std::string advertised_address;  // Empty selects the listener's address.
   std::string peer_secret;         // Must be equal on both nodes of a connection. May be empty.
+  VersionRange supported_versions;
 
   // Thread-safe; null for a node without a log. The durable position during create_transport() is
   // the start position. A node whose pending write makes no progress for 2 s disconnects from its
@@ -88,6 +90,8 @@ class Transport {
   virtual ClusterId get_cluster_id() const = 0;
   // Changes a zero ID. Connections and calls in progress continue.
   virtual void set_cluster_id(ClusterId cluster_id) = 0;
+  // Later handshakes refuse a peer that does not support `version`.
+  virtual void set_cluster_version(ClusterVersion version) = 0;
 
   // Addresses are also learned from handshakes. If the two differ, both are tried.
   virtual void set_peer_address(NodeId node, std::string address) = 0;

@@ -42,6 +42,7 @@ struct TestNode {
         .cluster_id = cluster_id,
         .listen_address = get_address(),
         .peer_secret = secret,
+        .supported_versions = supported_versions,
         .get_log_progress = [this] { return log; },
         .peer_records = peer_records,
         .on_store_old = [this](NodeId peer) { objecting_peers.push_back(peer); },
@@ -70,6 +71,7 @@ struct TestNode {
   size_t reactor_count = 1;
   ClusterId cluster_id = test_cluster_id;
   std::string secret = "secret";
+  VersionRange supported_versions;
   size_t max_unaggregated_peer_count = 8;
   LogProgress log;
   std::vector<PeerRecord> peer_records;
@@ -380,6 +382,30 @@ TEST_P(TransportTest, IdentificationDistinguishesRefusals) {
   EXPECT_FALSE(call_second_node("echo").ok());
 }
 
+TEST_P(TransportTest, ConnectsOnlyIfVersionRangesOverlap) {
+  first.supported_versions = {2, 3};
+  second.supported_versions = {3, 4};
+  third.supported_versions = {4, 5};
+  for (TestNode& node : nodes) restart_node(node);
+  EXPECT_TRUE(call_second_node("echo").ok());
+  EXPECT_THAT(identify_peer(third.get_address()).status().ToString(),
+              HasSubstr("it supports cluster versions 4 to 5, and this node 2 to 3"));
+}
+
+TEST_P(TransportTest, RefusesNodeThatDoesNotSupportTheClusterVersion) {
+  first.supported_versions = {2, 3};
+  second.supported_versions = third.supported_versions = {3, 4};
+  for (TestNode& node : nodes) restart_node(node);
+  second.transport->set_cluster_version(4);
+  EXPECT_THAT(identify_peer(second.get_address()).status().ToString(),
+              HasSubstr("version is 4, but node node1:7000 supports versions 2 to 3; run a newer"));
+  EXPECT_FALSE(call_second_node("echo").ok());
+  first.transport->set_cluster_version(2);
+  EXPECT_THAT(
+      identify_peer(third.get_address()).status().ToString(),
+      HasSubstr("version is 2, but node node3:7000 supports versions 3 to 4; run an older"));
+}
+
 TEST_P(TransportTest, RefusesOtherProtocolsAndVersions) {
   std::string greeting;
   std::unique_ptr<Stream> connection;
@@ -393,7 +419,9 @@ TEST_P(TransportTest, RefusesOtherProtocolsAndVersions) {
   greeting = std::string(100, 'x');
   EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("not use the peer protocol"));
   greeting = std::string("HIVEGRAPH\r\n\0\x09", 13) + std::string(100, '\0');
-  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("must be 1, got 9"));
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("must be 2, got 9"));
+  greeting[12] = 1;
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("node from release 0.1"));
 }
 
 TEST_P(TransportTest, MemberMessagesFlowOnlyAfterJoining) {
