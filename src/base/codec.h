@@ -112,14 +112,15 @@ std::string encode(const T& value) {
   return std::string(output.view());
 }
 
-// Returns DataLoss if `bytes` is not exactly one encoded value.
+// Returns Internal if `bytes` is not exactly one encoded value. Only a checksum can prove damage:
+// this failure can also be a defect of the program, which every node would have at once.
 template <typename T>
 absl::StatusOr<T> decode(std::string_view bytes) {
   ByteReader input(bytes);
   T value{};
   read_encoded(input, value);
   if (!input.ok() || !input.empty()) {
-    return absl::DataLossError(fmt::format("malformed record of {} bytes", bytes.size()));
+    return absl::InternalError(fmt::format("malformed record of {} bytes", bytes.size()));
   }
   return value;
 }

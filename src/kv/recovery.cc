@@ -31,7 +31,7 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
       return absl::OkStatus();
     }
   }
-  return absl::DataLossError("the engine holds an unknown local record");
+  return absl::InternalError("the engine holds an unknown local record");
 }
 
 absl::Status replay_write(LogRecord write, RecoveredState& state) {
@@ -70,7 +70,7 @@ absl::Status absorb_reactor_changes(FileSystem& file_system, storage::Engine& en
                                     const std::string& directory, std::string_view key,
                                     std::string_view value) {
   const auto parsed_key = parse_local_key(key);
-  if (!parsed_key) return absl::DataLossError("the engine holds a malformed local key");
+  if (!parsed_key) return absl::InternalError("the engine holds a malformed local key");
   const auto reactor_index = static_cast<size_t>(parsed_key->second);
   ASSIGN_OR_RETURN(auto extents, decode<std::vector<storage::ChangeExtent>>(value));
   const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
@@ -131,7 +131,7 @@ absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {
   for (ByteReader reader(bytes); !reader.empty();) {
     LogRecord write;
     read_encoded(reader, write);
-    if (!reader.ok()) return absl::DataLossError("the log holds a malformed record");
+    if (!reader.ok()) return absl::InternalError("the log holds a malformed record");
     RETURN_IF_ERROR(replay_write(std::move(write), state));
   }
   return absl::OkStatus();

@@ -6,6 +6,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/key_range.h"
 #include "base/status.h"
@@ -44,7 +45,12 @@ class BatchWriter {
 };
 
 // A node's sorted local store. Values are never empty: an empty value stands for an absent key.
-// Thread-safe. Calls block, so reactors must not make them. Corruption yields DataLoss.
+// Thread-safe. Calls block, so reactors must not make them.
+//
+// DataLoss means proven damage: required bytes are missing, or failed their checksum on two reads.
+// A read returns it when it reaches one of get_damaged_ranges(), and the rows that it visited
+// before are right. Other reads and all batches keep working. Any other error, such as a failed
+// system call, proves nothing about the data: the caller must stop the node and change nothing.
 class Engine {
  public:
   virtual ~Engine() = default;
@@ -53,10 +59,15 @@ class Engine {
   virtual absl::Status get_values(std::span<const std::string_view> keys, ScanVisitor visit) = 0;
 
   // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
-  // such a batch has deleted it since.
+  // such a batch has deleted it since. Returns true for a key in a damaged range.
   virtual bool may_contain(std::string_view key) const = 0;
   // Whether may_contain() excludes no key yet, because the engine has just opened. Does not block.
   virtual bool is_building_key_filter() const { return false; }
+
+  // The ranges in which a read, the key filter's scan or a compaction has found damage. They can
+  // overlap. A key stays in them, across restarts too, until a batch that deletes a range with it
+  // has committed; put() does not suffice, and older snapshots still fail. Does not block.
+  virtual std::vector<KeyRange> get_damaged_ranges() const { return {}; }
 
   // These two calls do not block. Their results must not outlive the engine.
   virtual std::shared_ptr<const EngineSnapshot> create_snapshot() = 0;

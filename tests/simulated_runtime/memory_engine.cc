@@ -4,29 +4,53 @@
 #include <utility>
 #include <vector>
 
+#include "storage/key_ranges.h"
 #include "storage/patch.h"
 
 namespace hivegraph::simulation {
 namespace {
 
-absl::Status verify_rows(const Inode& inode) {
-  return inode.has_corrupt_rows ? absl::DataLossError("engine checksum mismatch")
-                                : absl::OkStatus();
+bool has_damage(const Inode& inode) {
+  return !inode.latent_damage.empty() || !inode.known_damage.empty();
+}
+
+absl::Status verify_rows(Inode& inode, const KeyRange& range) {
+  const auto is_read = [&](const KeyRange& damaged) { return damaged.overlaps(range); };
+  std::ranges::copy_if(inode.latent_damage, std::back_inserter(inode.known_damage), is_read);
+  std::erase_if(inode.latent_damage, is_read);
+  return std::ranges::any_of(inode.known_damage, is_read)
+             ? absl::DataLossError("engine checksum mismatch")
+             : absl::OkStatus();
+}
+
+absl::Status verify_rows_through(Inode& inode, std::string_view first_key,
+                                 std::string_view last_key) {
+  if (!has_damage(inode)) return absl::OkStatus();
+  return verify_rows(inode, {std::string(first_key), std::string(last_key) + '\0'});
 }
 
 class MemorySnapshot final : public storage::EngineSnapshot {
  public:
-  explicit MemorySnapshot(const Inode& inode) : inode_(inode), rows_(inode.rows) {}
+  explicit MemorySnapshot(Inode& inode)
+      : inode_(inode),
+        initial_{.latent_damage = inode.latent_damage, .known_damage = inode.known_damage},
+        rows_(inode.rows) {}
 
   absl::Status scan(const KeyRange& range, storage::ScanVisitor visit) const override {
-    RETURN_IF_ERROR(verify_rows(inode_));
-    auto row = rows_->lower_bound(range.start);
-    while (row != rows_->end() && row->first < range.end && visit(row->first, row->second)) ++row;
-    return absl::OkStatus();
+    if (range.start >= range.end) return absl::OkStatus();
+    for (auto row = rows_->lower_bound(range.start); row != rows_->end() && row->first < range.end;
+         ++row) {
+      RETURN_IF_ERROR(verify_rows_through(inode_, range.start, row->first));
+      RETURN_IF_ERROR(verify_rows_through(initial_, range.start, row->first));
+      if (!visit(row->first, row->second)) return absl::OkStatus();
+    }
+    RETURN_IF_ERROR(verify_rows(inode_, range));
+    return verify_rows(initial_, range);
   }
 
  private:
-  const Inode& inode_;
+  Inode& inode_;
+  mutable Inode initial_;  // Keeps the damage that later batches delete.
   std::shared_ptr<const EngineRows> rows_;
 };
 
@@ -53,6 +77,8 @@ class MemoryBatch final : public storage::BatchWriter {
     EngineRows& rows = *inode_.rows;
     for (const KeyRange& range : deleted_ranges_) {
       rows.erase(rows.lower_bound(range.start), rows.lower_bound(range.end));
+      storage::subtract_range(inode_.latent_damage, range);
+      storage::subtract_range(inode_.known_damage, range);
     }
     for (auto& [key, value, is_patch] : writes_) {
       if (is_patch) {
@@ -94,8 +120,8 @@ class MemoryEngine final : public storage::Engine {
 
   absl::Status get_values(std::span<const std::string_view> keys,
                           storage::ScanVisitor visit) override {
-    RETURN_IF_ERROR(verify_rows(*inode_));
     for (const std::string_view key : keys) {
+      RETURN_IF_ERROR(verify_rows_through(*inode_, key, key));
       const auto row = inode_->rows->find(key);
       if (!visit(key, row == inode_->rows->end() ? std::string_view() : row->second)) break;
     }
@@ -104,9 +130,12 @@ class MemoryEngine final : public storage::Engine {
 
   // Half of the absent keys are false positives, so callers take both paths.
   bool may_contain(std::string_view key) const override {
-    return inode_->has_corrupt_rows || std::reduce(key.begin(), key.end(), 0) % 2 != 0 ||
-           inode_->rows->contains(key);
+    return storage::contains_key(inode_->latent_damage, key) ||
+           storage::contains_key(inode_->known_damage, key) ||
+           std::reduce(key.begin(), key.end(), 0) % 2 != 0 || inode_->rows->contains(key);
   }
+
+  std::vector<KeyRange> get_damaged_ranges() const override { return inode_->known_damage; }
 
   std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
     return std::make_shared<MemorySnapshot>(*inode_);

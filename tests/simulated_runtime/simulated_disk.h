@@ -4,6 +4,7 @@
 #include <memory>
 #include <string>
 
+#include "base/key_range.h"
 #include "runtime/file_system.h"
 #include "simulated_runtime/scheduler.h"
 
@@ -21,7 +22,8 @@ struct Inode {
 
   // The content of a memory engine's file. Shared with snapshots and images, so copied on write.
   std::shared_ptr<EngineRows> rows;
-  bool has_corrupt_rows = false;
+  std::vector<KeyRange> latent_damage;  // A read that reaches a range moves it to `known_damage`.
+  std::vector<KeyRange> known_damage;
 };
 
 // A copy of all files of a disk, by path.
@@ -59,7 +61,11 @@ class SimulatedDisk final : public FileSystem {
   void set_full(bool is_full) { is_full_ = is_full; }
 
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
+  // An engine's file loses all of its rows.
   bool corrupt_file(const std::string& path);
+  // Damages the rows in `range` of each engine at or under `path`, like a bad table block. If
+  // `is_known`, the engine reports it before any read, as if a compaction had found it.
+  void corrupt_rows(const std::string& path, const KeyRange& range, bool is_known = false);
 
   DiskImage copy_image() const;
   // These two calls require that no process runs on the machine.
