@@ -27,6 +27,9 @@ struct ShardStatus {
   raft::Position last_position;       // Of the log. Set by Store::list_replicas, on any replica.
   uint64_t unapplied_size_bytes = 0;  // Of the committed entries. Set likewise.
   bool is_recovering = false;  // Its log is being replayed or its cache warmed. Set likewise.
+  // See raft::HardState. Both are set likewise.
+  bool is_quarantined = false;
+  bool is_damaged = false;
 };
 
 enum class AdminOperation : uint8_t {
