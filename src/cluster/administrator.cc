@@ -117,8 +117,10 @@ ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
   CO_RETURN_IF_ERROR(co_await client_.refresh_cache());
   const absl::StatusOr<NodeId> member_id = cache_.get_view()->resolve_node(node);
   // The reply of the call that removed the node can have been lost.
-  if (!member_id.ok() && cache_.get_view()->resolve_node(node, /*is_removed=*/true).ok())
+  if (absl::IsNotFound(member_id.status()) &&
+      cache_.get_view()->resolve_node(node, /*is_removed=*/true).ok()) {
     co_return 0;
+  }
   CO_ASSIGN_OR_RETURN(const NodeId id, member_id);
   MetadataUpdate update{.node_state = std::pair(id, NodeState::Decommissioning)};
   if (cache_.get_view()->find_node(id)->state == NodeState::Active) {
