@@ -29,6 +29,7 @@ struct ShardReport {
 
 struct ClusterStatus {
   uint64_t cluster_id = 0;
+  uint32_t cluster_version = 0;
   uint32_t replication_factor = 0;
   std::vector<NodeStatus> nodes;    // Ordered by client address. Excludes removed nodes.
   std::vector<ShardReport> shards;  // In key order.

@@ -15,5 +15,7 @@ inline constexpr rpc::MessageType report_load{54};
 inline constexpr rpc::MessageType reserve_capacity{55};
 inline constexpr rpc::MessageType release_capacity{56};
 inline constexpr rpc::MessageType collect_reports{57};
+inline constexpr rpc::MessageType check_replacement{58};
+inline constexpr rpc::MessageType ping{59};
 
 }  // namespace hivegraph::cluster::message_types
