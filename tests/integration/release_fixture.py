@@ -152,21 +152,23 @@ def exclude_diagnostic_files(member):
     return None if Path(member.name).name.startswith("LOG") else member
 
 
-def main():
+def write_archive(output_directory, node_count, write_cluster_files):
+    """`write_cluster_files` takes a stopped cluster and fills its directory."""
     version = run_hivegraph("--version").stdout.split()[-1]
-    output_path = FIXTURE_DIRECTORY / f"{version}.tar.xz"
+    output_path = output_directory / f"{version}.tar.xz"
     with (
         tempfile.TemporaryDirectory() as directory,
-        closing(Cluster(Path(directory), 1, server_arguments=SERVER_ARGUMENTS)) as cluster,
+        closing(Cluster(Path(directory), node_count, server_arguments=SERVER_ARGUMENTS)) as cluster,
     ):
-        write_members(cluster)
-        FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+        write_cluster_files(cluster)
+        output_directory.mkdir(exist_ok=True)
         # The mode refuses to replace the fixture of an earlier release.
         with tarfile.open(output_path, "x:xz") as archive:
-            for name in ("node0", "backup", "expected.json"):
-                archive.add(cluster.directory / name, name, filter=exclude_diagnostic_files)
+            for path in sorted(cluster.directory.iterdir()):
+                if path.suffix != ".log":
+                    archive.add(path, path.name, filter=exclude_diagnostic_files)
     print(f"wrote {output_path}: {output_path.stat().st_size} bytes")
 
 
 if __name__ == "__main__":
-    main()
+    write_archive(FIXTURE_DIRECTORY, 1, write_members)

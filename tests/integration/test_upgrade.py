@@ -1,0 +1,27 @@
+"""A killed cluster of every release opens whole. See killed_cluster_fixture.py."""
+
+import json
+import shutil
+
+import pytest
+from killed_cluster_fixture import KILLED_CLUSTER_DIRECTORY
+from release_fixture import is_hub_split
+from test_compatibility import read_contents
+
+ARCHIVE_PATHS = sorted(KILLED_CLUSTER_DIRECTORY.glob("*.tar.xz"))
+
+
+@pytest.mark.parametrize("archive_path", ARCHIVE_PATHS, ids=lambda path: path.name)
+def test_opens_cluster_that_was_killed_under_writes(start_cluster, archive_path):
+    cluster = start_cluster(start=False, server_arguments=["--balancing=false"])
+    shutil.unpack_archive(archive_path, cluster.directory)
+    expected = json.loads((cluster.directory / "expected.json").read_text())
+    cluster.start()
+    cluster.wait_until_healthy()
+
+    contents = read_contents(cluster)
+    rows = contents["edges"]["follow"]
+    rows[:] = [row for row in rows if row not in expected["undecided_edges"]]
+    assert contents == expected["store"]
+    assert is_hub_split(cluster.connect())
+    assert cluster.run_json("verify")["findings"] == []
