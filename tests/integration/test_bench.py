@@ -16,6 +16,9 @@ def run_workload(cluster, *arguments, graph=GRAPH, duration_seconds=0.5):
     )
     assert report["wrong_count"] == 0
     assert sum(run["checked_count"] for run in report["runs"]) > 0
+    for run in report["runs"]:
+        for name, operations in run["classes"].items():
+            assert operations["failure_count"] < operations["count"], f"every {name} failed"
     return report
 
 
@@ -41,7 +44,9 @@ def loaded_cluster(shared_cluster):
     ids=" ".join,
 )
 def test_workload_finds_no_wrong_answer(loaded_cluster, arguments):
-    run_workload(loaded_cluster, *arguments, "--rate=2000")
+    report = run_workload(loaded_cluster, *arguments, "--rate=2000")
+    for run in report["runs"]:
+        assert run["error_counts"].keys() <= {"OVERLOADED"}, run["name"]
 
 
 def test_hub_grows_on_graph_that_was_imported_from_generated_file(loaded_cluster, tmp_path):
