@@ -9,8 +9,9 @@ import itertools
 from typing import NamedTuple
 
 import redis
+from connection import connect_client
 
-MAX_FOLLOWEE_COUNT = 1000
+FOLLOWEE_PAGE_SIZE = 1000
 
 
 class FeedItem(NamedTuple):
@@ -19,22 +20,31 @@ class FeedItem(NamedTuple):
     item_id: int
 
 
-def build_feed(client: redis.Redis, account_id: int, item_count: int) -> list[FeedItem]:
-    """Takes two round trips: one for the followed accounts, and one for all of their likes."""
-    _, followees = client.execute_command(
-        "EDGE.PAGE", "follow", "OUT", account_id, "LIMIT", MAX_FOLLOWEE_COUNT
-    )
+def read_likes(client: redis.Redis, accounts: list[str], item_count: int) -> set[FeedItem]:
+    """Returns the newest `item_count` likes of each account, in one round trip."""
     pipeline = client.pipeline(transaction=False)
-    for followee in followees:
+    for account in accounts:
         pipeline.execute_command(
-            "EDGE.PAGE", "like", "OUT", followee, "LIMIT", item_count, "WITHTIMES"
+            "EDGE.PAGE", "like", "OUT", account, "LIMIT", item_count, "WITHTIMES"
         )
-    likes_by_followee = [
-        [FeedItem(int(time_ms), int(followee), int(item_id)) for item_id, time_ms in likes]
-        for followee, (_, likes) in zip(followees, pipeline.execute(), strict=True)
-    ]
-    # Every page is already ordered newest first.
-    return list(itertools.islice(heapq.merge(*likes_by_followee, reverse=True), item_count))
+    return {
+        FeedItem(int(time_ms), int(account), int(item_id))
+        for account, (_, likes) in zip(accounts, pipeline.execute(), strict=True)
+        for item_id, time_ms in likes
+    }
+
+
+def build_feed(client: redis.Redis, account_id: int, item_count: int) -> list[FeedItem]:
+    """Takes two round trips for each page of followed accounts."""
+    feed: list[FeedItem] = []
+    cursor = "0"
+    while True:
+        cursor, followees = client.execute_command(
+            "EDGE.PAGE", "follow", "OUT", account_id, "LIMIT", FOLLOWEE_PAGE_SIZE, "CURSOR", cursor
+        )
+        feed = heapq.nlargest(item_count, read_likes(client, followees, item_count).union(feed))
+        if cursor == "0":
+            return feed
 
 
 def main() -> None:
@@ -43,7 +53,7 @@ def main() -> None:
     parser.add_argument("--item-count", type=int, default=20)
     parser.add_argument("--url", default="redis://127.0.0.1:7400")
     arguments = parser.parse_args()
-    client = redis.Redis.from_url(arguments.url)
+    client = connect_client(arguments.url)
     for item in build_feed(client, arguments.account_id, arguments.item_count):
         print(f"{item.time_ms}: account {item.account_id} liked item {item.item_id}")
 

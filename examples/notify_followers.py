@@ -10,6 +10,7 @@ import argparse
 import sqlite3
 
 import redis
+from connection import connect_client
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS notifications (post_id TEXT, follower_id TEXT);
@@ -44,7 +45,7 @@ def main() -> None:
     arguments = parser.parse_args()
     outbox = sqlite3.connect(arguments.outbox)
     outbox.executescript(SCHEMA)
-    client = redis.Redis.from_url(arguments.url, decode_responses=True)
+    client = connect_client(arguments.url)
     notify_followers(client, outbox, arguments.account_id, arguments.post_id, arguments.page_size)
 
 
