@@ -64,7 +64,7 @@ std::string LocalNode::read_last_log_line() const {
 
 std::optional<std::string> LocalNode::find_retired_store() const {
   for (const auto& entry : std::filesystem::directory_iterator(data_directory_)) {
-    if (entry.path().filename().string().starts_with(cluster::retired_store_prefix)) {
+    if (cluster::is_retired_store_name(entry.path().filename().string())) {
       return entry.path().string();
     }
   }

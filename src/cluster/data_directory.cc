@@ -10,19 +10,31 @@
 namespace hivegraph::cluster {
 namespace {
 
-constexpr std::string_view identity_file_name = "identity";
+// Release 0.1 reads the first before it changes any file.
+constexpr std::string_view identity_file_names[] = {"identity", "identity-2"};
 constexpr std::string_view invalidation_file_name = "invalid";
+// Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
+constexpr std::string_view retirement_file_name = "retirement";
+constexpr std::string_view retired_store_prefix = "retired-";
+
+std::string join_path(std::string_view directory, std::string_view name) {
+  return fmt::format("{}/{}", directory, name);
+}
 
 }  // namespace
+
+bool is_retired_store_name(std::string_view name) {
+  return name.starts_with(retired_store_prefix) && name != retired_store_prefix &&
+         name.find_first_not_of("0123456789", retired_store_prefix.size()) == std::string::npos;
+}
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path)
     : file_system_(file_system), path_(std::move(path)), store_path_(path_ + "/store") {}
 
 std::string DataDirectory::get_path(std::string_view name) const {
-  return fmt::format("{}/{}", store_path_, name);
+  return join_path(store_path_, name);
 }
 
-// Two names alternate, so that a crash in replace_marker() leaves the recorded marker intact.
 std::string DataDirectory::get_marker_path() const {
   return get_path(fmt::format("marker-{}", identity_.start_count % 2));
 }
@@ -32,44 +44,69 @@ absl::Status DataDirectory::open_store(NodeId new_id) {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   has_retired_stores_ = !retired_stores.empty();
   ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path_));
-  return file_names.empty() ? create_store(new_id) : load_store(file_names);
+  ASSIGN_OR_RETURN(const bool is_empty, is_store_empty(file_names));
+  RETURN_IF_ERROR(is_empty ? create_store(new_id) : load_store(file_names));
+  return write_identity();
+}
+
+// Also true for what an interrupted creation leaves.
+absl::StatusOr<bool> DataDirectory::is_store_empty(
+    const std::vector<std::string>& file_names) const {
+  for (const std::string& name : file_names) {
+    if (name.ends_with(".tmp")) continue;
+    const std::string path = get_path(name);
+    if (path != get_engine_path() && path != get_log_path()) return false;
+    ASSIGN_OR_RETURN(const auto entries, file_system_.list_directory(path));
+    if (!entries.empty()) return false;
+  }
+  return true;
 }
 
 absl::Status DataDirectory::create_store(NodeId id) {
   identity_ = {.node = id, .predecessor = identity_.node};
-  is_copy_ = false;
   RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
-  RETURN_IF_ERROR(file_system_.create_directories(get_log_path()));
-  return replace_marker();
+  return file_system_.create_directories(get_log_path());
 }
 
 absl::Status DataDirectory::load_store(const std::vector<std::string>& file_names) {
-  ASSIGN_OR_RETURN(identity_,
-                   read_record_file<Identity>(file_system_, get_path(identity_file_name)));
-  for (const std::string& path :
-       {get_path(identity_file_name), get_engine_path(), get_log_path()}) {
+  ASSIGN_OR_RETURN(identity_, read_identity(store_path_));
+  for (const std::string& path : {get_engine_path(), get_log_path()}) {
     if (!contains(file_names, path.substr(store_path_.size() + 1))) {
       return absl::DataLossError(fmt::format("{} is missing", path));
     }
   }
-  if (contains(file_names, invalidation_file_name)) {
-    ASSIGN_OR_RETURN(const auto reason, file_system_.read_file(get_path(invalidation_file_name)));
-    return absl::DataLossError(reason);
+  if (!contains(file_names, invalidation_file_name)) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const auto reason, file_system_.read_file(get_path(invalidation_file_name)));
+  return absl::DataLossError(reason);
+}
+
+absl::StatusOr<DataDirectory::Identity> DataDirectory::read_identity(
+    const std::string& store_path) const {
+  for (const std::string_view name : identity_file_names) {
+    auto identity = read_record_file<Identity>(file_system_, join_path(store_path, name));
+    const bool is_lost =
+        identity.ok() ? identity->node == NodeId{} : absl::IsDataLoss(identity.status());
+    if (!is_lost) return identity;
   }
-  const absl::StatusOr<FileIdentity> marker = file_system_.get_identity(get_marker_path());
-  if (!absl::IsNotFound(marker.status())) RETURN_IF_ERROR(marker.status());
-  is_copy_ = !marker.ok() || *marker != identity_.marker;
+  return absl::DataLossError(
+      fmt::format("both identity files in {} are missing or damaged", store_path));
+}
+
+absl::Status DataDirectory::write_identity() const {
+  for (const std::string_view name : identity_file_names) {
+    RETURN_IF_ERROR(write_record_file(file_system_, get_path(name), encode(identity_)));
+  }
   return absl::OkStatus();
 }
 
-absl::Status DataDirectory::replace_marker() {
-  const std::string previous_marker_path = get_marker_path();
-  ++identity_.start_count;
-  RETURN_IF_ERROR(
-      file_system_.write_file(get_marker_path(), std::to_string(identity_.start_count)));
-  ASSIGN_OR_RETURN(identity_.marker, file_system_.get_identity(get_marker_path()));
-  RETURN_IF_ERROR(write_record_file(file_system_, get_path(identity_file_name), encode(identity_)));
-  return file_system_.remove_path(previous_marker_path);
+absl::StatusOr<bool> DataDirectory::has_original_marker() const {
+  const absl::StatusOr<FileIdentity> marker = file_system_.get_identity(get_marker_path());
+  if (!absl::IsNotFound(marker.status())) RETURN_IF_ERROR(marker.status());
+  return marker.ok() && *marker == identity_.marker;
+}
+
+absl::Status DataDirectory::remove_marker() const {
+  return file_system_.remove_path(get_marker_path());
 }
 
 absl::Status DataDirectory::invalidate_on_data_loss(absl::Status status) const {
@@ -86,13 +123,16 @@ absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() co
   ASSIGN_OR_RETURN(const auto names, file_system_.list_directory(path_));
   std::vector<std::string> paths;
   for (const std::string& name : names) {
-    if (name.starts_with(retired_store_prefix)) paths.push_back(fmt::format("{}/{}", path_, name));
+    if (is_retired_store_name(name)) paths.push_back(join_path(path_, name));
   }
   return paths;
 }
 
 absl::Status DataDirectory::retire_store() {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
+  ASSIGN_OR_RETURN(const FileIdentity directory, file_system_.get_identity(store_path_));
+  RETURN_IF_ERROR(
+      write_record_file(file_system_, get_path(retirement_file_name), encode(directory)));
   for (size_t number = 1;; ++number) {
     const std::string target = fmt::format("{}/{}{}", path_, retired_store_prefix, number);
     if (contains(retired_stores, target)) continue;
@@ -101,24 +141,40 @@ absl::Status DataDirectory::retire_store() {
   }
 }
 
-// Either file suffices, because damage to the other can be why the store was retired.
-bool DataDirectory::is_store_of_cluster(const std::string& store_path,
-                                        const ClusterView& cluster) const {
-  const auto identity = read_record_file<Identity>(
-      file_system_, fmt::format("{}/{}", store_path, identity_file_name));
-  if (identity.ok() && cluster.find_node(identity->node)) return true;
-  const auto metadata = read_record_file<ChangePage>(
-      file_system_, fmt::format("{}/{}", store_path, metadata_file_name));
-  return metadata.ok() && std::ranges::any_of(metadata->changes, [&](const auto& change) {
-           return change->settings && change->settings->cluster_id == cluster.cluster_id;
-         });
+absl::Status DataDirectory::validate_removal(const std::string& store_path,
+                                             const ClusterView& cluster) const {
+  ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path));
+  if (contains(file_names, kept_store_file_name)) {
+    return absl::FailedPreconditionError(fmt::format("it contains '{}'", kept_store_file_name));
+  }
+  ASSIGN_OR_RETURN(const FileIdentity directory, file_system_.get_identity(store_path));
+  ASSIGN_OR_RETURN(
+      const auto retired_directory,
+      read_record_file<FileIdentity>(file_system_, join_path(store_path, retirement_file_name)));
+  if (!is_same_inode(directory, retired_directory)) {
+    return absl::FailedPreconditionError("this node has no record of creating it");
+  }
+  const absl::StatusOr<Identity> identity = read_identity(store_path);
+  if (!absl::IsDataLoss(identity.status())) RETURN_IF_ERROR(identity.status());
+  if (const NodeRecord* node = identity.ok() ? cluster.find_node(identity->node) : nullptr) {
+    if (node->state == NodeState::Removed) return absl::OkStatus();
+    return absl::FailedPreconditionError(fmt::format("node {} is still a member", node->id));
+  }
+  ASSIGN_OR_RETURN(
+      const auto metadata,
+      read_record_file<ChangePage>(file_system_, join_path(store_path, metadata_file_name)));
+  const bool is_of_cluster = std::ranges::any_of(metadata.changes, [&](const auto& change) {
+    return change->settings && change->settings->cluster_id == cluster.cluster_id;
+  });
+  if (is_of_cluster) return absl::OkStatus();
+  return absl::FailedPreconditionError("it may hold the data of another cluster");
 }
 
 absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) const {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   for (const std::string& path : retired_stores) {
-    if (!is_store_of_cluster(path, cluster)) {
-      log_warning("keeping {}, which may hold the data of another cluster", path);
+    if (const absl::Status status = validate_removal(path, cluster); !status.ok()) {
+      log_warning("keeping {}: {}", path, std::string(status.message()));
       continue;
     }
     log_info("removing {}, whose replicas have been rebuilt", path);

@@ -11,33 +11,46 @@
 
 namespace hivegraph::cluster {
 
-inline constexpr std::string_view retired_store_prefix = "retired-";
 inline constexpr std::string_view metadata_file_name = "metadata";
+// A retired store that contains this file is never removed.
+inline constexpr std::string_view kept_store_file_name = "keep";
+
+// Whether `name` is "retired-" and a number.
+bool is_retired_store_name(std::string_view name);
+
+// Ignores the change time, which a write, a rename, chown and chmod all advance.
+inline bool is_same_inode(const FileIdentity& left, const FileIdentity& right) {
+  return left.inode == right.inode && left.birth_time_ns == right.birth_time_ns;
+}
 
 // The identity and the files of a node's store. The subdirectory `store` holds the current store,
-// and each `retired-N` a damaged or outdated one. Calls that return a status block; the const ones
+// and each `retired-N` a damaged or replaced one. Calls that return a status block; the const ones
 // are thread-safe. See journal/old-disks.md.
 class DataDirectory {
  public:
   DataDirectory(FileSystem& file_system, std::string path);
 
-  // Reads the store's identity, or prepares an empty store with the identity `new_id`. Returns
-  // DataLoss if the store must be retired.
+  // Reads the store's identity and raises its format version, or prepares an empty store with the
+  // identity `new_id`. Returns DataLoss if the store must be retired.
   absl::Status open_store(NodeId new_id);
-  // Makes the identity durable and binds it to the present files, which then are not a copy.
-  absl::Status replace_marker();
+
+  // Format version 1 detected copies by a marker file, which ProgressFiles supersedes.
+  bool was_created_in_version_1() const { return identity_.start_count > 0; }
+  absl::StatusOr<bool> has_original_marker() const;
+  absl::Status remove_marker() const;
+
   // If `status` is DataLoss, makes the next open_store() return it and returns Aborted, which asks
   // for a restart, or else the error of that write. Otherwise returns `status`.
   absl::Status invalidate_on_data_loss(absl::Status status) const;
   absl::Status retire_store();
-  // Keeps a store that is not known to be of `cluster`, because it can be the last copy of its
-  // data.
+  // Returns the paths.
+  absl::StatusOr<std::vector<std::string>> list_retired_stores() const;
+  // Removes only directories that retire_store() made. Keeps a store that is not known to be of
+  // `cluster`, or whose node is still a member, because it can be the last copy of its data.
   absl::Status remove_retired_stores(const ClusterView& cluster) const;
 
   NodeId get_node_id() const { return identity_.node; }
   NodeId get_predecessor() const { return identity_.predecessor; }
-  // Whether the files were copied since the last start, and so may be outdated.
-  bool is_copy() const { return is_copy_; }
   bool has_retired_stores() const { return has_retired_stores_; }  // As of open_store().
 
   std::string get_path(std::string_view name) const;
@@ -48,21 +61,24 @@ class DataDirectory {
   struct Identity {
     NodeId node{};
     NodeId predecessor{};
+    // These two are zero unless the store was created in format version 1.
     uint64_t start_count = 0;
     FileIdentity marker;
   };
 
+  // Returns DataLoss if neither identity file of the store is intact.
+  absl::StatusOr<Identity> read_identity(const std::string& store_path) const;
+  absl::Status write_identity() const;
+  absl::StatusOr<bool> is_store_empty(const std::vector<std::string>& file_names) const;
   absl::Status create_store(NodeId id);
   absl::Status load_store(const std::vector<std::string>& file_names);
-  absl::StatusOr<std::vector<std::string>> list_retired_stores() const;
-  bool is_store_of_cluster(const std::string& store_path, const ClusterView& cluster) const;
+  absl::Status validate_removal(const std::string& store_path, const ClusterView& cluster) const;
   std::string get_marker_path() const;
 
   FileSystem& file_system_;
   std::string path_;
   std::string store_path_;
   Identity identity_;
-  bool is_copy_ = false;
   bool has_retired_stores_ = false;
 };
 

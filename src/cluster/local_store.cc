@@ -14,18 +14,28 @@ NodeId generate_node_id(Runtime& runtime) {
   return NodeId{load_value<uint64_t>(bytes.data()) >> 11 | 1};
 }
 
+absl::StatusOr<bool> detect_copy(const DataDirectory& directory, const LocalStore& store) {
+  const ProgressRecord& record = store.progress.get_loaded_record();
+  const storage::LogPosition position = store.stores->get_log().get_durable_position();
+  const bool is_new = !directory.was_created_in_version_1() && record.sequence < 2 && position == 0;
+  // The files of a copy can be from different moments, so its log can end before the record.
+  if (!store.progress.are_files_original()) return !is_new;
+  if (position >= record.log_position) return false;
+  return absl::DataLossError(fmt::format("the log ends at position {}, but {} was durable",
+                                         position, record.log_position));
+}
+
 absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& directory,
                                               const NodeOptions& options) {
   RETURN_IF_ERROR(directory.open_store(generate_node_id(runtime)));
   LocalStore store;
+  ASSIGN_OR_RETURN(store.progress, ProgressFiles::open_files(runtime.get_file_system(), directory));
   ASSIGN_OR_RETURN(store.engine, options.open_engine(directory.get_engine_path()));
-  ASSIGN_OR_RETURN(store.progress,
-                   read_record_file<ProgressRecord>(runtime.get_file_system(),
-                                                    directory.get_path(progress_file_name)));
   storage::LogOptions log_options = options.log;
   log_options.directory = directory.get_log_path();
   ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, *store.engine, log_options,
                                                      directory.get_path("changes"), options.store));
+  ASSIGN_OR_RETURN(store.is_copy, detect_copy(directory, store));
   return store;
 }
 

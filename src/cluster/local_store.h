@@ -4,13 +4,15 @@
 
 #include "cluster/data_directory.h"
 #include "cluster/node_options.h"
-#include "cluster/progress_recorder.h"
+#include "cluster/progress_files.h"
 #include "kv/node_store.h"
 
 namespace hivegraph::cluster {
 
 struct LocalStore {
-  ProgressRecord progress;
+  ProgressFiles progress;
+  // The files may lack what this node once acknowledged, so the replicas need a quarantine.
+  bool is_copy = false;
   std::unique_ptr<storage::Engine> engine;
   std::unique_ptr<kv::NodeStore> stores;
 };

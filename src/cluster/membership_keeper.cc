@@ -9,6 +9,17 @@ namespace {
 
 constexpr Duration check_interval = 1s;
 
+// Whether every shard has a leader, all of its replicas, and no voter on a removed node.
+bool is_fully_rebuilt(const ClusterStatus& status) {
+  absl::btree_set<NodeId> members;
+  for (const NodeStatus& node : status.nodes) members.insert(node.record.id);
+  return std::ranges::all_of(status.shards, [&](const ShardReport& shard) {
+    return shard.is_available && !shard.is_under_replicated &&
+           std::ranges::all_of(list_voters(shard.status.route.descriptor),
+                               [&](NodeId voter) { return members.contains(voter); });
+  });
+}
+
 }  // namespace
 
 MembershipKeeper::MembershipKeeper(NodeContext& context, MetadataCache& cache,
@@ -32,7 +43,8 @@ Task<> MembershipKeeper::maintain_membership() {
     refresh_if_metadata_voter();
     co_await register_node();
     co_await leave_if_replaced();
-    co_await release_removed_nodes();
+    forget_removed_nodes();
+    co_await remove_retired_stores();
     co_await sleep_for(context_.reactor, check_interval);
   }
 }
@@ -74,34 +86,43 @@ Task<> MembershipKeeper::leave_if_replaced() {
   }
 }
 
-// A removed node's log position and a retired store are kept while a shard counts on such a node.
-Task<> MembershipKeeper::release_removed_nodes() {
+// A removed node's log position is kept while a shard counts on that node.
+void MembershipKeeper::forget_removed_nodes() {
   const MetadataVersion version = cache_.get_metadata().get_version();
-  if (!context_.is_serving || std::exchange(released_version_, version) == version) co_return;
+  if (!context_.is_serving || std::exchange(checked_version_, version) == version) return;
   absl::btree_set<NodeId> removed_nodes;
   for (const NodeRecord& node : cache_.get_view()->nodes) {
     if (node.state == NodeState::Removed && !forgotten_nodes_.contains(node.id)) {
       removed_nodes.insert(node.id);
     }
   }
-  if (removed_nodes.empty()) co_return;
+  if (removed_nodes.empty()) return;
 
-  bool has_removed_voter = false;
+  has_removed_voter_ = false;
   for (const auto& route : cache_.get_metadata().get_routes().list_shared_routes()) {
     for (const NodeId voter : list_voters(route->descriptor)) {
-      has_removed_voter |= removed_nodes.erase(voter) > 0;
+      has_removed_voter_ |= removed_nodes.erase(voter) > 0;
     }
   }
   for (const NodeId node : removed_nodes) context_.transport.forget_peer(node);
   forgotten_nodes_.merge(removed_nodes);
+}
+
+// The cached routes are only hints, so the leaders must confirm that the replicas were rebuilt.
+Task<> MembershipKeeper::remove_retired_stores() {
+  if (!has_retired_stores_ || !context_.is_serving || has_removed_voter_) co_return;
+  const std::shared_ptr<const ClusterView> view = cache_.get_view();
   // Otherwise the retired store is of another cluster, and can be the last copy of its data.
-  const bool was_member =
-      std::ranges::any_of(cache_.get_view()->nodes,
-                          [this](const NodeRecord& node) { return context_.self.replaces(node); });
-  if (has_removed_voter || !was_member || !std::exchange(has_retired_stores_, false)) co_return;
-  const absl::Status status = co_await run_job(
-      context_.file_executor, context_.reactor,
-      [this, view = cache_.get_view()] { return context_.directory.remove_retired_stores(*view); });
+  const bool was_member = std::ranges::any_of(view->nodes, [this](const NodeRecord& node) {
+    return node.state == NodeState::Removed && context_.self.replaces(node);
+  });
+  if (!was_member) co_return;
+  const ClusterStatus cluster = co_await collector_.collect_status();
+  if (!is_fully_rebuilt(cluster)) co_return;
+  has_retired_stores_ = false;
+  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor, [&] {
+    return context_.directory.remove_retired_stores(*view);
+  });
   if (!status.ok()) log_warning("cannot remove a retired store: {}", status.ToString());
 }
 

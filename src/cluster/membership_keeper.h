@@ -22,14 +22,16 @@ class MembershipKeeper {
   Task<> register_node();
   void identify_join_addresses();
   Task<> leave_if_replaced();
-  Task<> release_removed_nodes();
+  void forget_removed_nodes();
+  Task<> remove_retired_stores();
 
   NodeContext& context_;
   MetadataCache& cache_;
   MetadataClient& client_;
   StatusCollector& collector_;
   bool has_retired_stores_;
-  MetadataVersion released_version_ = 0;  // As of the last release_removed_nodes().
+  MetadataVersion checked_version_ = 0;  // As of the last forget_removed_nodes().
+  bool has_removed_voter_ = false;       // In the routes of that version.
   absl::btree_set<NodeId> forgotten_nodes_;
 };
 

@@ -11,6 +11,7 @@
 #include "cluster/membership_keeper.h"
 #include "cluster/metadata_state_machine.h"
 #include "cluster/placement/placement_driver.h"
+#include "cluster/progress_recorder.h"
 #include "cluster/recovering_runtime.h"
 
 namespace hivegraph::cluster {
@@ -21,6 +22,7 @@ constexpr Duration confirmation_poll_interval = 5ms;
 // The parts of this layer, in the order of their dependencies.
 struct Components {
   NodeContext context;
+  ProgressFiles& progress_files;
   MetadataCache cache{context};
   MetadataClient client{context, cache};
   Gossip gossip{context, cache};
@@ -28,7 +30,7 @@ struct Components {
   StatusCollector collector{context, cache, gossip};
   MembershipKeeper keeper{context, cache, client, collector};
   Administrator administrator{context, cache, client, discovery, collector};
-  ProgressRecorder recorder{context};
+  ProgressRecorder recorder{context, progress_files};
   PlacementDriver placement{context, cache};
 };
 
@@ -75,16 +77,22 @@ class ClusterNode final : public Node {
 
  private:
   absl::Status assemble_node() {
-    if (directory_.is_copy())
-      log_warning("the store is a copy; its replicas must catch up to vote");
+    if (store_.is_copy) log_warning("the store is a copy; its replicas must catch up to vote");
     RETURN_IF_ERROR(create_transport());
-    RETURN_IF_ERROR(
-        store_.stores->create_stores(transport_->get_endpoints(), directory_.is_copy()));
+    RETURN_IF_ERROR(store_.stores->create_stores(transport_->get_endpoints(), store_.is_copy));
     create_components();
     RETURN_IF_ERROR(load_membership());
-    RETURN_IF_ERROR(directory_.replace_marker());
+    RETURN_IF_ERROR(adopt_files());
     reactor_.post([this] { spawn_task(start()); });
     return absl::OkStatus();
+  }
+
+  // Any quarantine is durable by now, so the next start need not take the files for a copy.
+  absl::Status adopt_files() {
+    ProgressRecord record = store_.progress.get_loaded_record();
+    record.log_position = store_.stores->get_log().get_durable_position();
+    RETURN_IF_ERROR(store_.progress.save_record(std::move(record)));
+    return directory_.remove_marker();
   }
 
   absl::Status create_transport() {
@@ -96,7 +104,7 @@ class ClusterNode final : public Node {
         .peer_secret = options_.peer_secret,
         .get_log_progress =
             [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
-        .peer_records = store_.progress.peers,
+        .peer_records = store_.progress.get_loaded_record().peers,
         .on_store_old =
             [this](NodeId peer) {
               runtime_.request_stop(absl::DataLossError(
@@ -108,8 +116,9 @@ class ClusterNode final : public Node {
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
     unconfirmed_peers_.insert(peers.begin(), peers.end());
     ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));
-    const ClusterTime cluster_time = estimate_cluster_time(
-        store_.progress, store_.stores->get_recovered_time(), reactor_.get_wall_time());
+    const ClusterTime cluster_time =
+        estimate_cluster_time(store_.progress.get_loaded_record(),
+                              store_.stores->get_recovered_time(), reactor_.get_wall_time());
     for (rpc::Endpoint* endpoint : transport_->get_endpoints()) {
       endpoint->observe_cluster_time(cluster_time);
     }
@@ -127,7 +136,8 @@ class ClusterNode final : public Node {
     Executor& executor = runtime_.create_executor("metadata", 1, Runtime::JobPriority::Foreground);
     // NOLINTNEXTLINE(modernize-make-unique): a NodeContext cannot be moved.
     components_.reset(new Components{{options_, runtime_, reactor_, executor, directory_,
-                                      *transport_, get_endpoint(0), *store_.stores, self}});
+                                      *transport_, get_endpoint(0), *store_.stores, self},
+                                     store_.progress});
     for (size_t index = 0; index < runtime_.get_reactor_count(); ++index) {
       proxies_.push_back(create_administration_proxy(components_->administrator, reactor_,
                                                      runtime_.get_reactor(index)));
@@ -135,12 +145,17 @@ class ClusterNode final : public Node {
   }
 
   absl::Status load_membership() {
-    if (store_.stores->get_log().get_durable_position() < store_.progress.log_position) {
-      return absl::DataLossError("the log ends before a position that was durable");
+    // Peers can replace the metadata, and the proposal is obsolete once the replicas exist.
+    const bool has_log_records = store_.stores->get_log().get_durable_position() > 0;
+    for (const absl::Status& status :
+         {components_->discovery.load_proposal(), components_->cache.load_copy()}) {
+      if (absl::IsDataLoss(status) && has_log_records) {
+        log_warning("ignoring a damaged file: {}", std::string(status.message()));
+      } else {
+        RETURN_IF_ERROR(status);
+      }
     }
-    RETURN_IF_ERROR(components_->discovery.load_proposal());
-    RETURN_IF_ERROR(components_->cache.load_copy());
-    if (!components_->cache.is_member() && directory_.is_copy()) {
+    if (!components_->cache.is_member() && store_.is_copy && !has_log_records) {
       return absl::DataLossError("the store was copied before it joined a cluster");
     }
     return absl::OkStatus();

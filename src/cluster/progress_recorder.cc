@@ -34,7 +34,8 @@ Task<> ProgressRecorder::save_if_changed() {
       record.peers == saved_record_.peers) {
     co_return;
   }
-  const absl::Status status = co_await context_.save_record(progress_file_name, record);
+  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor,
+                                               [&] { return files_.save_record(record); });
   if (status.ok()) {
     saved_record_ = record;
   } else {

@@ -1,20 +1,9 @@
 #pragma once
 
-#include <vector>
-
 #include "cluster/node_context.h"
+#include "cluster/progress_files.h"
 
 namespace hivegraph::cluster {
-
-inline constexpr std::string_view progress_file_name = "progress";
-
-// How far a node and its peers had advanced at one moment.
-struct ProgressRecord {
-  storage::LogPosition log_position = 0;
-  std::vector<rpc::PeerRecord> peers;
-  ClusterTime cluster_time;
-  WallTime wall_time;
-};
 
 // Returns the greatest stored time plus the downtime. The downtime is clamped, because the wall
 // clock can be wrong and because every write has expired after the limit.
@@ -24,13 +13,14 @@ ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime reco
 // Persists the node's ProgressRecord. An idle node writes nothing.
 class ProgressRecorder {
  public:
-  explicit ProgressRecorder(NodeContext& context) : context_(context) {}
+  ProgressRecorder(NodeContext& context, ProgressFiles& files) : context_(context), files_(files) {}
 
   Task<> save_periodically();
   Task<> save_if_changed();
 
  private:
   NodeContext& context_;
+  ProgressFiles& files_;  // Used on the file executor.
   ProgressRecord saved_record_;
 };
 

@@ -9,6 +9,22 @@ uint64_t compute_checksum(std::string_view payload, uint32_t format_version) {
   return XXH64(payload.data(), payload.size(), format_version);
 }
 
+absl::StatusOr<std::string> read_and_validate(FileSystem& file_system, const std::string& path) {
+  ASSIGN_OR_RETURN(const std::string content, file_system.read_file(path));
+  ByteReader reader(content);
+  const auto format_version = reader.read_value<uint32_t>();
+  const auto checksum = reader.read_value<uint64_t>();
+  if (!reader.ok() || checksum != compute_checksum(reader.get_remaining(), format_version)) {
+    return absl::DataLossError(fmt::format("checksum mismatch in {}", path));
+  }
+  if (format_version < min_store_format_version || format_version > store_format_version) {
+    return absl::FailedPreconditionError(
+        fmt::format("{} has store format version {}, but this program supports versions {} to {}",
+                    path, format_version, min_store_format_version, store_format_version));
+  }
+  return std::string(reader.get_remaining());
+}
+
 }  // namespace
 
 absl::Status write_record_file(FileSystem& file_system, const std::string& path,
@@ -21,19 +37,9 @@ absl::Status write_record_file(FileSystem& file_system, const std::string& path,
 }
 
 absl::StatusOr<std::string> read_record_payload(FileSystem& file_system, const std::string& path) {
-  ASSIGN_OR_RETURN(const std::string content, file_system.read_file(path));
-  ByteReader reader(content);
-  const auto format_version = reader.read_value<uint32_t>();
-  const auto checksum = reader.read_value<uint64_t>();
-  if (!reader.ok() || checksum != compute_checksum(reader.get_remaining(), format_version)) {
-    return absl::DataLossError(fmt::format("checksum mismatch in {}", path));
-  }
-  if (format_version != store_format_version) {
-    return absl::FailedPreconditionError(
-        fmt::format("{} has store format version {}, but this program supports only version {}",
-                    path, format_version, store_format_version));
-  }
-  return std::string(reader.get_remaining());
+  absl::StatusOr<std::string> payload = read_and_validate(file_system, path);
+  // One mismatch can be a transient read error.
+  return absl::IsDataLoss(payload.status()) ? read_and_validate(file_system, path) : payload;
 }
 
 }  // namespace hivegraph::cluster

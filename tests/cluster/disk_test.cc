@@ -27,9 +27,18 @@ class DiskTest : public ClusterFixture {
   // Checks that node 2 gets a new identity with complete replicas, long before the dead-node
   // timeout.
   void expect_replacement(const std::string& expected_value) {
-    ASSERT_TRUE(simulation_.run_until(
-        [&] { return nodes_[2].node->get_id() != original_id_ && nodes_[2].node->is_serving(); },
-        10s));
+    ASSERT_TRUE(
+        simulation_.run_until([&] { return nodes_[2].node->get_id() != original_id_; }, 10s));
+    expect_complete_replicas(expected_value);
+  }
+
+  void expect_catch_up(const std::string& expected_value) {
+    expect_complete_replicas(expected_value);
+    EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
+  }
+
+  void expect_complete_replicas(const std::string& expected_value) {
+    ASSERT_TRUE(simulation_.run_until([&] { return nodes_[2].node->is_serving(); }, 10s));
     ASSERT_TRUE(wait_until_healthy(10s));
     EXPECT_EQ(get_status().nodes.size(), 3);
     const auto comparison =
@@ -96,7 +105,7 @@ TEST_F(DiskTest, StatusReportsAQuarantinedVoterAsLagging) {
 TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
-    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/metadata"));
+    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/log/FORMAT"));
   }
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_EQ(initialize_cluster(0), absl::OkStatus());
@@ -108,7 +117,7 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
 
   // A later repair removes only the store that it retired.
   crash_node(2);
-  ASSERT_TRUE(get_disk().corrupt_file("/data/store/metadata"));
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/log/FORMAT"));
   start_node(2);
   simulation_.run_for(15s);
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
@@ -213,9 +222,30 @@ TEST_F(DiskTest, CopyThatProvesDamagedAfterOpeningReplacesThePreviousIdentity) {
 
 TEST_F(DiskTest, CorruptStoreOnAFullDiskReportsBothCauses) {
   crash_node(2);
-  ASSERT_TRUE(get_disk().corrupt_file("/data/store/metadata"));
   get_disk().set_full(true);
-  EXPECT_THAT(try_start_node(2).ToString(), testing::ContainsRegex("metadata.*cannot be replaced"));
+  const DataDirectory directory(get_disk(), "/data");
+  EXPECT_THAT(directory.invalidate_on_data_loss(absl::DataLossError("damaged block")).ToString(),
+              testing::ContainsRegex("damaged block.*cannot be replaced: no space"));
+}
+
+TEST_F(DiskTest, RepairKeepsCopiesOfTheRetiredStore) {
+  crash_node(2);
+  ASSERT_EQ(get_disk().remove_path("/data/store/engine"), absl::OkStatus());
+  start_node(2);
+  const simulation::DiskImage image = get_disk().copy_image();
+  const std::string source = "/data/retired-1";
+  for (const std::string target : {"/data/retired-1.backup", "/data/retired-7"}) {
+    for (const auto& [path, inode] : image) {
+      if (!path.starts_with(source)) continue;
+      const std::string copy_path = target + path.substr(source.size());
+      ASSERT_EQ(inode.is_directory ? get_disk().create_directories(copy_path)
+                                   : get_disk().write_file(copy_path, inode.content),
+                absl::OkStatus());
+    }
+  }
+  simulation_.run_for(15s);
+  EXPECT_THAT(get_disk().list_directory("/data").value(),
+              ElementsAre("retired-1.backup", "retired-7", "store"));
 }
 
 TEST_F(DiskTest, NodeThatCrashesAsSoonAsItServesCountsItsDowntime) {
@@ -235,6 +265,21 @@ TEST_F(DiskTest, RefusesAnUnknownFormatVersionAndKeepsTheStore) {
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("store"));
 }
 
+TEST_F(DiskTest, RaisesTheFormatVersionBeforeOpeningTheEngine) {
+  crash_node(2);
+  const std::string path = "/data/store/identity";
+  const std::string identity = read_record_payload(get_disk(), path).value();
+  ASSERT_EQ(write_record_file(get_disk(), path, identity, 1), absl::OkStatus());
+  uint32_t format_version = 0;
+  nodes_[2].options.open_engine = [&](const std::string& directory) {
+    format_version = load_value<uint32_t>(get_disk().read_file(path)->data());
+    return simulation::open_memory_engine(get_disk(), directory);
+  };
+  start_node(2);
+  EXPECT_EQ(format_version, 2);
+  expect_catch_up("old");
+}
+
 class DamagedFileTest : public DiskTest, public testing::WithParamInterface<std::string> {};
 
 TEST_P(DamagedFileTest, CorruptStoreReplacesThePreviousIdentity) {
@@ -244,8 +289,7 @@ TEST_P(DamagedFileTest, CorruptStoreReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest,
-                         testing::Values("identity", "metadata", "progress", "engine"));
+INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest, testing::Values("log/FORMAT", "engine"));
 
 class MissingFileTest : public DamagedFileTest {};
 
@@ -256,7 +300,47 @@ TEST_P(MissingFileTest, IncompleteStoreReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values("identity", "log", "engine"));
+INSTANTIATE_TEST_SUITE_P(Files, MissingFileTest, testing::Values("log", "engine"));
+
+TEST_F(DiskTest, StoreWithoutAnIntactIdentityFileReplacesThePreviousIdentity) {
+  crash_node(2);
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/identity"));
+  ASSERT_EQ(get_disk().remove_path("/data/store/identity-2"), absl::OkStatus());
+  start_node(2);
+  expect_replacement("old");
+}
+
+class SmallFileTest : public DamagedFileTest {};
+
+TEST_P(SmallFileTest, DamageOnEveryNodeLosesNoStore) {
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/" + GetParam()));
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  expect_catch_up("old");
+}
+
+TEST_P(SmallFileTest, RemovalOnEveryNodeLosesNoStore) {
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    ASSERT_EQ(nodes_[index].machine.disk.remove_path("/data/store/" + GetParam()),
+              absl::OkStatus());
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  expect_catch_up("old");
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, SmallFileTest,
+                         testing::Values("identity", "identity-2", "progress", "progress-2"));
+
+TEST_F(DiskTest, CopyWithDamagedMetadataKeepsItsStore) {
+  crash_node(2);
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/metadata"));
+  start_node(2);
+  expect_catch_up("old");
+}
 
 }  // namespace
 }  // namespace hivegraph::cluster

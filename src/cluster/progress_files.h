@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "cluster/data_directory.h"
+#include "rpc/transport.h"
+#include "storage/log.h"
+
+namespace hivegraph::cluster {
+
+// How far a node and its peers had advanced at one moment.
+struct ProgressRecord {
+  storage::LogPosition log_position = 0;
+  std::vector<rpc::PeerRecord> peers;
+  ClusterTime cluster_time;
+  WallTime wall_time;
+
+  // ProgressFiles sets the remaining fields.
+  uint64_t sequence = 0;  // Zero in format version 1.
+  FileIdentity previous_file;
+  std::map<std::string, FileIdentity> log_segments;  // By file name.
+};
+
+// Stores the ProgressRecord in two files in turn. Each record holds the identities of the other
+// file and of the log segments, so restoring any of them is detected: a replaced file has a new
+// identity, and an old record that was written in place names a file that no longer exists.
+// Every call blocks. Not thread-safe. See journal/old-disks.md.
+class ProgressFiles {
+ public:
+  // Reads the newest intact record, or uses a default one.
+  static absl::StatusOr<ProgressFiles> open_files(FileSystem& file_system,
+                                                  const DataDirectory& directory);
+
+  const ProgressRecord& get_loaded_record() const { return loaded_record_; }
+  // Whether the loaded record proves that the store's files are those that this node last wrote.
+  bool are_files_original() const { return are_files_original_; }
+
+  absl::Status save_record(ProgressRecord record);
+
+ private:
+  std::string get_path(uint64_t sequence) const;
+  absl::Status load_newest_record();
+  absl::StatusOr<bool> compare_identities() const;
+  absl::StatusOr<std::map<std::string, FileIdentity>> identify_log_segments() const;
+
+  FileSystem* file_system_ = nullptr;
+  const DataDirectory* directory_ = nullptr;
+  ProgressRecord loaded_record_;
+  uint64_t sequence_ = 0;  // Of the newest stored record.
+  bool are_files_original_ = false;
+};
+
+}  // namespace hivegraph::cluster
