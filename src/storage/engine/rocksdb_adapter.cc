@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/logging.h"
+#include "runtime/descriptor_budget.h"
 #include "storage/engine/patch_operator.h"
 #include "storage/engine/table_factory.h"
 
@@ -92,7 +93,8 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.allow_fallocate = false;
   options.verify_sst_unique_id_in_manifest = false;  // Ingested files have none.
   options.avoid_unnecessary_blocking_io = true;
-  options.max_open_files = static_cast<int>(memory_bytes / memory_bytes_per_open_file);
+  options.max_open_files = static_cast<int>(std::min(memory_bytes / memory_bytes_per_open_file,
+                                                     get_descriptor_budget().max_open_table_count));
   options.table_cache_numshardbits = 2;
   options.max_file_opening_threads = 1;
 

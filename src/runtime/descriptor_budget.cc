@@ -1,0 +1,17 @@
+#include "runtime/descriptor_budget.h"
+
+#include <sys/resource.h>
+
+#include <cerrno>
+
+#include "base/status.h"
+
+namespace hivegraph {
+
+DescriptorBudget get_descriptor_budget() {
+  rlimit limit{};
+  HIVEGRAPH_CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0, "getrlimit failed with errno {}", errno);
+  return {.limit = limit.rlim_max};
+}
+
+}  // namespace hivegraph
