@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "kv/store_options.h"
+#include "rpc/cluster_version.h"
 #include "storage/engine.h"
 #include "storage/log.h"
 
@@ -32,6 +33,8 @@ using SharedChange = std::shared_ptr<const MetadataChange>;
 
 struct NodeOptions {
   std::string data_directory;
+  // Equal for two processes only if their monotonic clocks have one origin. Empty if unknown.
+  std::string boot_id;
 
   // Addresses have the form HOST:PORT.
   std::string peer_listen_address;
@@ -41,6 +44,7 @@ struct NodeOptions {
   std::vector<std::string> join_addresses;  // Peer addresses. May include `peer_address`.
   std::string failure_domain;
   std::string peer_secret;
+  rpc::VersionRange supported_versions;  // Tests change it to act as another release.
   size_t max_send_queue_size_bytes = 32 * mebibyte;  // For each peer connection.
   size_t max_unaggregated_peer_count = 8;            // See rpc::TransportOptions.
   // In a larger cluster, requests take two hops through a kv::NodeGrid.

@@ -66,6 +66,12 @@ std::string get_host_name() {
   return names.nodename;
 }
 
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
 std::vector<int> list_allowed_cpus() {
   cpu_set_t mask{};
   sched_getaffinity(0, sizeof(mask), &mask);

@@ -21,6 +21,9 @@ ProcessUsage measure_process_usage(const std::string& data_directory);
 
 std::string get_host_name();
 
+// Returns an empty string if the kernel does not provide one.
+std::string read_boot_id();
+
 // Returns the CPUs in this process's affinity mask, in ascending order.
 std::vector<int> list_allowed_cpus();
 

@@ -76,6 +76,7 @@ class Server {
 
   cluster::NodeOptions make_node_options() {
     cluster::NodeOptions node = options_.node;
+    node.boot_id = read_boot_id();
     node.initial_names = {"follow", "like", "member"};
     node.store.key_spaces[graph::key_space_prefix] = graph_.get_state_machine_factory();
     node.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;

@@ -49,6 +49,7 @@ void ClusterFixture::add_nodes(size_t node_count) {
     const std::string host = fmt::format("node{}", index);
     TestNode& node = nodes_.emplace_back(simulation_.add_machine(host), options_);
     node.options.peer_listen_address = node.options.peer_address = host + ":1";
+    node.options.boot_id = host;
     node.options.client_address = host + ":2";
     node.options.failure_domain = fmt::format("domain{}", index / nodes_per_domain_);
     node.options.open_engine = [&disk = node.machine.disk](const std::string& directory) {
