@@ -11,10 +11,15 @@
 
 #include "base/logging.h"
 #include "base/status.h"
+#include "simulation/coverage.h"
+#include "simulation/faults/fault_injector.h"
 #include "simulation/seed_runner.h"
 
 namespace hivegraph::simulation {
 namespace {
+
+// An event that occurs in 5% of seeds is missing from one run of this size in 28,000.
+constexpr uint64_t min_coverage_seed_count = 200;
 
 struct Options {
   uint64_t first_seed = 1;
@@ -22,9 +27,10 @@ struct Options {
   size_t job_count = 1;
   bool is_verbose = false;
   bool is_tracing = false;
+  bool prints_coverage = false;
 };
 
-pid_t start_seed_process(uint64_t seed, const Options& options) {
+pid_t start_seed_process(uint64_t seed, const Options& options, Coverage& coverage) {
   std::fflush(stdout);
   const pid_t process = fork();
   HIVEGRAPH_CHECK(process >= 0, "fork failed with errno {}", errno);
@@ -32,19 +38,20 @@ pid_t start_seed_process(uint64_t seed, const Options& options) {
   constexpr rlimit cpu_limit_seconds{.rlim_cur = 120, .rlim_max = 121};
   setrlimit(RLIMIT_CPU, &cpu_limit_seconds);
   const std::string summary = run_seed(seed);
+  coverage.add_seed();
   if (options.is_verbose) fmt::print("{}\n", summary);
   std::exit(EXIT_SUCCESS);  // NOLINT(concurrency-mt-unsafe): there is one thread.
 }
 
 // Returns the number of failed seeds.
-uint64_t run_seeds(const Options& options) {
+uint64_t run_seeds(const Options& options, Coverage& coverage) {
   std::map<pid_t, uint64_t> running_seeds;
   uint64_t started_count = 0;
   uint64_t failed_count = 0;
   while (started_count < options.seed_count || !running_seeds.empty()) {
     if (started_count < options.seed_count && running_seeds.size() < options.job_count) {
       const uint64_t seed = options.first_seed + started_count++;
-      running_seeds[start_seed_process(seed, options)] = seed;
+      running_seeds[start_seed_process(seed, options, coverage)] = seed;
       continue;
     }
     int status = 0;
@@ -57,6 +64,18 @@ uint64_t run_seeds(const Options& options) {
                WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : "nonzero exit status");
   }
   return failed_count;
+}
+
+// Returns false if an event is missing although there were enough seeds to expect it.
+bool report_coverage(const Options& options, const Coverage& coverage) {
+  bool is_complete = true;
+  for (const auto& [name, seed_count] : coverage.get_seed_counts()) {
+    if (options.prints_coverage) fmt::print("{} seeds had {}\n", seed_count, name);
+    if (seed_count > 0 || options.seed_count < min_coverage_seed_count) continue;
+    fmt::print("coverage FAILED: no passing seed had {}\n", name);
+    is_complete = false;
+  }
+  return is_complete;
 }
 
 }  // namespace
@@ -74,10 +93,14 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
       ->check(CLI::PositiveNumber);
   app.add_flag("--verbose", options.is_verbose, "Print a summary of each seed");
   app.add_flag("--trace", options.is_tracing, "Print the faults and the nodes' debug logs");
+  app.add_flag("--coverage", options.prints_coverage, "Print how many seeds had each event");
   CLI11_PARSE(app, argument_count, arguments);
 
   hivegraph::set_log_level(options.is_tracing ? LogLevel::Debug : LogLevel::Error);
-  const uint64_t failed_count = hivegraph::simulation::run_seeds(options);
+  hivegraph::simulation::declare_fault_events();
+  hivegraph::simulation::Coverage coverage;
+  const uint64_t failed_count = run_seeds(options, coverage);
+  const bool is_covered = report_coverage(options, coverage);
   fmt::print("{} of {} seeds passed\n", options.seed_count - failed_count, options.seed_count);
-  return failed_count == 0 ? EXIT_SUCCESS : EXIT_FAILURE;
+  return failed_count == 0 && is_covered ? EXIT_SUCCESS : EXIT_FAILURE;
 }

@@ -66,8 +66,8 @@ std::string run_seed(uint64_t seed) {
   cluster.run_task(run_phases(cluster, workload, injector));
   for (SimulatedNode* node : cluster.list_nodes()) node->crash_process();
   std::string events;
-  for (const auto& [name, count] : cluster.get_event_counts()) {
-    events += fmt::format(", {} {}", count, name);
+  for (const auto& [name, count] : get_event_counts()) {
+    if (count > 0) events += fmt::format(", {} {}", count, name);
   }
   return fmt::format(
       "seed {}: {} nodes, {:.1f} s, {} faults, {} requests succeeded, {} failed{}, fingerprint "

@@ -8,8 +8,7 @@ SimulatedCluster::SimulatedCluster(uint64_t seed)
 }
 
 SimulatedNode& SimulatedCluster::add_node() {
-  return nodes_.emplace_back(add_machine(SimulatedNode::get_host_name(nodes_.size())), scenario_,
-                             event_counts_);
+  return nodes_.emplace_back(add_machine(SimulatedNode::get_host_name(nodes_.size())), scenario_);
 }
 
 std::vector<SimulatedNode*> SimulatedCluster::list_nodes() {

@@ -54,8 +54,6 @@ class SimulatedCluster : public Simulation {
 
   Task<absl::StatusOr<cluster::ClusterStatus>> fetch_status();
 
-  // Of the processes that have stopped.
-  const EventCounts& get_event_counts() const { return event_counts_; }
   uint64_t get_success_count() const { return success_count_; }
   uint64_t get_failure_count() const { return failure_count_; }
   const absl::Status& get_last_error() const { return last_error_; }
@@ -65,7 +63,6 @@ class SimulatedCluster : public Simulation {
   void record_data_outcome(const absl::Status& status, Duration start_time);
 
   Scenario scenario_;
-  EventCounts event_counts_;
   std::deque<SimulatedNode> nodes_;
   std::optional<Duration> majority_loss_time_;
   bool has_short_timeouts_ = false;

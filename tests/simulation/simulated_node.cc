@@ -9,8 +9,8 @@ std::string format_peer_address(const std::string& host) { return host + ":7500"
 
 }  // namespace
 
-SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario, EventCounts& event_counts)
-    : machine_(machine), scenario_(scenario), event_counts_(event_counts) {
+SimulatedNode::SimulatedNode(Machine& machine, const Scenario& scenario)
+    : machine_(machine), scenario_(scenario) {
   start_process();
 }
 
@@ -19,6 +19,7 @@ std::string SimulatedNode::get_peer_address() const { return format_peer_address
 cluster::NodeOptions SimulatedNode::make_options() {
   cluster::NodeOptions options = scenario_.node_options;
   options.data_directory = data_directory;
+  options.boot_id = fmt::format("{}", boot_count_);
   options.peer_listen_address = options.peer_address = get_peer_address();
   options.client_address = get_host() + ":7400";
   options.failure_domain = get_host();
@@ -66,6 +67,7 @@ void SimulatedNode::crash_process(const CrashOptions& options) {
   machine_.scheduler.cancel_event(restart_event_);
   if (!runtime_) return;
   runtime_->crash(options);
+  if (!options.resets_connections) ++boot_count_;
   add_event_counts();
   services_.clear();
   node_.reset();
@@ -95,19 +97,19 @@ void SimulatedNode::add_event_counts() {
   for (const Services& services : services_) {
     const kv::StoreStatistics store =
         node_->get_store(services.reactor.get_index()).get_statistics();
-    event_counts_["elections"] += store.election_count;
-    event_counts_["applied splits"] += store.split_count;
-    event_counts_["applied merges"] += store.merge_count;
-    event_counts_["snapshots"] += store.installed_snapshot_count;
-    event_counts_["partial checkpoints"] += store.partial_checkpoint_count;
-    event_counts_["cache preloads"] += store.cache.preload_count;
-    event_counts_["cache patches"] += store.cache.patch_count;
+    count_event<"elections">(store.election_count);
+    count_event<"applied splits">(store.split_count);
+    count_event<"applied merges">(store.merge_count);
+    count_event<"snapshots">(store.installed_snapshot_count);
+    count_event<"partial checkpoints">(store.partial_checkpoint_count);
+    count_event<"cache preloads">(store.cache.preload_count);
+    count_event<"cache patches">(store.cache.patch_count);
     const graph::GraphStatistics graph = services.graph.get_statistics();
-    event_counts_["coalesced reads"] += graph.coalesced_read_count;
-    event_counts_["relayed fetches"] += graph.relayed_fetch_count;
-    event_counts_["relay timeouts"] += graph.relay_timeout_count;
-    event_counts_["intent waits"] += graph.intent_wait_count;
-    event_counts_["aborted intents"] += graph.aborted_intent_count;
+    count_event<"coalesced reads">(graph.coalesced_read_count);
+    count_event<"relayed fetches">(graph.relayed_fetch_count);
+    count_event<"relay timeouts">(graph.relay_timeout_count);
+    count_event<"intent waits">(graph.intent_wait_count);
+    count_event<"aborted intents">(graph.aborted_intent_count);
   }
 }
 

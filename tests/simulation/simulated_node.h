@@ -1,6 +1,5 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <vector>
 
@@ -8,6 +7,7 @@
 #include "graph/graph_node.h"
 #include "kv/key_value_service.h"
 #include "simulated_runtime/simulation.h"
+#include "simulation/coverage.h"
 #include "simulation/scenario.h"
 
 namespace hivegraph::simulation {
@@ -21,9 +21,6 @@ struct Services {
   kv::KeyValueService key_value;
 };
 
-// How often rare code paths ran, by name.
-using EventCounts = std::map<std::string_view, uint64_t>;
-
 // A machine that runs every production layer below the server. A supervisor restarts a process
 // that stops by itself.
 class SimulatedNode {
@@ -31,8 +28,8 @@ class SimulatedNode {
   static constexpr const char* data_directory = "/data";
   static std::string get_host_name(size_t index) { return fmt::format("node{}", index); }
 
-  // Adds to `event_counts` whenever a process stops.
-  SimulatedNode(Machine& machine, const Scenario& scenario, EventCounts& event_counts);
+  // Counts the events of each process when it stops.
+  SimulatedNode(Machine& machine, const Scenario& scenario);
   ~SimulatedNode() { crash_process(); }
 
   Machine& get_machine() { return machine_; }
@@ -61,8 +58,8 @@ class SimulatedNode {
 
   Machine& machine_;
   const Scenario& scenario_;
-  EventCounts& event_counts_;
   NodeId id_{};
+  uint64_t boot_count_ = 0;
   bool is_retired_ = false;
   EventId restart_event_;
   std::unique_ptr<SimulatedRuntime> runtime_;

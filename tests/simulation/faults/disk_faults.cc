@@ -35,6 +35,7 @@ Task<> fill_disk(FaultContext& context, SimulatedNode& node) {
 Task<> wipe_disk(FaultContext& context, SimulatedNode& node) {
   if (!prepare_disk_loss(context, node)) co_return;
   node.get_machine().disk.wipe_files();
+  count_event<"wiped disks">();
   co_await crash_node(context, node);
 }
 
@@ -43,6 +44,7 @@ Task<> restore_old_copy(FaultContext& context, SimulatedNode& node) {
   co_await context.wait_for_fault_end();
   if (!prepare_disk_loss(context, node)) co_return;
   node.get_machine().disk.restore_image(image, RestoreLevel::File);
+  count_event<"rolled-back disks">();
   co_await crash_node(context, node);
 }
 
@@ -57,6 +59,7 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
     copied->crash_process();
     SimulatedDisk& disk = copied->get_machine().disk;
     disk.restore_image(disk.copy_image(), RestoreLevel::File);
+    count_event<"copied disks">();
   }
   co_await restart_nodes(context, nodes);
 }
@@ -64,7 +67,9 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
 Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
   if (!prepare_disk_loss(context, node)) co_return;
   ++context.corrupted_disk_count;
-  node.get_machine().disk.corrupt_file(SimulatedNode::data_directory);
+  if (node.get_machine().disk.corrupt_file(SimulatedNode::data_directory)) {
+    count_event<"corrupted files">();
+  }
   co_await crash_node(context, node);
 }
 

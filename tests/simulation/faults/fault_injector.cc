@@ -3,16 +3,35 @@
 #include "base/logging.h"
 
 namespace hivegraph::simulation {
+namespace {
+
+// The faults of which a seed enables a subset.
+std::vector<Fault> list_optional_faults() {
+  std::vector<Fault> faults;
+  for (const auto group :
+       {get_network_faults(), get_process_faults(), get_disk_faults(), get_membership_faults()}) {
+    faults.insert(faults.end(), group.begin(), group.end());
+  }
+  return faults;
+}
+
+void count_fault(const Fault& fault, uint64_t count) {
+  get_event_counts()[fmt::format("'{}' faults", fault.name)] += count;
+}
+
+}  // namespace
+
+void declare_fault_events() {
+  for (const Fault& fault : list_optional_faults()) count_fault(fault, 0);
+  for (const Fault& fault : get_shard_faults()) count_fault(fault, 0);
+}
 
 FaultInjector::FaultInjector(SimulatedCluster& cluster, Workload& workload)
     : context_{cluster, workload} {
   const double probability = draw_choice(cluster, {0.1, 0.3, 0.7});
   while (enabled_faults_.empty()) {
-    for (const auto faults :
-         {get_network_faults(), get_process_faults(), get_disk_faults(), get_membership_faults()}) {
-      std::ranges::copy_if(faults, std::back_inserter(enabled_faults_),
-                           [&](const Fault&) { return cluster.draw_boolean(probability); });
-    }
+    std::ranges::copy_if(list_optional_faults(), std::back_inserter(enabled_faults_),
+                         [&](const Fault&) { return cluster.draw_boolean(probability); });
   }
 }
 
@@ -50,6 +69,7 @@ Task<> FaultInjector::run_fault(Fault fault) {
   co_await context_.workload.generate_burst(5);  // The fault strikes requests in progress.
   SimulatedNode& node = context_.cluster.draw_node();
   const uint64_t number = ++fault_count_;
+  count_fault(fault, 1);
   log_info("fault {} starts: {} ({})", number, fault.name, node.get_host());
   co_await fault.inject(context_, node);
   log_info("fault {} ends: {} ({})", number, fault.name, node.get_host());

@@ -6,6 +6,10 @@
 
 namespace hivegraph::simulation {
 
+// Declares an event for each kind of fault. A fault that can end without an effect also counts an
+// event of its own where it takes effect.
+void declare_fault_events();
+
 // Injects overlapping faults. Each seed uses its own subset of the kinds, because a mix of all of
 // them rarely repeats one kind often enough to reach its deep states.
 class FaultInjector {

@@ -8,6 +8,7 @@ Task<> join_node(FaultContext& context, SimulatedNode& /*node*/) {
   if (cluster.list_nodes().size() >= cluster.get_scenario().node_count + 2) co_return;
   cluster.set_majority_lost(false);  // The new node's links are not blocked.
   cluster.add_node();
+  count_event<"added nodes">();
 }
 
 // Repeats the request like the command line does, then switches the machine off.
@@ -31,6 +32,7 @@ Task<> decommission_node(FaultContext& context, SimulatedNode& node) {
     co_await cluster.sleep_for({200ms, 500ms});
   }
   node.retire_machine();
+  count_event<"decommissioned nodes">();
 }
 
 }  // namespace

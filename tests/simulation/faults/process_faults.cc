@@ -55,6 +55,7 @@ Task<> interrupt_edge_write(FaultContext& context, SimulatedNode& /*node*/) {
   spawn_task(context.workload.write_edge(edge));
   spawn_task(context.workload.write_edge(edge));
   co_await cluster.sleep_for({0ms, 5ms});
+  count_event<"leaders interrupted during an edge write">();
   co_await interrupt_node(context, part->leader);
 }
 
