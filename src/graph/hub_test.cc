@@ -5,6 +5,11 @@
 namespace hivegraph::graph {
 namespace {
 
+bool is_page_request(const kv::ReceivedRequest& received) {
+  return received.kind == kv::RequestKind::Read &&
+         load_value<ReadKind>(received.request.payload.data()) == ReadKind::Page;
+}
+
 class HubTest : public GraphFixture, public testing::WithParamInterface<Direction> {
  protected:
   static constexpr size_t link_count = 200;
@@ -180,13 +185,43 @@ TEST_P(HubTest, RepeatedFirstPageReadsEmptyPartsInOneRound) {
   wait_until([&] { return page_count == 2; });
 }
 
+TEST_P(HubTest, PageHoldsNeighborOnceAndIsFullWhenItsEdgeMovesBetweenParts) {
+  constexpr uint32_t limit = link_count - 5;
+  const auto expect_distinct_neighbors = [&](bool with_properties, auto change_list) {
+    PendingResult<std::set<VertexId>> neighbors;
+    get_service(0).read_page({hub, {}, limit, with_properties}, get_deadline(),
+                             [&](const absl::StatusOr<Page>& page) {
+                               EXPECT_EQ(page.value().size(), limit);
+                               neighbors = std::set<VertexId>();
+                               for (size_t index = 0; index < page->size(); ++index) {
+                                 (*neighbors)->insert(page->get_link(index).neighbor);
+                               }
+                             });
+    change_list();
+    EXPECT_EQ(wait_for_result(neighbors).value().size(), limit);
+  };
+  // The page reads the sub-partition of `link` only after its edge has moved there.
+  const auto move_edge = [&](Link link) {
+    request_filter = [this, shard = find_part(link).route.descriptor.id](const auto& received) {
+      if (received.shard != shard || !is_page_request(received)) return true;
+      deliver_later(received, 500ms);
+      return false;
+    };
+    simulation.run_for(200ms);
+    EXPECT_TRUE(remove_edge(get_list_edge(hub, link.neighbor)).value());
+    EXPECT_TRUE(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).value());
+    request_filter = nullptr;
+  };
+  expect_distinct_neighbors(false, [] {});  // Later first pages read the parts in parallel.
+  expect_distinct_neighbors(false, [&] { move_edge({100, VertexId{50}}); });
+  expect_distinct_neighbors(true, [&] { move_edge({2, VertexId{190}}); });
+}
+
 TEST_P(HubTest, FirstPageSkipsEmptyParts) {
   create_gap();
   size_t page_request_count = 0;
   request_filter = [&](const kv::ReceivedRequest& received) {
-    page_request_count += static_cast<size_t>(
-        received.kind == kv::RequestKind::Read &&
-        load_value<ReadKind>(received.request.payload.data()) == ReadKind::Page);
+    page_request_count += static_cast<size_t>(is_page_request(received));
     return true;
   };
   simulation.run_for(100ms);

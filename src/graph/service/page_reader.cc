@@ -49,7 +49,9 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
       fetcher_, routes_,
       {.request = rest,
        .deadline = operation.deadline,
-       .visit_reply = [&operation](const ReadReply& part) { return add_links(operation, part); },
+       .visit_reply =
+           [&operation, neighbors = absl::flat_hash_set<VertexId>()](
+               const ReadReply& part) mutable { return add_links(operation, part, neighbors); },
        .on_done =
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
@@ -65,9 +67,26 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
        .expected_starts = expected_starts});
 }
 
-bool PageReader::add_links(Operation& operation, const ReadReply& reply) {
-  const size_t missing_count = operation.request.limit - LinkSpan(operation.links).size();
+bool PageReader::add_links(Operation& operation, const ReadReply& reply,
+                           absl::flat_hash_set<VertexId>& neighbors) {
+  const LinkSpan newer_links(operation.links);
+  const size_t missing_count = operation.request.limit - newer_links.size();
   LinkSpan links(reply.body);
+  std::string distinct_links;
+  if (!newer_links.empty() && !links.empty()) {
+    if (neighbors.empty()) {
+      neighbors.reserve(newer_links.size() + links.size());
+      for (size_t index = 0; index < newer_links.size(); ++index) {
+        neighbors.insert(newer_links[index].neighbor);
+      }
+    }
+    distinct_links.reserve(reply.body.size());
+    for (size_t index = 0; index < links.size(); ++index) {
+      if (!neighbors.insert(links[index].neighbor).second) continue;
+      distinct_links += links.slice(index, index + 1).get_bytes();
+    }
+    links = LinkSpan(distinct_links);
+  }
   operation.part_starts.push_back(*operation.next);
   operation.next = reply.next;
   if (links.size() > missing_count) {

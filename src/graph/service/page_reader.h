@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <array>
 #include <optional>
 #include <span>
@@ -12,6 +14,9 @@
 namespace hivegraph::graph {
 
 // Reads pages of links. A page that one shard fills is passed on without being copied.
+//
+// Sub-partitions are read at different times, so an edge that is removed and added again can be in
+// two of their replies. A page keeps only the link with the newer time.
 class PageReader {
  public:
   PageReader(Fetcher& fetcher, const kv::RouteTable& routes) : fetcher_(fetcher), routes_(routes) {}
@@ -43,8 +48,10 @@ class PageReader {
   // Reads the links that `operation` lacks, from `operation.next` down.
   void walk_parts(Operation& operation, std::span<const Link> expected_starts);
   void handle_first_reply(Operation& operation, const ReadReply& reply);
-  // Returns whether the page needs more links.
-  static bool add_links(Operation& operation, const ReadReply& reply);
+  // Returns whether the page needs more links. `neighbors` is empty until a second reply has links,
+  // and then holds those of the page.
+  static bool add_links(Operation& operation, const ReadReply& reply,
+                        absl::flat_hash_set<VertexId>& neighbors);
   void complete_page(Operation& operation, LinkSpan links, std::optional<Link> next);
   void finish_operation(Operation& operation, const absl::StatusOr<Page>& result);
 

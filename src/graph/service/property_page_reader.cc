@@ -1,5 +1,6 @@
 #include "graph/service/property_page_reader.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <absl/container/inlined_vector.h>
 
 #include <bit>
@@ -101,13 +102,19 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
       on_done_(status);
       return;
     }
+    for (const Element& element : std::span(elements_).subspan(earlier_neighbors_.size())) {
+      earlier_neighbors_.insert(element.link.neighbor);
+    }
     for (Element& element : round_) {
       if (size_bytes_ >= max_page_properties_size_bytes) {
         remaining_range_ = LinkRange{element.link, request_.range.oldest};
         break;
       }
+      if (!element.is_present) continue;
+      // An edge of an earlier round can have been removed and added with an older time.
+      if (earlier_neighbors_.contains(element.link.neighbor)) continue;
       size_bytes_ += element.properties.size();
-      if (element.is_present) elements_.push_back(std::move(element));
+      elements_.push_back(std::move(element));
     }
     if (remaining_range_ && elements_.size() < request_.limit &&
         size_bytes_ < max_page_properties_size_bytes) {
@@ -135,6 +142,7 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
   size_t size_bytes_ = 0;          // Of their properties.
   std::optional<LinkRange> remaining_range_;
   std::vector<Element> round_;
+  absl::flat_hash_set<VertexId> earlier_neighbors_;  // Of the elements of earlier rounds.
 };
 
 void PropertyPageReader::read_page(const PageRequest& request, MonotonicTime deadline,
