@@ -29,6 +29,29 @@ class EdgeProtocolTest : public GraphFixture, public testing::WithParamInterface
     request_filter = [step](const kv::ReceivedRequest& request) { return !is_step(request, step); };
   }
 
+  // Delays the next Begin by `delay`, makes its router resend it, and passes that and every later
+  // Begin to `refuse`. Returns the result of the add.
+  absl::StatusOr<bool> add_with_delayed_attempt(Duration delay, auto refuse) {
+    request_filter = [=, this](const kv::ReceivedRequest& received) {
+      if (!is_step(received, WriteStep::Begin)) return true;
+      deliver_later(received, delay);
+      return false;
+    };
+    PendingResult<bool> result;
+    start_add(result);
+    simulation.run_for(10ms);
+    TestShard& index_shard = find_owner(SectionKind::Index);
+    request_filter = [=, &index_shard](const kv::ReceivedRequest& received) {
+      if (!is_step(received, WriteStep::Begin)) return true;
+      refuse(index_shard, received.request.responder);
+      return false;
+    };
+    resend_requests(index_shard);
+    wait_until([&] { return result.has_value(); });
+    request_filter = nullptr;
+    return *result;
+  }
+
   void repair_edge(uint64_t link_time_ms) {
     visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); },
                  &GraphService::repair_edge, edge, link_time_ms);
@@ -271,6 +294,59 @@ TEST_P(EdgeProtocolTest, RepairLeavesEdgeAbsentWhenRemovalOvertakesIt) {
   EXPECT_TRUE(remove_edge(edge).value());
   simulation.run_for(6s);
   expect_edge_time(edge, std::nullopt);
+}
+
+TEST_P(EdgeProtocolTest, RepairConcurrentWithRemovalSucceedsAndDelaysNoRequest) {
+  for (Duration delay = 0ms; delay < 8ms; delay += 250us) {
+    ASSERT_TRUE(add_edge(edge, time_ms).value());
+    const Duration start_time = simulation.get_elapsed_time();
+    PendingResult<bool> is_removed;
+    draw_service().remove_edge(edge, get_deadline(100ms), store_result(is_removed));
+    simulation.run_for(delay);
+    repair_edge(time_ms);
+    ASSERT_TRUE(wait_for_result(is_removed).value());
+    expect_edge_time(edge, std::nullopt);
+    ASSERT_LT(simulation.get_elapsed_time() - start_time, 200ms);
+  }
+}
+
+TEST_P(EdgeProtocolTest, RepairSucceedsOnlyAfterForwardLinkIsRestored) {
+  const Section forward(edge.get_forward_list());
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  for (const bool is_index_lost : {false, true}) {
+    simulation.run_for(2s);
+    data.put(forward.get_start_key(), {});
+    if (is_index_lost) data.put(forward.get_sibling(SectionKind::Index).get_start_key(), {});
+    drop_requests(WriteStep::Prepare);
+    simulation.schedule_after(100ms, [this] {
+      network.cluster_time_offset += 1min;
+      request_filter = nullptr;
+    });
+    repair_edge(time_ms);
+    expect_edge_time(edge, time_ms);
+  }
+}
+
+TEST_P(EdgeProtocolTest, WriteWithUnknownOutcomeCannotFollowNextWrite) {
+  const auto expect_removal_is_last = [&](Duration delay, auto refuse) {
+    EXPECT_TRUE(absl::IsUnknown(add_with_delayed_attempt(delay, refuse).status()));
+    EXPECT_TRUE(remove_edge(edge).ok());
+    simulation.run_for(6s);
+    expect_edge_time(edge, std::nullopt);
+  };
+  expect_removal_is_last(1s, [](TestShard& shard, const kv::Responder& responder) {
+    shard.send_error(responder, absl::ResourceExhaustedError("the queue is full"));
+  });
+  const auto send_stalled_reply = [](TestShard& shard, const kv::Responder& responder) {
+    store_value(store_value(shard.allocate_reply(responder, 2), /*value=*/true), Outcome::Stalled);
+  };
+  expect_removal_is_last(4985ms, send_stalled_reply);
+  // The router does not know that the refused request is a retry.
+  bool has_replied = false;
+  expect_removal_is_last(1s, [&](TestShard& shard, const kv::Responder& responder) {
+    if (!std::exchange(has_replied, true)) return send_stalled_reply(shard, responder);
+    shard.send_error(responder, absl::UnavailableError("a shard is unreachable"));
+  });
 }
 
 class WriteMemoryTest : public GraphFixture {

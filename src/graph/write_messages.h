@@ -25,6 +25,12 @@ enum class WriteStep : uint8_t {
   ConfirmById,
   Seal,    // Adds to the SealSet. The header has no edges, and is followed by the holder's key.
   Unseal,  // Clears the SealSet.
+  // Finalizes the intent of a restore that was Refused, and undoes its change. The repair succeeds.
+  CancelRestore,
+  // Finalizes the intent of an expired repair whose forward link may be unprepared. Its change
+  // stays, because an earlier leader can have acknowledged it, but a waiting sender must repeat the
+  // repair.
+  ExpireRepair,
 };
 
 // Returns the section whose shard executes `step` when it is sent as a request.
@@ -44,6 +50,7 @@ enum class Outcome : uint8_t {
   Busy,        // Not applied: the edge has an intent, or a queried write has not expired.
   Stalled,     // Not applied: the shard of a link does not answer, or memory is short.
   WrongShard,  // Not applied: the sender's route for this edge is stale.
+  Refused,     // Not applied, nor is any duplicate: the reverse link of a restore is absent.
 };
 
 struct WriteHeader {

@@ -14,6 +14,7 @@ constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
 constexpr size_t callback_prefetch_distance = 4;
 constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
 constexpr Duration min_expiry_interval = 10ms;
+constexpr Duration retry_interval = 50ms;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
 // The margins of two proxies together must not exceed 1% of the request's timeout.
 constexpr int timeout_to_proxy_margin_ratio = 200;
@@ -32,21 +33,15 @@ uint16_t get_timeout_ms(Duration timeout) {
 Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
     : reactor_(reactor),
       endpoint_(endpoint),
-      leader_finder_(reactor, endpoint, routes_,
-                     [this](uint64_t attempt_id) {
-                       if (PendingRequest* request = find_request(attempt_id)) {
-                         start_attempt(*request);
-                       }
-                     }),
+      leader_finder_(reactor, endpoint, routes_, std::bind_front(&Router::resume_request, this)),
+      retry_timer_(reactor.create_timer([this] {
+        for (const uint64_t id : std::exchange(retry_attempt_ids_, {})) resume_request(id);
+      })),
       expiry_timer_(reactor.create_timer([this] { expire_requests(); })) {
   endpoint.set_message_handler(
       message_types::reply, [this](rpc::Address, std::string_view bytes) { receive_reply(bytes); });
-  endpoint.set_message_handler(message_types::error, [this](rpc::Address, std::string_view bytes) {
-    const auto error = decode_trusted<ErrorReply>(bytes);
-    if (PendingRequest* request = find_request(error.attempt_id)) {
-      fail_request(*request, absl::Status(error.code, error.message));
-    }
-  });
+  endpoint.set_message_handler(
+      message_types::error, [this](rpc::Address, std::string_view bytes) { receive_error(bytes); });
   endpoint.set_message_handler(
       message_types::redirect,
       [this](rpc::Address, std::string_view bytes) { receive_redirect(bytes); });
@@ -118,14 +113,19 @@ void Router::start_attempt(PendingRequest& request, const Route* route, bool was
   if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
       endpoint_.is_peer_down(leader)) [[unlikely]] {
     request.node = NodeId{};
-    if (!leader_finder_.wait_for_leader(shard, request.get_key(), request.attempt_id,
-                                        request.start_time)) {
-      request.options.deadline = reactor_.get_time();
-      schedule_expiry(request.options.deadline + 1ms);
+    if (leader_finder_.wait_for_leader(shard, request.get_key(), request.attempt_id,
+                                       request.start_time)) {
+      return;
     }
-    return;
+    if (request.has_unknown_outcome()) return schedule_retry(request);
+    request.options.deadline = reactor_.get_time();
+    return schedule_expiry(request.options.deadline + 1ms);
   }
   send_attempt(request, {leader, route->descriptor.lane}, message_types::request);
+}
+
+void Router::resume_request(uint64_t attempt_id) {
+  if (PendingRequest* request = find_request(attempt_id)) start_attempt(*request);
 }
 
 NodeId Router::select_proxy(const Route& route, uint8_t proxy_count) {
@@ -191,12 +191,24 @@ void Router::complete_request(PendingRequest& request,
   on_response(response);
 }
 
-void Router::fail_request(PendingRequest& request, absl::Status error) {
-  if (request.options.kind == RequestKind::Write && request.has_unanswered_attempt &&
-      (absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
-    error = absl::UnknownError(error.message());
+void Router::receive_error(std::string_view message) {
+  const auto reply = decode_trusted<ErrorReply>(message);
+  PendingRequest* request = find_request(reply.attempt_id);
+  if (request == nullptr) return;
+  const absl::Status error(reply.code, reply.message);
+  request->has_unanswered_attempt |= absl::IsUnknown(error);  // An attempt of a proxy.
+  if (request->has_unknown_outcome() &&
+      (absl::IsUnknown(error) || absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
+    return schedule_retry(*request);
   }
-  complete_request(request, std::move(error));
+  complete_request(*request, error);
+}
+
+void Router::schedule_retry(PendingRequest& request) {
+  request.attempt_id += attempt_increment;
+  request.node = NodeId{};
+  retry_attempt_ids_.push_back(request.attempt_id);
+  if (!retry_timer_->is_scheduled()) retry_timer_->schedule_after(retry_interval);
 }
 
 // A request's state has left the processor's cache by the time of its reply. Delivering the replies
@@ -273,10 +285,12 @@ void Router::expire_requests() {
     }
     const bool is_sent = request.node != NodeId{};
     request.has_unanswered_attempt |= is_sent;
-    fail_request(request,
-                 absl::UnavailableError(fmt::format(
-                     "shard {} {}", request.shard,
-                     is_sent ? "did not answer before the deadline" : "has no reachable leader")));
+    const bool has_no_leader = !is_sent && leader_finder_.is_searching(request.shard);
+    const std::string message = fmt::format(
+        "shard {} {}", request.shard,
+        has_no_leader ? "has no reachable leader" : "did not answer before the deadline");
+    complete_request(request, request.has_unknown_outcome() ? absl::UnknownError(message)
+                                                            : absl::UnavailableError(message));
   }
 }
 

@@ -28,7 +28,8 @@ struct RequestOptions {
 };
 
 // The payload is valid during the call. An error is the state machine's own, or Unavailable or
-// ResourceExhausted. For a write with an unanswered attempt, those two become Unknown.
+// ResourceExhausted. A write with an unanswered attempt is resent instead, and fails with Unknown
+// only at its deadline, so that the attempt cannot apply after the caller's next write.
 using ResponseCallback = Callback<const absl::StatusOr<std::string_view>&>;
 
 // Delivers requests from one reactor to the leaders of the shards that own their keys. It follows
@@ -77,6 +78,9 @@ class Router {
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
     std::string_view get_key() const { return {key_and_payload.data(), key_size_bytes}; }
+    bool has_unknown_outcome() const {
+      return options.kind == RequestKind::Write && has_unanswered_attempt;
+    }
   };
   static_assert(sizeof(PendingRequest) == 3 * cache_line_size_bytes);
 
@@ -86,12 +90,14 @@ class Router {
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
   void start_attempt(PendingRequest& request, const Route* route, bool was_redirected);
+  void resume_request(uint64_t attempt_id);
   // Returns zero if the request should go directly to the leader of `route`.
   NodeId select_proxy(const Route& route, uint8_t proxy_count);
   void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
   void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
-  void fail_request(PendingRequest& request, absl::Status error);
+  void receive_error(std::string_view message);
+  void schedule_retry(PendingRequest& request);
   void receive_reply(std::string_view message);
   void deliver_replies();
   void receive_redirect(std::string_view message);
@@ -109,6 +115,8 @@ class Router {
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;
   ByteBuffer received_replies_;  // Length-prefixed messages.
+  std::vector<uint64_t> retry_attempt_ids_;
+  std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
   MonotonicTime next_expiry_time_ = MonotonicTime::max();
 };

@@ -98,6 +98,9 @@ void EdgeWriter::record_reply(const Request& request,
   if (!reply.ok()) {
     round.error = reply.status();
     round.is_uncertain |= operation.was_uncertain || absl::IsUnknown(reply.status());
+    round.max_backoff = max_stalled_backoff;
+    operation.remaining.insert(operation.remaining.end(), request.records.begin(),
+                               request.records.end());
     return;
   }
   const bool has_unknown_attempt = operation.was_uncertain || reply->front() != 0;
@@ -116,7 +119,8 @@ void EdgeWriter::record_reply(const Request& request,
 
 void EdgeWriter::finish_round(Operation& operation) {
   const Round& round = operation.round;
-  if (!round.error.ok()) {
+  const MonotonicTime now = context_.reactor.get_time();
+  if (!round.error.ok() && (!round.is_uncertain || now >= operation.options.deadline)) {
     fail_operation(operation, round.error);
     return;
   }
@@ -129,7 +133,6 @@ void EdgeWriter::finish_round(Operation& operation) {
     operations_.release(&operation);
     return;
   }
-  const MonotonicTime now = context_.reactor.get_time();
   const auto max_backoff_ns = static_cast<uint64_t>(
       std::min(round.max_backoff, 1ms + (now - operation.start_time) / 2).count());
   const Duration backoff(context_.reactor.generate_random() % (max_backoff_ns + 1));
@@ -148,9 +151,14 @@ void EdgeWriter::finish_round(Operation& operation) {
 }
 
 void EdgeWriter::retry_remaining(Operation& operation) {
-  if (context_.reactor.get_time() >=
-      get_retry_deadline(operation.start_time, operation.options.deadline)) {
-    fail_operation(operation, create_expiry_error());
+  const MonotonicTime now = context_.reactor.get_time();
+  const MonotonicTime deadline = operation.options.deadline;
+  if (now >= get_retry_deadline(operation.start_time, deadline)) {
+    if (operation.round.is_uncertain && now < deadline) {
+      operation.retry_timer->schedule_at(deadline);
+    } else {
+      fail_operation(operation, create_expiry_error());
+    }
     return;
   }
   operation.was_uncertain = operation.round.is_uncertain;

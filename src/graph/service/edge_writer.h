@@ -16,7 +16,8 @@ namespace hivegraph::graph {
 // Sends writes to the shards of their index entries, in rounds, until each edge has an outcome.
 //
 // An edge that a shard could not take is sent again in the next round. While an earlier attempt has
-// an unknown outcome, rounds keep its request ID and expiry, so no write applies twice.
+// an unknown outcome, rounds keep its request ID and expiry, so no write applies twice. The write
+// then fails only after that expiry, so the attempt cannot apply after the caller's next write.
 class EdgeWriter {
  public:
   // Receives whether the edge changed, or how many edges changed.

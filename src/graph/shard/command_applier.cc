@@ -223,7 +223,9 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   const Link link = record.get_reverse_link();
   if (!section.is_position_inside(link, storage_.range)) return Outcome::WrongShard;
   const OutcomeKey fence = get_outcome_key(header, record);
-  if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
+  if (const auto recorded = state_.outcomes.find_outcome(fence)) {
+    return *recorded == Outcome::Aborted ? Outcome::Refused : Outcome::Applied;
+  }
 
   BlockList list(storage_, section);
   const bool is_add = header.is_add != 0;
@@ -233,7 +235,10 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
         storage_.data.read_keys([&] { return contains_link(list, link); });
     if (!is_found) return std::nullopt;
     if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
-    if (!*is_found) return Outcome::Busy;  // A write may abort only once it has expired.
+    if (!*is_found && header.step == WriteStep::Commit) {
+      state_.outcomes.record_outcome(fence, Outcome::Aborted);
+      return Outcome::Refused;
+    }
   }
   if (header.step == WriteStep::Query || state_.seals.is_sealed(section)) return Outcome::Busy;
   const auto change_list = [&] {
@@ -255,7 +260,13 @@ std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& heade
     finalize_intent(*intent, Outcome::Applied);
     return Outcome::Applied;
   }
-  if (!intent->is_repair && !undo_change(*intent)) return std::nullopt;
+  const bool keeps_change = intent->is_repair || header.step == WriteStep::ExpireRepair;
+  if (!keeps_change && !undo_change(*intent)) return std::nullopt;
+  if (header.step == WriteStep::CancelRestore) {
+    // Both links have a fence for this version, so later versions need not exceed its expiry.
+    finalize_intent(*intent, Outcome::Unchanged);
+    return Outcome::Applied;
+  }
   if (intent->records.index_entry)
     state_.outcomes.record_outcome(intent->request, Outcome::Aborted);
   // The write has expired at the reverse shard. See get_outcome_key() for why later versions must

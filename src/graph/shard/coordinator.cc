@@ -27,6 +27,14 @@ WriteStep choose_retry_step(const Intent& intent, ClusterTime now) {
   return intent.request.expiry < now ? WriteStep::Query : WriteStep::Prepare;
 }
 
+// Returns the final step of an expired write whose reverse link is in the requested state. That
+// proves a commit, and so a prepare, except for a repair, which can begin in that state.
+WriteStep choose_unchanged_step(const Intent& intent, WriteStep answered_step) {
+  const bool is_repair = intent.is_repair || intent.is_restore;
+  return is_repair && answered_step == WriteStep::Query ? WriteStep::ExpireRepair
+                                                        : WriteStep::Confirm;
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
@@ -259,7 +267,10 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
         admitted.push_back(intent);
         break;
       case Outcome::Unchanged:
-        propose_outcome(*intent, WriteStep::Confirm);
+        propose_outcome(*intent, choose_unchanged_step(*intent, request.step));
+        break;
+      case Outcome::Refused:
+        propose_outcome(*intent, WriteStep::CancelRestore);
         break;
       case Outcome::Aborted:
         propose_outcome(*intent, WriteStep::Abort);
