@@ -34,6 +34,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} exceeds --memory-mib"}
+      - alert: HivegraphDiskSpaceLow
+        expr: hivegraph_free_disk_bytes < 1.75 * hivegraph_used_disk_bytes + 2^30
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} needs 1.75 times its data size free"}
       - alert: HivegraphDiskNearlyFull
         expr: hivegraph_free_disk_bytes < hivegraph_used_disk_bytes + 2^30
         for: 5m

@@ -35,6 +35,13 @@ def test_metrics_count_commands_and_cover_the_alert_rules(shared_cluster):
     assert set(re.findall(r"(?:hivegraph|process)_\w+", rules)) <= metric_names
 
 
+def test_disk_alert_requires_the_documented_free_space():
+    limits = (REPOSITORY_ROOT / "docs/limits.md").read_text()
+    [factor] = re.findall(r"Keep\s+at\s+least\s+([\d.]+)\s+times", limits)
+    rules = (REPOSITORY_ROOT / "packaging/alerts.yml").read_text()
+    assert f"hivegraph_free_disk_bytes < {factor} * hivegraph_used_disk_bytes" in rules
+
+
 def test_status_lists_a_list_that_is_hot_on_another_node(cluster):
     pipeline = cluster.nodes[2].connect().pipeline(transaction=False)
 
