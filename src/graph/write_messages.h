@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/types.h"
+#include "base/status.h"
 #include "graph/layout/keys.h"
 #include "kv/route_table.h"
 
@@ -32,6 +33,8 @@ enum class WriteStep : uint8_t {
   // repair.
   ExpireRepair,
 };
+
+inline constexpr WriteStep last_write_step = WriteStep::ExpireRepair;
 
 // Returns the section whose shard executes `step` when it is sent as a request.
 constexpr SectionKind get_step_section(WriteStep step) {
@@ -87,7 +90,11 @@ struct EdgeRecord {
 class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)
-      : header_(load_value<WriteHeader>(bytes.data())), body_(bytes.substr(sizeof(WriteHeader))) {}
+      : header_(load_value<WriteHeader>(bytes.data())), body_(bytes.substr(sizeof(WriteHeader))) {
+    // A replica that skipped or guessed a command of a later release would diverge.
+    HIVEGRAPH_CHECK(header_.step <= last_write_step, "unknown write step {}",
+                    static_cast<int>(header_.step));
+  }
 
   const WriteHeader& get_header() const { return header_; }
   EdgeRecord get_record(size_t index) const {

@@ -19,7 +19,8 @@ bool is_condition_met(const KeyValueWrite& write, std::string_view stored_value)
     case KeyValueOperation::Delete:
       return !stored_value.empty();
   }
-  return false;
+  fail_check(__FILE__, __LINE__, "unknown key-value operation {}",
+             static_cast<int>(write.operation));
 }
 
 class KeyValueStateMachine final : public StateMachine {

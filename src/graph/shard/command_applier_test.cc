@@ -47,5 +47,15 @@ TEST(CommandApplierTest, BulkCommandResumesFromCheckpointsWithColdCache) {
   EXPECT_TRUE(apply_bulk_command(/*is_interrupted=*/true) == expected);
 }
 
+TEST(CommandApplierDeathTest, UnknownStepIsNotApplied) {
+  TestCluster cluster(small_options);
+  ByteBuffer command;
+  command.append_value(WriteHeader{.step = WriteStep{200}, .edge_count = 1});
+  command.append_value(EdgeRecord{VertexId{1}, VertexId{2}, 3, 4});
+  EXPECT_DEATH(
+      std::ignore = cluster.list_shards().front()->machine->apply_command(command.view(), nullptr),
+      "unknown write step 200");
+}
+
 }  // namespace
 }  // namespace hivegraph::graph
