@@ -65,12 +65,19 @@ Json wait_until_healthy(client::Client& client, Duration timeout) {
 }
 
 void print_status(const Json& status) {
-  fmt::print("Cluster is {}: {} shards, {} unavailable, {} under-replicated\n\n",
+  fmt::print("Cluster is {}: {} shards, {} unavailable, {} under-replicated\n",
              status.at("healthy") ? "healthy" : "NOT healthy", status.at("shard_count").dump(),
              status.at("unavailable_shard_count").dump(),
              status.at("under_replicated_shard_count").dump());
+  // A node of release 0.1 reports no version.
+  fmt::print("Cluster version: {}\n\n", status.value("cluster_version", 1));
   print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
                                    "replica_count", "leader_count", "size_bytes"});
+  for (const Json& node : status.at("nodes")) {
+    if (const int count = node.value("damaged_replica_count", 0); count > 0) {
+      fmt::print("Node {} has {} damaged replicas\n", node.value("address", ""), count);
+    }
+  }
   if (!status.contains("hot_lists")) return;
   fmt::print("\n");
   print_table(status.at("hot_lists"),

@@ -14,6 +14,7 @@ struct NodeStatus {
   NodeRecord record;
   bool is_live = false;  // It answered this request.
   uint64_t replica_count = 0;
+  uint64_t damaged_replica_count = 0;  // Of those, the ones that wait for a snapshot.
   uint64_t leader_count = 0;
   uint64_t size_bytes = 0;         // Of its replicas.
   double requests_per_second = 0;  // Of the shards that it leads.
@@ -23,7 +24,7 @@ struct ShardReport {
   // The leader's status. For an unavailable shard, only the newest known route, without a leader.
   kv::ShardStatus status;
   bool is_available = false;  // It has a leader and a live majority.
-  // Fewer voters than the replication factor are live and up to date.
+  // Its live, up-to-date voters are in fewer failure domains than the replication factor.
   bool is_under_replicated = false;
 };
 

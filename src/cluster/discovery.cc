@@ -1,5 +1,6 @@
 #include "cluster/discovery.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
 
 namespace hivegraph::cluster {
@@ -87,19 +88,32 @@ Task<> Discovery::contact_join_addresses() {
 }
 
 ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, uint64_t token) {
-  const auto identity =
-      co_await await_callback<absl::StatusOr<rpc::PeerIdentity>>([&](auto on_identified) {
-        context_.transport.identify_peer(address, context_.reactor, std::move(on_identified));
-      });
+  const auto identity = co_await context_.identify_peer(address);
   CO_RETURN_IF_ERROR(identity.status());
-  const DiscoveryRequest request{context_.self.peer_address, cache_.get_view()->cluster_id, token};
+  const DiscoveryRequest request{
+      .peer_address = cache_.is_member() ? "" : context_.self.peer_address, .token = token};
   auto response = co_await context_.call_peer(identity->node, discover_method, request);
-  if (response.ok()) co_await join_cluster(identity->node, response->cluster_id);
+  CO_RETURN_IF_ERROR(response.status());
+  if (response->cluster_id == 0 && is_expected_node(response->node)) {
+    response->cluster_id = cache_.get_view()->cluster_id;
+    CO_RETURN_IF_ERROR(co_await announce_cluster(identity->node, response->cluster_id));
+  } else if (contains(context_.options.join_addresses, address) ||
+             has_proposal_for(response->cluster_id)) {
+    co_await join_cluster(identity->node, response->cluster_id);
+  }
   co_return response;
 }
 
+bool Discovery::is_expected_node(const NodeRecord& node) const {
+  return std::ranges::any_of(cache_.get_view()->nodes, [&](const NodeRecord& member) {
+    return member.id == node.id ||
+           (member.state != NodeState::Removed && node.replaces(member) &&
+            (member.id == node.predecessor || member.join_fingerprint == node.join_fingerprint));
+  });
+}
+
 StatusTask Discovery::announce_cluster(NodeId node, rpc::ClusterId cluster_id) {
-  const DiscoveryRequest request{context_.self.peer_address, cluster_id};
+  const DiscoveryRequest request{.cluster_id = cluster_id};
   co_return (co_await context_.call_peer(node, discover_method, request)).status();
 }
 
@@ -109,7 +123,7 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
       .node = context_.self,
       .cluster_id = cache_.is_member() ? cache_.get_view()->cluster_id : chosen_cluster_id_};
   if (response.cluster_id != 0) co_return response;
-  if (known_addresses_.size() < max_known_address_count)
+  if (!request.peer_address.empty() && known_addresses_.size() < max_known_address_count)
     known_addresses_.insert(request.peer_address);
   if (request.token != 0) {
     if (has_log_records()) co_return absl::DataLossError(describe_missing_metadata());

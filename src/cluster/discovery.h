@@ -12,8 +12,8 @@
 namespace hivegraph::cluster {
 
 struct DiscoveryRequest {
-  std::string peer_address;  // The sender's, as is the cluster ID.
-  rpc::ClusterId cluster_id = 0;
+  std::string peer_address;       // The sender's, for `init` to contact. Empty from a member.
+  rpc::ClusterId cluster_id = 0;  // If nonzero, a receiver without a cluster joins this one.
   // If nonzero, the receiver accepts a proposal only with this token from now on.
   uint64_t token = 0;
 };
@@ -44,7 +44,7 @@ class Discovery {
   // Reads the accepted proposal. Blocks.
   absl::Status load_proposal();
 
-  // Contacts the join addresses until one is a member of a cluster or a member contacts this node.
+  // Contacts the join addresses until one is a member of a cluster or a member invites this node.
   // On return the cache holds that cluster's metadata. Returns FailedPrecondition if the store
   // holds the data of another cluster.
   StatusTask find_cluster();
@@ -53,10 +53,12 @@ class Discovery {
   std::vector<kv::ShardDescriptor> list_initial_shards() const;
   StatusTask discard_proposal();
 
-  // Exchanges addresses and cluster IDs. If exactly one side is a member, the other joins.
-  // With a `token`, returns DataLoss if that node has data but has lost its metadata.
+  // Exchanges addresses and cluster IDs. A node without a cluster joins one that it finds at a join
+  // address, or whose proposal it accepted. A member invites the contacted node if
+  // is_expected_node() holds. With a `token`, returns DataLoss if that node has data but has lost
+  // its metadata.
   ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0);
-  // Tells `node` that the proposal for `cluster_id` has been chosen.
+  // Makes `node` join the cluster, unless it has one. The cluster's proposal must have been chosen.
   StatusTask announce_cluster(NodeId node, rpc::ClusterId cluster_id);
 
  private:
@@ -64,6 +66,10 @@ class Discovery {
   ResultTask<bool> accept_proposal(ClusterProposal proposal);
   Task<> contact_join_addresses();
   Task<> join_cluster(NodeId member, rpc::ClusterId cluster_id);
+  // Whether `node` is a member, succeeds one, or has the peer address and the join addresses of
+  // one, as after the loss of its disk. Any other node can be meant for a new cluster that reuses
+  // an address.
+  bool is_expected_node(const NodeRecord& node) const;
   bool has_proposal_for(rpc::ClusterId cluster_id) const;
   // Only a member writes to its log, so a node that has a log but no cluster has lost its metadata.
   bool has_log_records() const;

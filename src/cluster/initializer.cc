@@ -81,6 +81,16 @@ absl::Status validate_domains(const std::vector<NodeRecord>& nodes, uint32_t rep
                   domains.size(), nodes.size(), fmt::join(domains, ", ")));
 }
 
+absl::Status validate_addresses(const std::vector<NodeRecord>& nodes) {
+  absl::btree_set<std::string> addresses;
+  for (const NodeRecord& node : nodes) {
+    if (addresses.insert(node.peer_address).second) continue;
+    return absl::UnavailableError(fmt::format(
+        "several nodes advertise the peer address {}; check --advertise-host", node.peer_address));
+  }
+  return absl::OkStatus();
+}
+
 StatusTask send_proposal(NodeContext& context, const ClusterProposal& proposal,
                          std::vector<NodeRecord> nodes) {
   const auto votes = co_await run_concurrently<absl::StatusOr<bool>>(
@@ -103,6 +113,7 @@ StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t r
   CO_ASSIGN_OR_RETURN(Survey survey, co_await survey_until_stable(context, discovery, token));
   std::vector<NodeRecord> nodes;
   for (const auto& [id, node] : survey.nodes) nodes.push_back(node);
+  CO_RETURN_IF_ERROR(validate_addresses(nodes));
   CO_RETURN_IF_ERROR(validate_domains(nodes, replication_factor));
 
   ClusterProposal proposal = std::move(survey.newest_proposal);

@@ -28,6 +28,7 @@ MembershipKeeper::MembershipKeeper(NodeContext& context, MetadataCache& cache,
       cache_(cache),
       client_(client),
       collector_(collector),
+      registrar_(context, cache, client),
       has_retired_stores_(context.directory.has_retired_stores()) {
   cache.add_listener([this](bool /*has_view_changed*/) { update_serving_state(); });
 }
@@ -41,7 +42,8 @@ void MembershipKeeper::update_serving_state() {
 Task<> MembershipKeeper::maintain_membership() {
   while (true) {
     refresh_if_metadata_voter();
-    co_await register_node();
+    const absl::Status status = co_await registrar_.register_node();
+    if (!status.ok()) log_warning("cannot register with the metadata shard: {}", status.ToString());
     co_await leave_if_replaced();
     forget_removed_nodes();
     co_await remove_retired_stores();
@@ -54,24 +56,6 @@ void MembershipKeeper::refresh_if_metadata_voter() {
   const kv::Route* route = cache_.get_metadata().get_routes().find_route(metadata_key);
   if (route && route->descriptor.configuration.find_member(context_.self.id)) {
     spawn_and_ignore_result(client_.refresh_cache());
-  }
-}
-
-Task<> MembershipKeeper::register_node() {
-  MetadataUpdate update{.nodes = {context_.self}};
-  if (const NodeRecord* record = cache_.get_view()->find_node(context_.self.id)) {
-    update.nodes.front().state = record->state;
-    if (record->state == NodeState::Removed || *record == update.nodes.front()) co_return;
-    if (record->peer_address != context_.self.peer_address) identify_join_addresses();
-  }
-  const absl::Status status = co_await client_.send_update(std::move(update));
-  if (!status.ok()) log_warning("cannot register with the metadata shard: {}", status.ToString());
-}
-
-// The other nodes can have moved too. A handshake gives each side the other's address.
-void MembershipKeeper::identify_join_addresses() {
-  for (const std::string& address : context_.options.join_addresses) {
-    context_.transport.identify_peer(address, context_.reactor, [](const auto& /*identity*/) {});
   }
 }
 
@@ -98,12 +82,9 @@ void MembershipKeeper::forget_removed_nodes() {
   }
   if (removed_nodes.empty()) return;
 
-  has_removed_voter_ = false;
-  for (const auto& route : cache_.get_metadata().get_routes().list_shared_routes()) {
-    for (const NodeId voter : list_voters(route->descriptor)) {
-      has_removed_voter_ |= removed_nodes.erase(voter) > 0;
-    }
-  }
+  const absl::btree_set<NodeId> voters = cache_.get_metadata().select_voters(removed_nodes);
+  has_removed_voter_ = !voters.empty();
+  for (const NodeId voter : voters) removed_nodes.erase(voter);
   for (const NodeId node : removed_nodes) context_.transport.forget_peer(node);
   forgotten_nodes_.merge(removed_nodes);
 }

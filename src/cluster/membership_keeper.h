@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "cluster/metadata_client.h"
+#include "cluster/registrar.h"
 #include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
@@ -19,8 +20,6 @@ class MembershipKeeper {
 
  private:
   void refresh_if_metadata_voter();
-  Task<> register_node();
-  void identify_join_addresses();
   Task<> leave_if_replaced();
   void forget_removed_nodes();
   Task<> remove_retired_stores();
@@ -29,6 +28,7 @@ class MembershipKeeper {
   MetadataCache& cache_;
   MetadataClient& client_;
   StatusCollector& collector_;
+  Registrar registrar_;
   bool has_retired_stores_;
   MetadataVersion checked_version_ = 0;  // As of the last forget_removed_nodes().
   bool has_removed_voter_ = false;       // In the routes of that version.

@@ -5,32 +5,74 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
+namespace {
+
+bool is_replaceable(const MetadataUpdate& update, NodeId node) {
+  return !update.replaceable_nodes || contains(*update.replaceable_nodes, node);
+}
+
+}  // namespace
 
 absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersion min_version) {
   if (settings_.cluster_id == 0 && !update.settings) {
     return absl::NotFoundError("the metadata is empty");
   }
   if (update.node_state) RETURN_IF_ERROR(validate_removal(update.node_state->first));
+  if (!update.settings) RETURN_IF_ERROR(validate_registration(update));
   if (update.settings || update.name) {
     ASSIGN_OR_RETURN(ClusterSettings settings, merge_settings(update));
-    if (settings_.cluster_id == 0 || settings.names != settings_.names) {
-      append_change({.settings = std::make_shared<ClusterSettings>(std::move(settings))},
-                    min_version);
-    }
+    set_settings(std::move(settings), min_version);
   }
-  for (const NodeRecord& node : update.nodes) merge_node(node, min_version);
+  for (const NodeRecord& node : update.nodes) {
+    for (const NodeId id : list_replaced_nodes(node)) {
+      if (!is_replaceable(update, id)) continue;
+      NodeRecord replaced = *find_node(id);
+      replaced.state = NodeState::Removed;
+      replaced.is_replaced = true;
+      merge_node(std::move(replaced), min_version);
+    }
+    merge_node(node, min_version);
+  }
   if (update.node_state) {
     NodeRecord node = *find_node(update.node_state->first);
     node.state = update.node_state->second;
     merge_node(std::move(node), min_version);
   }
+  if (!update.nodes.empty() || update.node_state) raise_cluster_version(min_version);
   for (const kv::Route& route : update.routes) {
     const auto shared_route = std::make_shared<const kv::Route>(route);
     if (routes_.update_route(shared_route)) append_change({.route = shared_route}, min_version);
   }
+  if (update.renumber_after_version) {
+    renumber_changes(std::max(min_version, *update.renumber_after_version + 1));
+  }
   return absl::OkStatus();
+}
+
+absl::Status Metadata::validate_registration(const MetadataUpdate& update) const {
+  for (const NodeRecord& node : update.nodes) {
+    RETURN_IF_ERROR(node.supported_versions.validate_version(settings_.cluster_version,
+                                                             "node " + node.client_address));
+    for (const NodeId id : list_replaced_nodes(node)) {
+      if (is_replaceable(update, id)) continue;
+      return absl::FailedPreconditionError(
+          fmt::format("node {} would replace node {}, which may be running", node.id, id));
+    }
+  }
+  return absl::OkStatus();
+}
+
+std::vector<NodeId> Metadata::list_replaced_nodes(const NodeRecord& node) const {
+  std::vector<NodeId> replaced_nodes;
+  if (find_node(node.id) || node.state == NodeState::Removed) return replaced_nodes;
+  for (const auto& [id, version] : node_versions_) {
+    const NodeRecord& other = *changes_.at(version)->node;
+    if (other.state != NodeState::Removed && node.replaces(other)) replaced_nodes.push_back(id);
+  }
+  return replaced_nodes;
 }
 
 absl::Status Metadata::validate_removal(NodeId id) const {
@@ -50,7 +92,10 @@ absl::Status Metadata::validate_removal(NodeId id) const {
 absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& update) const {
   ClusterSettings merged = settings_.cluster_id == 0 ? *update.settings : settings_;
   std::vector<std::string> names;
-  if (update.settings) names = update.settings->names;
+  if (update.settings) {
+    names = update.settings->names;
+    merged.cluster_version = std::max(merged.cluster_version, update.settings->cluster_version);
+  }
   if (update.name) names.push_back(*update.name);
   for (const std::string& name : names) {
     if (contains(merged.names, name)) continue;
@@ -63,22 +108,35 @@ absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& u
   return merged;
 }
 
+void Metadata::set_settings(ClusterSettings settings, MetadataVersion min_version) {
+  if (settings == settings_) return;
+  append_change({.settings = std::make_shared<ClusterSettings>(std::move(settings))}, min_version);
+}
+
 void Metadata::merge_node(NodeRecord node, MetadataVersion min_version) {
   if (const NodeRecord* known = find_node(node.id)) {
     node.state = std::max(node.state, known->state);
     if (known->state == NodeState::Removed || node == *known) return;
-  } else if (node.state != NodeState::Removed) {
-    // The changes replace entries of node_versions_ and insert none.
-    for (const auto& [id, version] : node_versions_) {
-      const NodeRecord& other = *changes_.at(version)->node;
-      if (other.state == NodeState::Removed || !node.replaces(other)) continue;
-      NodeRecord replaced = other;
-      replaced.state = NodeState::Removed;
-      replaced.is_replaced = true;
-      append_change({.node = std::make_shared<NodeRecord>(std::move(replaced))}, min_version);
-    }
   }
   append_change({.node = std::make_shared<NodeRecord>(std::move(node))}, min_version);
+}
+
+void Metadata::raise_cluster_version(MetadataVersion min_version) {
+  absl::btree_set<rpc::ClusterVersion> max_versions;
+  for (const auto& [id, version] : node_versions_) {
+    const NodeRecord& node = *changes_.at(version)->node;
+    if (node.state != NodeState::Removed) max_versions.insert(node.supported_versions.max_version);
+  }
+  if (max_versions.empty()) return;
+  ClusterSettings settings = settings_;
+  settings.cluster_version = std::max(settings.cluster_version, *max_versions.begin());
+  set_settings(std::move(settings), min_version);
+}
+
+void Metadata::renumber_changes(MetadataVersion min_version) {
+  drop_superseded_routes();
+  const ChangePage page = list_all_changes();
+  for (const auto& change : page.changes) append_change(*change, min_version);
 }
 
 void Metadata::append_change(MetadataChange change, MetadataVersion min_version) {
@@ -117,7 +175,10 @@ void Metadata::drop_superseded_routes() {
 }
 
 MetadataUpdate Metadata::export_update() const {
-  return {.settings = settings_, .nodes = list_nodes(), .routes = routes_.list_routes()};
+  return {.settings = settings_,
+          .nodes = list_nodes(),
+          .routes = routes_.list_routes(),
+          .replaceable_nodes = std::vector<NodeId>()};
 }
 
 ChangePage Metadata::list_changes(MetadataVersion after_version, size_t max_change_count) const {
@@ -136,6 +197,16 @@ bool Metadata::includes_descriptor(const kv::ShardDescriptor& descriptor) const 
                       std::pair(descriptor.epoch, descriptor.configuration.version);
 }
 
+absl::btree_set<NodeId> Metadata::select_voters(absl::btree_set<NodeId> nodes) const {
+  absl::btree_set<NodeId> voters;
+  if (nodes.empty()) return voters;
+  for (const kv::SharedRoute& route : routes_.list_shared_routes()) {
+    for (const NodeId voter : list_voters(route->descriptor)) voters.insert(nodes.extract(voter));
+    if (nodes.empty()) break;
+  }
+  return voters;
+}
+
 const NodeRecord* Metadata::find_node(NodeId id) const {
   const auto version = node_versions_.find(id);
   return version == node_versions_.end() ? nullptr : &*changes_.at(version->second)->node;
@@ -150,6 +221,7 @@ std::vector<NodeRecord> Metadata::list_nodes() const {
 
 ClusterView Metadata::create_view() const {
   return {.cluster_id = settings_.cluster_id,
+          .cluster_version = settings_.cluster_version,
           .replication_factor = settings_.replication_factor,
           .nodes = list_nodes(),
           .names = settings_.names};

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -20,16 +21,27 @@ struct ClusterSettings {
   uint64_t cluster_id = 0;
   uint32_t replication_factor = 0;
   std::vector<std::string> names;
+  // Rises to the greatest version that every node supports, except the removed ones.
+  rpc::ClusterVersion cluster_version = 1;
+
+  bool operator==(const ClusterSettings&) const = default;
 };
 
 // A request to change the metadata. Applying it twice has the effect of applying it once.
 struct MetadataUpdate {
   std::optional<ClusterSettings> settings;  // Required in the first update. Its names are added.
   std::optional<std::string> name;
-  // A new ID replaces its predecessor and the other nodes at its peer address.
+  // A new ID replaces its predecessor and the other nodes at its peer address, as far as
+  // `replaceable_nodes` permits.
   std::vector<NodeRecord> nodes;
   std::optional<std::pair<NodeId, NodeState>> node_state;
   std::vector<kv::Route> routes;
+  // The nodes that were found unreachable. An update without `settings` is a registration, and
+  // fails if it would have to replace another node. Release 0.1 logged no value, which permits all.
+  std::optional<std::vector<NodeId>> replaceable_nodes;
+  // Finally gives every record a version above this one, so that a copy with this version receives
+  // all of them. Such a copy can have followed a metadata shard that `shard recover` superseded.
+  std::optional<MetadataVersion> renumber_after_version;
 };
 
 // The new value of one record. The other two are null.
@@ -65,14 +77,22 @@ class Metadata {
   const kv::RouteTable& get_routes() const { return routes_; }
   // Whether the directory has this descriptor or a newer one.
   bool includes_descriptor(const kv::ShardDescriptor& descriptor) const;
+  // Returns those of `nodes` that the directory lists as a voter of some shard.
+  absl::btree_set<NodeId> select_voters(absl::btree_set<NodeId> nodes) const;
   ClusterView create_view() const;
+  // Returns the nodes that the registration of `node` would remove.
+  std::vector<NodeId> list_replaced_nodes(const NodeRecord& node) const;
 
  private:
   const NodeRecord* find_node(NodeId id) const;
   std::vector<NodeRecord> list_nodes() const;
   absl::Status validate_removal(NodeId id) const;
+  absl::Status validate_registration(const MetadataUpdate& update) const;
   absl::StatusOr<ClusterSettings> merge_settings(const MetadataUpdate& update) const;
+  void set_settings(ClusterSettings settings, MetadataVersion min_version);
   void merge_node(NodeRecord node, MetadataVersion min_version);
+  void raise_cluster_version(MetadataVersion min_version);
+  void renumber_changes(MetadataVersion min_version);
   void append_change(MetadataChange change, MetadataVersion min_version);
   void drop_superseded_routes();
 

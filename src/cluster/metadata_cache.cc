@@ -20,15 +20,22 @@ absl::Status MetadataCache::load_copy() {
   ASSIGN_OR_RETURN(const auto page, context_.load_record<ChangePage>(metadata_file_name));
   if (page.changes.empty()) return absl::OkStatus();
   apply_changes(page);
+  RETURN_IF_ERROR(validate_cluster_version());
   publish_membership();
   std::ranges::fill(views_, views_.front());
   return absl::OkStatus();
 }
 
 StatusTask MetadataCache::become_member() {
+  CO_RETURN_IF_ERROR(validate_cluster_version());
   CO_RETURN_IF_ERROR(co_await save_copy());
   publish_membership();
   co_return absl::OkStatus();
+}
+
+absl::Status MetadataCache::validate_cluster_version() const {
+  return context_.self.supported_versions.validate_version(metadata_.get_settings().cluster_version,
+                                                           "this node");
 }
 
 void MetadataCache::publish_membership() {
@@ -58,6 +65,10 @@ void MetadataCache::apply_changes(const ChangePage& page) {
 }
 
 void MetadataCache::publish_view() {
+  if (const absl::Status status = validate_cluster_version(); !status.ok()) {
+    context_.runtime.request_stop(status);
+  }
+  context_.transport.set_cluster_version(metadata_.get_settings().cluster_version);
   views_.front() = std::make_shared<const ClusterView>(metadata_.create_view());
   for (size_t index = 1; index < views_.size(); ++index) {
     context_.runtime.get_reactor(index).post(

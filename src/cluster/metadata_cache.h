@@ -14,7 +14,8 @@ class MetadataCache {
  public:
   explicit MetadataCache(NodeContext& context);
 
-  // Reads the persisted copy, which exists if the node is a member. Blocks.
+  // Reads the persisted copy, which exists if the node is a member. Blocks. Returns
+  // FailedPrecondition for an unsupported cluster version; learning of one later stops the node.
   absl::Status load_copy();
   // Makes the node a member of the cluster whose changes it has applied.
   StatusTask become_member();
@@ -32,6 +33,7 @@ class MetadataCache {
   }
 
  private:
+  absl::Status validate_cluster_version() const;
   void publish_membership();
   void publish_view();
   void publish_grid();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "base/codec.h"
+
 namespace hivegraph::cluster {
 namespace {
 
@@ -64,6 +66,45 @@ TEST_F(MetadataTest, DelayedRegistrationDoesNotUndoAReplacement) {
   apply_update({.nodes = {make_node(1, "a")}});
   EXPECT_EQ(get_state(1), NodeState::Removed);
   EXPECT_EQ(get_state(5), NodeState::Active);
+}
+
+TEST_F(MetadataTest, RegistrationReplacesOnlyNodesThatWereFoundUnreachable) {
+  MetadataUpdate update{.nodes = {make_node(5, "a")}, .replaceable_nodes = std::vector{NodeId{1}}};
+  update.nodes.front().predecessor = NodeId{2};
+  EXPECT_TRUE(absl::IsFailedPrecondition(metadata_.apply_update(update, 0)));
+  EXPECT_EQ(get_state(1), NodeState::Active);
+  update.replaceable_nodes->push_back(NodeId{2});
+  apply_update(update);
+  EXPECT_EQ(get_state(1), NodeState::Removed);
+  EXPECT_EQ(get_state(2), NodeState::Removed);
+}
+
+TEST_F(MetadataTest, ExportedNodeDoesNotReplaceAnotherAtItsAddress) {
+  Metadata newer = copy_in_pages();
+  ASSERT_TRUE(newer.apply_update({.nodes = {make_node(5, "e"), make_node(5, "a")}}, 0).ok());
+  apply_update(newer.export_update());
+  EXPECT_EQ(get_state(1), NodeState::Active);
+  EXPECT_EQ(get_state(5), NodeState::Active);
+}
+
+TEST_F(MetadataTest, RefusesANodeThatDoesNotSupportTheClusterVersion) {
+  for (NodeRecord& node : metadata_.create_view().nodes) {
+    EXPECT_EQ(metadata_.get_settings().cluster_version, 1);
+    node.supported_versions.max_version = 2;
+    apply_update({.nodes = {node}});
+  }
+  EXPECT_EQ(copy_in_pages().get_settings().cluster_version, 2);
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(metadata_.apply_update({.nodes = {make_node(5, "e")}}, 0)));
+}
+
+TEST_F(MetadataTest, RenumberingDeliversEveryRecordToACopyWithAGreaterVersion) {
+  apply_update({.routes = {make_route(1, {"a", "m"}, 2)}});
+  apply_update({.renumber_after_version = 1000});
+  Metadata copy;
+  for (const auto& change : metadata_.list_changes(1000).changes) copy.apply_change(change);
+  EXPECT_EQ(encode(copy.export_update()), encode(metadata_.export_update()));
+  EXPECT_EQ(metadata_.list_all_changes().changes.size(), 7);
 }
 
 TEST_F(MetadataTest, KnownNodesCanExchangeAddresses) {

@@ -102,6 +102,7 @@ class ClusterNode final : public Node {
         .listen_address = options_.peer_listen_address,
         .advertised_address = options_.peer_address,
         .peer_secret = options_.peer_secret,
+        .supported_versions = options_.supported_versions,
         .get_log_progress =
             [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
         .peer_records = store_.progress.get_loaded_record().peers,
@@ -126,13 +127,15 @@ class ClusterNode final : public Node {
   }
 
   void create_components() {
-    const NodeRecord self{.id = get_id(),
-                          .peer_address = transport_->get_advertised_address(),
-                          .client_address = options_.client_address,
-                          .http_address = options_.http_address,
-                          .failure_domain = options_.failure_domain,
-                          .reactor_count = static_cast<uint32_t>(runtime_.get_reactor_count()),
-                          .predecessor = directory_.get_predecessor()};
+    NodeRecord self{.id = get_id(),
+                    .peer_address = transport_->get_advertised_address(),
+                    .client_address = options_.client_address,
+                    .http_address = options_.http_address,
+                    .failure_domain = options_.failure_domain,
+                    .reactor_count = static_cast<uint32_t>(runtime_.get_reactor_count()),
+                    .predecessor = directory_.get_predecessor(),
+                    .supported_versions = options_.supported_versions};
+    self.join_fingerprint = compute_join_fingerprint(options_.join_addresses, self.peer_address);
     Executor& executor = runtime_.create_executor("metadata", 1, Runtime::JobPriority::Foreground);
     // NOLINTNEXTLINE(modernize-make-unique): a NodeContext cannot be moved.
     components_.reset(new Components{{options_, runtime_, reactor_, executor, directory_,

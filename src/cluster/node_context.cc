@@ -14,6 +14,12 @@ Task<std::vector<kv::ShardStatus>> NodeContext::list_local_replicas() {
   co_return replicas;
 }
 
+ResultTask<rpc::PeerIdentity> NodeContext::identify_peer(std::string address) {
+  co_return co_await await_callback<absl::StatusOr<rpc::PeerIdentity>>([&](auto on_identified) {
+    transport.identify_peer(address, reactor, std::move(on_identified));
+  });
+}
+
 ResultTask<std::string> NodeContext::send_call(NodeId node, rpc::MessageType type,
                                                std::string request, Duration timeout) {
   co_return co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {

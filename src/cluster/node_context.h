@@ -40,6 +40,7 @@ struct NodeContext {
 
   kv::Router& get_router() { return stores.get_store(0).get_router(); }
   Task<std::vector<kv::ShardStatus>> list_local_replicas();
+  ResultTask<rpc::PeerIdentity> identify_peer(std::string address);
 
   template <typename Request, typename Response>
   ResultTask<Response> call_peer(NodeId node, PeerMethod<Request, Response> method,

@@ -2,8 +2,10 @@
 
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "base/types.h"
+#include "rpc/cluster_version.h"
 
 namespace hivegraph::cluster {
 
@@ -24,13 +26,24 @@ struct NodeRecord {
   NodeState state = NodeState::Active;
   NodeId predecessor{};      // The previous identity of its data directory, if known.
   bool is_replaced = false;  // It was removed by a new identity and not by an operator.
+  // The default is for the records of release 0.1, which lack the field.
+  rpc::VersionRange supported_versions{.min_version = 1, .max_version = 1};
+  uint64_t join_fingerprint = 0;  // See compute_join_fingerprint().
 
   // Whether `other` is an earlier identity of this node.
   bool replaces(const NodeRecord& other) const {
     return other.id != id && (other.id == predecessor || other.peer_address == peer_address);
   }
 
+  // Whether `address_or_id` is its client address, peer address or decimal ID.
+  bool has_address_or_id(std::string_view address_or_id) const;
+
   bool operator==(const NodeRecord&) const = default;
 };
+
+// Hashes the set of `join_addresses` other than `peer_address`. The empty set gives zero. The
+// result is stored, so the function must not change.
+uint64_t compute_join_fingerprint(const std::vector<std::string>& join_addresses,
+                                  const std::string& peer_address);
 
 }  // namespace hivegraph::cluster

@@ -27,20 +27,40 @@ bool has_long_replay(const kv::ShardStatus& replica) {
   return replica.is_recovering && replica.unapplied_size_bytes > kv::min_long_replay_bytes;
 }
 
+// A node whose record has not arrived yet counts as a failure domain of its own.
+size_t count_failure_domains(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  std::vector<std::string_view> domains;
+  size_t unknown_node_count = 0;
+  for (const NodeId node : nodes) {
+    const NodeRecord* record = view.find_node(node);
+    if (!record) {
+      ++unknown_node_count;
+    } else if (!contains(domains, record->failure_domain)) {
+      domains.emplace_back(record->failure_domain);
+    }
+  }
+  return domains.size() + unknown_node_count;
+}
+
 // `leader_status` is null if no node claims to lead the shard.
 ShardReport assess_shard(const kv::Route& route, const kv::ShardStatus* leader_status,
-                         const ReplicaReports& reports, uint32_t replication_factor) {
+                         const std::vector<NodeId>& damaged_nodes, const ReplicaReports& reports,
+                         const ClusterView& view) {
   ShardReport shard{.status = {.route = route}};
   const bool has_leader = leader_status && leader_status->route.term >= route.term &&
                           leader_status->route.descriptor.epoch == route.descriptor.epoch;
   if (has_leader) shard.status = *leader_status;
+  for (const NodeId node : damaged_nodes) {
+    if (!contains(shard.status.lagging_nodes, node)) shard.status.lagging_nodes.push_back(node);
+  }
   const auto is_healthy = [&](NodeId node) {
     return reports.contains(node) && !contains(shard.status.lagging_nodes, node);
   };
   const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
   shard.is_available = has_leader && has_majority(descriptor, is_healthy);
-  shard.is_under_replicated =
-      std::ranges::count_if(list_voters(descriptor), is_healthy) < replication_factor;
+  std::vector<NodeId> healthy_voters = list_voters(descriptor);
+  std::erase_if(healthy_voters, std::not_fn(is_healthy));
+  shard.is_under_replicated = count_failure_domains(view, healthy_voters) < view.replication_factor;
   if (!shard.is_available) shard.status.route.leader = {};
   return shard;
 }
@@ -65,6 +85,9 @@ std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
     NodeStatus& node = nodes.emplace_back(totals[record.id]);
     node.record = record;
     node.is_live = reports.contains(record.id);
+    if (!node.is_live) continue;
+    node.damaged_replica_count =
+        std::ranges::count_if(reports.at(record.id).replicas, &kv::ShardStatus::is_damaged);
   }
   std::ranges::sort(nodes, {}, [](const NodeStatus& node) { return node.record.client_address; });
   return nodes;
@@ -78,10 +101,12 @@ ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::R
   for (const kv::Route& route : directory) routes.update_route(route);
   absl::btree_map<ShardId, const kv::ShardStatus*> leaders;
   absl::btree_set<ShardId> replaying_shards;
+  absl::btree_map<ShardId, std::vector<NodeId>> damaged_nodes;
   for (const auto& [node, report] : reports) {
     for (const kv::ShardStatus& replica : report.replicas) {
       routes.update_route(replica.route);
       if (has_long_replay(replica)) replaying_shards.insert(replica.route.descriptor.id);
+      if (replica.is_damaged) damaged_nodes[replica.route.descriptor.id].push_back(node);
       if (replica.route.leader != node) continue;
       const kv::ShardStatus*& leader = leaders[replica.route.descriptor.id];
       if (!leader || replica.route.term > leader->route.term) leader = &replica;
@@ -89,10 +114,11 @@ ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::R
   }
 
   ClusterStatus status{.cluster_id = view.cluster_id,
+                       .cluster_version = view.cluster_version,
                        .replication_factor = view.replication_factor};
   for (const kv::Route& route : routes.list_routes()) {
-    ShardReport& shard = status.shards.emplace_back(
-        assess_shard(route, leaders[route.descriptor.id], reports, view.replication_factor));
+    ShardReport& shard = status.shards.emplace_back(assess_shard(
+        route, leaders[route.descriptor.id], damaged_nodes[route.descriptor.id], reports, view));
     shard.is_under_replicated |= replaying_shards.contains(route.descriptor.id);
     status.unavailable_shard_count += shard.is_available ? 0 : 1;
     status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
@@ -134,9 +160,9 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
   std::erase_if(replicas, [this](const kv::ShardStatus& replica) {
     const NodeId leader = replica.route.leader;
     return leader != NodeId{} && leader != context_.self.id && !has_long_replay(replica) &&
-           !context_.endpoint.is_peer_down(leader);
+           !replica.is_damaged && !context_.endpoint.is_peer_down(leader);
   });
-  co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas)};
+  co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas), context_.self};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {
@@ -228,6 +254,30 @@ ClusterStatus StatusCollector::create_status(const ReplicaReports& reports) cons
 
 Task<ClusterStatus> StatusCollector::collect_status() {
   const ReplicaReports reports = co_await collect_reports();
+  co_return co_await confirm_status(reports);
+}
+
+// The process at an address can have any identity that was ever registered there, or one whose
+// change of address is not registered yet.
+ResultTask<std::vector<ShardId>> StatusCollector::list_dependent_shards(std::string address_or_id) {
+  const ReplicaReports reports = co_await collect_reports();
+  const ClusterStatus status = co_await confirm_status(reports);
+  absl::btree_set<NodeId> nodes;
+  for (const auto& [id, report] : reports) {
+    if (report.node.has_address_or_id(address_or_id)) nodes.insert(id);
+  }
+  for (const NodeRecord& node : cache_.get_view()->nodes) {
+    if (node.has_address_or_id(address_or_id)) nodes.insert(node.id);
+  }
+  if (nodes.empty()) co_return cache_.get_view()->resolve_node(address_or_id).status();
+  absl::btree_set<ShardId> shards;
+  for (const NodeId node : nodes) {
+    for (const ShardId shard : find_dependent_shards(status, node)) shards.insert(shard);
+  }
+  co_return std::vector<ShardId>(shards.begin(), shards.end());
+}
+
+Task<ClusterStatus> StatusCollector::confirm_status(const ReplicaReports& reports) {
   ClusterStatus status = create_status(reports);
   const auto is_electing = [&](const ShardReport& shard) {
     return !shard.is_available && has_majority(shard.status.route.descriptor,

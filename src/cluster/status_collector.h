@@ -11,8 +11,9 @@ namespace hivegraph::cluster {
 
 struct ReplicaReport {
   MetadataVersion metadata_version = 0;
-  // The replicas that lead, and those that know of no reachable leader.
+  // The replicas that lead, are damaged or far behind in a replay, or know of no reachable leader.
   std::vector<kv::ShardStatus> replicas;
+  NodeRecord node;  // As configured, which the metadata may not show yet.
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.
@@ -35,9 +36,13 @@ class StatusCollector {
   Task<ReplicaReports> collect_reports();
   ClusterStatus create_status(const ReplicaReports& reports) const;
   Task<ClusterStatus> collect_status();
+  // Applies find_dependent_shards() to every node that `address_or_id` can refer to.
+  ResultTask<std::vector<ShardId>> list_dependent_shards(std::string address_or_id);
 
  private:
   ResultTask<ReplicaReport> create_report();
+  // Like create_status(), but asks again if a shard seems to be in an election.
+  Task<ClusterStatus> confirm_status(const ReplicaReports& reports);
   Task<ReplicaReports> query_directly(std::vector<NodeId> nodes);
   ResultTask<ReplicaReports> serve_delegation(std::vector<NodeId> nodes);
   Task<ReplicaReports> query_through_delegates(std::vector<NodeId> nodes,

@@ -25,6 +25,8 @@ struct VersionRange {
         version, node_name, min_version, max_version,
         version > max_version ? "a newer" : "an older"));
   }
+
+  bool operator==(const VersionRange&) const = default;
 };
 
 }  // namespace hivegraph::rpc

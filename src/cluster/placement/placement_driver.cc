@@ -105,15 +105,33 @@ void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_s
   }
 }
 
+// A replacement can be a temporary store, such as the mount point of a missing disk. Repair gives
+// it only replicas of shards that have a majority elsewhere, but balancing could give it a
+// majority.
+bool PlacementDriver::has_replaced_voter() {
+  const Metadata& metadata = cache_.get_metadata();
+  if (std::exchange(scanned_version_, metadata.get_version()) == metadata.get_version()) {
+    return !replaced_voters_.empty();
+  }
+  for (const NodeRecord& node : cache_.get_view()->nodes) {
+    if (node.is_replaced && replaced_nodes_.insert(node.id).second)
+      replaced_voters_.insert(node.id);
+  }
+  // A removed node receives no replica, so the directory is scanned only during its repair.
+  replaced_voters_ = metadata.select_voters(replaced_voters_);
+  return !replaced_voters_.empty();
+}
+
 PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_shards,
                                              absl::btree_map<NodeId, PlacementNode> nodes) {
   const ClusterView& view = *cache_.get_view();
-  PlacementInput input{.self = context_.self.id,
-                       .replication_factor = view.replication_factor,
-                       .cluster_reactor_count = 0,
-                       .is_balancing_enabled = context_.options.is_balancing_enabled,
-                       .max_action_count = max_concurrent_action_count - busy_shards_.size(),
-                       .nodes = std::move(nodes)};
+  PlacementInput input{
+      .self = context_.self.id,
+      .replication_factor = view.replication_factor,
+      .cluster_reactor_count = 0,
+      .is_balancing_enabled = context_.options.is_balancing_enabled && !has_replaced_voter(),
+      .max_action_count = max_concurrent_action_count - busy_shards_.size(),
+      .nodes = std::move(nodes)};
   for (const NodeRecord& node : view.nodes) {
     if (node.state == NodeState::Active) input.cluster_reactor_count += node.reactor_count;
   }

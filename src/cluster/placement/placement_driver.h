@@ -28,6 +28,7 @@ class PlacementDriver {
   Task<Duration> run_round();
   bool is_plan_due();
   void update_histories(const std::vector<kv::ShardStatus>& led_shards);
+  bool has_replaced_voter();
   PlacementInput create_input(std::vector<kv::ShardStatus> led_shards,
                               absl::btree_map<NodeId, PlacementNode> nodes);
   void start_merges(const PlacementInput& input);
@@ -45,6 +46,9 @@ class PlacementDriver {
   MonotonicTime last_change_time_;
   MonotonicTime last_plan_time_;
   bool needs_more_candidates_ = false;
+  absl::btree_set<NodeId> replaced_nodes_;
+  absl::btree_set<NodeId> replaced_voters_;  // Those that were voters at `scanned_version_`.
+  MetadataVersion scanned_version_ = 0;
 };
 
 }  // namespace hivegraph::cluster

@@ -22,9 +22,11 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"http_address", node.record.http_address},
           {"failure_domain", node.record.failure_domain},
           {"state", state_names.at(static_cast<size_t>(node.record.state))},
+          {"max_cluster_version", node.record.supported_versions.max_version},
           {"live", node.is_live},
           {"reactor_count", node.record.reactor_count},
           {"replica_count", node.replica_count},
+          {"damaged_replica_count", node.damaged_replica_count},
           {"leader_count", node.leader_count},
           {"size_bytes", node.size_bytes},
           {"requests_per_second", node.requests_per_second}};
@@ -45,6 +47,7 @@ std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
 
 Json describe_cluster(const cluster::ClusterStatus& status) {
   return {{"cluster_id", std::to_string(status.cluster_id)},
+          {"cluster_version", status.cluster_version},
           {"healthy", status.unavailable_shard_count + status.under_replicated_shard_count == 0},
           {"replication_factor", status.replication_factor},
           {"shard_count", status.shards.size()},

@@ -1,0 +1,93 @@
+#include "cluster/registrar.h"
+
+#include "cluster/message_types.h"
+#include "cluster/metadata_state_machine.h"
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr PeerMethod<ReplacementRequest, ReplacementCheck> check_method{
+    message_types::check_replacement, 15s};
+constexpr PeerMethod<std::monostate, std::monostate> ping_method{message_types::ping, 1s};
+
+ResultTask<std::monostate> answer_ping(NodeId /*source*/, std::monostate request) {
+  co_return request;
+}
+
+}  // namespace
+
+Registrar::Registrar(NodeContext& context, MetadataCache& cache, MetadataClient& client)
+    : context_(context), cache_(cache), client_(client) {
+  context.set_handler(ping_method, answer_ping);
+  context.set_handler(check_method, [this](NodeId, ReplacementRequest request) {
+    return check_replacement(std::move(request));
+  });
+}
+
+StatusTask Registrar::register_node() {
+  MetadataUpdate update{.nodes = {context_.self}};
+  if (const NodeRecord* record = cache_.get_view()->find_node(context_.self.id)) {
+    update.nodes.front().state = record->state;
+    if (record->state == NodeState::Removed || *record == update.nodes.front()) {
+      co_return absl::OkStatus();
+    }
+    if (record->peer_address != context_.self.peer_address) identify_join_addresses();
+  }
+  update.replaceable_nodes = cache_.get_metadata().list_replaced_nodes(context_.self);
+  if (!update.replaceable_nodes->empty()) {
+    CO_RETURN_IF_ERROR(co_await confirm_replacement(*update.replaceable_nodes));
+  }
+  co_return co_await client_.send_update(std::move(update));
+}
+
+// The other nodes can have moved too. A handshake gives each side the other's address.
+void Registrar::identify_join_addresses() {
+  for (const std::string& address : context_.options.join_addresses) {
+    spawn_and_ignore_result(context_.identify_peer(address));
+  }
+}
+
+StatusTask Registrar::confirm_replacement(std::vector<NodeId> replaced_nodes) {
+  ReplacementRequest request{.new_node = context_.self};
+  for (const NodeId id : replaced_nodes) {
+    request.replaced_nodes.push_back(*cache_.get_view()->find_node(id));
+  }
+  const kv::Route* route = cache_.get_metadata().get_routes().find_route(metadata_key);
+  if (!route) co_return absl::UnavailableError("the metadata shard has no route");
+  const auto checks = co_await run_concurrently<absl::StatusOr<ReplacementCheck>>(
+      list_voters(route->descriptor),
+      [&](NodeId voter) { return context_.call_peer(voter, check_method, request); });
+  ReplacementCheck result = ReplacementCheck::Unconfirmed;
+  for (const auto& check : checks) result = std::max(result, check.value_or(result));
+
+  if (result == ReplacementCheck::Approved) co_return absl::OkStatus();
+  if (result == ReplacementCheck::Unconfirmed) {
+    co_return absl::UnavailableError(fmt::format(
+        "none of its voters reaches this node at peer address {}", context_.self.peer_address));
+  }
+  const absl::Status status = absl::FailedPreconditionError(fmt::format(
+      "this node would replace node {}, which is running. Give this node a peer address of its own "
+      "(--advertise-host and --peer-listen give {}) and an empty data directory",
+      fmt::join(replaced_nodes, " or "), context_.self.peer_address));
+  // A node that kept trying would replace the member during that member's next restart.
+  if (result == ReplacementCheck::MemberRunning) context_.runtime.request_stop(status);
+  co_return status;
+}
+
+ResultTask<ReplacementCheck> Registrar::check_replacement(ReplacementRequest request) {
+  for (const NodeRecord& member : request.replaced_nodes) {
+    if (co_await answers_at_peer_address(member)) co_return ReplacementCheck::MemberRunning;
+    const auto reply = co_await context_.call_peer(member.id, ping_method, {});
+    if (reply.ok()) co_return ReplacementCheck::MemberMoved;
+  }
+  const bool is_reachable = co_await answers_at_peer_address(request.new_node);
+  co_return is_reachable ? ReplacementCheck::Approved : ReplacementCheck::Unconfirmed;
+}
+
+Task<bool> Registrar::answers_at_peer_address(const NodeRecord& node) {
+  const auto identity = co_await context_.identify_peer(node.peer_address);
+  co_return identity.ok() && identity->node == node.id;
+}
+
+}  // namespace hivegraph::cluster
