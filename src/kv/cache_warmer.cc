@@ -34,9 +34,11 @@ Task<std::string> CacheWarmer::preload_rows(KeyRange range, Runtime::JobPriority
   const storage::CacheVersion version = context_.cache.get_version();
   const size_t size_bytes = std::min((get_cache_size_bytes() / 128) + 1, max_scan_size_bytes);
   ByteBuffer rows;
-  co_await context_.run_paced_job(is_urgent ? context_.scan_executor : context_.bulk_executor, [&] {
+  Executor& executor = is_urgent ? context_.scan_executor : context_.bulk_executor;
+  const absl::Status status = co_await context_.run_read_job(executor, /*is_paced=*/true, [&] {
     return read_first_rows(*context_.engine.create_snapshot(), size_bytes, range, rows);
   });
+  if (!status.ok()) co_return range.end;
   size_t preloaded_bytes = 0;
   for (ByteReader reader(rows.view()); !reader.empty();) {
     const std::string_view key = reader.read_string();

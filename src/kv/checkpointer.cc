@@ -1,5 +1,6 @@
 #include "kv/checkpointer.h"
 
+#include "base/logging.h"
 #include "kv/shard_scanner.h"
 #include "storage/patched_snapshot.h"
 
@@ -79,6 +80,7 @@ Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_
   }
   auto snapshot = context_.engine.create_snapshot();
   if (is_engine_complete_) co_return snapshot;
+  absl::Status file_status;
   // This job precedes the next checkpoint's, so the file matches the snapshot.
   co_await context_.run_paced_job(context_.commit_executor, [&] {
     ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
@@ -86,11 +88,17 @@ Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_
     const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
     const std::array ranges{stored.record.state->descriptor.range,
                             KeyRange{state_key, state_key + '\xff'}};
-    ASSIGN_OR_RETURN(const storage::ChangeListWriter changes, change_file_.read_changes(ranges));
-    ASSIGN_OR_RETURN(snapshot, storage::create_patched_snapshot(snapshot, changes.view()));
+    const absl::StatusOr<storage::ChangeListWriter> changes = change_file_.read_changes(ranges);
+    file_status = changes.status();
+    if (!changes.ok()) return absl::IsDataLoss(file_status) ? absl::OkStatus() : file_status;
+    ASSIGN_OR_RETURN(snapshot, storage::create_patched_snapshot(snapshot, changes->view()));
     return absl::OkStatus();
   });
-  co_return snapshot;
+  if (file_status.ok()) co_return snapshot;
+  // The cache still holds every change, so a full checkpoint supersedes the file.
+  log_error("replacing a damaged change file by a full checkpoint: {}", file_status.ToString());
+  co_await wait_for_checkpoint(0s);
+  co_return context_.engine.create_snapshot();
 }
 
 Task<> Checkpointer::wait_until_keys_saved(ShardId shard, raft::Index index) {

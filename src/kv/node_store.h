@@ -15,6 +15,8 @@ namespace hivegraph::kv {
 struct StoreStatistics {
   size_t replica_count = 0;
   size_t leader_count = 0;
+  size_t damaged_replica_count = 0;  // Those that await a snapshot.
+  uint64_t detected_damage_count = 0;
   size_t raft_log_size_bytes = 0;
   uint64_t election_count = 0;  // Elections won.
   uint64_t split_count = 0;
@@ -82,8 +84,9 @@ class NodeStore {
 };
 
 // Reads the checkpoints, their files in `change_directory` and the log. Blocks. Returns DataLoss if
-// any is damaged. A store that later finds its data damaged or incomplete stops the runtime with
-// DataLoss. Destroy the result before the engine and the endpoints.
+// any is damaged. Damage that a store finds later affects only the replica that owns the keys, but
+// damage to its local records stops the runtime with DataLoss. Destroy the result before the engine
+// and the endpoints.
 absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
                                                            storage::Engine& engine,
                                                            const storage::LogOptions& log_options,

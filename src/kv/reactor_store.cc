@@ -1,6 +1,7 @@
 #include "kv/reactor_store.h"
 
 #include "base/codec.h"
+#include "base/logging.h"
 #include "kv/leader.h"
 
 namespace hivegraph::kv {
@@ -28,6 +29,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
           *this,
           resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
       replicas_(std::move(recovered.tombstones)),
+      damage_monitor_(context_, replicas_),
       checkpointer_(context_, replicas_),
       scanner_(context_, checkpointer_),
       warmer_(context_, replicas_),
@@ -68,13 +70,13 @@ Task<> ReactorStore::start_replicas() {
   co_await replay_scheduler_.replay_control_entries();
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {
-      co_return context_.runtime.request_stop(
-          absl::DataLossError(fmt::format("the log lacks the split that created shard {}", shard)));
+      log_error("shard {}: its split cannot be replayed, so the replica awaits a snapshot", shard);
     }
     replacer_.add_replica(std::move(record));
   }
   context_.is_running = true;
   spawn_task(collector_.check_periodically());
+  spawn_task(damage_monitor_.check_periodically());
   co_await replay_scheduler_.replay_urgent_commands();
   spawn_task(finish_replay());
 }
@@ -113,6 +115,8 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
     }
     statuses.back().last_position = replica->get_raft().get_last_position();
     statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
+    statuses.back().is_quarantined = replica->get_raft().get_hard_state().is_quarantined;
+    statuses.back().is_damaged = replica->is_damaged();
     statuses.back().is_recovering =
         context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
   }
@@ -155,6 +159,7 @@ StoreStatistics ReactorStore::get_statistics() const {
   for (Replica* replica : replicas_.list_replicas()) {
     statistics.replica_count += replica->is_initialized() ? 1 : 0;
     statistics.leader_count += replica->get_leader() ? 1 : 0;
+    statistics.damaged_replica_count += replica->is_damaged() ? 1 : 0;
     statistics.raft_log_size_bytes += replica->get_raft().get_log_size_bytes();
   }
   return statistics;
@@ -217,7 +222,10 @@ void ReactorStore::send_snapshot(Replica& replica, raft::Peer receiver) {
 }
 
 void ReactorStore::scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) {
-  spawn_task(scanner_.scan_keys(shard, std::move(options)), std::move(on_scanned));
+  spawn_task(scanner_.scan_keys(shard, std::move(options)),
+             [on_scanned = std::move(on_scanned)](std::optional<ScanResult> result) mutable {
+               if (result) on_scanned(*std::move(result));
+             });
 }
 
 void ReactorStore::measure_shard(ShardId shard, Duration max_delay,
@@ -283,6 +291,7 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
   if (local_replica == name.replica) [[likely]] {
     replica->discard_replicated_entries(envelope.replicated_index);
     if (envelope.requests_effects) replica->add_effect_subscriber(envelope.message.from.node);
+    const bool was_damaged = replica->is_damaged();
     replica->deliver_to_raft([&](raft::Raft& raft) {
       if (envelope.descriptor && raft.get_hard_state().is_quarantined &&
           lineage_.is_newer_than_restore(*envelope.descriptor)) {
@@ -290,6 +299,9 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
       }
       raft.receive_message(std::move(envelope.message));
     });
+    if (replica->is_damaged() && !was_damaged) [[unlikely]] {
+      replica->mark_damaged("its committed entries conflict with the leader's log");
+    }
   } else if (local_replica < name.replica) {
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "kv/damage_monitor.h"
 #include "kv/log_batcher.h"
 #include "kv/recovery.h"
 #include "kv/replay_scheduler.h"
@@ -67,6 +68,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   storage::Cache cache_;
   StoreContext context_;
   ReplicaSet replicas_;
+  DamageMonitor damage_monitor_;
   Checkpointer checkpointer_;
   ShardScanner scanner_;
   CacheWarmer warmer_;

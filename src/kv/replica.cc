@@ -17,6 +17,7 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       descriptor_index_(applied_index_),
       initial_log_sequence_(record.log_sequence),
       log_sequence_(record.log_sequence),
+      detached_log_(detach_log(record)),
       raft_(context.raft_environment, {name_.replica, context.get_node()}, std::move(record.raft)),
       data_(context.cache),
       backlog_end_index_(applied_index_),
@@ -35,6 +36,16 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
 }
 
 Replica::~Replica() = default;
+
+Replica::DetachedLog Replica::detach_log(ReplicaRecord& record) {
+  if (record.state) return {};
+  raft::PersistentState& state = record.raft;
+  if (!state.entries.empty()) {
+    state.hard_state.vote_floor =
+        std::max(state.hard_state.vote_floor, state.entries.back().position);
+  }
+  return {std::exchange(state.entries, {}), state.commit_index};
+}
 
 Route Replica::get_route() const {
   const NodeId leader = raft_.get_leader_node();
@@ -203,9 +214,22 @@ void Replica::suspend() {
   is_suspended_ = true;
 }
 
+void Replica::mark_damaged(std::string_view cause) {
+  if (is_suspended_ || std::exchange(has_stopped_applying_, true)) return;
+  log_error("shard {}: the replica is damaged and awaits a snapshot: {}", name_.shard, cause);
+  ++context_.statistics.detected_damage_count;
+  backlog_size_bytes_ = replay_size_bytes_ = 0;
+  replay_end_index_ = replay_control_index_ = 0;
+  deliver_to_raft([](raft::Raft& raft) { raft.mark_damaged(); });
+}
+
 ReplicaRecord Replica::export_record() {
-  return {name_, log_sequence_, raft_.export_state(applied_index_),
-          is_initialized() ? std::optional(state_) : std::nullopt};
+  if (is_initialized()) return {name_, log_sequence_, raft_.export_state(applied_index_), state_};
+  return {name_,
+          log_sequence_,
+          {.hard_state = raft_.get_hard_state(),
+           .entries = detached_log_.entries,
+           .commit_index = detached_log_.commit_index}};
 }
 
 void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {

@@ -113,6 +113,9 @@ class Replica final : public Shard {
   // Stops all activity for good, before the replica is destroyed or replaced.
   void suspend();
   bool is_suspended() const { return is_suspended_; }
+  // Stops leading and applying until a snapshot has replaced the replica, and deletes nothing.
+  void mark_damaged(std::string_view cause);
+  bool is_damaged() const { return raft_.get_hard_state().is_damaged; }
   // Marks a replica that has left its group and is yet to be destroyed.
   void mark_obsolete() { is_obsolete_ = true; }
   bool is_obsolete() const { return is_obsolete_; }
@@ -138,6 +141,14 @@ class Replica final : public Shard {
   void request_split(std::string_view key) override;
 
  private:
+  // The log of a replica whose split could not be replayed. Raft cannot hold entries without a
+  // state.
+  struct DetachedLog {
+    std::vector<raft::Entry> entries;
+    raft::Index commit_index = 0;
+  };
+
+  static DetachedLog detach_log(ReplicaRecord& record);
   ShardServer* find_server();
   ShardServer& get_server();
   void update_leadership();
@@ -173,6 +184,7 @@ class Replica final : public Shard {
   // Log records up to this one belong to a predecessor of this object.
   const uint64_t initial_log_sequence_;
   uint64_t log_sequence_;
+  const DetachedLog detached_log_;
   raft::Raft raft_;
   ShardData data_;
   std::unique_ptr<StateMachine> machine_;
@@ -196,6 +208,7 @@ class Replica final : public Shard {
 
   bool is_scheduled_ = false;
   bool is_suspended_ = false;
+  bool has_stopped_applying_ = false;
   bool is_obsolete_ = false;
   bool has_applied_entries_ = false;
   bool has_changed_ = true;

@@ -34,6 +34,7 @@ raft::Index Replica::find_last_control_index() const {
 }
 
 bool Replica::has_unapplied_split() const {
+  if (has_stopped_applying_) return false;
   for (raft::Index index = applied_index_ + 1; index <= raft_.get_commit_index(); ++index) {
     const raft::Entry& entry = raft_.get_entry(index);
     if (!is_control_entry(entry)) continue;
@@ -78,6 +79,10 @@ void Replica::prefetch_entries() {
 }
 
 void Replica::apply_entries() {
+  if (has_stopped_applying_) [[unlikely]] {
+    backlog_end_index_ = raft_.get_commit_index();
+    return;
+  }
   while (backlog_end_index_ < raft_.get_commit_index()) {
     const raft::Entry& entry = raft_.get_entry(++backlog_end_index_);
     if (context_.is_replaying && !holds_only_commands(entry)) {
@@ -116,8 +121,12 @@ Progress Replica::apply_entry(const raft::Entry& entry) {
   if (entry.kind == raft::EntryKind::Configuration) {
     apply_configuration(decode_trusted<raft::Configuration>(*entry.payload));
   }
+  HIVEGRAPH_CHECK(entry.kind <= raft::EntryKind::Configuration, "unknown entry kind {}",
+                  static_cast<int>(entry.kind));
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
+  HIVEGRAPH_CHECK(payload.kind <= PayloadKind::Control, "unknown payload kind {}",
+                  static_cast<int>(payload.kind));
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind == PayloadKind::Control) {
     return apply_control(decode_trusted<ControlCommand>(payload.body));
@@ -225,6 +234,8 @@ Progress Replica::apply_control(const ControlCommand& command) {
         host_.report_checksum(*this, get_applying_index(), command.report_node);
       }
       break;
+    default:
+      HIVEGRAPH_CHECK(false, "unknown control command {}", static_cast<int>(command.kind));
   }
   return Progress::Done;
 }
@@ -279,14 +290,15 @@ Progress Replica::apply_split(const ControlCommand& command) {
 Progress Replica::apply_merge(const ControlCommand& command) {
   Replica* right = host_.find_replica(command.right_shard);
   const bool holds_freeze = right && right->raft_.contains_position(command.freeze_position);
+  // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
+  if ((right && right->is_damaged()) || (!holds_freeze && (right || context_.is_running))) {
+    mark_damaged(fmt::format("shard {}, which it must absorb, is damaged or lacks entry {}",
+                             command.right_shard, command.freeze_position.index));
+    return Progress::Blocked;
+  }
   if (holds_freeze && !right->is_suspended_) {
     right->raft_.advance_commit_index(command.freeze_position.index);
     right->apply_entries();
-  } else if (!holds_freeze && context_.is_running) {
-    // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
-    context_.runtime.request_stop(
-        absl::DataLossError(fmt::format("shard {} lacks entry {} for its merge",
-                                        command.right_shard, command.freeze_position.index)));
   }
   if (!holds_freeze || right->is_suspended_ ||
       right->applied_index_ < command.freeze_position.index) {

@@ -62,7 +62,7 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
   retire_replica(replica, replacement);
 
   ReplicaRecord record = replica.export_record();
-  record.raft.entries.clear();
+  record.raft = {.hard_state = replica.get_raft().get_hard_state_for_snapshot()};
   record.set_state(std::move(header.state), header.position);
   replacement.writes.put_replica(record, absl::Cord(machine_state));
   co_await commit_replacement(std::move(replacement));

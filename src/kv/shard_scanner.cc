@@ -111,43 +111,46 @@ absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t siz
   return absl::OkStatus();
 }
 
-Task<ScanResult> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
+Task<std::optional<ScanResult>> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
   co_await checkpointer_.wait_until_keys_saved(shard, options.min_index);
   auto recent_writes = context_.cache.get_ordered_writes(options.range, options.max_row_count + 1);
   if (recent_writes.size() > options.max_row_count) {
     options.range.end = recent_writes.rbegin()->first;  // Later writes are unknown.
   }
   ScanResult result;
-  co_await context_.run_storage_job(context_.scan_executor,
-                                    [&, snapshot = context_.engine.create_snapshot()] {
-                                      return scan_rows(*snapshot, options, recent_writes, result);
-                                    });
+  const absl::Status status =
+      co_await context_.run_read_job(context_.scan_executor, /*is_paced=*/false,
+                                     [&, snapshot = context_.engine.create_snapshot()] {
+                                       return scan_rows(*snapshot, options, recent_writes, result);
+                                     });
+  if (!status.ok()) co_return std::nullopt;
   co_return result;
 }
 
 Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration max_delay) {
   co_await checkpointer_.wait_until_measurable(shard, max_delay);
   ShardMeasurement measurement;
-  co_await context_.run_paced_job(context_.bulk_executor,
-                                  [&, snapshot = context_.engine.create_snapshot()] {
-                                    return measure_stored_shard(*snapshot, shard, measurement);
-                                  });
-  co_return measurement;
+  const absl::Status status = co_await context_.run_read_job(
+      context_.bulk_executor, /*is_paced=*/true, [&, snapshot = context_.engine.create_snapshot()] {
+        return measure_stored_shard(*snapshot, shard, measurement);
+      });
+  co_return status.ok() ? measurement : ShardMeasurement{};
 }
 
 Task<std::optional<uint64_t>> ShardScanner::compute_checksum(KeyRange range) {
   if (checkpointer_.is_writing()) co_return std::nullopt;
   co_await checkpointer_.write_checkpoint_now();
   uint64_t checksum = 0;
-  co_await context_.run_storage_job(
-      context_.bulk_executor, [&, snapshot = context_.engine.create_snapshot()] {
+  const absl::Status status = co_await context_.run_read_job(
+      context_.bulk_executor, /*is_paced=*/false,
+      [&, snapshot = context_.engine.create_snapshot()] {
         return snapshot->scan(range, [&](std::string_view key, std::string_view value) {
           checksum = XXH3_64bits_withSeed(key.data(), key.size(), checksum);
           checksum = XXH3_64bits_withSeed(value.data(), value.size(), checksum);
           return true;
         });
       });
-  co_return checksum;
+  co_return status.ok() ? std::optional(checksum) : std::nullopt;
 }
 
 }  // namespace hivegraph::kv

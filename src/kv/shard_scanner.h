@@ -25,10 +25,11 @@ class ShardScanner {
   ShardScanner(StoreContext& context, Checkpointer& checkpointer)
       : context_(context), checkpointer_(checkpointer) {}
 
-  // The result is valid if the replica has served throughout.
-  Task<ScanResult> scan_keys(ShardId shard, ScanOptions options);
+  // The result is valid if the replica has served throughout, and nullopt if it is damaged.
+  Task<std::optional<ScanResult>> scan_keys(ShardId shard, ScanOptions options);
   Task<ShardMeasurement> measure_shard(ShardId shard, Duration max_delay);
-  // Returns a checksum of `range` as it is now, or nullopt if a checkpoint cannot start at once.
+  // Returns a checksum of `range` as it is now, or nullopt if a checkpoint cannot start at once
+  // or the keys are damaged.
   Task<std::optional<uint64_t>> compute_checksum(KeyRange range);
 
  private:

@@ -114,7 +114,7 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
   absl::StatusOr<std::vector<Replica*>> merged_replicas = check_installation(transfer.header);
   const ShardId shard = transfer.header.state.descriptor.id;
   Replica* receiver = replicas_.find_replica(shard);
-  if (merged_replicas.ok() && !receiver->get_raft().contains_position(transfer.header.position)) {
+  if (merged_replicas.ok() && receiver->get_raft().needs_snapshot(transfer.header.position)) {
     co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
                                         std::move(transfer.machine_state),
                                         std::move(transfer.batch));

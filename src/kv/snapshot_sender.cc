@@ -85,9 +85,11 @@ Task<absl::Status> SnapshotSender::send_rows(
     Transfer transfer, std::shared_ptr<const storage::EngineSnapshot> snapshot, KeyRange range) {
   ByteBuffer rows;
   while (range.start != range.end) {
-    co_await context_.run_paced_job(context_.bulk_executor, [&] {
-      return read_first_rows(*snapshot, context_.options.snapshot_chunk_size_bytes, range, rows);
-    });
+    CO_RETURN_IF_ERROR(
+        co_await context_.run_read_job(context_.bulk_executor, /*is_paced=*/true, [&] {
+          return read_first_rows(*snapshot, context_.options.snapshot_chunk_size_bytes, range,
+                                 rows);
+        }));
     CO_RETURN_IF_ERROR(co_await send_chunk(transfer, {.rows = rows.view()}));
   }
   co_return absl::OkStatus();

@@ -29,6 +29,20 @@ Task<> StoreContext::run_paced_job(Executor& executor, absl::AnyInvocable<absl::
   co_await run_job_at_urgency(executor, urgency, std::move(job));
 }
 
+Task<absl::Status> StoreContext::run_read_job(Executor& executor, bool is_paced,
+                                              absl::AnyInvocable<absl::Status()> job) {
+  absl::Status status;
+  const auto read_keys = [&] {
+    status = std::exchange(job, nullptr)();
+    return absl::IsDataLoss(status) ? absl::OkStatus() : status;
+  };
+  Task<> task =
+      is_paced ? run_paced_job(executor, read_keys) : run_storage_job(executor, read_keys);
+  co_await std::move(task);
+  if (!status.ok()) on_damaged_read();
+  co_return status;
+}
+
 Task<> StoreContext::run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
                                         absl::AnyInvocable<absl::Status()> job) const {
   return run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {

@@ -34,6 +34,7 @@ struct StoreContext : NodeResources {
 
   TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
   StoreStatistics statistics;
+  Callback<> on_damaged_read;
   bool is_copy = false;  // New replicas are quarantined.
   // The logged splits, merges and configurations are replayed, and replicas exchange messages.
   bool is_running = false;
@@ -69,6 +70,10 @@ struct StoreContext : NodeResources {
   // The same for a snapshot, cache warming or a size measurement, at the urgency of
   // `transfer_pacer`.
   Task<> run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
+  // The same for a job that reads a replica's keys, but DataLoss does not stop the node. It is
+  // returned after the damaged replicas have been marked.
+  Task<absl::Status> run_read_job(Executor& executor, bool is_paced,
+                                  absl::AnyInvocable<absl::Status()> job);
 
   std::optional<Route> find_route(std::string_view key) const;
   void send_redirect(const Responder& responder, std::string_view key) const;

@@ -46,6 +46,13 @@ bool Log::contains_position(Position position) const {
          (position.index <= last_.index && get_position(position.index) == position);
 }
 
+// Terms never decrease within a log, so this also detects a conflict with compacted entries.
+bool Log::diverges_through(Index index, Position other) const {
+  if (other.index > index) return other.term < get_position(index).term;
+  if (other.index < base_.index) return other.term > base_.term;
+  return other != get_position(other.index);
+}
+
 Index Log::find_match_candidate(Position other) const {
   Index index = std::min(other.index, last_.index);
   while (index > 0 && index >= base_.index && get_position(index).term > other.term) --index;

@@ -29,6 +29,9 @@ class Log {
   uint64_t get_end_offset(Index index) const;
   // Positions up to the base are committed, so they match those of every later leader.
   bool contains_position(Position position) const;
+  // Whether a log that contains `other` must differ from this one at or before `index`, which must
+  // be in [base, last].
+  bool diverges_through(Index index, Position other) const;
   // Returns the greatest index at which a log that contains `other` can match this one. A result
   // below the base index means that no retained position can.
   Index find_match_candidate(Position other) const;

@@ -14,7 +14,7 @@ enum class MessageKind : uint8_t {
   // The log matches up to `position.index` and is synced up to `durable_index`. `commit_index` is
   // the follower's, `sequence` the last generation that it received.
   AppendAccepted,
-  // `position` is the last one that can match, or zero if uninitialized. Echoes `sequence`.
+  // `position` is the last one that can match, or zero if none can. Echoes `sequence`.
   AppendRejected,
   // `term` is the proposed term, `position` the last one, and `sequence` a random tie-breaker.
   PreVote,
@@ -32,6 +32,7 @@ enum class MessageKind : uint8_t {
   // Echoes `sequence`. `position` is the vote floor that the sender's state requires.
   // The only entry has the sender's last position and its configuration.
   Report,
+  DamageNotice,  // From a damaged replica, which an idle leader would otherwise never probe.
 };
 
 // base/codec.h serializes it. Messages can be lost, duplicated and reordered, but one that was sent

@@ -20,7 +20,7 @@ Raft::Raft(Environment& environment, Peer self, PersistentState state)
   if (hard_state_.is_quarantined && get_base_index() != 0) {
     quarantine_ = std::make_unique<Quarantine>(log_, self_, environment_.generate_random(), now);
   }
-  election_.backoff_start = now;
+  election_.backoff_start = damage_notice_deadline_ = now;
   schedule_election(is_quorum({self_}) ? Duration::zero() : startup_election_delay);
 }
 
@@ -34,7 +34,9 @@ void Raft::receive_message(Message message) {
 bool Raft::check_term(const Message& message) {
   using enum MessageKind;
   const MessageKind kind = message.kind;
-  if (kind == PreVote || kind == PreVoteGranted || kind == ReportRequest) return true;
+  if (kind == PreVote || kind == PreVoteGranted || kind == ReportRequest || kind == DamageNotice) {
+    return true;
+  }
   if (message.term > hard_state_.term) advance_term(message.term);
   if (message.term == hard_state_.term || kind == Report || kind == LeaderProbe) return true;
   if (message.is_request() || kind == LeaderPresent) {
@@ -91,6 +93,9 @@ void Raft::dispatch_message(Message& message) {
       break;
     case Report:
       if (quarantine_) quarantine_->add_report(message);
+      break;
+    case DamageNotice:
+      if (Follower* follower = find_follower(message.from)) follower->progress.resynchronize();
       break;
     case StaleTerm:
       break;
@@ -170,6 +175,7 @@ Output Raft::take_output() {
     flush_leader_output();
   } else {
     if (quarantine_) continue_quarantine();
+    if (hard_state_.is_damaged) send_due_damage_notices();
     flush_append_response();
   }
   if (has_unwritten_state()) {
@@ -181,7 +187,8 @@ Output Raft::take_output() {
 
 MonotonicTime Raft::get_deadline() const {
   if (!is_leader()) {
-    return std::min(election_.deadline, quarantine_ ? quarantine_->get_deadline() : no_deadline);
+    return std::min({election_.deadline, quarantine_ ? quarantine_->get_deadline() : no_deadline,
+                     hard_state_.is_damaged ? damage_notice_deadline_ : no_deadline});
   }
   MonotonicTime deadline =
       std::min({read_rounds_.get_deadline(), leadership_.commit_broadcast_deadline,

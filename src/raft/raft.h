@@ -72,6 +72,8 @@ class Raft {
   void postpone_election(Duration delay);
   // The caller knows that this quarantined replica has forgotten nothing.
   void end_quarantine();
+  // Sets HardState::is_damaged, as does an Append that conflicts with a committed entry.
+  void mark_damaged();
 
   // For a leader with no transfer in progress. Returns the entry's index.
   Index propose(std::shared_ptr<const std::string> payload);
@@ -106,7 +108,11 @@ class Raft {
   void on_snapshot_finished(ReplicaId replica, std::optional<Index> index);
   // Whether the log or the state machine already includes the committed position.
   bool contains_position(Position position) const { return log_.contains_position(position); }
-  // A follower installs a snapshot by constructing a new Raft from it and from get_hard_state().
+  bool needs_snapshot(Position position) const {
+    return hard_state_.is_damaged || !contains_position(position);
+  }
+  // A follower installs a snapshot by constructing a new Raft from it and from this state.
+  HardState get_hard_state_for_snapshot() const;
 
   // Discards the entries up to `index`, which the caller has applied, from memory.
   void compact_log(Index index);
@@ -217,6 +223,7 @@ class Raft {
   void record_leader_contact();
   void probe_leader();
   void handle_append(Message& request);
+  bool conflicts_with_committed_entries(const Message& request) const;
   void reject_append(const Message& request);
   void handle_timeout_now(const Message& request);
   void flush_append_response();
@@ -254,6 +261,7 @@ class Raft {
   void answer_report_request(const Message& request);
   void observe_report_token(const Message& message);
   void continue_quarantine();
+  void send_due_damage_notices();
 
   Environment& environment_;
   Peer self_;
@@ -274,6 +282,7 @@ class Raft {
   Election election_;
 
   std::unique_ptr<Quarantine> quarantine_;  // Null unless quarantined and initialized.
+  MonotonicTime damage_notice_deadline_;
   uint32_t report_token_ = 0;
   std::map<ReplicaId, uint64_t> answered_nonces_;
   std::map<ReplicaId, uint32_t> observed_report_tokens_;

@@ -19,7 +19,7 @@ void Raft::postpone_election(Duration delay) {
 
 bool Raft::can_campaign() const {
   const Member* member = get_configuration().find_member(self_.replica);
-  return member != nullptr && member->role != MemberRole::Learner &&
+  return member != nullptr && member->role != MemberRole::Learner && !hard_state_.is_damaged &&
          can_vote_for(log_.get_last_position());
 }
 

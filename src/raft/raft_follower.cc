@@ -39,7 +39,8 @@ void Raft::probe_leader() {
 
 void Raft::handle_append(Message& request) {
   follow_leader(request.from);
-  if (!log_.contains_position(request.position)) {
+  if (conflicts_with_committed_entries(request)) mark_damaged();
+  if (hard_state_.is_damaged || !log_.contains_position(request.position)) {
     reject_append(request);
     return;
   }
@@ -47,8 +48,6 @@ void Raft::handle_append(Message& request) {
   for (Entry& entry : request.entries) {
     if (const Index index = entry.position.index; index <= get_last_index()) {
       if (log_.contains_position(entry.position)) continue;
-      HIVEGRAPH_CHECK(index > commit_index_, "entry {} of term {} conflicts with commit index {}",
-                      index, entry.position.term, commit_index_);
       log_.truncate_after(index - 1);
     }
     log_.append_entry(std::move(entry));
@@ -66,11 +65,22 @@ void Raft::handle_append(Message& request) {
   }
 }
 
+// True only after a majority has lost committed entries. The leader's history then prevails.
+bool Raft::conflicts_with_committed_entries(const Message& request) const {
+  if (log_.diverges_through(commit_index_, request.position)) return true;
+  for (const Entry& entry : request.entries) {
+    if (entry.position.index > commit_index_) break;
+    if (log_.diverges_through(commit_index_, entry.position)) return true;
+  }
+  return false;
+}
+
 void Raft::reject_append(const Message& request) {
   const Index index = std::max(log_.find_match_candidate(request.position), get_base_index());
-  send_message(request.from, {.kind = MessageKind::AppendRejected,
-                              .position = log_.get_position(index),
-                              .sequence = request.sequence});
+  send_message(request.from,
+               {.kind = MessageKind::AppendRejected,
+                .position = hard_state_.is_damaged ? Position{} : log_.get_position(index),
+                .sequence = request.sequence});
 }
 
 void Raft::handle_timeout_now(const Message& request) {

@@ -22,6 +22,12 @@ class RandomSchedule {
     group_.run_for(1us * group_.draw_below(group_.draw_below(10) == 0 ? 300'000 : 3'000));
   }
 
+  // The node is the one whose disk is restored, so that only a minority loses data.
+  void damage_replica() {
+    const Raft* raft = group_.find_raft(restored_node_);
+    if (raft != nullptr && raft->get_base_index() != 0) group_.damage_replica(restored_node_);
+  }
+
   void check_liveness() {
     group_.loss_percent = 0;
     repair_faults();
@@ -148,16 +154,28 @@ class RandomSchedule {
 };
 
 // --gtest_repeat with --gtest_shuffle runs further seeds.
-TEST(RandomizedTest, StaysSafeUnderFaultsAndRecoversAfterwards) {
+void run_schedules(bool damages_replica) {
   constexpr uint64_t seed_count = 300;
   const uint64_t first_seed =
       GTEST_FLAG_GET(shuffle) ? seed_count * testing::UnitTest::GetInstance()->random_seed() : 0;
-  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !HasFailure(); ++seed) {
+  for (uint64_t seed = first_seed; seed < first_seed + seed_count && !testing::Test::HasFailure();
+       ++seed) {
     SCOPED_TRACE(testing::Message() << "seed " << seed);
     RandomSchedule schedule(seed);
-    for (int step = 0; step < 1000 && !HasFailure(); ++step) schedule.run_step();
+    for (int step = 0; step < 1000 && !testing::Test::HasFailure(); ++step) {
+      schedule.run_step();
+      if (damages_replica && step % 100 == 99) schedule.damage_replica();
+    }
     schedule.check_liveness();
   }
+}
+
+TEST(RandomizedTest, StaysSafeUnderFaultsAndRecoversAfterwards) {
+  run_schedules(/*damages_replica=*/false);
+}
+
+TEST(RandomizedTest, StaysSafeAndRecoversWithDamagedReplica) {
+  run_schedules(/*damages_replica=*/true);
 }
 
 }  // namespace

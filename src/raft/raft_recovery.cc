@@ -1,4 +1,5 @@
-// The recovery of a replica whose disk is a copy. See journal/raft-without-heartbeats.md.
+// The recovery of a replica whose disk is a copy or whose state is damaged. See
+// journal/raft-without-heartbeats.md and journal/damaged-replicas.md.
 #include <algorithm>
 #include <utility>
 
@@ -53,6 +54,31 @@ void Raft::end_quarantine() {
   } else {
     append_state_.is_response_due = true;
   }
+}
+
+void Raft::mark_damaged() {
+  if (std::exchange(hard_state_.is_damaged, true)) return;
+  mark_hard_state_changed();
+  append_state_ = {};
+  election_.pre_votes.clear();
+  election_.votes.clear();
+  if (is_leader()) step_down();
+}
+
+void Raft::send_due_damage_notices() {
+  const MonotonicTime now = environment_.get_time();
+  if (now < damage_notice_deadline_) return;
+  damage_notice_deadline_ = now + damage_notice_interval;
+  for (const Member& member : get_configuration().members) {
+    if (member.peer != self_) send_message(member.peer, {.kind = MessageKind::DamageNotice});
+  }
+}
+
+// The snapshot of a damaged replica can precede entries that the replica has acknowledged.
+HardState Raft::get_hard_state_for_snapshot() const {
+  HardState state = hard_state_;
+  if (std::exchange(state.is_damaged, false)) state.vote_floor = get_vote_threshold();
+  return state;
 }
 
 }  // namespace hivegraph::raft

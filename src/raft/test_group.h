@@ -53,6 +53,17 @@ class TestGroup {
   void copy_disk(int node) { nodes_[node].disk_copy = nodes_[node].disk; }
   // Restarts `node` in quarantine from the last copy of its disk.
   void restore_disk(int node);
+  // Like restore_disk(), but the replica does not know.
+  void roll_back_disk(int node) {
+    nodes_[node].disk = nodes_[node].disk_copy;
+    restart_node(node);
+  }
+  // Accepts that a majority has lost the entries after `index`.
+  void forget_commits_after(Index index) {
+    committed_.erase(committed_.upper_bound(index), committed_.end());
+  }
+  void damage_replica(int node);
+  bool is_damaged(int node) const { return nodes_[node].disk.hard_state.is_damaged; }
   bool is_quarantined(int node) const { return nodes_[node].disk.hard_state.is_quarantined; }
   void set_link_blocked(int from, int to, bool is_blocked);
   void isolate_node(int node);

@@ -138,6 +138,11 @@ void TestGroup::restore_disk(int node) {
   restart_node(node);
 }
 
+void TestGroup::damage_replica(int node) {
+  get_raft(node).mark_damaged();
+  flush_output(node);
+}
+
 void TestGroup::set_link_blocked(int from, int to, bool is_blocked) {
   if (is_blocked) {
     blocked_links_.emplace(from, to);
@@ -240,8 +245,8 @@ bool TestGroup::install_snapshot(Peer target, PersistentState snapshot) {
       state.raft->get_hard_state().term != snapshot.hard_state.term) {
     return false;
   }
-  if (state.raft->contains_position(snapshot.base)) return true;
-  snapshot.hard_state = state.raft->get_hard_state();
+  if (!state.raft->needs_snapshot(snapshot.base)) return true;
+  snapshot.hard_state = state.raft->get_hard_state_for_snapshot();
   snapshot.entries.clear();
   state.disk = std::move(snapshot);
   open_replica(node);

@@ -19,6 +19,7 @@ inline constexpr Duration failover_window = 15ms;
 // A follower's probes of its leader.
 inline constexpr Duration leader_probe_interval = 250ms;
 inline constexpr int max_leader_probe_count = 6;
+inline constexpr Duration damage_notice_interval = 500ms;
 
 // The leader.
 inline constexpr Duration quorum_check_interval = 250ms;

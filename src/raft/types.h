@@ -75,8 +75,12 @@ struct HardState {
   // The replica may have forgotten entries or votes. It counts toward no quorum until enough other
   // voters to intersect every majority have reported their term and last position.
   bool is_quarantined = false;
-  // The most recent reported position. No candidate with an older log gets this replica's vote.
+  // Covers the entries that the replica may have acknowledged and no longer holds. No candidate
+  // with an older log gets its vote.
   Position vote_floor;
+  // The state machine is unusable. The replica still votes, but neither leads nor accepts entries
+  // until a snapshot has replaced it.
+  bool is_damaged = false;
 
   bool operator==(const HardState&) const = default;
 };

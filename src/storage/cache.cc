@@ -208,14 +208,19 @@ std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_
   return std::nullopt;
 }
 
+CacheSlot* Cache::find_loading_slot(std::string_view key, uint64_t hash, const LoadBatch& batch) {
+  CacheSlot* slot = table_.find_slot(key, hash);
+  return slot != nullptr && slot->is_loading && slot->get_entry().sequence == batch.id ? slot
+                                                                                       : nullptr;
+}
+
 void Cache::install_values(const LoadBatch& batch) {
   for (ByteReader rows(batch.rows.view()); !rows.empty(); --statistics_.pending_load_count) {
     const std::string_view key = rows.read_string();
     std::string_view value = rows.read_string();
     const uint64_t hash = hash_key(key);
-    CacheSlot* slot = table_.find_slot(key, hash);
-    // A write supersedes a load, even if the key has since been evicted and is loading again.
-    if (slot == nullptr || !slot->is_loading || slot->get_entry().sequence != batch.id) continue;
+    CacheSlot* slot = find_loading_slot(key, hash, batch);
+    if (slot == nullptr) continue;
     std::string patched_value;
     if (dirty_tracker_.may_have_patches(hash)) {
       if (dirty_tracker_.is_committing_patches(hash)) {
@@ -231,6 +236,11 @@ void Cache::install_values(const LoadBatch& batch) {
     slot->is_loading = false;
     eviction_policy_.record_load(*slot, hash);
     ++allocation_count_;
+  }
+  if (const std::optional<std::string_view> key = batch.damaged_key) {
+    --statistics_.pending_load_count;
+    if (CacheSlot* slot = find_loading_slot(*key, hash_key(*key), batch)) table_.erase_entry(*slot);
+    if (damage_listener_) damage_listener_();
   }
   has_installed_values_ = true;
   request_maintenance();

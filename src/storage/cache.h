@@ -47,9 +47,11 @@ struct CacheVersion {
 class Cache {
  public:
   // Loads run in batches on `load_executor`; `on_loaded` runs after each batch. A failed load stops
-  // the node.
+  // the node, unless it returned DataLoss.
   Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
         size_t capacity_bytes, Callback<> on_loaded);
+  // `listener` runs before `on_loaded` if a load has returned DataLoss. The key stays uncached.
+  void set_damage_listener(Callback<> listener) { damage_listener_ = std::move(listener); }
 
   // Returns the value, or starts a load (one at a time for each key) and returns nullopt. A clean
   // value whose load or write began before `min_generation` counts as uncached. No load starts
@@ -104,6 +106,8 @@ class Cache {
   }
 
   std::optional<std::string_view> handle_miss(std::string_view key, uint64_t hash);
+  // Returns null if a write has superseded the load, even if the key is loading again.
+  CacheSlot* find_loading_slot(std::string_view key, uint64_t hash, const LoadBatch& batch);
   void install_values(const LoadBatch& batch);
 
   CacheSlot& put_value(std::string_view key, std::string_view value);
@@ -123,6 +127,7 @@ class Cache {
   size_t capacity_bytes_;
   size_t max_pending_load_count_;
   Callback<> on_loaded_;
+  Callback<> damage_listener_;
   CacheGeneration generation_ = 0;
   uint64_t checkpoint_count_ = 0;
   CacheStatistics statistics_;

@@ -366,12 +366,39 @@ TEST_F(CacheTest, AppliesPatchOnceWhenLoadOverlapsItsCommit) {
   }
 }
 
+class UnreadableEngine final : public Engine {
+ public:
+  absl::Status get_values(std::span<const std::string_view> /*keys*/,
+                          ScanVisitor /*visit*/) override {
+    return absl::UnavailableError("input/output error");
+  }
+  bool may_contain(std::string_view /*key*/) const override { return true; }
+  std::shared_ptr<const EngineSnapshot> create_snapshot() override { return nullptr; }
+  std::unique_ptr<BatchWriter> create_batch() override { return nullptr; }
+};
+
 TEST_F(CacheTest, StopsNodeWhenLoadFails) {
+  engine_ = std::make_unique<UnreadableEngine>();
   create_cache(mebibyte);
-  ASSERT_TRUE(machine_.disk.corrupt_file("engine"));
   EXPECT_FALSE(cache_->find("key", 0));
   simulation_.run_for(1s);
-  EXPECT_TRUE(absl::IsDataLoss(runtime_.get_stop_reason().value()));
+  EXPECT_TRUE(absl::IsUnavailable(runtime_.get_stop_reason().value()));
+}
+
+TEST_F(CacheTest, ReportsDamagedKeyAndLoadsTheRestOfItsBatch) {
+  store_rows(3, "value");
+  create_cache(mebibyte);
+  int damage_count = 0;
+  cache_->set_damage_listener([&] { ++damage_count; });
+  machine_.disk.corrupt_rows("engine", {make_key(1), make_key(2)});
+  for (size_t index = 0; index < 3; ++index) EXPECT_FALSE(cache_->find(make_key(index), 0));
+  simulation_.run_for(1s);
+  EXPECT_EQ(damage_count, 1);
+  EXPECT_FALSE(runtime_.get_stop_reason());
+  EXPECT_EQ(get_statistics().pending_load_count, 0);
+  EXPECT_EQ(cache_->find(make_key(0), 0), "value");
+  EXPECT_FALSE(cache_->find(make_key(1), 0));
+  EXPECT_EQ(cache_->find(make_key(2), 0), "value");
 }
 
 class CacheModelTest : public testing::WithParamInterface<int>, public CacheTest {

@@ -31,6 +31,8 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
       {"leaderless_replicas", sample.leaderless_replica_count, "Replicas that know no leader."},
       {"degraded_shards", sample.degraded_shard_count,
        "Shards led here with a replica that is down or far behind."},
+      {"damaged_replicas", store.damaged_replica_count, "Damaged replicas that await a snapshot."},
+      {"damage_detections_total", store.detected_damage_count, "Replicas found to be damaged."},
       {"raft_log_bytes", store.raft_log_size_bytes, "Memory of Raft entries."},
       {"elections_total", store.election_count, "Elections won."},
       {"splits_total", store.split_count, "Shard splits."},

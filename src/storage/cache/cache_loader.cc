@@ -51,11 +51,16 @@ absl::Status CacheLoader::read_rows(LoadBatch& batch) {
     ++batch.read_key_count;
     return (buffered_bytes_ += batch.rows.size() - previous_size_bytes) <= max_buffered_bytes_;
   };
-  return engine_.get_values(std::span(keys).subspan(batch.read_key_count), append_row);
+  absl::Status status =
+      engine_.get_values(std::span(keys).subspan(batch.read_key_count), append_row);
+  if (!absl::IsDataLoss(status)) return status;
+  batch.damaged_key = keys.at(batch.read_key_count++);
+  return absl::OkStatus();
 }
 
 void CacheLoader::deliver_rows(std::unique_ptr<LoadBatch> batch) {
-  if (!batch->rows.empty()) on_rows_(*batch);
+  if (!batch->rows.empty() || batch->damaged_key) on_rows_(*batch);
+  batch->damaged_key.reset();
   buffered_bytes_ -= std::exchange(batch->rows, {}).size();
   if (batch->read_key_count < batch->key_count) submit_batch(std::move(batch));
 }

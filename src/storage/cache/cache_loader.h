@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "base/bytes.h"
@@ -16,6 +17,7 @@ struct LoadBatch {
   size_t key_count = 0;
   size_t read_key_count = 0;
   ByteBuffer rows;  // The length-prefixed keys and values that the last job read.
+  std::optional<std::string_view> damaged_key;  // The key after `rows`, if it returned DataLoss.
 };
 
 // Reads keys from an engine in batches, off the reactor.

@@ -73,6 +73,31 @@ Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
   co_await crash_node(context, node);
 }
 
+// Damages a range of replicated keys under a running node, as a bad table block does.
+Task<> corrupt_rows(FaultContext& context, SimulatedNode& node) {
+  SimulatedDisk& disk = node.get_machine().disk;
+  std::vector<std::string> keys;
+  for (const auto& [path, inode] : disk.copy_image()) {
+    if (!inode.rows) continue;
+    for (const auto& [key, value] : *inode.rows) {
+      if (key.front() < kv::local_key_prefix) keys.push_back(key);
+    }
+  }
+  if (keys.empty() || context.disk_loss_budget == 0) co_return;
+  --context.disk_loss_budget;
+  ++context.corrupted_disk_count;
+  SimulatedCluster& cluster = context.cluster;
+  for (uint64_t count = 1 + cluster.draw_below(4); count > 0; --count) {
+    const std::string& key = draw_element(cluster, keys);
+    const std::string& other_key = cluster.draw_boolean(0.7) ? key : draw_element(cluster, keys);
+    const KeyRange range{std::min(key, other_key), std::max(key, other_key) + '\0'};
+    count_event<"corrupted key ranges">();
+    log_info("{} loses the rows in [{:?}, {:?})", node.get_host(), range.start, range.end);
+    disk.corrupt_rows(SimulatedNode::data_directory, range, /*is_known=*/cluster.draw_boolean(0.5));
+    co_await context.wait_for_fault_end();
+  }
+}
+
 }  // namespace
 
 std::span<const Fault> get_disk_faults() {
@@ -83,6 +108,7 @@ std::span<const Fault> get_disk_faults() {
       {"empty disk", wipe_disk},
       {"old disk copy", restore_old_copy},
       {"corrupt disk", corrupt_disk},
+      {"corrupt rows", corrupt_rows},
       {"current disk copies", copy_disks},
   };
   return faults;
