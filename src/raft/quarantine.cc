@@ -12,7 +12,10 @@ std::vector<Peer> Quarantine::take_due_requests(MonotonicTime now) {
   if (now < deadline_) return peers;
   deadline_ = now + get_backoff(now - start_time_, 5ms);
   for (const Member& member : get_configuration().members) {
-    if (member.role != MemberRole::Learner && is_report_missing(member)) {
+    // A reporter's own quarantine can have ended since its report.
+    const Reporter* reporter = find_reporter(member.peer);
+    if (member.role != MemberRole::Learner && member.peer != self_ &&
+        (reporter == nullptr || reporter->is_quarantined)) {
       peers.push_back(member.peer);
     }
   }
@@ -20,7 +23,9 @@ std::vector<Peer> Quarantine::take_due_requests(MonotonicTime now) {
 }
 
 void Quarantine::add_report(const Message& report) {
-  if (report.sequence != nonce_ || find_reporter(report.from) != nullptr) return;
+  if (report.sequence != nonce_) return;
+  if (const Reporter* known = find_reporter(report.from); known && !known->is_quarantined) return;
+  std::erase_if(reporters_, [&](const Reporter& reporter) { return reporter.peer == report.from; });
   reporters_.push_back({report.from, report.is_quarantined});
   vote_floor_ = std::max(vote_floor_, report.position);
   if (const Entry& entry = report.entries.at(0); entry.position > reported_last_position_) {

@@ -117,6 +117,10 @@ void Raft::on_persisted(uint64_t write_sequence) {
   const bool was_hard_state_durable = is_hard_state_durable();
   persisted_sequence_ = std::max(persisted_sequence_, write_sequence);
   log_.finish_writes(write_sequence);
+  if (quarantine_end_sequence_ != 0 && write_sequence >= quarantine_end_sequence_) {
+    quarantine_end_sequence_ = 0;
+    append_state_.is_response_due = leader_ != Peer{};
+  }
   auto deferred = deferred_messages_.begin();
   for (; deferred != deferred_messages_.end() && deferred->write_sequence <= write_sequence;
        ++deferred) {
@@ -234,6 +238,8 @@ void Raft::fill_header(Peer destination, Message& message) const {
 void Raft::send_message(Peer destination, Message message) {
   constexpr size_t typical_message_count = 4;
   fill_header(destination, message);
+  // A crash would restore the quarantine, so no leader may give up another voter for this one yet.
+  message.is_quarantined |= quarantine_end_sequence_ != 0;
   output_.messages.reserve(typical_message_count);
   output_.messages.push_back(std::move(message));
 }

@@ -282,6 +282,7 @@ class Raft {
   Election election_;
 
   std::unique_ptr<Quarantine> quarantine_;  // Null unless quarantined and initialized.
+  uint64_t quarantine_end_sequence_ = 0;    // The write that ends it, until that is durable.
   MonotonicTime damage_notice_deadline_;
   uint32_t report_token_ = 0;
   std::map<ReplicaId, uint64_t> answered_nonces_;

@@ -49,10 +49,9 @@ void Raft::end_quarantine() {
   quarantine_.reset();
   hard_state_.is_quarantined = false;
   mark_hard_state_changed();
+  quarantine_end_sequence_ = hard_state_sequence_;
   if (leader_ == Peer{}) {
     election_.backoff_start = environment_.get_time();  // on_persisted() schedules the election.
-  } else {
-    append_state_.is_response_due = true;
   }
 }
 

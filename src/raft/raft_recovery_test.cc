@@ -65,6 +65,31 @@ TEST(RecoveryTest, ForgottenAcknowledgmentDoesNotCompleteLaterQuorum) {
   EXPECT_LT(group.get_committed_index(), index);
 }
 
+TEST(RecoveryTest, FollowerCountsOnlyOnceEndOfQuarantineIsDurable) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  group.copy_disk(2);
+  group.sync_delay = 1s;
+  group.restore_disk(2);
+  for (const bool is_down : {true, false}) group.broadcast_liveness(2, is_down);
+  group.run_for(500ms);
+  ASSERT_FALSE(group.get_raft(2).get_hard_state().is_quarantined);
+  ASSERT_TRUE(group.is_quarantined(2));
+  EXPECT_EQ(group.get_raft(0).get_counted_index(ReplicaId{3}), 0);
+  group.run_for(1s);
+  EXPECT_EQ(group.get_raft(0).get_counted_index(ReplicaId{3}), group.get_committed_index());
+}
+
+TEST(RecoveryTest, ReportCountsOnceItsSenderHasLeftQuarantine) {
+  TestGroup group(5, 5);
+  group.elect_first_node();
+  group.set_link_blocked(4, 1, true);
+  for (const int node : {1, 2}) group.restore_disk(node);
+  group.run_for(2s);
+  ASSERT_FALSE(group.is_quarantined(2));
+  EXPECT_FALSE(group.is_quarantined(1));
+}
+
 // Each new token costs a candidate its votes and a leader its acknowledgments.
 TEST(RecoveryTest, RetransmittedReportRequestsShareOneToken) {
   TestGroup group(3, 3);
