@@ -7,8 +7,6 @@
 namespace hivegraph::graph {
 namespace {
 
-constexpr size_t max_continuation_count = 4096;
-
 template <SectionKind kind>
 bool is_list_start(std::string_view key) {
   return key.size() == section_key_size_bytes && Section::from_key(key).get_kind() == kind;
@@ -18,9 +16,17 @@ bool is_list_start(std::string_view key) {
 
 void VertexScanner::start_scan(const kv::Request& request) {
   const auto scan = load_value<VertexScanRequest>(request.payload.data());
-  const auto continuation = continuations_.find(scan.first_hash);
-  const bool is_known = scan.is_continuation != 0 && continuation != continuations_.end();
-  scan_headers(scan, request.responder, is_known ? continuation->second : request.read_index);
+  // The first request also covers the enumerations that began before this replica served.
+  if (min_index_ == 0 || is_first_page_in_shard(scan)) {
+    min_index_ = std::max(min_index_, request.read_index);
+  }
+  scan_headers(scan, request.responder, min_index_);
+}
+
+bool VertexScanner::is_first_page_in_shard(const VertexScanRequest& request) const {
+  return request.is_continuation == 0 ||
+         !state_.shard.get_descriptor().range.contains(
+             request.get_section(request.first_hash - 1).get_start_key());
 }
 
 void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
@@ -38,11 +44,7 @@ void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Res
       scan_headers(request, responder, state_.last_restore_index);
       return;
     }
-    const VertexPage page = build_page(request, result);
-    if (continuations_.size() >= max_continuation_count) continuations_.clear();
-    raft::Index& continuation_index = continuations_[page.next_cursor];
-    continuation_index = std::max(continuation_index, min_index);
-    state_.shard.send_reply(responder, encode(page));
+    state_.shard.send_reply(responder, encode(build_page(request, result)));
   });
 }
 

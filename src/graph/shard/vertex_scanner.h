@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "graph/read_messages.h"
 #include "graph/shard/shard_state.h"
 
@@ -17,14 +15,17 @@ class VertexScanner {
   void start_scan(const kv::Request& request);
 
  private:
+  // Whether this shard holds no part of the enumeration's previous page.
+  bool is_first_page_in_shard(const VertexScanRequest& request) const;
   void scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
                     raft::Index min_index);
   VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result) const;
 
   ShardState& state_;
-  // The `min_index` of the enumerations that were given each cursor. A later page of an enumeration
-  // reuses it, so that only its first page in this shard waits for a checkpoint.
-  absl::btree_map<uint64_t, raft::Index> continuations_;
+  // No enumeration in this shard began after the entry that follows this index was acknowledged.
+  // Pages that use it instead of their own read index share a checkpoint. Zero before the first
+  // request. See journal/backup-completeness.md.
+  raft::Index min_index_ = 0;
 };
 
 }  // namespace hivegraph::graph

@@ -34,6 +34,7 @@ class TestShard final : public kv::Shard {
     requests_.clear();
     log_.clear();
     scans_.clear();
+    saved_index_ = 0;
   }
 
   Reactor& get_reactor() override { return reactor_; }
@@ -67,6 +68,7 @@ class TestShard final : public kv::Shard {
   std::unique_ptr<kv::StateMachine> machine;
   bool is_paused = false;  // Call wake_reads() after clearing it.
   std::string requested_split_key;
+  size_t scan_checkpoint_count = 0;
 
  private:
   struct Entry {
@@ -104,9 +106,16 @@ class TestShard final : public kv::Shard {
     return machine->execute_read(received.request) == kv::Progress::Done;
   }
 
+  // The result is as stale as `options.min_index` permits.
   kv::ScanResult run_scan(const kv::ScanOptions& options) {
+    if (saved_index_ < options.min_index) {
+      saved_rows_ = storage_.read_rows(route.descriptor.range);
+      saved_index_ = applied_index_;
+      ++scan_checkpoint_count;
+    }
     kv::ScanResult result{.next_key = std::min(options.range.end, route.descriptor.range.end)};
-    for (const auto& [key, value] : storage_.read_rows({options.range.start, result.next_key})) {
+    for (const auto& [key, value] : saved_rows_) {
+      if (!options.range.contains(key)) continue;
       if (result.rows.size() == options.max_row_count) {
         result.next_key = key;
         break;
@@ -121,6 +130,8 @@ class TestShard final : public kv::Shard {
   rpc::Endpoint& endpoint_;
   std::unique_ptr<Timer> timer_;
   raft::Index applied_index_ = 1;
+  raft::Index saved_index_ = 0;
+  std::map<std::string, std::string> saved_rows_;
   std::deque<Entry> log_;
   std::list<QueuedRequest> requests_;
   std::vector<std::pair<kv::ScanOptions, Callback<kv::ScanResult>>> scans_;
