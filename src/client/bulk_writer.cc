@@ -10,6 +10,7 @@ namespace {
 
 using PackedEdge = std::array<uint64_t, 3>;
 
+constexpr size_t packed_argument_index = 2;
 constexpr size_t min_batch_edge_count = 64;
 constexpr size_t max_batch_edge_count = 8192;
 // Far below the 5 s after which a node fails a write.
@@ -21,6 +22,8 @@ constexpr size_t failure_batch_divisor = 8;
 
 BulkWriter::BulkWriter(Client& client, std::string edge_type)
     : client_(&client), command_{"EDGE.ADDMANY", std::move(edge_type), ""} {}
+
+void BulkWriter::allow_future_times() { command_.resize(packed_argument_index + 2, "ALLOWFUTURE"); }
 
 void BulkWriter::add_edge(uint64_t source, uint64_t target, uint64_t time_ms) {
   buffer_ += view_bytes(PackedEdge{source, target, time_ms});
@@ -34,7 +37,7 @@ void BulkWriter::flush() {
 void BulkWriter::send_batch() {
   std::chrono::steady_clock::time_point start_time;
   const auto prepare_attempt = [&] {
-    command_.back().assign(buffer_, 0, batch_edge_count_ * sizeof(PackedEdge));
+    command_[packed_argument_index].assign(buffer_, 0, batch_edge_count_ * sizeof(PackedEdge));
     start_time = std::chrono::steady_clock::now();
   };
   prepare_attempt();
@@ -45,7 +48,7 @@ void BulkWriter::send_batch() {
       });
   replies.front().throw_if_error();
   created_count_ += replies.front().get_unsigned();
-  buffer_.erase(0, command_.back().size());
+  buffer_.erase(0, command_[packed_argument_index].size());
   const auto latency = std::chrono::steady_clock::now() - start_time;
   if (latency > 2 * target_latency) set_batch_edge_count(batch_edge_count_ / 2);
   if (latency < target_latency / 2) set_batch_edge_count(batch_edge_count_ * 2);

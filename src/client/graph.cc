@@ -84,14 +84,20 @@ Command Graph::build_exists_command(Direction direction, uint64_t vertex,
   return command;
 }
 
+Command Graph::build_has_link_command(Direction direction, uint64_t vertex, uint64_t neighbor,
+                                      uint64_t time_ms) const {
+  Command command = build_list_command("EDGE.HASLINK", direction, vertex);
+  command.insert(command.end(), {std::to_string(neighbor), std::to_string(time_ms)});
+  return command;
+}
+
 Command Graph::build_page_command(Direction direction, uint64_t vertex,
                                   const PageOptions& options) const {
   Command command = build_list_command("EDGE.PAGE", direction, vertex);
   append_option("LIMIT", options.limit, command);
-  if (options.cursor == initial_cursor) {
-    append_option("SINCE", options.since_ms, command);
-    append_option("UNTIL", options.until_ms, command);
-  } else {
+  append_option("SINCE", options.since_ms, command);
+  append_option("UNTIL", options.until_ms, command);
+  if (options.cursor != initial_cursor) {
     command.insert(command.end(), {"CURSOR", options.cursor});
   }
   command.insert(command.end(), {"WITHTIMES", options.with_properties ? "WITHPROPS" : "PACKED"});

@@ -9,7 +9,7 @@ using enum CommandKind;
 
 constexpr CommandSpec commands[] = {
     {"EDGE.PAGE", 3, 14, Role::Read, Keyed, read_page},
-    {"EDGE.ADD", 3, 9, Role::Write, Keyed, add_edge},
+    {"EDGE.ADD", 3, 10, Role::Write, Keyed, add_edge},
     {"EDGE.REMOVE", 3, 5, Role::Write, Keyed, remove_edge},
     {"EDGE.GET", 3, 3, Role::Read, Keyed, get_edge},
     {"EDGE.EXISTS", 4, max_argument_count, Role::Read, Keyed, check_edges},
@@ -19,7 +19,7 @@ constexpr CommandSpec commands[] = {
     {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
     {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
     {"EDGE.INDEX", 4, 4, Role::Read, Keyed, read_index},
-    {"EDGE.ADDMANY", 2, 2, Role::Write, Bulk, add_many_edges},
+    {"EDGE.ADDMANY", 2, 3, Role::Write, Bulk, add_many_edges},
     {"EDGE.REPAIR", 4, 4, Role::Admin, Keyed, repair_edge},
     {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},
     {"EDGE.ROUTES", 0, 0, Role::Read, Local, list_routes},

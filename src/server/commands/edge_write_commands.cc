@@ -10,13 +10,18 @@ namespace {
 constexpr uint64_t no_deadline_ms = UINT64_MAX;
 constexpr uint64_t packed_time_now = UINT64_MAX;
 constexpr uint64_t max_time_lead_ms = 24h / 1ms;
+// The limit with ALLOWFUTURE, which copies stored times. The greatest time bounds ranges of links.
+constexpr uint64_t max_future_time_ms = graph::max_time_ms - 1;
 constexpr size_t max_packed_edge_count = 10'000;
 
 uint64_t get_wall_time_ms(const Request& request) {
   return request.get_services().reactor.get_wall_time().time_since_epoch() / 1ms;
 }
 
-std::string describe_future_time(std::string_view name, uint64_t time_ms) {
+std::string describe_future_time(std::string_view name, uint64_t time_ms, uint64_t max_time_ms) {
+  if (max_time_ms == max_future_time_ms) {
+    return fmt::format("{} must be at most {}, got {}", name, max_time_ms, time_ms);
+  }
   return fmt::format("{} must be Unix milliseconds at most one day ahead, got {}", name, time_ms);
 }
 
@@ -35,6 +40,9 @@ std::optional<MonotonicTime> compute_deadline(Request& request, uint64_t client_
 
 std::vector<graph::BulkEdge> read_packed_edges(ArgumentReader& arguments, uint64_t now_ms) {
   const std::string_view packed = arguments.read_string("packed");
+  const uint64_t max_time_ms =
+      arguments.consume_keyword("ALLOWFUTURE") ? max_future_time_ms : now_ms + max_time_lead_ms;
+  if (!arguments.empty()) arguments.reject_option();
   const size_t edge_count = packed.size() / sizeof(graph::BulkEdge);
   if (packed.size() % sizeof(graph::BulkEdge) != 0 || edge_count > max_packed_edge_count) {
     arguments.set_error(fmt::format("packed must hold at most {} edges of {} bytes, got {} bytes",
@@ -46,9 +54,9 @@ std::vector<graph::BulkEdge> read_packed_edges(ArgumentReader& arguments, uint64
   for (size_t index = 0; index < edge_count && arguments.ok(); ++index) {
     graph::BulkEdge& edge = edges[index] = reader.read_value<graph::BulkEdge>();
     if (edge.time_ms == packed_time_now) edge.time_ms = now_ms;
-    if (edge.time_ms > now_ms + max_time_lead_ms) {
+    if (edge.time_ms > max_time_ms) {
       arguments.set_error(
-          describe_future_time(fmt::format("time of edge {}", index), edge.time_ms));
+          describe_future_time(fmt::format("time of edge {}", index), edge.time_ms, max_time_ms));
     }
   }
   return edges;
@@ -60,6 +68,7 @@ void add_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   const uint64_t now_ms = get_wall_time_ms(request);
   uint64_t time_ms = now_ms;
+  uint64_t max_time_ms = now_ms + max_time_lead_ms;
   uint64_t deadline_ms = no_deadline_ms;
   std::optional<std::string_view> properties;
   while (!arguments.empty()) {
@@ -69,12 +78,14 @@ void add_edge(Request& request, ArgumentReader& arguments) {
       properties = arguments.read_string("PROPS");
     } else if (arguments.consume_keyword("DEADLINE")) {
       deadline_ms = arguments.read_integer("DEADLINE");
+    } else if (arguments.consume_keyword("ALLOWFUTURE")) {
+      max_time_ms = max_future_time_ms;
     } else {
       arguments.reject_option();
     }
   }
-  if (time_ms > now_ms + max_time_lead_ms)
-    arguments.set_error(describe_future_time("TIME", time_ms));
+  if (time_ms > max_time_ms)
+    arguments.set_error(describe_future_time("TIME", time_ms, max_time_ms));
   if (properties && properties->size() > graph::max_properties_size_bytes) {
     arguments.set_error(fmt::format("PROPS must be at most {} bytes, got {}",
                                     graph::max_properties_size_bytes, properties->size()));

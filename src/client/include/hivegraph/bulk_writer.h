@@ -20,6 +20,9 @@ class BulkWriter {
  public:
   BulkWriter(Client& client, std::string edge_type);
 
+  // Accepts times of more than a day ahead, such as those that a node with a wrong clock stored.
+  void allow_future_times();
+
   // Buffers the edge, and sends the batch if it is full.
   void add_edge(uint64_t source, uint64_t target, uint64_t time_ms = unspecified_time);
   // Sends the buffered edges. The destructor does not.

@@ -74,16 +74,14 @@ class Client {
   // commands are retried, so use Retry::Never for writes whose order matters.
   std::vector<Reply> execute_pipeline(std::span<const Command> commands,
                                       Retry retry = Retry::Never);
+  // Like execute_pipeline(), and calls `before_retry`, which may change the commands in place.
+  std::vector<Reply> execute_with_retries(std::span<const Command> commands, Retry retry,
+                                          const std::function<void()>& before_retry);
 
   // Blocks until no write that a failed connection left unanswered can still take effect.
   void wait_for_unanswered_writes() const;
 
  private:
-  friend class BulkWriter;
-
-  // `before_retry` may change the commands.
-  std::vector<Reply> execute_with_retries(std::span<const Command> commands, Retry retry,
-                                          const std::function<void()>& before_retry);
   void connect();
   // Sends the commands at `indexes` once, and stores their replies at the same indexes.
   void exchange(std::span<const Command> commands, std::span<const size_t> indexes,

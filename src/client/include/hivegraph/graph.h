@@ -79,6 +79,9 @@ class Graph {
   Command build_get_command(uint64_t source, uint64_t target) const;
   Command build_exists_command(Direction direction, uint64_t vertex,
                                std::span<const uint64_t> neighbors) const;
+  // EDGE.HASLINK, which reads the list itself and not the edge index.
+  Command build_has_link_command(Direction direction, uint64_t vertex, uint64_t neighbor,
+                                 uint64_t time_ms) const;
   Command build_page_command(Direction direction, uint64_t vertex,
                              const PageOptions& options = {}) const;
   Command build_degree_command(Direction direction, uint64_t vertex) const;
