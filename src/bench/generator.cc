@@ -85,7 +85,7 @@ GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity cl
 absl::StatusOr<GenerateSummary> write_edge_list(std::span<const EdgeSet> edge_sets,
                                                 ClientIdentity client, std::string_view type,
                                                 const std::string& path) {
-  ASSIGN_OR_RETURN(const auto file, bulk::OutputFile::create(path));
+  ASSIGN_OR_RETURN(const auto file, bulk::OutputFile::create(path, bulk::FileAccess::Umask));
   RETURN_IF_ERROR(file->write("source,target,time\n"));
   BatchQueue queue(edge_sets, client, type);
   ProgressReporter progress("generate", "edges", queue.get_edge_count());

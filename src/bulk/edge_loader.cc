@@ -20,9 +20,27 @@ namespace {
 constexpr size_t batch_size_bytes = 8192 * (sizeof(TimedEdge) + sizeof(uint32_t));
 constexpr size_t max_queued_batch_count = 2;
 
+// Returns the records whose edges are stored with their time.
+std::vector<EdgeRecord> select_stored_versions(client::Client& client, const std::string& edge_type,
+                                               std::span<const EdgeRecord> records) {
+  const client::Graph graph(client, edge_type);
+  std::vector<client::Command> commands;
+  commands.reserve(records.size());
+  for (const auto& [edge, properties] : records) {
+    commands.push_back(graph.build_has_link_command(client::Direction::Out, edge.source,
+                                                    edge.target, edge.time_ms));
+  }
+  const std::vector<client::Reply> replies = execute_all(client, commands);
+  std::vector<EdgeRecord> selected;
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (replies[index].get_integer() != 0) selected.push_back(records[index]);
+  }
+  return selected;
+}
+
 // Sends only the last record of each edge, because retries can reorder the commands.
 void write_properties(client::Client& client, const std::string& edge_type,
-                      std::vector<EdgeRecord> records) {
+                      std::vector<EdgeRecord> records, bool allows_future_times) {
   const client::Graph graph(client, edge_type);
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> written_edges;
   std::vector<client::Command> commands;
@@ -32,6 +50,7 @@ void write_properties(client::Client& client, const std::string& edge_type,
     client::AddOptions options{.properties = std::string(properties)};
     if (edge.time_ms != unspecified_time) options.time_ms = edge.time_ms;
     commands.push_back(graph.build_add_command(edge.source, edge.target, options));
+    if (allows_future_times) commands.back().emplace_back("ALLOWFUTURE");
   }
   execute_all(client, commands);
   if (!commands.empty()) client.wait_for_unanswered_writes();
@@ -75,10 +94,12 @@ class EdgeLoader::BatchQueue {
   bool is_closed_ = false;
 };
 
-EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress)
+EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress,
+                       LoadOptions options)
     : pool_(pool),
       edge_type_(std::move(edge_type)),
       progress_(progress),
+      options_(options),
       open_batches_(pool.size()),
       queues_(std::make_unique<BatchQueue[]>(pool.size())) {
   thread_ = std::jthread([this] {
@@ -121,9 +142,11 @@ absl::Status EdgeLoader::submit_batch(size_t worker_index) {
 
 void EdgeLoader::write_batches(client::Client& client, BatchQueue& queue) {
   client::BulkWriter writer(client, edge_type_);
+  if (options_.allows_future_times) writer.allow_future_times();
   while (const std::optional<ByteBuffer> batch = queue.pop()) {
     if (pool_.is_cancelled()) return;
     std::vector<EdgeRecord> records_with_properties;
+    const uint64_t previous_created_count = writer.get_created_count();
     uint64_t record_count = 0;
     for (ByteReader reader(batch->view()); !reader.empty(); ++record_count) {
       const EdgeRecord record = read_edge_record(reader);
@@ -131,7 +154,12 @@ void EdgeLoader::write_batches(client::Client& client, BatchQueue& queue) {
       if (!record.properties.empty()) records_with_properties.push_back(record);
     }
     writer.flush();
-    write_properties(client, edge_type_, std::move(records_with_properties));
+    const bool are_all_new = writer.get_created_count() - previous_created_count == record_count;
+    if (options_.repeated_edges == RepeatedEdges::KeepFirstVersion && !are_all_new) {
+      records_with_properties = select_stored_versions(client, edge_type_, records_with_properties);
+    }
+    write_properties(client, edge_type_, std::move(records_with_properties),
+                     options_.allows_future_times);
     progress_.add_count(record_count);
   }
   // Otherwise a delayed attempt could restore an edge that the caller removes next.

@@ -12,13 +12,26 @@
 
 namespace hivegraph::bulk {
 
-// All records of one edge take the same connection, in order. The result therefore equals that of
-// sequential EDGE.ADD commands: the first time and the last non-empty properties win.
+// What becomes of an edge that has several records. The first time always wins.
+enum class RepeatedEdges : uint8_t {
+  // The last non-empty properties win, as with sequential EDGE.ADD commands.
+  Merge,
+  // A record with another time is another version of the edge, so its properties are ignored.
+  KeepFirstVersion,
+};
+
+struct LoadOptions {
+  RepeatedEdges repeated_edges = RepeatedEdges::Merge;
+  bool allows_future_times = false;  // Of more than a day ahead.
+};
+
+// All records of one edge take the same connection, in order.
 //
 // Uses the pool's workers until it is finished or destroyed. Not thread-safe.
 class EdgeLoader {
  public:
-  EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress);
+  EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress,
+             LoadOptions options = {});
   ~EdgeLoader();
 
   // Copies `record`. Blocks while its connection's queue is full. Returns an error if the loader
@@ -39,6 +52,7 @@ class EdgeLoader {
   ClientPool& pool_;
   std::string edge_type_;
   ProgressReporter& progress_;
+  LoadOptions options_;
   std::vector<ByteBuffer> open_batches_;
   std::unique_ptr<BatchQueue[]> queues_;
   std::atomic<uint64_t> created_count_ = 0;

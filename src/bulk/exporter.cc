@@ -38,8 +38,9 @@ absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_
     const std::lock_guard lock(file_mutex);
     return file->write(rows);
   };
-  RETURN_IF_ERROR(
-      scan_all_lists(pool, {.edge_type = edge_type, .with_properties = true}, write_batch));
+  RETURN_IF_ERROR(scan_all_lists(
+      pool, {.edge_type = edge_type, .with_properties = true, .skips_repeated_edges = true},
+      write_batch));
   RETURN_IF_ERROR(file->commit());
   return progress.get_count();
 }

@@ -1,6 +1,7 @@
 #include "bulk/file.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 
@@ -14,11 +15,25 @@ namespace fs = std::filesystem;
 
 constexpr unsigned stream_buffer_size_bytes = 128 * 1024;
 
-bool sync_parent_directory(const std::string& path) {
-  const int descriptor = ::open(fs::absolute(path).parent_path().c_str(), O_RDONLY | O_CLOEXEC);
+bool sync_path(const fs::path& path, int (*sync_descriptor)(int)) {
+  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
   if (descriptor < 0) return false;
-  const bool synced = fsync(descriptor) == 0;
+  const bool synced = sync_descriptor(descriptor) == 0;
   return close(descriptor) == 0 && synced;
+}
+
+// Syncs `directory`, which is an ancestor of `output_path` on the same file system.
+bool sync_ancestor(const fs::path& directory, const fs::path& output_path) {
+  // A directory without read permission cannot be opened.
+  return sync_path(directory, fsync) || (errno == EACCES && sync_path(output_path, syncfs));
+}
+
+bool is_file_system_root(const fs::path& directory) {
+  struct stat child{};
+  struct stat parent{};
+  return directory == directory.root_path() ||
+         (stat(directory.c_str(), &child) == 0 &&
+          stat(directory.parent_path().c_str(), &parent) == 0 && child.st_dev != parent.st_dev);
 }
 
 }  // namespace
@@ -44,7 +59,8 @@ absl::StatusOr<size_t> InputFile::read(std::span<char> buffer) {
   return absl::DataLossError(fmt::format("{}: gzip data is truncated or damaged", name_));
 }
 
-absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string& path) {
+absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string& path,
+                                                               FileAccess access) {
   auto file = std::make_unique<OutputFile>();
   file->path_ = path;
   std::error_code ignored_error;  // open() reports it.
@@ -56,7 +72,8 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string
     file->descriptor_ = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
   } else {
     if (fs::exists(status)) file->path_ = fs::canonical(path);
-    const mode_t mode = fs::exists(status) ? static_cast<mode_t>(status.permissions()) : 0666;
+    const mode_t mode = (fs::exists(status) ? static_cast<mode_t>(status.permissions()) : 0666) &
+                        (access == FileAccess::OwnerOnly ? S_IRWXU : ALLPERMS);
     file->temporary_path_ = fmt::format("{}.{}.partial", file->path_, getpid());
     file->descriptor_ =
         ::open(file->temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
@@ -80,16 +97,33 @@ absl::Status OutputFile::write(std::string_view bytes) {
 
 absl::Status OutputFile::commit() {
   RETURN_IF_ERROR(check_result(gzclose(stream_.release()) == Z_OK));
-  if (temporary_path_.empty()) return absl::OkStatus();
-  RETURN_IF_ERROR(check_result(fsync(descriptor_) == 0));
+  const bool is_synced = fsync(descriptor_) == 0;
+  // Standard output can be a file. Pipes, sockets and most devices do not support a sync.
+  if (temporary_path_.empty()) return check_result(is_synced || errno == EINVAL);
+  RETURN_IF_ERROR(check_result(is_synced));
   RETURN_IF_ERROR(check_result(rename(temporary_path_.c_str(), path_.c_str()) == 0));
   temporary_path_.clear();
-  return check_result(sync_parent_directory(path_));
+  return check_result(sync_ancestor(fs::absolute(path_).parent_path(), path_));
 }
 
 absl::Status OutputFile::check_result(bool succeeded) const {
   if (succeeded) return absl::OkStatus();
   return absl::ErrnoToStatus(errno == 0 ? EIO : errno, fmt::format("cannot write {}", path_));
+}
+
+absl::Status create_durable_directory(const fs::path& directory) {
+  const std::string message = fmt::format("cannot create {}", directory.string());
+  std::error_code error;
+  if (fs::create_directories(directory, error)) {
+    fs::permissions(directory, fs::perms::owner_all, error);
+  }
+  fs::path path = error ? directory : fs::canonical(directory, error);
+  if (error) return absl::ErrnoToStatus(error.value(), message);
+  // An ancestor that existed can be as recent as those that this call created.
+  for (; !is_file_system_root(path); path = path.parent_path()) {
+    if (!sync_ancestor(path.parent_path(), directory)) return absl::ErrnoToStatus(errno, message);
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace hivegraph::bulk

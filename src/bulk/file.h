@@ -1,6 +1,7 @@
 // Sequential files, optionally compressed with gzip. The path "-" is standard input or output.
 #pragma once
 
+#include <filesystem>
 #include <memory>
 #include <span>
 #include <string>
@@ -32,11 +33,17 @@ class InputFile {
   std::unique_ptr<gzFile_s, GzipCloser> stream_;
 };
 
+enum class FileAccess : uint8_t {
+  OwnerOnly,
+  Umask,  // For content that holds no user data.
+};
+
 // Compresses the content if the path ends with ".gz". A regular file appears under its path only
 // at commit(), so a failure leaves no partial file and keeps an older one. Not thread-safe.
 class OutputFile {
  public:
-  static absl::StatusOr<std::unique_ptr<OutputFile>> create(const std::string& path);
+  static absl::StatusOr<std::unique_ptr<OutputFile>> create(
+      const std::string& path, FileAccess access = FileAccess::OwnerOnly);
   ~OutputFile();
 
   absl::Status write(std::string_view bytes);
@@ -51,5 +58,8 @@ class OutputFile {
   int descriptor_ = -1;
   std::unique_ptr<gzFile_s, GzipCloser> stream_;
 };
+
+// Creates `directory` for its owner alone unless it exists, and makes its whole path durable.
+absl::Status create_durable_directory(const std::filesystem::path& directory);
 
 }  // namespace hivegraph::bulk

@@ -4,7 +4,6 @@
 #include <atomic>
 
 #include "base/progress.h"
-#include "hivegraph/graph.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -15,55 +14,109 @@ constexpr uint32_t removals_per_round_trip = 500;
 
 // One interval of one of the vertex's lists.
 struct ListInterval {
-  std::string edge_type;
-  Direction direction;
+  PurgedList& list;
   std::string cursor;
+  uint64_t edge_count = 0;
 };
 
-void remove_interval(client::Client& client, uint64_t vertex, const ListInterval& interval,
-                     ProgressReporter& progress) {
-  client::Graph graph(client, interval.edge_type);
-  client::PageOptions options{.limit = removals_per_round_trip, .cursor = interval.cursor};
+absl::Status remove_links(client::Client& client, uint64_t vertex, const PurgedList& list,
+                          std::span<const client::Link> links) {
+  const client::Graph graph(client, list.edge_type);
+  std::vector<client::Command> removals;
+  removals.reserve(links.size());
+  for (const client::Link& link : links) {
+    removals.push_back(list.direction == Direction::Out
+                           ? graph.build_remove_command(vertex, link.neighbor)
+                           : graph.build_remove_command(link.neighbor, vertex));
+  }
+  // A removal also finds nothing if the link has lost its index entry, and then the link remains.
+  std::vector<client::Command> checks;
+  auto link = links.begin();
+  for (const client::Reply& reply : execute_all(client, removals)) {
+    if (reply.get_integer() == 0) {
+      checks.push_back(
+          graph.build_has_link_command(list.direction, vertex, link->neighbor, link->time_ms));
+    }
+    ++link;
+  }
+  if (std::ranges::none_of(execute_all(client, checks), &client::Reply::get_integer)) {
+    return absl::OkStatus();
+  }
+  return absl::DataLossError(fmt::format(
+      "{} {} {}: a link remains after its removal; run verify --repair, then purge again",
+      list.edge_type, get_direction_name(list.direction), vertex));
+}
+
+absl::Status purge_interval(client::Client& client, uint64_t vertex, const PurgeOptions& options,
+                            ListInterval& interval, ProgressReporter& progress) {
+  const PurgedList& list = interval.list;
+  client::Graph graph(client, list.edge_type);
+  client::PageOptions page_options{.limit = removals_per_round_trip,
+                                   .cursor = interval.cursor,
+                                   .since_ms = options.since_ms,
+                                   .until_ms = options.until_ms};
   do {
-    const client::Page page = graph.read_page(interval.direction, vertex, options);
-    std::vector<client::Command> commands;
-    commands.reserve(page.links.size());
-    for (const client::Link& link : page.links) {
-      commands.push_back(interval.direction == Direction::Out
-                             ? graph.build_remove_command(vertex, link.neighbor)
-                             : graph.build_remove_command(link.neighbor, vertex));
+    client::Page page = graph.read_page(list.direction, vertex, page_options);
+    if (list.direction == Direction::In && !options.direction) {
+      // The OUT list has the same edge.
+      std::erase_if(page.links, [&](const client::Link& link) { return link.neighbor == vertex; });
     }
-    for (const client::Reply& reply : execute_all(client, commands)) {
-      progress.add_count(reply.get_unsigned());
+    if (!options.is_dry_run) RETURN_IF_ERROR(remove_links(client, vertex, list, page.links));
+    interval.edge_count += page.links.size();
+    progress.add_count(page.links.size());
+    page_options.cursor = page.next_cursor;
+  } while (page_options.cursor != client::initial_cursor);
+  return absl::OkStatus();
+}
+
+absl::StatusOr<std::vector<PurgedList>> select_lists(client::Client& client,
+                                                     const PurgeOptions& options) {
+  for (const std::string& edge_type : options.edge_types) {
+    RETURN_IF_ERROR(check_edge_type_exists(client, edge_type));
+  }
+  std::vector<PurgedList> lists;
+  for (const std::string& edge_type : client::get_edge_types(client)) {
+    if (!options.edge_types.empty() && std::ranges::count(options.edge_types, edge_type) == 0) {
+      continue;
     }
-    options.cursor = page.next_cursor;
-  } while (options.cursor != client::initial_cursor);
+    for (const Direction direction : {Direction::Out, Direction::In}) {
+      if (options.direction.value_or(direction) == direction)
+        lists.push_back({edge_type, direction});
+    }
+  }
+  return lists;
 }
 
 }  // namespace
 
-absl::StatusOr<uint64_t> purge_vertex(ClientPool& pool, uint64_t vertex) {
+absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t vertex,
+                                                     const PurgeOptions& options) {
+  if (options.since_ms && options.until_ms && *options.since_ms > *options.until_ms) {
+    return absl::InvalidArgumentError(fmt::format("--since must be at most --until {}, got {}",
+                                                  *options.until_ms, *options.since_ms));
+  }
+  ASSIGN_OR_RETURN(std::vector<PurgedList> lists, select_lists(pool.get_control_client(), options));
   std::vector<ListInterval> intervals;
-  uint64_t edge_count = 0;
-  for (const std::string& edge_type : client::get_edge_types(pool.get_control_client())) {
-    client::Graph graph(pool.get_control_client(), edge_type);
-    for (const Direction direction : {Direction::Out, Direction::In}) {
-      edge_count += graph.get_degree(direction, vertex);
-      for (std::string& cursor : graph.get_scan_cursors(direction, vertex, pool.size())) {
-        intervals.push_back({edge_type, direction, std::move(cursor)});
-      }
+  uint64_t degree_sum = 0;
+  for (PurgedList& list : lists) {
+    client::Graph graph(pool.get_control_client(), list.edge_type);
+    degree_sum += graph.get_degree(list.direction, vertex);
+    for (std::string& cursor : graph.get_scan_cursors(list.direction, vertex, pool.size())) {
+      intervals.push_back({list, std::move(cursor)});
     }
   }
-  ProgressReporter progress("purge", "edges", edge_count);
+  ProgressReporter progress("purge", "edges",
+                            options.since_ms || options.until_ms ? 0 : degree_sum);
   std::atomic<size_t> next_index = 0;
   RETURN_IF_ERROR(pool.run_workers([&](client::Client& client, size_t /*worker_index*/) {
     for (size_t index = 0; !pool.is_cancelled() && (index = next_index++) < intervals.size();) {
-      remove_interval(client, vertex, intervals[index], progress);
+      RETURN_IF_ERROR(purge_interval(client, vertex, options, intervals[index], progress));
     }
     client.wait_for_unanswered_writes();
     return absl::OkStatus();
   }));
-  return progress.get_count();
+  for (const ListInterval& interval : intervals) interval.list.edge_count += interval.edge_count;
+  return lists;
 }
 
 }  // namespace hivegraph::bulk

@@ -1,5 +1,7 @@
 #include "bulk/scanner.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <atomic>
 #include <deque>
@@ -15,6 +17,8 @@ constexpr size_t partitions_per_worker = 4;
 // Most lists fit into their first page. The limit grows with each further page.
 constexpr uint32_t first_page_limit = 128;
 constexpr uint32_t page_limit_growth_factor = 4;
+// A node fails a read after 5 s, and the latency of a page can be proportional to its limit.
+constexpr std::chrono::milliseconds max_latency_for_growth{500};
 // Bounds of one round trip.
 constexpr size_t max_requested_link_count = 32'768;
 constexpr size_t max_pipeline_depth = 256;
@@ -47,6 +51,7 @@ class ListScanner {
     uint64_t vertex = 0;
     client::PageOptions next_page;
     uint64_t scanned_link_count = 0;
+    absl::flat_hash_set<uint64_t> scanned_neighbors;
   };
 
   client::Command build_page_command(const PendingList& list) const {
@@ -71,22 +76,47 @@ class ListScanner {
     return commands;
   }
 
+  // A retry asks for short pages, in case their size caused the failure.
+  std::vector<client::Reply> read_pages() {
+    std::vector<client::Command> commands = build_page_commands();
+    return client_.execute_with_retries(commands, client::Retry::Always, [&] {
+      for (size_t index = 0; index < commands.size(); ++index) {
+        uint32_t& limit = pending_lists_[index].next_page.limit;
+        limit = std::max(limit / page_limit_growth_factor, 1U);
+        commands[index] = build_page_command(pending_lists_[index]);
+      }
+    });
+  }
+
   ScanBatch read_batch() {
     ScanBatch batch{.client = client_, .worker_index = worker_index_};
-    for (const client::Reply& reply : execute_all(client_, build_page_commands())) {
+    const auto start_time = std::chrono::steady_clock::now();
+    const std::vector<client::Reply> replies = read_pages();
+    const bool is_fast = std::chrono::steady_clock::now() - start_time < max_latency_for_growth;
+    std::vector<PendingList> unfinished_lists;
+    for (const client::Reply& reply : replies) {
       PendingList list = std::move(pending_lists_.front());
       pending_lists_.pop_front();
       client::Page page = client::decode_page(reply);
+      if (request_.skips_repeated_edges) {
+        std::erase_if(page.links, [&](const client::Link& link) {
+          return !list.scanned_neighbors.insert(link.neighbor).second;
+        });
+      }
       list.scanned_link_count += page.links.size();
       batch.link_count += page.links.size();
       batch.pages.push_back({list.vertex, request_.direction, std::move(page.links),
                              list.scanned_link_count, page.is_last()});
       if (page.is_last()) continue;
       list.next_page.cursor = std::move(page.next_cursor);
-      list.next_page.limit =
-          std::min(page_limit_growth_factor * list.next_page.limit, graph::max_page_limit);
-      pending_lists_.push_back(std::move(list));
+      if (uint32_t& limit = list.next_page.limit; is_fast || limit < first_page_limit) {
+        limit = std::min(page_limit_growth_factor * limit, graph::max_page_limit);
+      }
+      unfinished_lists.push_back(std::move(list));
     }
+    // They continue before others start, so that few long lists are in progress.
+    std::move(unfinished_lists.rbegin(), unfinished_lists.rend(),
+              std::front_inserter(pending_lists_));
     return batch;
   }
 
@@ -107,15 +137,21 @@ class ListScanner {
   std::deque<PendingList> pending_lists_;
 };
 
-// Adds one page of a partition's vertices to `scanner`, and returns the next cursor.
-uint64_t add_vertex_page(const client::Reply& reply, ListScanner& scanner) {
-  for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
-    scanner.add_list(reader.read_value<uint64_t>());
-  }
-  return reply.get_element(0).get_unsigned();
-}
-
 }  // namespace
+
+VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, uint64_t cursor,
+                            size_t partition_index, size_t partition_count) {
+  const client::Reply reply =
+      client.execute({"EDGE.VERTICES", request.edge_type, get_direction_name(request.direction),
+                      std::to_string(cursor), "PARTITION", std::to_string(partition_index),
+                      std::to_string(partition_count)},
+                     client::Retry::Always);
+  VertexPage page{.next_cursor = reply.get_element(0).get_unsigned()};
+  for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
+    page.vertices.push_back(reader.read_value<uint64_t>());
+  }
+  return page;
+}
 
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,
                         std::span<const uint64_t> vertices, const BatchVisitor& visit_batch) {
@@ -131,13 +167,6 @@ absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
   const BatchVisitor visit_unless_cancelled = [&](ScanBatch& batch) {
     return pool.is_cancelled() ? absl::CancelledError() : visit_batch(batch);
   };
-  const auto build_command = [&](size_t partition_index, uint64_t cursor) {
-    client::Command command = {"EDGE.VERTICES", request.edge_type,
-                               get_direction_name(request.direction), std::to_string(cursor)};
-    command.insert(command.end(),
-                   {"PARTITION", std::to_string(partition_index), std::to_string(partition_count)});
-    return command;
-  };
   return pool.run_workers([&](client::Client& client, size_t worker_index) {
     ListScanner scanner(client, worker_index, request);
     for (size_t order = 0; (order = started_count++) < partition_count;) {
@@ -145,8 +174,9 @@ absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
       const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
       uint64_t cursor = 0;
       do {
-        cursor = add_vertex_page(
-            client.execute(build_command(index, cursor), client::Retry::Always), scanner);
+        const VertexPage page = read_vertex_page(client, request, cursor, index, partition_count);
+        for (const uint64_t vertex : page.vertices) scanner.add_list(vertex);
+        cursor = page.next_cursor;
         RETURN_IF_ERROR(scanner.scan_pending_lists(visit_unless_cancelled));
       } while (cursor != 0);
     }

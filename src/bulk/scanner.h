@@ -17,6 +17,9 @@ struct ScanRequest {
   client::Direction direction = client::Direction::Out;
   bool with_properties = false;
   bool reads_index = false;  // Scans the edge index of each forward list instead of its links.
+  // An edge that is removed and added with an older time during the scan can be read twice. This
+  // keeps the first version, and takes memory for the neighbors of the lists in progress.
+  bool skips_repeated_edges = false;
 };
 
 struct ScannedPage {
@@ -42,6 +45,15 @@ struct ScanBatch {
 
 // An error ends the scan.
 using BatchVisitor = std::function<absl::Status(ScanBatch& batch)>;
+
+struct VertexPage {
+  std::vector<uint64_t> vertices;
+  uint64_t next_cursor = 0;  // Zero at the end.
+};
+
+// Reads a page of the vertices that have a list of `request`. A `cursor` of zero starts a scan.
+VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, uint64_t cursor,
+                            size_t partition_index = 0, size_t partition_count = 1);
 
 // Scans the lists of `vertices` on the calling thread.
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,

@@ -5,7 +5,9 @@
 #include <algorithm>
 
 #include "bench/benchmark.h"
+#include "bench/foreign_data.h"
 #include "bench/generator.h"
+#include "bulk/client_pool.h"
 #include "bulk/file.h"
 #include "server/host.h"
 
@@ -25,12 +27,14 @@ struct GenerateOptions {
   std::string path;
   std::string edge_type{bench::workload_edge_type};
   bool loads_store = false;
+  bool allows_foreign_data = false;
   std::optional<size_t> connection_count;
   bool json = false;
 };
 
 struct BenchOptions : BenchmarkOptions {
   bench::AccessOptions access;
+  bool allows_foreign_data = false;
   bool json = false;
   bool prints_timeline = false;
   std::string output_path;
@@ -65,6 +69,23 @@ absl::Status validate_client(const bench::ClientIdentity& client) {
       "--client-index must be below --client-count {}, got {}", client.count, client.index));
 }
 
+void add_foreign_data_flag(CLI::App& command, bool& allows_foreign_data) {
+  command.add_flag("--allow-foreign-data", allows_foreign_data,
+                   "Write into a cluster even if it holds data that is not generated");
+}
+
+absl::Status check_no_foreign_data(const bench::Store& store,
+                                   const client::ClientOptions& connection) {
+  if (!store.supports_raw_commands()) return absl::OkStatus();
+  client::Client client(bulk::extend_retry_timeout(connection));
+  const std::optional<std::string> description = bench::find_foreign_data(client);
+  if (!description) return absl::OkStatus();
+  return absl::FailedPreconditionError(
+      fmt::format("the cluster holds data that is not generated: {}; use an empty cluster, or pass "
+                  "--allow-foreign-data to write benchmark data beside it",
+                  *description));
+}
+
 absl::Status run_generate(const GenerateOptions& options, const StoreFactory& open_store) {
   RETURN_IF_ERROR(validate_client(options.client));
   if (options.loads_store != options.path.empty()) {
@@ -75,8 +96,11 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
   if (options.loads_store) {
     const size_t default_count = std::clamp<size_t>(
         load_connections_per_address * options.connection.addresses.size(), 16, 128);
-    summary = bench::load_edges(model.get_edge_sets(), options.client,
-                                *open_store(options.connection, {}),
+    const auto store = open_store(options.connection, {});
+    if (!options.allows_foreign_data) {
+      RETURN_IF_ERROR(check_no_foreign_data(*store, options.connection));
+    }
+    summary = bench::load_edges(model.get_edge_sets(), options.client, *store,
                                 options.connection_count.value_or(default_count));
   } else {
     ASSIGN_OR_RETURN(summary, bench::write_edge_list(model.get_edge_sets(), options.client,
@@ -98,16 +122,24 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
   return absl::OkStatus();
 }
 
+absl::StatusOr<bench::Report> create_report(const BenchOptions& options,
+                                            const StoreFactory& open_store) {
+  if (!options.merge_paths.empty()) return bench::merge_report_files(options.merge_paths);
+  const auto store = open_store(options.connection, options.access);
+  if (!options.allows_foreign_data) {
+    RETURN_IF_ERROR(check_no_foreign_data(*store, options.connection));
+  }
+  return bench::run_benchmark(*store, options);
+}
+
 absl::Status run_bench(const BenchOptions& options, const StoreFactory& open_store) {
   RETURN_IF_ERROR(validate_client(options.client));
   std::unique_ptr<bulk::OutputFile> output_file;
   if (!options.output_path.empty()) {
-    ASSIGN_OR_RETURN(output_file, bulk::OutputFile::create(options.output_path));
+    ASSIGN_OR_RETURN(output_file,
+                     bulk::OutputFile::create(options.output_path, bulk::FileAccess::Umask));
   }
-  const bench::Report report =
-      options.merge_paths.empty()
-          ? bench::run_benchmark(*open_store(options.connection, options.access), options)
-          : bench::merge_report_files(options.merge_paths);
+  ASSIGN_OR_RETURN(const bench::Report report, create_report(options, open_store));
   fmt::print("{}", options.json ? bench::format_json(report)
                                 : bench::format_text(report, options.prints_timeline));
   if (output_file) {
@@ -133,6 +165,7 @@ void add_generate_command(CLI::App& app, const StoreFactory& open_store) {
   command.add_option("--connections", options->connection_count, "Default: 6 per address")
       ->check(CLI::Range(1, 1024));
   command.add_flag("--json", options->json, "Print the result as JSON");
+  add_foreign_data_flag(command, options->allows_foreign_data);
   add_graph_options(command, options->graph, options->client);
   add_connection_options(command, options->connection);
 }
@@ -188,6 +221,7 @@ void add_bench_command(CLI::App& app, const StoreFactory& open_store) {
   add_load_options(command, *options);
   add_workload_options(command, *options);
   add_graph_options(command, options->graph, options->client);
+  add_foreign_data_flag(command, options->allows_foreign_data);
   command.add_flag("--timeline", options->prints_timeline, "Print a line for each second");
   command.add_flag("--json", options->json, "Print the report as JSON");
   command.add_option("--output", options->output_path, "Also write the JSON report to this file");

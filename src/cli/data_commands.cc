@@ -1,5 +1,7 @@
 #include "cli/data_commands.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <absl/time/time.h>
 
 #include <chrono>
@@ -29,6 +31,7 @@ struct DataOptions {
   std::string edge_type;
   std::string vertex;
   bulk::ImportOptions import;
+  bulk::PurgeOptions purge;
   bool dry_run = false;
   bool repair = false;
   bool resume = false;
@@ -94,23 +97,39 @@ absl::StatusOr<Report> run_export(const DataOptions& options) {
 absl::StatusOr<Report> run_purge(const DataOptions& options) {
   ASSIGN_OR_RETURN(const uint64_t vertex, bulk::parse_vertex_id("VERTEX", options.vertex));
   bulk::ClientPool pool = open_pool(options);
-  ASSIGN_OR_RETURN(const uint64_t count, bulk::purge_vertex(pool, vertex));
-  return Report{fmt::format("Removed {} edges of vertex {}", count, vertex),
-                {{"removed_count", count}}};
+  ASSIGN_OR_RETURN(const auto lists, bulk::purge_vertex(pool, vertex, options.purge));
+  Report report{.fields = {{"lists", Json::array()}}};
+  uint64_t edge_count = 0;
+  for (const bulk::PurgedList& list : lists) {
+    if (list.edge_count == 0) continue;
+    const std::string direction = absl::AsciiStrToLower(get_direction_name(list.direction));
+    report.text += fmt::format("{} {}: {} edges\n", list.edge_type, direction, list.edge_count);
+    report.fields["lists"].push_back(
+        {{"type", list.edge_type}, {"direction", direction}, {"edge_count", list.edge_count}});
+    edge_count += list.edge_count;
+  }
+  const bool is_dry_run = options.purge.is_dry_run;
+  report.text += fmt::format("{} {} edges of vertex {}", is_dry_run ? "Would remove" : "Removed",
+                             edge_count, vertex);
+  report.fields["selected_count"] = edge_count;
+  report.fields["removed_count"] = is_dry_run ? 0 : edge_count;
+  return report;
 }
 
 absl::StatusOr<Report> run_verify(const DataOptions& options) {
   bulk::ClientPool pool = open_pool(options);
   ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, options.repair));
-  Report report{.fields = {{"forward_link_count", summary.forward_link_count},
-                           {"reverse_link_count", summary.reverse_link_count},
-                           {"list_count", summary.list_count},
-                           {"changing_list_count", summary.changing_list_count},
-                           {"shard_count", summary.shard_count},
-                           {"checksum_error", summary.checksum_error},
-                           {"finding_count", summary.finding_count},
-                           {"repaired_count", summary.repaired_count},
-                           {"findings", summary.findings}}};
+  Report report{
+      .fields = {{"forward_link_count", summary.forward_link_count},
+                 {"reverse_link_count", summary.reverse_link_count},
+                 {"list_count", summary.list_count},
+                 {"changing_list_count", summary.changing_list_count},
+                 {"shard_count", summary.shard_count},
+                 {"checksum_error", summary.checksum_error},
+                 {"finding_count", summary.finding_count},
+                 {"repaired_count", summary.repaired_count},
+                 {"restored_without_properties_count", summary.restored_without_properties_count},
+                 {"findings", summary.findings}}};
   for (const std::string& finding : summary.findings) report.text += finding + "\n";
   if (summary.changing_list_count > 0) {
     report.text += fmt::format("Skipped the degrees of {} lists that were being written\n",
@@ -120,6 +139,11 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
     report.text += fmt::format("Skipped the comparison of replicas: {}\n", summary.checksum_error);
   }
   if (options.repair) report.text += fmt::format("Repaired {} edges\n", summary.repaired_count);
+  if (summary.restored_without_properties_count > 0) {
+    report.text +=
+        fmt::format("Restored {} edges without their properties; standard error lists them\n",
+                    summary.restored_without_properties_count);
+  }
   report.text += fmt::format("Found {} inconsistencies in {} edges, {} lists and {} shards",
                              summary.finding_count, summary.forward_link_count, summary.list_count,
                              summary.shard_count);
@@ -150,8 +174,8 @@ absl::StatusOr<Report> run_restore(const DataOptions& options) {
   ASSIGN_OR_RETURN(const auto manifest, bulk::validate_backup(options.path));
   if (options.dry_run) return create_backup_report("Validated", manifest);
   bulk::ClientPool pool = open_pool(options);
-  if (!options.resume) RETURN_IF_ERROR(bulk::check_cluster_is_empty(pool));
-  RETURN_IF_ERROR(bulk::restore_backup(pool, options.path, manifest));
+  const auto mode = options.resume ? bulk::RestoreMode::Resume : bulk::RestoreMode::Start;
+  RETURN_IF_ERROR(bulk::restore_backup(pool, options.path, manifest, mode));
   return create_backup_report("Restored", manifest);
 }
 
@@ -197,6 +221,32 @@ void add_import_options(CLI::App& command, DataOptions& options) {
   command.add_flag("--dry-run", options.dry_run, "Check the files without contacting a cluster");
 }
 
+void add_purge_options(CLI::App& command, bulk::PurgeOptions& options) {
+  const auto set_direction = [&options](const std::string& text) {
+    const std::string name = absl::AsciiStrToLower(text);
+    if (name != "in" && name != "out") {
+      throw CLI::ValidationError("--direction", fmt::format("must be in or out, got '{}'", text));
+    }
+    options.direction = name == "in" ? client::Direction::In : client::Direction::Out;
+  };
+  // CLI11's own conversion takes an empty value for no bound, and a leading zero for octal.
+  const auto add_time_bound = [&](const char* name, std::optional<uint64_t>& time_ms,
+                                  const char* description) {
+    const auto set_time = [name, &time_ms](const std::string& text) {
+      if (absl::SimpleAtoi(text, &time_ms.emplace())) return;
+      throw CLI::ValidationError(name, fmt::format("must be Unix milliseconds, got '{}'", text));
+    };
+    command.add_option_function<std::string>(name, set_time, description)->type_name("MS");
+  };
+  command.add_option("--type", options.edge_types, "Only this edge type; can be repeated")
+      ->allow_extra_args(false);
+  command.add_option_function<std::string>("--direction", set_direction,
+                                           "Only the edges to (in) or from (out) the vertex");
+  add_time_bound("--since", options.since_ms, "Only edges with this time or a later one");
+  add_time_bound("--until", options.until_ms, "Only edges with this time or an earlier one");
+  command.add_flag("--dry-run", options.is_dry_run, "Count the edges without removing them");
+}
+
 }  // namespace
 
 void add_data_commands(CLI::App& app) {
@@ -223,8 +273,9 @@ void add_data_commands(CLI::App& app) {
       ->required();
   export_command.add_option("--type", options->edge_type, "Edge type")->required();
 
-  CLI::App& purge = add_data_command("purge", "Remove every edge from and to a vertex", run_purge);
+  CLI::App& purge = add_data_command("purge", "Remove the edges from and to a vertex", run_purge);
   purge.add_option("VERTEX", options->vertex, "Vertex ID")->required();
+  add_purge_options(purge, options->purge);
 
   CLI::App& verify = add_data_command(
       "verify", "Compare both directions, indexes, degrees and replicas, online", run_verify);

@@ -36,7 +36,11 @@ def import_edges(cluster, edge_type, edges):
 
 
 def export_edges(cluster, edge_type):
-    header, *rows = csv.reader(cluster.run("export", "-", "--type", edge_type).stdout.splitlines())
+    return parse_export(cluster.run("export", "-", "--type", edge_type).stdout)
+
+
+def parse_export(text):
+    header, *rows = csv.reader(text.splitlines())
     assert header == EXPORT_HEADER
     edges = {
         (int(source), int(target)): (int(time_ms), base64.b64decode(properties))

@@ -24,9 +24,18 @@ class FakeGraph:
         self.degree_errors = {}
         self.divergent_shards = []
         self.repairs = []
+        self.max_page_limit = 10_000
+        self.lock = threading.Lock()
 
     def get_list(self, direction, vertex):
         return [link[1:] for link in self.links[direction] if link[0] == vertex]
+
+    def repair_edge(self, source, target, time_ms):
+        if (target, source, time_ms) in self.links["IN"]:
+            self.index.setdefault((source, target), time_ms)
+        update_links = set.add if self.index.get((source, target)) == time_ms else set.discard
+        update_links(self.links["OUT"], (source, target, time_ms))
+        update_links(self.links["IN"], (target, source, time_ms))
 
     def execute_command(self, command):
         match command:
@@ -44,6 +53,8 @@ class FakeGraph:
             case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:
                 vertices = {link[0] for link in self.links[direction] if link[0] % count == index}
                 return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
+            case ["EDGE.PAGE", _, _, _, "LIMIT", limit, *_] if limit > self.max_page_limit:
+                return "UNAVAILABLE the deadline passed"
             case ["EDGE.PAGE", _, direction, vertex, *_]:
                 return encode_page(self.get_list(direction, vertex))
             case ["EDGE.DEGREE", _, direction, vertex]:
@@ -58,7 +69,12 @@ class FakeGraph:
                 return [self.index[tuple(edge)], b""] if tuple(edge) in self.index else None
             case ["EDGE.REPAIR", _, *edge]:
                 self.repairs.append(tuple(edge))
+                self.repair_edge(*edge)
                 return b"OK"
+            case ["EDGE.CURSORS", *_]:
+                return [b"0"]
+            case ["EDGE.REMOVE", _, *edge] if tuple(edge) not in self.index:
+                return 0
         raise AssertionError(f"unexpected command {command}")
 
 
@@ -69,6 +85,8 @@ def encode_page(links):
 def encode_reply(value):
     if isinstance(value, bytes):
         return b"$%d\r\n%s\r\n" % (len(value), value)
+    if isinstance(value, str):
+        return f"-{value}\r\n".encode()
     if isinstance(value, list):
         return b"*%d\r\n" % len(value) + b"".join(map(encode_reply, value))
     return b"$-1\r\n" if value is None else b":%d\r\n" % value
@@ -81,21 +99,26 @@ class FakeConnection(socketserver.StreamRequestHandler):
         while header := self.rfile.readline():
             lines = [self.rfile.readline().decode().strip() for _ in range(2 * int(header[1:]))]
             command = [int(word) if word.isdigit() else word for word in lines[1::2]]
-            self.wfile.write(encode_reply(self.server.graph.execute_command(command)))
+            with self.server.graph.lock:
+                reply = self.server.graph.execute_command(command)
+            self.wfile.write(encode_reply(reply))
 
 
 class FakeNode(socketserver.ThreadingTCPServer):
     allow_reuse_address = True
 
 
-def run_verify(graph, *options):
+def run_on_fake_node(graph, *arguments):
     with reserve_port() as port, FakeNode((HOST, port), FakeConnection) as server:
         server.graph = graph
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        result = run_hivegraph(
-            "verify", "--json", f"--address={HOST}:{port}", *options, check=False
-        )
+        result = run_hivegraph(*arguments, f"--address={HOST}:{port}", check=False)
         server.shutdown()
+    return result
+
+
+def run_verify(graph, *options):
+    result = run_on_fake_node(graph, "verify", "--json", *options)
     return result.returncode, json.loads(result.stdout)["findings"]
 
 
@@ -150,6 +173,12 @@ def test_finds_nothing_in_consistent_graph():
     assert run_verify(FakeGraph()) == (0, [])
 
 
+def test_scan_shortens_pages_that_time_out():
+    graph = FakeGraph()
+    graph.max_page_limit = 10
+    assert run_verify(graph) == (0, [])
+
+
 @pytest.mark.parametrize("repair", [False, True])
 def test_reports_each_inconsistent_edge_once(repair):
     graph = FakeGraph()
@@ -166,6 +195,36 @@ def test_reports_each_inconsistent_edge_once(repair):
     ]
     expected_repairs = [(2, 1, 100), (3, 1, 100), (4, 1, 100), (5, 1, 100), (6, 1, 99)]
     assert (exit_status, sorted(graph.repairs)) == ((0, expected_repairs) if repair else (1, []))
+
+
+def test_repair_lists_every_edge_whose_properties_are_lost():
+    graph = FakeGraph()
+    lost_sources = range(1000, 1150)
+    graph.links["IN"] |= {(1, source, 100) for source in lost_sources}
+    graph.links["OUT"].remove((2, 1, 100))
+    result = run_on_fake_node(graph, "verify", "--repair")
+    assert result.returncode == 0
+    assert "Repaired 151 edges\nRestored 150 edges without their properties" in result.stdout
+    assert sorted(line for line in result.stderr.splitlines() if "properties" in line) == [
+        f"restoring without properties: follow {source} -> 1 at time 100" for source in lost_sources
+    ]
+
+
+def test_repair_fails_if_edge_stays_inconsistent():
+    graph = FakeGraph()
+    graph.repair_edge = lambda *_: None
+    graph.links["OUT"].remove((2, 1, 100))
+    result = run_on_fake_node(graph, "verify", "--repair")
+    assert result.returncode == 1
+    assert "1 inconsistencies remain" in result.stderr
+
+
+def test_purge_fails_if_link_has_no_index_entry():
+    graph = FakeGraph()
+    graph.links["IN"].add((77, 78, 100))
+    result = run_on_fake_node(graph, "purge", 77)
+    assert result.returncode == 1
+    assert "follow IN 77: a link remains" in result.stderr
 
 
 def test_reports_index_entry_without_links():

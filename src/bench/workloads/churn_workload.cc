@@ -9,7 +9,6 @@
 namespace hivegraph::bench {
 namespace {
 
-// Their IDs are below this count, and so differ from the hub's random followers.
 constexpr uint64_t toggled_follower_count = 1000;
 
 class ChurnedHub {
@@ -49,7 +48,8 @@ class ChurnedHub {
   void toggle_followers() {
     std::vector<client::Command> adds;
     std::vector<client::Command> removals;
-    for (uint64_t follower = 0; follower < toggled_follower_count; ++follower) {
+    for (uint64_t index = 0; index < toggled_follower_count; ++index) {
+      const uint64_t follower = model_.get_ids().get_id(GraphModel::first_unused_index + index);
       adds.push_back(graph_.build_add_command(follower, list_.vertex));
       removals.push_back(graph_.build_remove_command(follower, list_.vertex));
     }
@@ -82,8 +82,10 @@ class ChurnedHub {
     const auto is_right_page = [&](uint64_t, const client::Reply& reply) {
       std::vector<uint64_t> neighbors = decode_neighbors(reply);
       if (neighbors.size() != std::min(page_limit, followers_.size())) return false;
-      std::erase_if(neighbors,
-                    [&](uint64_t id) { return is_toggling && id < toggled_follower_count; });
+      std::erase_if(neighbors, [&](uint64_t id) {
+        return is_toggling && model_.get_ids().get_index(id) - GraphModel::first_unused_index <
+                                  toggled_follower_count;
+      });
       return std::equal(neighbors.begin(), neighbors.end(), followers_.begin());
     };
     RunOptions run = runner_.create_open_loop(

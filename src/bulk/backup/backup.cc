@@ -6,6 +6,8 @@
 
 #include "base/progress.h"
 #include "bulk/backup/block_file.h"
+#include "bulk/backup/restore.h"
+#include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
 
 namespace hivegraph::bulk {
@@ -14,11 +16,9 @@ namespace {
 namespace fs = std::filesystem;
 
 absl::Status create_empty_directory(const fs::path& directory) {
+  RETURN_IF_ERROR(create_durable_directory(directory));
   std::error_code error;
-  if (fs::create_directories(directory, error)) {
-    fs::permissions(directory, fs::perms::owner_all, error);
-  }
-  if (!error && fs::is_empty(directory, error)) return absl::OkStatus();
+  if (fs::is_empty(directory, error)) return absl::OkStatus();
   return absl::FailedPreconditionError(
       fmt::format("cannot write a backup to {}: {}", directory.string(),
                   error ? error.message() : "the directory is not empty"));
@@ -61,18 +61,18 @@ absl::StatusOr<EdgeTypeBackup> back_up_edges(ClientPool& pool, const std::string
 absl::StatusOr<BackupFile> back_up_keys(client::Client& client, const fs::path& path,
                                         ProgressReporter& progress) {
   ASSIGN_OR_RETURN(BlockFileWriter writer, BlockFileWriter::create(path));
-  std::string start_key;
-  while (true) {
-    const client::Reply reply =
-        client.execute({"KV.SCAN", start_key, "", "10000"}, client::Retry::Always);
-    const size_t key_count = reply.get_array().size() / 2;
-    if (key_count == 0) return writer.finish();
+  KeyScanner scanner(client);
+  for (KeyScanner::Rows rows; !(rows = scanner.read_rows()).empty();) {
+    std::erase_if(rows, [](const auto& row) { return row.first == unfinished_restore_key; });
     ByteBuffer records;
-    for (const client::Reply& element : reply.elements) records.append_string(element.get_string());
-    RETURN_IF_ERROR(writer.write_block(records.view(), key_count));
-    progress.add_count(key_count);
-    start_key = reply.elements[2 * (key_count - 1)].text + '\0';
+    for (const auto& [key, value] : rows) {
+      records.append_string(key);
+      records.append_string(value);
+    }
+    RETURN_IF_ERROR(writer.write_block(records.view(), rows.size()));
+    progress.add_count(rows.size());
   }
+  return writer.finish();
 }
 
 }  // namespace

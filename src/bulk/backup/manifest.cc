@@ -76,6 +76,8 @@ uint64_t Manifest::count_edges() const {
   return edge_count;
 }
 
+std::string Manifest::compute_checksum() const { return compute_document_checksum(*this); }
+
 absl::StatusOr<BackupFile> describe_backup_file(const fs::path& path, uint64_t record_count) {
   BackupFile file{.name = path.filename(), .record_count = record_count};
   std::ifstream stream(path, std::ios::binary);
@@ -94,7 +96,7 @@ absl::StatusOr<BackupFile> describe_backup_file(const fs::path& path, uint64_t r
 
 absl::Status write_manifest(const fs::path& directory, const Manifest& manifest) {
   json document = manifest;
-  document.emplace("checksum", compute_document_checksum(document));
+  document.emplace("checksum", manifest.compute_checksum());
   ASSIGN_OR_RETURN(const auto file, OutputFile::create(directory / manifest_name));
   RETURN_IF_ERROR(file->write(document.dump(2) + "\n"));
   return file->commit();

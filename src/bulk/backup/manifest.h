@@ -31,6 +31,8 @@ struct Manifest {
   BackupFile key_value_file;
 
   uint64_t count_edges() const;
+  // Identifies the backup, since it covers the checksum of every file.
+  std::string compute_checksum() const;
 };
 
 // Returns the manifest entry of a finished file.

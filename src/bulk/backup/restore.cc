@@ -3,6 +3,7 @@
 #include "base/progress.h"
 #include "bulk/backup/block_file.h"
 #include "bulk/edge_loader.h"
+#include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
 
 namespace hivegraph::bulk {
@@ -11,10 +12,54 @@ namespace {
 namespace fs = std::filesystem;
 
 absl::Status create_not_empty_error(std::string_view content) {
-  return absl::FailedPreconditionError(
-      fmt::format("the cluster is not empty: it has {}; pass --resume only to complete an "
-                  "interrupted restore of the same backup",
-                  content));
+  return absl::FailedPreconditionError(fmt::format("the cluster is not empty: it has {}", content));
+}
+
+absl::Status check_cluster_is_empty(ClientPool& pool) {
+  client::Client& client = pool.get_control_client();
+  for (const std::string& edge_type : client::get_edge_types(client)) {
+    RETURN_IF_ERROR(scan_all_lists(pool, {.edge_type = edge_type}, [&](const ScanBatch& batch) {
+      if (batch.link_count == 0) return absl::OkStatus();
+      return create_not_empty_error(fmt::format("edges of type '{}'", edge_type));
+    }));
+  }
+  return find_first_key(client, "", "") ? create_not_empty_error("key-value data")
+                                        : absl::OkStatus();
+}
+
+std::optional<std::string> read_recorded_checksum(client::Client& client) {
+  const client::Reply reply =
+      client.execute({"KV.GET", std::string(unfinished_restore_key)}, client::Retry::Always);
+  if (reply.type == client::ReplyType::Null) return std::nullopt;
+  return reply.get_string();
+}
+
+void write_restore_record(client::Client& client, const client::Command& command) {
+  client.execute(command, client::Retry::Always);
+  client.wait_for_unanswered_writes();
+}
+
+absl::Status check_restore_is_recorded(client::Client& client, const std::string& checksum) {
+  const std::optional<std::string> recorded_checksum = read_recorded_checksum(client);
+  if (!recorded_checksum) {
+    return absl::FailedPreconditionError(
+        "the cluster has no unfinished restore; without --resume, restore loads an empty cluster");
+  }
+  if (recorded_checksum == checksum) return absl::OkStatus();
+  return create_not_empty_error(
+      fmt::format("an unfinished restore of another backup, whose manifest has checksum {}, not {}",
+                  *recorded_checksum, checksum));
+}
+
+absl::Status record_restore_start(ClientPool& pool, const std::string& checksum) {
+  client::Client& client = pool.get_control_client();
+  if (read_recorded_checksum(client)) {
+    RETURN_IF_ERROR(check_restore_is_recorded(client, checksum));
+    return create_not_empty_error("an unfinished restore of this backup; --resume completes it");
+  }
+  RETURN_IF_ERROR(check_cluster_is_empty(pool));
+  write_restore_record(client, {"KV.PUT", std::string(unfinished_restore_key), checksum, "NX"});
+  return absl::OkStatus();
 }
 
 absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
@@ -22,7 +67,9 @@ absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
   if (!check_edge_type_exists(pool.get_control_client(), edge_type.name).ok()) {
     pool.get_control_client().execute({"EDGE.CREATETYPE", edge_type.name}, client::Retry::Always);
   }
-  EdgeLoader loader(pool, edge_type.name, progress);
+  EdgeLoader loader(
+      pool, edge_type.name, progress,
+      {.repeated_edges = RepeatedEdges::KeepFirstVersion, .allows_future_times = true});
   const auto load_block = [&](ByteReader& reader) {
     while (!reader.empty()) {
       const EdgeRecord record = read_edge_record(reader);
@@ -51,25 +98,26 @@ absl::Status restore_keys(client::Client& client, const fs::path& directory, con
 
 }  // namespace
 
-absl::Status check_cluster_is_empty(ClientPool& pool) {
+absl::Status restore_backup(ClientPool& pool, const fs::path& directory, const Manifest& manifest,
+                            RestoreMode mode) {
   client::Client& client = pool.get_control_client();
-  for (const std::string& edge_type : client::get_edge_types(client)) {
-    RETURN_IF_ERROR(scan_all_lists(pool, {.edge_type = edge_type}, [&](const ScanBatch& batch) {
-      if (batch.link_count == 0) return absl::OkStatus();
-      return create_not_empty_error(fmt::format("edges of type '{}'", edge_type));
-    }));
-  }
-  const client::Reply rows = client.execute({"KV.SCAN", "", "", "1"}, client::Retry::Always);
-  return rows.get_array().empty() ? absl::OkStatus() : create_not_empty_error("key-value data");
-}
+  const std::string checksum = manifest.compute_checksum();
+  if (mode == RestoreMode::Start) RETURN_IF_ERROR(record_restore_start(pool, checksum));
+  // Of concurrent restores, only those of the recorded backup continue.
+  RETURN_IF_ERROR(check_restore_is_recorded(client, checksum));
 
-absl::Status restore_backup(ClientPool& pool, const fs::path& directory, const Manifest& manifest) {
-  ProgressReporter progress("restore", "records",
-                            manifest.count_edges() + manifest.key_value_file.record_count);
+  const uint64_t record_count = manifest.count_edges() + manifest.key_value_file.record_count;
+  ProgressReporter progress("restore", "records", record_count);
   for (const EdgeTypeBackup& edge_type : manifest.edge_types) {
     RETURN_IF_ERROR(restore_edges(pool, directory, edge_type, progress));
   }
-  return restore_keys(pool.get_control_client(), directory, manifest.key_value_file, progress);
+  RETURN_IF_ERROR(restore_keys(client, directory, manifest.key_value_file, progress));
+  if (progress.get_count() != record_count) {
+    return absl::DataLossError(fmt::format("{} is damaged: expected {} records, got {}",
+                                           directory.string(), record_count, progress.get_count()));
+  }
+  write_restore_record(client, {"KV.DELETE", std::string(unfinished_restore_key)});
+  return absl::OkStatus();
 }
 
 }  // namespace hivegraph::bulk

@@ -15,12 +15,12 @@ std::vector<EdgeState> probe_edges(client::Client& client, const std::string& ed
   const client::Graph graph(client, edge_type);
   std::vector<client::Command> commands;
   for (const EdgeState& state : states) {
-    const std::string source = std::to_string(state.edge.source);
-    const std::string target = std::to_string(state.edge.target);
-    const std::string time = std::to_string(state.edge.time_ms);
-    commands.push_back({"EDGE.HASLINK", edge_type, "OUT", source, target, time});
-    commands.push_back({"EDGE.HASLINK", edge_type, "IN", target, source, time});
-    commands.push_back(graph.build_get_command(state.edge.source, state.edge.target));
+    const auto [source, target, time_ms] = state.edge;
+    commands.push_back(
+        graph.build_has_link_command(client::Direction::Out, source, target, time_ms));
+    commands.push_back(
+        graph.build_has_link_command(client::Direction::In, target, source, time_ms));
+    commands.push_back(graph.build_get_command(source, target));
   }
   const std::vector<client::Reply> replies = execute_all(client, commands);
   auto reply = replies.begin();

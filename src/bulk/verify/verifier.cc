@@ -30,6 +30,11 @@ EdgeCopy get_first_present_copy(const EdgeState& state) {
   return state.has_reverse_link ? EdgeCopy::ReverseLink : EdgeCopy::IndexEntry;
 }
 
+// Properties are stored with the index entry, and a repair restores such an edge without them.
+bool has_lost_properties(const EdgeState& state) {
+  return state.has_reverse_link && !state.indexed_time_ms;
+}
+
 // Weighted sums of edge hashes. The weights of an edge's three copies sum to zero and those of one
 // or two do not, so an incomplete edge leaves its bucket non-zero. Thread-safe.
 class BalanceTable {
@@ -128,16 +133,37 @@ class TypeVerifier {
   // Only the scan of an edge's first present copy reports it, so that no edge is reported twice.
   void report_inconsistent_edges(client::Client& client, std::span<const TimedEdge> edges,
                                  EdgeCopy scanned_copy) {
-    std::vector<client::Command> repairs;
-    for (const EdgeState& state : find_inconsistent_edges(client, edge_type_, edges)) {
-      if (get_first_present_copy(state) != scanned_copy) continue;
-      repairs.push_back({"EDGE.REPAIR", edge_type_, std::to_string(state.edge.source),
-                         std::to_string(state.edge.target), std::to_string(state.edge.time_ms)});
+    std::vector<EdgeState> states = find_inconsistent_edges(client, edge_type_, edges);
+    std::erase_if(states, [&](const EdgeState& state) {
+      return get_first_present_copy(state) != scanned_copy;
+    });
+    for (const EdgeState& state : states) {
       const std::lock_guard lock(summary_mutex_);
       add_finding(describe_edge_state(edge_type_, state), summary_);
-      if (repair_) ++summary_.repaired_count;
     }
-    if (repair_) execute_all(client, repairs);
+    if (repair_) repair_edges(client, states);
+  }
+
+  void repair_edges(client::Client& client, std::span<const EdgeState> states) {
+    std::vector<client::Command> repairs;
+    std::vector<TimedEdge> edges;
+    for (const EdgeState& state : states) {
+      const auto [source, target, time_ms] = edges.emplace_back(state.edge);
+      repairs.push_back({"EDGE.REPAIR", edge_type_, std::to_string(source), std::to_string(target),
+                         std::to_string(time_ms)});
+      // Printed first, because no later run can tell a repaired edge from one without properties.
+      if (has_lost_properties(state)) {
+        print_message(fmt::format("restoring without properties: {} {} -> {} at time {}",
+                                  edge_type_, source, target, time_ms));
+      }
+    }
+    execute_all(client, repairs);
+    const std::vector<EdgeState> unrepaired = find_inconsistent_edges(client, edge_type_, edges);
+    const std::lock_guard lock(summary_mutex_);
+    summary_.repaired_count += states.size() - unrepaired.size();
+    summary_.restored_without_properties_count +=
+        std::ranges::count_if(states, has_lost_properties) -
+        std::ranges::count_if(unrepaired, has_lost_properties);
   }
 
   void find_suspect_degrees(const ScanRequest& request, const ScanBatch& batch,

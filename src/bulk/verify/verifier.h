@@ -19,10 +19,13 @@ struct VerifySummary {
   uint64_t finding_count = 0;
   uint64_t repaired_count = 0;        // Findings that were repaired.
   std::vector<std::string> findings;  // Descriptions of the first findings.
+  // Edges that were restored from their reverse links, which hold no properties.
+  uint64_t restored_without_properties_count = 0;
 };
 
 // Compares forward lists, reverse lists, indexes, degrees and replica checksums. With `repair`,
-// restores the missing copies of each inconsistent edge.
+// restores the missing copies of each inconsistent edge, and prints to standard error every edge
+// whose properties it cannot restore.
 absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair);
 
 }  // namespace hivegraph::bulk
