@@ -4,6 +4,7 @@ import json
 import shutil
 
 import pytest
+from harness import wait_until
 from killed_cluster_fixture import KILLED_CLUSTER_DIRECTORY
 from release_fixture import is_hub_split
 from test_compatibility import read_contents
@@ -25,3 +26,4 @@ def test_opens_cluster_that_was_killed_under_writes(start_cluster, archive_path)
     assert contents == expected["store"]
     assert is_hub_split(cluster.connect())
     assert cluster.run_json("verify")["findings"] == []
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 2, "the version has risen")
