@@ -26,7 +26,9 @@ class Leader {
   // Starts or stops serving, as the state of the replica and of its operations requires.
   void update_serving();
   void process_events();
-  bool has_ready_work() const { return server_ && server_->has_ready_work(); }
+  bool has_ready_work() const {
+    return (server_ && server_->has_ready_work()) || operations_.has_satisfied_waiter();
+  }
   MonotonicTime get_deadline() const;
 
   // Redirects every unanswered request. The caller then destroys this object.

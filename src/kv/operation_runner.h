@@ -50,6 +50,11 @@ class OperationRunner {
 
   // Resumes the coroutines whose condition holds or whose timeout has passed.
   void resume_waiters();
+  // Raft's output can satisfy a condition: the only voter confirms a read round without a message.
+  bool has_satisfied_waiter() const {
+    return std::ranges::any_of(waiters_,
+                               [](const Waiter& waiter) { return (*waiter.condition)(); });
+  }
   MonotonicTime get_deadline() const;
 
  private:
