@@ -166,7 +166,7 @@ absl::Status run_recover(const AdminOptions& options) {
   if (options.prints_json) {
     print_json(shards);
   } else if (shards.empty()) {
-    fmt::print("Every shard has a live majority; nothing was changed.\n");
+    fmt::print("Every shard has a usable majority; nothing was changed.\n");
   } else {
     print_table(shards, {"id", "start", "end"});
     fmt::print("Writes to these key ranges may be lost. Run `hivegraph verify --repair` next.\n");

@@ -80,8 +80,9 @@ class Administration {
                             StatusCallback on_done) = 0;
   virtual void transfer_leader(ShardId shard, std::string target_node, StatusCallback on_done) = 0;
 
-  // Rebuilds each shard without a live majority from a surviving replica, and returns those shards.
-  // Writes that the replica has not received are lost.
+  // Rebuilds each key range that has no usable majority from its most recent surviving replica,
+  // which can be quarantined or in a retired store, and returns the new shards. Writes that the
+  // replica has not received are lost, and the other replicas never serve again.
   virtual void recover_shards(ResultCallback<std::vector<kv::ShardDescriptor>> on_done) = 0;
 
   // Compares the checksums of the replicas of every shard.

@@ -3,15 +3,13 @@
 #include <fmt/format.h>
 
 #include "base/containers.h"
-#include "base/logging.h"
 #include "cluster/initializer.h"
+#include "cluster/recovery/recovery_coordinator.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
 namespace {
 
-constexpr PeerMethod<kv::ShardDescriptor, std::monostate> force_method{
-    message_types::force_single_voter, 30s};
 constexpr Duration poll_interval = 50ms;
 constexpr Duration availability_timeout = 30s;
 constexpr Duration initial_layout_timeout = 3s;
@@ -32,18 +30,6 @@ absl::StatusOr<size_t> find_shard_index(const ClusterStatus& status, ShardId sha
     if (status.shards[index].status.route.descriptor.id == shard) return index;
   }
   return absl::NotFoundError(fmt::format("no shard has the ID {}", shard));
-}
-
-// Returns the node with the most recent log among the reported replicas, or zero if there is none.
-NodeId choose_survivor(const ReplicaReports& reports, ShardId shard) {
-  std::pair<raft::Position, NodeId> best;
-  for (const auto& [node, report] : reports) {
-    for (const kv::ShardStatus& replica : report.replicas) {
-      if (replica.route.descriptor.id == shard)
-        best = std::max(best, {replica.last_position, node});
-    }
-  }
-  return best.second;
 }
 
 absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& shard,
@@ -74,16 +60,13 @@ absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& s
 }  // namespace
 
 Administrator::Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                             Discovery& discovery, StatusCollector& collector)
+                             Discovery& discovery, StatusCollector& collector, RecoveryFence& fence)
     : context_(context),
       cache_(cache),
       client_(client),
       discovery_(discovery),
-      collector_(collector) {
-  context.set_handler(force_method, [this](NodeId, kv::ShardDescriptor shard) {
-    return force_single_voter(std::move(shard));
-  });
-}
+      collector_(collector),
+      fence_(fence) {}
 
 StatusTask Administrator::initialize_cluster(uint32_t replication_factor) {
   if (replication_factor != 1 && replication_factor != 3 && replication_factor != 5) {
@@ -136,9 +119,7 @@ ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
 }
 
 ResultTask<std::vector<ShardId>> Administrator::list_dependent_shards(std::string node) {
-  const ClusterStatus status = co_await collector_.collect_status();
-  CO_ASSIGN_OR_RETURN(const NodeId id, cache_.get_view()->resolve_node(node));
-  co_return find_dependent_shards(status, id);
+  return collector_.list_dependent_shards(std::move(node));
 }
 
 ResultTask<kv::ShardDescriptor> Administrator::find_shard(ShardId shard) {
@@ -188,51 +169,7 @@ StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node
 }
 
 ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
-  const ReplicaReports reports = co_await collector_.collect_reports();
-  const ClusterStatus status = collector_.create_status(reports);
-  std::vector<kv::ShardDescriptor> recovered_shards;
-  std::vector<ShardId> lost_shards;
-  for (const ShardReport& report : status.shards) {
-    const kv::ShardDescriptor& shard = report.status.route.descriptor;
-    if (has_majority(shard, [&](NodeId node) { return reports.contains(node); })) continue;
-    const NodeId survivor = choose_survivor(reports, shard.id);
-    if (survivor == NodeId{}) {
-      lost_shards.push_back(shard.id);
-      continue;
-    }
-    log_warning("recovering shard {} from its replica on node {}", shard.id, survivor);
-    CO_RETURN_IF_ERROR((co_await context_.call_peer(survivor, force_method, shard)).status());
-    recovered_shards.push_back(shard);
-  }
-  if (!lost_shards.empty()) {
-    co_return absl::DataLossError(
-        fmt::format("recovered {} shards, but no live node has a replica of shards {}",
-                    recovered_shards.size(), fmt::join(lost_shards, ", ")));
-  }
-  co_await restore_metadata();
-  co_return recovered_shards;
-}
-
-// A recovered metadata shard can have lost changes that this node has. The first attempts fail at
-// once, until the router finds the shard reachable again.
-Task<> Administrator::restore_metadata() {
-  const MonotonicTime deadline = context_.reactor.get_time() + availability_timeout;
-  while (context_.reactor.get_time() < deadline) {
-    if ((co_await client_.send_update(cache_.get_metadata().export_update())).ok()) co_return;
-    co_await sleep_for(context_.reactor, poll_interval);
-  }
-  log_warning("the metadata shard is still unavailable after the recovery");
-}
-
-ResultTask<std::monostate> Administrator::force_single_voter(kv::ShardDescriptor shard) {
-  const size_t index = get_reactor_index(shard.lane, context_.runtime.get_reactor_count());
-  co_await switch_to(context_.runtime.get_reactor(index));
-  const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
-    context_.stores.get_store(index).force_single_voter(shard.id, std::move(on_done));
-  });
-  co_await switch_to(context_.reactor);
-  CO_RETURN_IF_ERROR(status);
-  co_return std::monostate();
+  return recover_lost_shards(context_, cache_, client_, collector_, fence_);
 }
 
 // Follows the key range and not one shard, which can split or merge meanwhile.

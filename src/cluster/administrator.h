@@ -7,6 +7,7 @@
 #include "cluster/administration.h"
 #include "cluster/discovery.h"
 #include "cluster/metadata_client.h"
+#include "cluster/recovery/recovery_fence.h"
 #include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
@@ -15,7 +16,7 @@ namespace hivegraph::cluster {
 class Administrator {
  public:
   Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                Discovery& discovery, StatusCollector& collector);
+                Discovery& discovery, StatusCollector& collector, RecoveryFence& fence);
 
   StatusTask initialize_cluster(uint32_t replication_factor);
   ResultTask<ClusterStatus> get_status();
@@ -34,9 +35,7 @@ class Administrator {
 
  private:
   StatusTask wait_until_available();
-  Task<> restore_metadata();
   ResultTask<kv::ShardDescriptor> find_shard(ShardId shard);
-  ResultTask<std::monostate> force_single_voter(kv::ShardDescriptor shard);
   ResultTask<ReplicaComparison> compare_range(KeyRange range);
 
   NodeContext& context_;
@@ -44,6 +43,7 @@ class Administrator {
   MetadataClient& client_;
   Discovery& discovery_;
   StatusCollector& collector_;
+  RecoveryFence& fence_;
 };
 
 // Returns the interface for callers on `reactor`. `administrator` runs on `control_reactor`.

@@ -10,12 +10,15 @@ inline constexpr rpc::MessageType propose_cluster{49};
 inline constexpr rpc::MessageType pull_changes{50};
 inline constexpr rpc::MessageType announce_version{51};
 inline constexpr rpc::MessageType report_replicas{52};
-inline constexpr rpc::MessageType force_single_voter{53};
+inline constexpr rpc::MessageType recover_replicas{53};
 inline constexpr rpc::MessageType report_load{54};
 inline constexpr rpc::MessageType reserve_capacity{55};
 inline constexpr rpc::MessageType release_capacity{56};
 inline constexpr rpc::MessageType collect_reports{57};
 inline constexpr rpc::MessageType check_replacement{58};
 inline constexpr rpc::MessageType ping{59};
+inline constexpr rpc::MessageType survey_replicas{61};
+inline constexpr rpc::MessageType survey_retired_replicas{62};
+inline constexpr rpc::MessageType exchange_recovered_routes{63};
 
 }  // namespace hivegraph::cluster::message_types

@@ -13,6 +13,7 @@
 #include "cluster/placement/placement_driver.h"
 #include "cluster/progress_recorder.h"
 #include "cluster/recovering_runtime.h"
+#include "cluster/recovery/recovery_service.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -29,7 +30,9 @@ struct Components {
   Discovery discovery{context, cache, gossip};
   StatusCollector collector{context, cache, gossip};
   MembershipKeeper keeper{context, cache, client, collector};
-  Administrator administrator{context, cache, client, discovery, collector};
+  RecoveryFence fence{context, cache, client};
+  RecoveryService recovery{context, cache, fence};
+  Administrator administrator{context, cache, client, discovery, collector, fence};
   ProgressRecorder recorder{context, progress_files};
   PlacementDriver placement{context, cache};
 };
@@ -104,7 +107,9 @@ class ClusterNode final : public Node {
         .peer_secret = options_.peer_secret,
         .supported_versions = options_.supported_versions,
         .get_log_progress =
-            [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
+            [&log] {
+              return rpc::LogProgress{log.get_durable_position(), log.get_end_position()};
+            },
         .peer_records = store_.progress.get_loaded_record().peers,
         .on_store_old =
             [this](NodeId peer) {
@@ -173,7 +178,9 @@ class ClusterNode final : public Node {
       log_info("joined cluster {}", get_view(0).cluster_id);
     }
     components_->gossip.start([this](const NodeRecord& peer) { invite_replacement(peer); });
+    components_->fence.start_exchanges();
     co_await wait_for_confirmations();
+    co_await components_->fence.wait_for_exchanges();
     // Without a record a restart cannot count its downtime, and expired writes could still commit.
     co_await components_->recorder.save_if_changed();
     co_await start_stores();

@@ -17,6 +17,11 @@ inline KeyRange get_key_space_range(char prefix) {
   return {std::string(1, prefix), std::string(1, static_cast<char>(prefix + 1))};
 }
 
+// Random, because a new shard must not depend on the metadata shard. `init` uses the small IDs.
+inline ShardId make_shard_id(uint64_t random_bits) {
+  return ShardId{(random_bits >> 12) | (uint64_t{1} << 52)};
+}
+
 struct ShardDescriptor {
   ShardId id{};
   KeyRange range;  // A shard's start never changes.

@@ -23,6 +23,7 @@ enum class ControlKind : uint8_t {
   Freeze,
   Unfreeze,  // Raises the epoch, even if the shard is not frozen, so that a late Freeze is refused.
   Checksum,  // `report_node`
+  AssignEpoch,  // `assigned_epoch`. The last entry of a forced recovery.
 };
 
 struct ControlCommand {
@@ -32,6 +33,7 @@ struct ControlCommand {
   uint64_t right_epoch = 0;
   raft::Position freeze_position;
   NodeId report_node{};
+  uint64_t assigned_epoch = 0;  // Also that of the right shard of a forced recovery's Split.
 };
 
 struct EntryPayload {

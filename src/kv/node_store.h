@@ -12,6 +12,10 @@
 
 namespace hivegraph::kv {
 
+struct ForcedRecovery;
+struct RetiredReplica;
+struct StoredReplica;
+
 struct StoreStatistics {
   size_t replica_count = 0;
   size_t leader_count = 0;
@@ -56,9 +60,12 @@ class Store {
   // handed over, within 2 s.
   virtual void drain_leaders(Callback<> on_drained) = 0;
 
-  // Makes the local replica the only voter of a shard whose majority is gone for good. Writes that
-  // it has not received are lost.
-  virtual void force_single_voter(ShardId shard, Callback<absl::Status> on_done) = 0;
+  // Creates `recovery.shards` from the local replica, which they replace, or else from `retired`,
+  // which must outlive the call. Completes once they are durable. An error changes nothing.
+  virtual void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+                               Callback<absl::Status> on_done) = 0;
+  // Gives the router `routes`. The local replicas that they supersede never serve again.
+  virtual void fence_replicas(const std::vector<Route>& routes) = 0;
 
   virtual StoreStatistics get_statistics() const = 0;
 };

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "kv/forced_recovery.h"
 #include "kv/key_value_service.h"
 #include "rpc/transport.h"
 #include "simulated_runtime/memory_engine.h"
@@ -718,7 +719,14 @@ TEST_F(NodeStoreTest, ServesFromSurvivorAfterForcedRecovery) {
   simulation_.run_for(100ms);
   nodes_[0].reset();
   nodes_[1].reset();
-  nodes_[2]->get_store().force_single_voter(ShardId{1}, [](const absl::Status&) {});
+  const ShardDescriptor source = nodes_[2]->get_store().list_replicas().at(0).route.descriptor;
+  const ShardDescriptor shard{ShardId{2},
+                              source.range,
+                              source.epoch + 1,
+                              source.lane,
+                              {1, {{{ReplicaId{1}, get_node_id(2)}}}, ReplicaId{1}}};
+  nodes_[2]->get_store().recover_replica({source, {shard}}, nullptr, [](const absl::Status&) {});
+  nodes_.back()->get_store().fence_replicas({{shard}});
   put_rows(5);
   expect_all_rows();
 }

@@ -144,13 +144,20 @@ Task<> ReactorStore::wait_until_drained() {
            std::ranges::any_of(replicas_.list_replicas(), is_handing_over));
 }
 
-void ReactorStore::force_single_voter(ShardId shard, Callback<absl::Status> on_done) {
-  Replica* replica = find_replica(shard);
-  if (!context_.is_running || !replica || !replica->is_initialized() || replica->is_suspended()) {
-    return on_done(absl::NotFoundError(fmt::format("this node has no replica of shard {}", shard)));
+void ReactorStore::recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+                                   Callback<absl::Status> on_done) {
+  spawn_task(retired ? replacer_.recover_retired_replica(recovery, *retired)
+                     : replacer_.recover_local_replica(recovery),
+             std::move(on_done));
+}
+
+void ReactorStore::fence_replicas(const std::vector<Route>& routes) {
+  for (const Route& route : routes) {
+    router_.update_route(route);
+    for (Replica* replica : replicas_.list_overlapping_replicas(route.descriptor.range)) {
+      replica->fence_if_superseded();
+    }
   }
-  spawn_task(replacer_.force_single_voter(*replica),
-             [on_done = std::move(on_done)]() mutable { on_done(absl::OkStatus()); });
 }
 
 StoreStatistics ReactorStore::get_statistics() const {

@@ -25,7 +25,9 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   std::vector<ShardStatus> list_replicas() override;
   void set_route_listener(Callback<const Route&> listener) override;
   void drain_leaders(Callback<> on_drained) override;
-  void force_single_voter(ShardId shard, Callback<absl::Status> on_done) override;
+  void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+                       Callback<absl::Status> on_done) override;
+  void fence_replicas(const std::vector<Route>& routes) override;
   StoreStatistics get_statistics() const override;
 
  private:

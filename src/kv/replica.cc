@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "kv/forced_recovery.h"
 #include "kv/leader.h"
 #include "kv/replica_protocol.h"
 
@@ -141,7 +142,8 @@ void Replica::update_leadership() {
   if (leader_ && (!raft_.is_leader() || raft_.get_hard_state().term != leader_->get_term())) {
     resign_leadership();
   }
-  if (!leader_ && raft_.is_leader() && applied_index_ >= raft_.get_term_start_index()) {
+  if (!leader_ && raft_.is_leader() && applied_index_ >= raft_.get_term_start_index() &&
+      !fence_if_superseded()) {
     log_debug("shard {}: leading in term {}", name_.shard, raft_.get_hard_state().term);
     ++context_.statistics.election_count;
     leader_ = std::make_unique<Leader>(context_, host_, *this);
@@ -149,6 +151,18 @@ void Replica::update_leadership() {
     schedule_processing();
   }
   if (leader_) leader_->update_serving();
+}
+
+bool Replica::fence_if_superseded() {
+  const ShardDescriptor& local = state_.descriptor;
+  const Route* route = context_.router.get_routes().find_route(local.range.start);
+  if (local.epoch != unassigned_epoch &&
+      (!route || route->descriptor.id == local.id || route->descriptor.epoch <= local.epoch)) {
+    return false;
+  }
+  if (leader_) resign_leadership();
+  mark_obsolete();
+  return true;
 }
 
 void Replica::resign_leadership() {

@@ -119,6 +119,8 @@ class Replica final : public Shard {
   // Marks a replica that has left its group and is yet to be destroyed.
   void mark_obsolete() { is_obsolete_ = true; }
   bool is_obsolete() const { return is_obsolete_; }
+  // If the router knows a newer shard for the start key, stops serving and returns true.
+  bool fence_if_superseded();
   // False if its keys and state are still those that it was created with from the engine.
   bool has_applied_entries() const { return has_applied_entries_; }
 

@@ -1,6 +1,7 @@
 // The part of Replica that applies committed entries.
 #include "base/codec.h"
 #include "base/logging.h"
+#include "kv/forced_recovery.h"
 #include "kv/replica.h"
 #include "kv/replica_protocol.h"
 #include "kv/shard_server.h"
@@ -229,6 +230,10 @@ Progress Replica::apply_control(const ControlCommand& command) {
       ++state_.descriptor.epoch;
       on_descriptor_changed();
       break;
+    case ControlKind::AssignEpoch:
+      state_.descriptor.epoch = command.assigned_epoch;
+      on_descriptor_changed();
+      break;
     case ControlKind::Checksum:
       if (context_.is_running) {
         host_.report_checksum(*this, get_applying_index(), command.report_node);
@@ -242,7 +247,8 @@ Progress Replica::apply_control(const ControlCommand& command) {
 
 Progress Replica::apply_split(const ControlCommand& command) {
   ShardState left_state = state_;
-  ++left_state.descriptor.epoch;
+  const bool is_forced_recovery = state_.descriptor.epoch == unassigned_epoch;
+  if (!is_forced_recovery) ++left_state.descriptor.epoch;
   left_state.size_bytes /= 2;
   left_state.unwritten_growth_bytes /= 2;
   left_state.is_size_measured = false;
@@ -250,6 +256,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   left_state.descriptor.range.end = command.split_key;
   right_state.descriptor.range.start = command.split_key;
   right_state.descriptor.id = command.right_shard;
+  if (is_forced_recovery) right_state.descriptor.epoch = command.assigned_epoch;
   right_state.recent_split_positions.clear();
   std::vector<raft::Position>& positions = left_state.recent_split_positions;
   if (positions.size() == max_recent_split_count) positions.erase(positions.begin());

@@ -3,12 +3,6 @@
 #include "base/logging.h"
 
 namespace hivegraph::kv {
-namespace {
-
-// Exceeds whatever the lost majority can have reached without this replica.
-constexpr uint32_t recovery_increment = 100'000;
-
-}  // namespace
 
 bool ReplicaReplacer::is_range_reserved(const KeyRange& range) const {
   return std::ranges::any_of(reserved_ranges_, [&](const std::vector<KeyRange>& ranges) {
@@ -113,28 +107,45 @@ Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view mac
       context_, host_, std::move(record), machine_state, context_.cache.advance_generation()));
 }
 
-Task<> ReplicaReplacer::force_single_voter(Replica& replica) {
-  replica.suspend();
-  ReplicaRecord record = replica.export_record();
-  ShardState state = replica.get_state();
-  const raft::Configuration& latest = replica.get_raft().get_configuration();
-  state.descriptor.configuration = {
-      .version = latest.version + recovery_increment,
-      .members = {{.peer = {record.name.replica, context_.get_node()}}},
-      .last_replica_id = ReplicaId{format_as(latest.last_replica_id) + recovery_increment}};
-  record.set_state(std::move(state), record.raft.base);
-  record.raft.hard_state = {.term = record.raft.hard_state.term + recovery_increment};
-  for (raft::Entry& entry : record.raft.entries) {
-    if (entry.kind == raft::EntryKind::Configuration) entry = {.position = entry.position};
+Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recovery) {
+  Replica* replica = replicas_.find_replica(recovery.source.id);
+  if (!context_.is_running || !replica || !replica->is_initialized() || replica->is_suspended() ||
+      replica->get_descriptor() != recovery.source || replica->has_unapplied_split()) {
+    co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
-  const absl::Cord machine_state = replica.get_state_machine().save_state();
+  Replacement replacement{.batch = context_.engine.create_batch()};
+  remove_replica(*replica, replica->get_name().replica, replacement);
+  replacement.deleted_ranges.clear();
+  co_await install_recovered_replica(replica->export_record(),
+                                     std::string(replica->get_state_machine().save_state()),
+                                     recovery, std::move(replacement));
+  co_return absl::OkStatus();
+}
 
-  Replacement replacement{.old_shards = {record.name.shard},
-                          .may_have_dirty_keys = true,
-                          .batch = context_.engine.create_batch()};
-  replacement.writes.put_replica(record, machine_state);
+Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recovery,
+                                                            const RetiredReplica& retired) {
+  const KeyRange& range = retired.descriptor.range;
+  Replacement replacement{.deleted_ranges = {range}, .batch = context_.engine.create_batch()};
+  CO_RETURN_IF_ERROR(co_await run_job(context_.scan_executor, context_.reactor, [&] {
+    return copy_retired_keys(retired, *replacement.batch);
+  }));
+  if (!context_.is_running || is_range_reserved(range) ||
+      !replicas_.list_overlapping_replicas(range).empty()) {
+    co_return absl::FailedPreconditionError("a replica of the current store overlaps it");
+  }
+  co_await install_recovered_replica(retired.record, retired.machine_state, recovery,
+                                     std::move(replacement));
+  co_return absl::OkStatus();
+}
+
+Task<> ReplicaReplacer::install_recovered_replica(ReplicaRecord source, std::string machine_state,
+                                                  const ForcedRecovery& recovery,
+                                                  Replacement replacement) {
+  ReplicaRecord record = create_recovered_record(std::move(source), recovery, context_.reactor);
+  replacement.writes.put_replica(record, absl::Cord(machine_state));
   co_await commit_replacement(std::move(replacement));
-  add_replica(std::move(record), std::string(machine_state));
+  for (const ShardDescriptor& shard : recovery.shards) context_.router.update_route({shard});
+  add_replica(std::move(record), machine_state);
 }
 
 Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {

@@ -5,7 +5,9 @@
 #include <vector>
 
 #include "kv/checkpointer.h"
+#include "kv/forced_recovery.h"
 #include "kv/replica_protocol.h"
+#include "kv/retired_store.h"
 #include "kv/shard_lineage.h"
 
 namespace hivegraph::kv {
@@ -40,8 +42,10 @@ class ReplicaReplacer {
 
   // See Store::create_initial_replicas. `descriptors` are those with a replica on this reactor.
   Task<> install_initial_replicas(std::vector<ShardDescriptor> descriptors);
-  // See Store::force_single_voter.
-  Task<> force_single_voter(Replica& replica);
+  // See Store::recover_replica.
+  Task<absl::Status> recover_local_replica(ForcedRecovery recovery);
+  Task<absl::Status> recover_retired_replica(ForcedRecovery recovery,
+                                             const RetiredReplica& retired);
 
   // Whether a change in progress affects keys of `range`.
   bool is_range_reserved(const KeyRange& range) const;
@@ -57,6 +61,8 @@ class ReplicaReplacer {
 
   void retire_replica(Replica& replica, Replacement& replacement);
   void remove_replica(Replica& replica, ReplicaId tombstone, Replacement& replacement);
+  Task<> install_recovered_replica(ReplicaRecord source, std::string machine_state,
+                                   const ForcedRecovery& recovery, Replacement replacement);
   Task<> commit_replacement(Replacement replacement);
 
   StoreContext& context_;

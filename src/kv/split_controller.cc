@@ -10,11 +10,6 @@ constexpr Duration size_refresh_delay = 3s;
 // Shards merge well below the thresholds at which they split, so that the two do not alternate.
 constexpr int merge_threshold_divisor = 4;
 
-// Random, because a split must not depend on the metadata shard. `init` uses the small IDs.
-ShardId generate_shard_id(Reactor& reactor) {
-  return ShardId{(reactor.generate_random() >> 12) | (uint64_t{1} << 52)};
-}
-
 }  // namespace
 
 SplitController::SplitController(ReplicaHost& host, OperationRunner& runner)
@@ -97,9 +92,10 @@ Task<absl::Status> SplitController::split_at(std::string key) {
     co_return absl::FailedPreconditionError(
         fmt::format("shard {} has no permitted split key there", descriptor.id));
   }
-  co_await runner_.commit_control({.kind = ControlKind::Split,
-                                   .split_key = std::move(key),
-                                   .right_shard = generate_shard_id(replica_.get_reactor())});
+  co_await runner_.commit_control(
+      {.kind = ControlKind::Split,
+       .split_key = std::move(key),
+       .right_shard = make_shard_id(replica_.get_reactor().generate_random())});
   requested_key_.clear();
   split_size_bytes_ = static_cast<int64_t>(options_.split_size_bytes);
   co_return absl::OkStatus();

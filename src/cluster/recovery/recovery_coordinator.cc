@@ -1,0 +1,225 @@
+#include "cluster/recovery/recovery_coordinator.h"
+
+#include <absl/container/btree_set.h>
+
+#include "base/logging.h"
+#include "cluster/recovery/recovery_service.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr Duration poll_interval = 200ms;
+// How long live replicas get to end their quarantine or receive a snapshot, and elect a leader.
+constexpr Duration election_timeout = 5s;
+constexpr Duration replay_timeout = 20s;
+constexpr Duration metadata_timeout = 20s;
+constexpr int max_attempt_count = 4;
+
+class RecoveryCoordinator {
+ public:
+  RecoveryCoordinator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
+                      RecoveryFence& fence)
+      : context_(context), cache_(cache), client_(client), fence_(fence) {}
+
+  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards() {
+    // The first change of a recovered metadata shard can overwrite records that only caches have.
+    const MetadataUpdate cached_metadata = cache_.get_metadata().export_update();
+    RecoveryPlan plan;
+    for (int attempt_count = 0;; ++attempt_count) {
+      CO_ASSIGN_OR_RETURN(plan, co_await create_plan());
+      if (plan.steps.empty()) break;
+      if (attempt_count == max_attempt_count) {
+        co_return absl::UnavailableError(
+            fmt::format("recovered {} shards, but not shard {}; see the log of node {}",
+                        recovered_shards_.size(), plan.steps.front().recovery.source.id,
+                        plan.steps.front().node));
+      }
+      CO_RETURN_IF_ERROR(co_await run_steps(plan.steps));
+    }
+    if (!recovered_shards_.empty()) co_await restore_metadata(cached_metadata);
+    if (!plan.shards_without_survivor.empty()) {
+      co_return absl::DataLossError(
+          fmt::format("recovered {} shards, but no live node has a replica of shards {}",
+                      recovered_shards_.size(), fmt::join(plan.shards_without_survivor, ", ")));
+    }
+    std::ranges::sort(recovered_shards_, {}, [](const auto& shard) { return shard.range.start; });
+    co_return recovered_shards_;
+  }
+
+ private:
+  using SurvivorName = std::tuple<NodeId, std::string /*retired_store*/, ShardId>;
+
+  StatusTask survey_nodes(std::vector<NodeId> nodes) {
+    auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
+        nodes, [this](NodeId node) { return context_.call_peer(node, survey_method, {}); });
+    for (size_t index = 0; index < nodes.size(); ++index) {
+      if (absl::IsUnavailable(responses[index].status())) continue;
+      CO_ASSIGN_OR_RETURN(survey_[nodes[index]], std::move(responses[index]));
+    }
+    co_return absl::OkStatus();
+  }
+
+  StatusTask survey_cluster() {
+    survey_.clear();
+    const std::shared_ptr<const ClusterView> view = cache_.get_view();
+    absl::btree_set<NodeId> nodes = {context_.self.id};
+    for (const NodeRecord& node : view->nodes) nodes.insert(node.id);
+    CO_RETURN_IF_ERROR(co_await survey_nodes({nodes.begin(), nodes.end()}));
+
+    // A node that has retired its store cannot register its new identity without the metadata
+    // shard.
+    absl::btree_set<std::string> addresses(context_.options.join_addresses.begin(),
+                                           context_.options.join_addresses.end());
+    for (const NodeRecord& node : view->nodes) addresses.insert(node.peer_address);
+    for (const NodeRecord& node : view->nodes) {
+      if (survey_.contains(node.id)) addresses.erase(node.peer_address);
+    }
+    const auto identities = co_await run_concurrently<absl::StatusOr<NodeId>>(
+        std::vector(addresses.begin(), addresses.end()),
+        [this](const std::string& address) { return identify_member(context_, address); });
+    nodes.clear();
+    for (const absl::StatusOr<NodeId>& node : identities) {
+      if (node.ok() && !survey_.contains(*node)) nodes.insert(*node);
+    }
+    co_return co_await survey_nodes({nodes.begin(), nodes.end()});
+  }
+
+  std::vector<NodeId> list_live_nodes() const {
+    std::vector<NodeId> nodes;
+    for (const auto& [node, replicas] : survey_) nodes.push_back(node);
+    return nodes;
+  }
+
+  // This also completes a recovery that was interrupted before it had spread its routes.
+  Task<> spread_recovered_routes() {
+    std::vector<kv::Route> routes;
+    for (const auto& [node, replicas] : survey_) {
+      for (const kv::ShardStatus& replica : replicas) {
+        const kv::ShardDescriptor& shard = replica.route.descriptor;
+        if (shard.epoch >= recovery_epoch_increment) routes.push_back({shard});
+      }
+    }
+    co_await fence_.add_routes(std::move(routes));
+    co_await run_concurrently<absl::Status>(
+        list_live_nodes(), [this](NodeId node) { return fence_.exchange_routes(node); });
+  }
+
+  // Its range can still change.
+  bool has_replaying_survivor(const std::vector<LostRange>& lost_ranges) const {
+    const auto is_replaying = [&](const kv::ShardStatus& replica) {
+      return replica.unapplied_size_bytes > 0 &&
+             std::ranges::any_of(lost_ranges, [&](const LostRange& lost) {
+               return lost.range.overlaps(replica.route.descriptor.range);
+             });
+    };
+    return std::ranges::any_of(survey_, [&](const auto& entry) {
+      return std::ranges::any_of(entry.second, is_replaying);
+    });
+  }
+
+  // Repeats the survey while the cluster can still change its result without a recovery.
+  ResultTask<std::vector<LostRange>> wait_for_lost_ranges() {
+    const MonotonicTime replay_deadline = context_.reactor.get_time() + replay_timeout;
+    absl::btree_map<ShardId, MonotonicTime> first_loss_times;
+    while (true) {
+      const absl::Status status = co_await survey_cluster();
+      const MonotonicTime now = context_.reactor.get_time();
+      if (status.ok()) {
+        co_await spread_recovered_routes();
+        std::vector<LostRange> lost_ranges =
+            find_lost_ranges(context_.get_router().get_routes().list_routes(), survey_);
+        bool may_change = now < replay_deadline && has_replaying_survivor(lost_ranges);
+        auto previous_loss_times = std::exchange(first_loss_times, {});
+        for (const LostRange& lost : lost_ranges) {
+          if (!lost.has_live_majority) continue;
+          const MonotonicTime time = previous_loss_times.emplace(lost.shard.id, now).first->second;
+          first_loss_times[lost.shard.id] = time;
+          may_change |= now < time + election_timeout;
+        }
+        if (!may_change) co_return lost_ranges;
+      } else if (now >= replay_deadline) {
+        co_return status;
+      }
+      co_await sleep_for(context_.reactor, poll_interval);
+    }
+  }
+
+  ResultTask<std::vector<Survivor>> list_survivors() {
+    std::vector<Survivor> survivors;
+    for (const auto& [node, replicas] : survey_) {
+      for (const kv::ShardStatus& replica : replicas) {
+        survivors.push_back({node, "", replica.route.descriptor, replica.last_position});
+      }
+    }
+    const auto responses = co_await run_concurrently<absl::StatusOr<std::vector<Survivor>>>(
+        list_live_nodes(),
+        [this](NodeId node) { return context_.call_peer(node, retired_survey_method, {}); });
+    for (const auto& response : responses) {
+      CO_RETURN_IF_ERROR(response.status());
+      std::ranges::copy_if(*response, std::back_inserter(survivors), [&](const Survivor& retired) {
+        return !used_survivors_.contains(
+            {retired.node, retired.retired_store, retired.descriptor.id});
+      });
+    }
+    co_return survivors;
+  }
+
+  ResultTask<RecoveryPlan> create_plan() {
+    CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
+    if (lost_ranges.empty()) co_return RecoveryPlan();
+    CO_ASSIGN_OR_RETURN(const std::vector<Survivor> survivors, co_await list_survivors());
+    // The time orders two recoveries of which the later has no record of the earlier.
+    const auto age_seconds =
+        static_cast<uint64_t>(context_.endpoint.get_cluster_time().time_since_epoch() / 1s);
+    co_return plan_recovery(lost_ranges, survivors, age_seconds * recovery_epoch_increment, [this] {
+      return kv::make_shard_id(context_.reactor.generate_random());
+    });
+  }
+
+  StatusTask run_steps(const std::vector<RecoveryStep>& steps) {
+    absl::btree_map<std::pair<NodeId, std::string>, std::vector<RecoveryStep>> steps_by_store;
+    for (const RecoveryStep& step : steps) {
+      steps_by_store[{step.node, step.retired_store}].push_back(step);
+      used_survivors_.emplace(step.node, step.retired_store, step.recovery.source.id);
+    }
+    for (const auto& entry : steps_by_store) {
+      CO_ASSIGN_OR_RETURN(const auto shards, co_await context_.call_peer(
+                                                 entry.first.first, recover_method, entry.second));
+      std::ranges::copy(shards, std::back_inserter(recovered_shards_));
+    }
+    co_return absl::OkStatus();
+  }
+
+  // The first attempts fail at once, until the router finds the shard reachable again.
+  Task<> restore_metadata(const MetadataUpdate& update) {
+    const MonotonicTime deadline = context_.reactor.get_time() + metadata_timeout;
+    while (context_.reactor.get_time() < deadline) {
+      if ((co_await client_.send_update(update)).ok()) co_return;
+      co_await sleep_for(context_.reactor, poll_interval);
+    }
+    log_warning("the metadata shard is still unavailable after the recovery");
+  }
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  MetadataClient& client_;
+  RecoveryFence& fence_;
+  ReplicaSurvey survey_;
+  // A retired replica is tried once, so that one with a damaged table yields to an older one.
+  absl::btree_set<SurvivorName> used_survivors_;
+  std::vector<kv::ShardDescriptor> recovered_shards_;
+};
+
+}  // namespace
+
+ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(NodeContext& context,
+                                                                 MetadataCache& cache,
+                                                                 MetadataClient& client,
+                                                                 StatusCollector& collector,
+                                                                 RecoveryFence& fence) {
+  co_await collector.collect_reports();  // Updates `cache` from the node with the newest metadata.
+  RecoveryCoordinator coordinator(context, cache, client, fence);
+  co_return co_await coordinator.recover_shards();
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/recovery/recovery_fence.h"
+#include "cluster/status_collector.h"
+
+namespace hivegraph::cluster {
+
+// See Administration::recover_shards. The arguments must outlive the task.
+ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(NodeContext& context,
+                                                                 MetadataCache& cache,
+                                                                 MetadataClient& client,
+                                                                 StatusCollector& collector,
+                                                                 RecoveryFence& fence);
+
+}  // namespace hivegraph::cluster

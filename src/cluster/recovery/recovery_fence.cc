@@ -1,0 +1,181 @@
+#include "cluster/recovery/recovery_fence.h"
+
+#include <absl/container/btree_set.h>
+
+#include "base/logging.h"
+#include "cluster/gossip.h"
+#include "cluster/message_types.h"
+#include "cluster/metadata_state_machine.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using Routes = std::vector<kv::Route>;
+
+struct ExchangeRequest {
+  rpc::ClusterId cluster_id = 0;
+  Routes routes;
+};
+
+constexpr PeerMethod<ExchangeRequest, Routes> exchange_method{
+    message_types::exchange_recovered_routes, 10s};
+constexpr std::string_view record_file_name = "recoveries";
+constexpr Duration startup_exchange_timeout = 1s;
+constexpr Duration exchange_poll_interval = 2ms;
+constexpr Duration reconciliation_retry_interval = 100ms;
+constexpr size_t max_join_address_count = 8;
+
+}  // namespace
+
+RecoveryFence::RecoveryFence(NodeContext& context, MetadataCache& cache, MetadataClient& client)
+    : context_(context), cache_(cache), client_(client) {
+  const absl::StatusOr<Record> record = context.load_record<Record>(record_file_name);
+  if (record.ok()) {
+    for (const kv::Route& route : record->routes) routes_.update_route(route);
+    needs_reconciliation_ = record->needs_metadata_reconciliation;
+  } else {
+    log_warning("the peers must supply the recovered routes: {}", record.status().ToString());
+  }
+  context.set_handler(exchange_method, [this](NodeId, ExchangeRequest request) {
+    return serve_exchange(request.cluster_id, std::move(request.routes));
+  });
+  context.endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
+    if (event == rpc::PeerEvent::Up && cache_.is_member()) start_exchange(exchange_routes(node));
+  });
+}
+
+void RecoveryFence::start_exchanges() {
+  const std::vector<NodeId> gossip_peers = list_gossip_peers(*cache_.get_view(), context_.self.id);
+  absl::btree_set<NodeId> peers(gossip_peers.begin(), gossip_peers.end());
+  for (const NodeId node : context_.stores.get_recovered_peers()) peers.insert(node);
+  for (const NodeId node : peers) start_exchange(exchange_routes(node));
+  // Every node that this one knows can have been replaced while it was down.
+  const std::vector<std::string>& addresses = context_.options.join_addresses;
+  for (size_t index = 0; index < std::min(addresses.size(), max_join_address_count); ++index) {
+    start_exchange(exchange_with_address(addresses[index]));
+  }
+}
+
+Task<> RecoveryFence::wait_for_exchanges() {
+  const MonotonicTime deadline = last_exchange_start_time_ + startup_exchange_timeout;
+  while (pending_exchange_count_ > 0 && context_.reactor.get_time() < deadline) {
+    co_await sleep_for(context_.reactor, exchange_poll_interval);
+  }
+  co_await apply_routes(routes_.list_routes());
+  spawn_task(reconcile_metadata());
+}
+
+void RecoveryFence::start_exchange(StatusTask exchange) {
+  ++pending_exchange_count_;
+  last_exchange_start_time_ = context_.reactor.get_time();
+  spawn_task(std::move(exchange), [this](const absl::Status&) { --pending_exchange_count_; });
+}
+
+StatusTask RecoveryFence::exchange_with_address(std::string address) {
+  CO_ASSIGN_OR_RETURN(const NodeId node, co_await identify_member(context_, std::move(address)));
+  co_return co_await exchange_routes(node);
+}
+
+StatusTask RecoveryFence::exchange_routes(NodeId node) {
+  if (node == context_.self.id) co_return absl::OkStatus();
+  const ExchangeRequest request{cache_.get_view()->cluster_id, routes_.list_routes()};
+  CO_ASSIGN_OR_RETURN(Routes routes, co_await context_.call_peer(node, exchange_method, request));
+  co_await add_routes(std::move(routes));
+  co_return absl::OkStatus();
+}
+
+ResultTask<Routes> RecoveryFence::serve_exchange(rpc::ClusterId cluster_id, Routes routes) {
+  if (!cache_.is_member() || cluster_id != cache_.get_view()->cluster_id) {
+    co_return absl::UnavailableError(fmt::format("the node is not in cluster {}", cluster_id));
+  }
+  co_await add_routes(std::move(routes));
+  co_return routes_.list_routes();
+}
+
+Task<> RecoveryFence::add_routes(Routes routes) {
+  std::erase_if(routes, [this](const kv::Route& route) { return !routes_.update_route(route); });
+  if (routes.empty()) co_return;
+  log_warning("`shard recover` has rebuilt {} shards; their earlier replicas do not serve",
+              routes.size());
+  co_await apply_routes(routes);
+  for (const kv::Route& route : routes) {
+    needs_reconciliation_ |= route.descriptor.range.contains(metadata_key);
+  }
+  spawn_task(reconcile_metadata());
+  for (const NodeId node : list_gossip_peers(*cache_.get_view(), context_.self.id)) {
+    spawn_and_ignore_result(exchange_routes(node));
+  }
+  co_await keep_stores_retired_before(std::move(routes));
+  co_await save_record();
+}
+
+// Such a store can hold the only copy of the writes that the recovery has lost.
+Task<> RecoveryFence::keep_stores_retired_before(Routes routes) {
+  const auto lacks_route = [&](const std::string& path) {
+    const auto record = read_record_file<Record>(context_.runtime.get_file_system(),
+                                                 fmt::format("{}/{}", path, record_file_name));
+    if (!record.ok()) return true;
+    kv::RouteTable known_routes;
+    for (const kv::Route& route : record->routes) known_routes.update_route(route);
+    return std::ranges::any_of(
+        routes, [&](const kv::Route& route) { return known_routes.update_route(route); });
+  };
+  const auto paths = co_await keep_retired_stores(context_, lacks_route);
+  if (!paths.ok()) log_warning("cannot mark a retired store: {}", paths.status().ToString());
+}
+
+Task<> RecoveryFence::apply_routes(Routes routes) {
+  if (routes.empty()) co_return;
+  // The descending order ends on the calling reactor.
+  for (size_t index = context_.runtime.get_reactor_count(); index-- > 0;) {
+    co_await switch_to(context_.runtime.get_reactor(index));
+    context_.stores.get_store(index).fence_replicas(routes);
+  }
+}
+
+Task<> RecoveryFence::save_record() {
+  const Record record{routes_.list_routes(), needs_reconciliation_ || is_reconciling_};
+  const absl::Status status = co_await context_.save_record(record_file_name, record);
+  if (!status.ok()) log_warning("cannot save the recovered routes: {}", status.ToString());
+}
+
+// A cache that has followed the lost metadata shard can hold records that the recovered one lacks,
+// and a version that hides the recovered one's changes. Renumbering sends it every record again.
+Task<> RecoveryFence::reconcile_metadata() {
+  if (!needs_reconciliation_ || std::exchange(is_reconciling_, true)) co_return;
+  const Metadata& metadata = cache_.get_metadata();
+  MetadataUpdate update{.settings = metadata.get_settings()};
+  while (std::exchange(needs_reconciliation_, false)) {
+    update.renumber_after_version = metadata.get_version();
+    if ((co_await client_.send_update(update)).ok()) continue;
+    needs_reconciliation_ = true;
+    co_await sleep_for(context_.reactor, reconciliation_retry_interval);
+  }
+  is_reconciling_ = false;
+  co_await save_record();
+}
+
+ResultTask<std::vector<std::string>> keep_retired_stores(
+    NodeContext& context, std::function<bool(const std::string& path)> is_selected) {
+  const auto mark_stores = [&]() -> absl::StatusOr<std::vector<std::string>> {
+    ASSIGN_OR_RETURN(auto paths, context.directory.list_retired_stores());
+    std::erase_if(paths, std::not_fn(is_selected));
+    for (const std::string& path : paths) {
+      RETURN_IF_ERROR(context.runtime.get_file_system().write_file(
+          fmt::format("{}/{}", path, kept_store_file_name),
+          "This store can hold writes that `hivegraph shard recover` has lost.\n"));
+    }
+    return paths;
+  };
+  co_return co_await run_job(context.file_executor, context.reactor, mark_stores);
+}
+
+ResultTask<NodeId> identify_member(NodeContext& context, std::string address) {
+  CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity, co_await context.identify_peer(address));
+  if (identity.cluster_id != context.transport.get_cluster_id()) {
+    co_return absl::FailedPreconditionError(fmt::format("{} is not in this cluster", address));
+  }
+  co_return identity.node;
+}
+
+}  // namespace hivegraph::cluster

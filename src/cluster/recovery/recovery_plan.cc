@@ -1,0 +1,120 @@
+#include "cluster/recovery/recovery_plan.h"
+
+#include <absl/container/btree_set.h>
+
+#include "cluster/shard_operations.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+// Maps the start of each interval of keys to the highest-ranked element whose range covers it.
+template <typename Element>
+class IntervalMaximum {
+ public:
+  void add_boundary(const std::string& key) {
+    const Element* element = std::prev(intervals_.upper_bound(key))->second;
+    intervals_.emplace(key, element);
+  }
+
+  void add_element(const KeyRange& range, const Element& element, const auto& get_rank) {
+    visit_intervals(range, [&](const KeyRange& /*interval*/, const Element*& best) {
+      if (!best || get_rank(element) > get_rank(*best)) best = &element;
+    });
+  }
+
+  // Passes `visit` the intervals that tile `range`, with null for those that no element covers.
+  void visit_intervals(const KeyRange& range, const auto& visit) {
+    add_boundary(range.start);
+    add_boundary(range.end);
+    for (auto entry = intervals_.find(range.start); entry->first != range.end; ++entry) {
+      visit(KeyRange{entry->first, std::next(entry)->first}, entry->second);
+    }
+  }
+
+ private:
+  absl::btree_map<std::string, const Element*> intervals_ = {{"", nullptr}};
+};
+
+raft::Configuration make_single_voter_configuration(NodeId node) {
+  constexpr ReplicaId replica{1};
+  return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
+}
+
+}  // namespace
+
+std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
+                                        const ReplicaSurvey& survey) {
+  IntervalMaximum<kv::ShardDescriptor> shards;
+  const auto add_shard = [&](const kv::ShardDescriptor& added) {
+    shards.add_element(added.range, added, [](const kv::ShardDescriptor& shard) {
+      return std::pair(shard.epoch, shard.configuration.version);
+    });
+  };
+  for (const kv::Route& route : directory) add_shard(route.descriptor);
+  absl::btree_set<ShardId> led_shards;
+  absl::btree_set<std::pair<ShardId, NodeId>> usable_replicas;
+  for (const auto& [node, replicas] : survey) {
+    for (const kv::ShardStatus& replica : replicas) {
+      const kv::ShardDescriptor& shard = replica.route.descriptor;
+      add_shard(shard);
+      if (replica.route.leader == node) led_shards.insert(shard.id);
+      if (!replica.is_quarantined) usable_replicas.emplace(shard.id, node);
+    }
+  }
+
+  std::vector<LostRange> lost_ranges;
+  const KeyRange all_keys{"", std::string(1, kv::local_key_prefix)};
+  shards.visit_intervals(all_keys, [&](const KeyRange& range, const kv::ShardDescriptor* shard) {
+    if (!shard) return;
+    const auto is_usable = [&](NodeId node) { return usable_replicas.contains({shard->id, node}); };
+    const bool is_live = has_majority(*shard, [&](NodeId node) { return survey.contains(node); });
+    if (is_live && (led_shards.contains(shard->id) || has_majority(*shard, is_usable))) return;
+    lost_ranges.push_back({range, *shard, is_live});
+  });
+  return lost_ranges;
+}
+
+RecoveryPlan plan_recovery(const std::vector<LostRange>& lost_ranges,
+                           const std::vector<Survivor>& survivors, uint64_t min_epoch,
+                           absl::FunctionRef<ShardId()> generate_shard_id) {
+  uint64_t epoch = min_epoch;
+  for (const LostRange& lost : lost_ranges) {
+    epoch = std::max(epoch, lost.shard.epoch + recovery_epoch_increment);
+  }
+  IntervalMaximum<Survivor> best_survivors;
+  for (const Survivor& added : survivors) {
+    epoch = std::max(epoch, added.descriptor.epoch + recovery_epoch_increment);
+    // Overlapping descriptors of one epoch are of one shard, so their positions are comparable.
+    best_survivors.add_element(added.descriptor.range, added, [](const Survivor& survivor) {
+      return std::tuple(survivor.descriptor.epoch, survivor.last_position,
+                        survivor.retired_store.empty());
+    });
+  }
+
+  RecoveryPlan plan;
+  absl::btree_map<const Survivor*, size_t> step_indexes;
+  const auto assign_range = [&](const KeyRange& range, const Survivor& survivor) {
+    const auto [entry, is_new] = step_indexes.emplace(&survivor, plan.steps.size());
+    if (is_new)
+      plan.steps.push_back({survivor.node, survivor.retired_store, {survivor.descriptor}});
+    std::vector<kv::ShardDescriptor>& shards = plan.steps[entry->second].recovery.shards;
+    if (!is_new && shards.back().range.end == range.start) {
+      shards.back().range.end = range.end;
+    } else {
+      shards.push_back({generate_shard_id(), range, epoch, survivor.descriptor.lane,
+                        make_single_voter_configuration(survivor.node)});
+    }
+  };
+  absl::btree_set<ShardId> shards_without_survivor;
+  for (const LostRange& lost : lost_ranges) {
+    best_survivors.visit_intervals(lost.range, [&](const KeyRange& range, const Survivor* best) {
+      if (best) return assign_range(range, *best);
+      shards_without_survivor.insert(lost.shard.id);
+    });
+  }
+  plan.shards_without_survivor.assign(shards_without_survivor.begin(),
+                                      shards_without_survivor.end());
+  return plan;
+}
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,69 @@
+#include "cluster/recovery/recovery_plan.h"
+
+#include <gmock/gmock.h>
+
+namespace hivegraph::cluster {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+// The voters are nodes 1 to 3.
+kv::ShardDescriptor make_shard(uint64_t id, KeyRange range, uint64_t epoch) {
+  kv::ShardDescriptor shard{ShardId{id}, std::move(range), epoch};
+  for (const uint32_t number : {1, 2, 3}) {
+    shard.configuration.members.push_back({{ReplicaId{number}, NodeId{number}}});
+  }
+  return shard;
+}
+
+RecoveryPlan create_plan(const std::vector<kv::ShardDescriptor>& lost_shards,
+                         const std::vector<Survivor>& survivors) {
+  std::vector<LostRange> lost_ranges;
+  lost_ranges.reserve(lost_shards.size());
+  for (const kv::ShardDescriptor& shard : lost_shards) lost_ranges.push_back({shard.range, shard});
+  return plan_recovery(lost_ranges, survivors, /*min_epoch=*/0, [] { return ShardId{100}; });
+}
+
+std::vector<std::string> format_steps(const RecoveryPlan& plan) {
+  std::vector<std::string> lines;
+  for (const RecoveryStep& step : plan.steps) {
+    std::string& line =
+        lines.emplace_back(fmt::format("node {}{}:", step.node, step.retired_store));
+    for (const kv::ShardDescriptor& shard : step.recovery.shards) {
+      line += fmt::format(" {}-{}", shard.range.start, shard.range.end);
+    }
+  }
+  return lines;
+}
+
+TEST(RecoveryPlanTest, RangeIsLostOnlyWithoutAUsableMajority) {
+  const kv::Route route{make_shard(1, {"a", "d"}, 1)};
+  ReplicaSurvey survey = {{NodeId{1}, {{.route = route}}}};
+  EXPECT_FALSE(find_lost_ranges({route}, survey).at(0).has_live_majority);
+  survey[NodeId{2}] = {{.route = route, .is_quarantined = true}};
+  EXPECT_TRUE(find_lost_ranges({route}, survey).at(0).has_live_majority);
+  survey[NodeId{2}].front().is_quarantined = false;
+  EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
+}
+
+TEST(RecoveryPlanTest, SurvivorFromBeforeSplitsSuppliesOnlyTheLostRanges) {
+  const RecoveryPlan plan = create_plan(
+      {make_shard(1, {"a", "b"}, 4), make_shard(2, {"b", "c"}, 4), make_shard(3, {"d", "e"}, 4)},
+      {{NodeId{1}, "", make_shard(1, {"a", "e"}, 1)}});
+  ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-c d-e"));
+  EXPECT_GT(plan.steps.front().recovery.shards.front().epoch, recovery_epoch_increment);
+}
+
+TEST(RecoveryPlanTest, EachKeyComesFromItsMostRecentSurvivor) {
+  const kv::ShardDescriptor middle = make_shard(2, {"b", "c"}, 3);
+  const RecoveryPlan plan = create_plan({make_shard(1, {"a", "e"}, 9)},
+                                        {{NodeId{1}, "", make_shard(1, {"a", "d"}, 1), {7, 90}},
+                                         {NodeId{2}, "", middle, {2, 5}},
+                                         {NodeId{3}, "/retired-1", middle, {2, 6}}});
+  EXPECT_THAT(format_steps(plan), ElementsAre("node 1: a-b c-d", "node 3/retired-1: b-c"));
+  EXPECT_THAT(plan.shards_without_survivor, ElementsAre(ShardId{1}));
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster

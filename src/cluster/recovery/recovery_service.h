@@ -1,0 +1,46 @@
+#pragma once
+
+#include <vector>
+
+#include "cluster/message_types.h"
+#include "cluster/recovery/recovery_fence.h"
+#include "cluster/recovery/recovery_plan.h"
+#include "kv/retired_store.h"
+
+namespace hivegraph::cluster {
+
+// Lists the intact replicas of the current store. FailedPrecondition while the node is starting.
+inline constexpr PeerMethod<std::monostate, std::vector<kv::ShardStatus>> survey_method{
+    message_types::survey_replicas, 5s};
+// Lists the readable replicas of the retired stores, and exempts those stores from deletion.
+inline constexpr PeerMethod<std::monostate, std::vector<Survivor>> retired_survey_method{
+    message_types::survey_retired_replicas, 10min};
+// Carries out steps that have the same node and store, and returns the shards of those that
+// succeed.
+inline constexpr PeerMethod<std::vector<RecoveryStep>, std::vector<kv::ShardDescriptor>>
+    recover_method{message_types::recover_replicas, 60min};
+
+// A surviving node's side of `shard recover`: it answers the three methods above.
+class RecoveryService {
+ public:
+  RecoveryService(NodeContext& context, MetadataCache& cache, RecoveryFence& fence);
+
+ private:
+  ResultTask<std::vector<kv::ShardStatus>> survey_replicas();
+  ResultTask<std::vector<Survivor>> survey_retired_replicas();
+  ResultTask<std::vector<kv::ShardDescriptor>> run_steps(std::vector<RecoveryStep> steps);
+  StatusTask run_step(const RecoveryStep& step, const kv::RetiredReplica* retired_replica);
+  ResultTask<std::vector<kv::RetiredReplica>> open_retired_store(std::string path);
+  Task<> close_retired_store(std::vector<kv::RetiredReplica> replicas);
+  // A retired store can be open only once.
+  template <typename Result>
+  ResultTask<Result> run_exclusively(ResultTask<Result> operation);
+
+  NodeContext& context_;
+  MetadataCache& cache_;
+  RecoveryFence& fence_;
+  Executor& executor_;
+  bool is_busy_ = false;
+};
+
+}  // namespace hivegraph::cluster

@@ -1,0 +1,170 @@
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using simulation::RestoreLevel;
+using testing::Contains;
+
+class RecoveryTest : public ClusterFixture {
+ protected:
+  simulation::SimulatedDisk& get_disk(size_t index) { return nodes_[index].machine.disk; }
+
+  // Returns the number of rebuilt shards.
+  size_t recover_shards(size_t index) {
+    simulation_.run_for(5s);
+    const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+        index, &Administration::recover_shards);
+    EXPECT_EQ(shards.status(), absl::OkStatus());
+    return shards.ok() ? shards->size() : 0;
+  }
+
+  void wait_until_serving(size_t index) {
+    ASSERT_TRUE(simulation_.run_until([&] { return nodes_[index].node->is_serving(); }, 20s));
+  }
+
+  void split_at(const std::string& key) {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard(key).id, key),
+              absl::OkStatus());
+    simulation_.run_for(1s);
+  }
+
+  void isolate_node(size_t index) {
+    for (const TestNode& other : nodes_) {
+      const std::string& host = nodes_[index].machine.host;
+      if (other.machine.host == host) continue;
+      simulation_.get_network().set_link_blocked(host, other.machine.host, true);
+      simulation_.get_network().set_link_blocked(other.machine.host, host, true);
+    }
+  }
+
+  void create_loaded_cluster() {
+    options_.is_balancing_enabled = false;
+    create_cluster(3);
+    put_all_keys("old");
+    simulation_.run_for(1s);
+  }
+};
+
+TEST_F(RecoveryTest, RestartedOldMajorityNeverServesItsReplicas) {
+  create_loaded_cluster();
+  for (const size_t index : {0, 1}) crash_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  put_all_keys("new", 2);
+  for (const size_t index : {0, 1}) start_node(index);
+  wait_until_serving(0);
+  expect_all_keys("new", 0);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  for (const size_t index : {0, 1, 2}) expect_all_keys("new", index);
+}
+
+TEST_F(RecoveryTest, FencedMajorityStaysFencedWhenItRestartsAlone) {
+  options_.placement_interval = 1h;
+  create_loaded_cluster();
+  for (const size_t index : {0, 1}) crash_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  for (const size_t index : {0, 1}) start_node(index);
+  simulation_.run_for(500ms);
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {0, 1}) start_node(index);
+  wait_until_serving(0);
+  EXPECT_FALSE(get_value(0, "key").ok());
+  EXPECT_FALSE(put_value(0, "key", "value").ok());
+}
+
+TEST_F(RecoveryTest, PartitionedOldMajorityAdoptsTheRecoveredShardsAndMetadata) {
+  create_loaded_cluster();
+  isolate_node(2);
+  ASSERT_GT(recover_shards(2), 0);
+  put_all_keys("new", 2);
+  ASSERT_EQ(administer<absl::Status>(2, &Administration::create_name, "new"), absl::OkStatus());
+  split_at("k\x10");  // The old metadata shard now has the greater version.
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 1, 2}) expect_all_keys("new", index);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  for (const TestNode& node : nodes_) EXPECT_THAT(node.node->get_view(0).names, Contains("new"));
+}
+
+TEST_F(RecoveryTest, SurvivorThatMissedASplitRestoresBothHalves) {
+  create_loaded_cluster();
+  add_nodes(1);
+  crash_node(2);
+  split_at("k\x10");
+  for (const size_t index : {0, 1}) crash_node(index);
+  start_node(2);
+  ASSERT_GT(recover_shards(3), 0);
+  expect_all_keys("old", 3);
+}
+
+TEST_F(RecoveryTest, SurvivorThatMissedSplitsLeavesTheAvailablePartUnchanged) {
+  create_loaded_cluster();
+  add_nodes(3);
+  crash_node(2);
+  split_at("k\x10");
+  split_at("k\x20");
+  for (const size_t index : {2, 1, 0}) {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, find_shard("k\x10").id,
+                                       get_address(index), get_address(index + 3)),
+              absl::OkStatus());
+    simulation_.run_for(1s);
+  }
+  ASSERT_EQ(put_value(3, "\x15", "new"), absl::OkStatus());
+  for (const size_t index : {0, 1}) crash_node(index);
+  start_node(2);
+  ASSERT_GT(recover_shards(3), 0);
+  ASSERT_TRUE(wait_until_healthy(30s, 3));
+  for (const size_t index : {2, 3}) {
+    expect_all_keys("old", index);
+    EXPECT_EQ(get_value(index, "\x15").value_or("error"), "new");
+  }
+}
+
+TEST_F(RecoveryTest, QuarantinedReplicaSuppliesTheWritesThatTheOtherSurvivorLacks) {
+  create_loaded_cluster();
+  crash_node(2);
+  put_all_keys("new");
+  for (const size_t index : {0, 1}) crash_node(index);
+  get_disk(1).restore_image(get_disk(1).copy_image(), RestoreLevel::File);
+  for (const size_t index : {1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  expect_all_keys("new", 2);
+}
+
+TEST_F(RecoveryTest, RetiredStoresSupplyTheirWritesAndAreKept) {
+  options_.store.checkpoint_interval = 200ms;
+  create_loaded_cluster();
+  crash_node(2);
+  put_all_keys("new");
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    ASSERT_EQ(get_disk(index).remove_path("/data/store/log"), absl::OkStatus());
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(5s);
+  crash_node(1);
+  ASSERT_GT(recover_shards(2), 0);
+  start_node(1);
+  ASSERT_TRUE(wait_until_healthy(30s, 2));
+  expect_all_keys("new", 2);
+  simulation_.run_for(30s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_THAT(get_disk(index).list_directory("/data").value(), Contains("retired-1"));
+  }
+}
+
+TEST_F(RecoveryTest, IdleShardsWithOneVoterAnswerAdministrativeRequests) {
+  options_.is_balancing_enabled = false;
+  add_nodes(3);
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, 1), absl::OkStatus());
+  simulation_.run_for(10s);
+  const Duration start_time = simulation_.get_elapsed_time();
+  const auto comparison =
+      administer<absl::StatusOr<ReplicaComparison>>(0, &Administration::compare_replicas);
+  EXPECT_EQ(comparison.status(), absl::OkStatus());
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 1s);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
