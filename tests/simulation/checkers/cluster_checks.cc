@@ -1,6 +1,7 @@
 #include "simulation/checkers/cluster_checks.h"
 
 #include "simulation/workloads/edge_workload.h"
+#include "simulation/workloads/enumeration_workload.h"
 #include "simulation/workloads/scan_workload.h"
 
 namespace hivegraph::simulation {
@@ -72,7 +73,13 @@ Task<> check_settled_state(SimulatedCluster& cluster, Workload& workload) {
   }
   for (TrackedEdge& edge : workload.get_graph().get_edges()) {
     co_await expect_success(cluster, "an edge read", get_edge(cluster, edge));
+    edge.undecided_write_count = 0;  // The read has waited for any intent.
   }
+  for (const auto& [id, list] : workload.get_graph().get_lists()) {
+    if (id.direction == graph::Direction::In) continue;
+    co_await expect_success(cluster, "an index read", scan_index(cluster, list));
+  }
+  co_await expect_success(cluster, "a backup", back_up_edges(cluster, workload.get_graph()));
   co_await expect_success(cluster, "a key scan", workload.get_key_value().scan_keys());
 }
 
@@ -80,6 +87,8 @@ Task<> check_writes_succeed(SimulatedCluster& cluster, Workload& workload) {
   for (TrackedEdge& edge : workload.get_graph().get_edges()) {
     co_await expect_success(cluster, "an edge write", workload.write_edge(edge));
   }
+  co_await expect_success(cluster, "a repair during a removal",
+                          workload.repair_during_removal(workload.get_graph().draw_edge()));
   for (TrackedKey& key : workload.get_key_value().get_keys()) {
     co_await expect_success(cluster, "a key write", workload.get_key_value().write_key(key));
   }

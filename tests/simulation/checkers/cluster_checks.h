@@ -10,7 +10,7 @@ namespace hivegraph::simulation {
 Task<> wait_for_repair(SimulatedCluster& cluster);
 
 // Requires that writes have been quiet for `settlement_timeout`. Reads every edge and key, in both
-// directions, and compares degrees with scans. No request may fail.
+// directions, in the index and by a backup, and compares degrees with scans. No request may fail.
 Task<> check_settled_state(SimulatedCluster& cluster, Workload& workload);
 
 // Writes every edge and key, which an abandoned intent would prevent. No request may fail.

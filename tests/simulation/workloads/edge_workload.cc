@@ -3,12 +3,33 @@
 #include "simulation/workloads/payload.h"
 
 namespace hivegraph::simulation {
+namespace {
+
+template <typename T>
+Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*> edges,
+                            SimulatedCluster::Request<T> request) {
+  for (TrackedEdge* edge : edges) ++edge->undecided_write_count;
+  Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request));
+  if (absl::IsUnknown(outcome.result.status())) co_return outcome;
+  for (TrackedEdge* edge : edges) {
+    --edge->undecided_write_count;
+    edge->last_decision_time = outcome.end_time;
+  }
+  co_return outcome;
+}
+
+Task<Outcome<bool>> send_write(SimulatedCluster& cluster, TrackedEdge& edge,
+                               SimulatedCluster::Request<bool> request) {
+  return send_write<bool>(cluster, {&edge}, std::move(request));
+}
+
+}  // namespace
 
 Task<> add_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge) {
   const uint64_t time_ms = model.draw_time();
   const uint64_t properties = cluster.draw_boolean(0.3) ? draw_payload_number(cluster) : 0;
-  const auto outcome = co_await cluster.send_data_request<bool>(
-      [&](Services& services, MonotonicTime deadline, auto on_done) {
+  const auto outcome = co_await send_write(
+      cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
         const std::string payload = format_payload(properties);
         services.graph.add_edge(
             edge.id, time_ms,
@@ -17,6 +38,7 @@ Task<> add_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge)
       });
   // After an unknown outcome, either operation can have taken effect.
   if (outcome.result.value_or(true)) {
+    edge.last_created_time_ms = time_ms;
     edge.history.record_outcome(outcome, {.name = "add",
                                           .condition = expect_presence(false),
                                           .new_value = time_ms,
@@ -35,8 +57,8 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
   for (const TrackedEdge* edge : edges) {
     batch.push_back({edge->id.source, edge->id.target, model.draw_time()});
   }
-  const auto outcome = co_await cluster.send_data_request<uint64_t>(
-      [&](Services& services, MonotonicTime deadline, auto on_done) {
+  const auto outcome = co_await send_write<uint64_t>(
+      cluster, edges, [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.add_edges({}, batch, deadline, std::move(on_done));
       });
   for (size_t index = 0; index < edges.size(); ++index) {
@@ -53,14 +75,28 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
 }
 
 Task<> remove_edge(SimulatedCluster& cluster, TrackedEdge& edge) {
-  const auto outcome = co_await cluster.send_data_request<bool>(
-      [&](Services& services, MonotonicTime deadline, auto on_done) {
+  const auto outcome = co_await send_write(
+      cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.remove_edge(edge.id, deadline, std::move(on_done));
       });
   const bool was_present = outcome.result.value_or(true);
   Operation operation{.name = "remove", .condition = expect_presence(was_present)};
   if (was_present) operation.new_value = operation.new_properties = absent_value;
   edge.history.record_outcome(outcome, operation);
+}
+
+Task<> repair_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge) {
+  const uint64_t time_ms =
+      cluster.draw_boolean(0.8) ? edge.last_created_time_ms : model.draw_time();
+  const auto outcome = co_await send_write(
+      cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.repair_edge(
+            edge.id, time_ms, deadline,
+            [on_done = std::move(on_done)](const absl::Status& status) mutable {
+              on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
+            });
+      });
+  if (outcome.result.ok()) count_event<"edge repairs">();
 }
 
 Task<> get_edge(SimulatedCluster& cluster, TrackedEdge& edge) {

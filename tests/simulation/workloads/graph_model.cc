@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "graph/layout/keys.h"
 #include "simulation/scenario.h"
 
 namespace hivegraph::simulation {
@@ -22,9 +23,14 @@ GraphModel::GraphModel(Scheduler& scheduler)
   }
   hub_size_ = draw_choice(scheduler, {20U, 60U, 120U});
   for (size_t count = hub_size_; count > 0; --count) {
-    const graph::VertexId neighbor = draw_vertex();
-    add_edge(neighbor, reverse_hub);
+    // A vertex cursor that passes a split hub holds the hash that follows the hub's.
+    const bool follows_hub = count <= 2;
+    const graph::VertexId neighbor =
+        follows_hub ? graph::invert_vertex_hash(graph::hash_vertex(clique[count - 1]) + 1)
+                    : draw_vertex();
     add_edge(forward_hub, neighbor);
+    add_edge(neighbor, reverse_hub);
+    if (follows_hub) contended_edges_.push_back(&edges_.back());
   }
   for (int count = draw_choice(scheduler, {6, 20}); count > 0; --count) {
     contended_edges_.push_back(&draw_element(scheduler, edges_));

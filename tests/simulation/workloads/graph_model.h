@@ -15,6 +15,10 @@ struct TrackedEdge {
   graph::EdgeId id;
   History history;  // Of both directions.
   size_t pending_write_count = 0;
+  uint64_t last_created_time_ms = 1;  // Lets most repairs name a link that exists or just existed.
+  // The writes and repairs that can have an intent: those in progress or with an unknown outcome.
+  size_t undecided_write_count = 0;
+  Duration last_decision_time{};
 };
 
 struct TrackedList {

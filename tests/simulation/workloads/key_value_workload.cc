@@ -54,19 +54,24 @@ Task<> KeyValueWorkload::read_key(TrackedKey& key) {
 }
 
 Task<> KeyValueWorkload::scan_keys() {
-  const auto outcome = co_await cluster_.send_data_request<kv::KeyValueService::Rows>(
-      [&](Services& services, MonotonicTime deadline, auto on_done) {
-        services.key_value.scan_range("", "", keys_.size() + 1, deadline, std::move(on_done));
-      });
-  if (!outcome.result.ok()) co_return;
-  auto row = outcome.result->begin();
-  for (TrackedKey& key : keys_) {
-    const bool is_present = row != outcome.result->end() && row->first == key.name;
-    const uint64_t value = is_present ? parse_payload((row++)->second) : absent_value;
-    key.history.record_outcome(outcome, {"scan", expect_value(value)});
+  const auto limit = draw_choice<size_t>(cluster_, {3, keys_.size() + 1, keys_.size() + 1});
+  std::string start_key;
+  for (auto key = keys_.begin(); key != keys_.end();) {
+    const auto outcome = co_await cluster_.send_data_request<kv::KeyValueService::Rows>(
+        [&](Services& services, MonotonicTime deadline, auto on_done) {
+          services.key_value.scan_range(start_key, "", limit, deadline, std::move(on_done));
+        });
+    if (!outcome.result.ok()) co_return;
+    const kv::KeyValueService::Rows& rows = *outcome.result;
+    auto row = rows.begin();
+    for (; key != keys_.end() && (row != rows.end() || rows.size() < limit); ++key) {
+      const bool is_present = row != rows.end() && row->first == key->name;
+      const uint64_t value = is_present ? parse_payload((row++)->second) : absent_value;
+      key->history.record_outcome(outcome, {"scan", expect_value(value)});
+      start_key = key->name + '\0';
+    }
+    HIVEGRAPH_CHECK(row == rows.end(), "key '{}' is repeated, out of order or unknown", row->first);
   }
-  HIVEGRAPH_CHECK(row == outcome.result->end(), "key '{}' is repeated, out of order or unknown",
-                  row->first);
 }
 
 }  // namespace hivegraph::simulation

@@ -23,6 +23,7 @@ class KeyValueWorkload {
 
   Task<> write_key(TrackedKey& key);
   Task<> read_key(TrackedKey& key);
+  // Reads all keys, sometimes in several pages as `backup` does.
   Task<> scan_keys();
 
  private:

@@ -1,5 +1,7 @@
 #include "simulation/workloads/scan_workload.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "simulation/workloads/payload.h"
 
 namespace hivegraph::simulation {
@@ -7,25 +9,16 @@ namespace {
 
 using graph::LinkRange;
 
-struct PageCopy {
-  std::vector<graph::Link> links;
-  std::vector<uint64_t> properties;
-  std::optional<LinkRange> remaining_range;
-};
-
-PageCopy copy_page(const graph::Page& page) {
-  PageCopy copy{.remaining_range = page.remaining_range};
-  for (size_t index = 0; index < page.size(); ++index) copy.links.push_back(page.get_link(index));
-  for (const auto payload : page.properties) copy.properties.push_back(parse_payload(payload));
-  return copy;
-}
-
 void check_page_shape(const TrackedList& list, const ScanOptions& options, const PageCopy& page) {
   LinkRange remaining_range = options.range;
+  absl::flat_hash_set<graph::VertexId> neighbors(page.links.size());
   for (const graph::Link link : page.links) {
     HIVEGRAPH_CHECK(remaining_range.contains(link) && list.edges.contains(link.neighbor),
                     "list {}: neighbor {} at time {} is repeated, out of order or unknown",
                     format_list(list.id), link.neighbor, link.time_ms);
+    HIVEGRAPH_CHECK(neighbors.insert(link.neighbor).second,
+                    "list {}: one page holds neighbor {} twice", format_list(list.id),
+                    link.neighbor);
     remaining_range.newest = get_predecessor(link);
   }
   const size_t link_count = page.links.size();
@@ -49,6 +42,7 @@ void record_page(const TrackedList& list, const ScanOptions& options,
     if (options.with_properties) {
       history.record_outcome(outcome,
                              {.name = name, .expected_properties = page.properties.at(index)});
+      if (options.visit_link) options.visit_link(page.links[index], page.properties[index]);
     }
   }
   const graph::Link newest = options.range.newest;
@@ -67,6 +61,13 @@ void record_page(const TrackedList& list, const ScanOptions& options,
 }
 
 }  // namespace
+
+PageCopy copy_page(const graph::Page& page) {
+  PageCopy copy{.remaining_range = page.remaining_range};
+  for (size_t index = 0; index < page.size(); ++index) copy.links.push_back(page.get_link(index));
+  for (const auto payload : page.properties) copy.properties.push_back(parse_payload(payload));
+  return copy;
+}
 
 Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const TrackedList& list,
                                         ScanOptions options) {

@@ -3,6 +3,7 @@
 // list, so linearizable histories imply that it returned each stable edge exactly once.
 #pragma once
 
+#include <functional>
 #include <optional>
 
 #include "simulation/simulated_cluster.h"
@@ -10,12 +11,22 @@
 
 namespace hivegraph::simulation {
 
+struct PageCopy {
+  std::vector<graph::Link> links;
+  std::vector<uint64_t> properties;
+  std::optional<graph::LinkRange> remaining_range;
+};
+
+PageCopy copy_page(const graph::Page& page);
+
 struct ScanOptions {
   graph::LinkRange range;
   uint32_t page_limit = 100;
   bool with_properties = false;
   size_t max_request_count = 40;  // A failed page is requested again with the same cursor.
   Duration max_page_delay{};
+  // Optional. Called only `with_properties`.
+  std::function<void(graph::Link, uint64_t /*properties*/)> visit_link;
 };
 
 // Each page goes to a random node. Returns the number of links if the scan reached its end.

@@ -1,6 +1,7 @@
 #include "simulation/workloads/workload.h"
 
 #include "simulation/workloads/edge_workload.h"
+#include "simulation/workloads/enumeration_workload.h"
 #include "simulation/workloads/scan_workload.h"
 
 namespace hivegraph::simulation {
@@ -57,9 +58,25 @@ Task<> Workload::write_edge(TrackedEdge& edge) {
   --edge.pending_write_count;
 }
 
+Task<> Workload::repair_during_removal(TrackedEdge& edge) {
+  co_await add_edge(cluster_, graph_, edge);
+  start_operation(remove_edge(cluster_, edge));
+  co_await cluster_.sleep_for({0ms, 3ms});
+  co_await repair_edge(cluster_, graph_, edge);
+  co_await wait_until_idle();
+}
+
 Task<> Workload::run_operation() {
   TrackedEdge& edge = graph_.draw_edge();
   if (cluster_.draw_boolean(0.002)) return churn_list(cluster_, graph_, graph_.draw_list_of(edge));
+  if (cluster_.draw_boolean(0.04)) return repair_edge(cluster_, graph_, edge);
+  if (cluster_.draw_boolean(0.02)) {
+    return scan_index(cluster_, graph_.get_lists().at(edge.id.get_forward_list()));
+  }
+  if (scans_vertices_ && cluster_.draw_boolean(0.08)) {
+    return cluster_.draw_boolean(0.02) ? back_up_edges(cluster_, graph_)
+                                       : scan_vertices(cluster_, graph_, graph_.draw_list_of(edge));
+  }
   TrackedKey& key = draw_element(cluster_, key_value_.get_keys());
   const uint64_t percentile = cluster_.draw_below(100);
   if (percentile < 37) return write_edge(edge);

@@ -9,7 +9,10 @@ namespace hivegraph::simulation {
 class Workload {
  public:
   explicit Workload(SimulatedCluster& cluster)
-      : cluster_(cluster), graph_(cluster), key_value_(cluster) {}
+      : cluster_(cluster),
+        graph_(cluster),
+        key_value_(cluster),
+        scans_vertices_(cluster.draw_boolean(0.5)) {}
 
   GraphModel& get_graph() { return graph_; }
   KeyValueWorkload& get_key_value() { return key_value_; }
@@ -24,6 +27,8 @@ class Workload {
   Task<> generate_burst(uint64_t operation_count);
   Task<> wait_until_idle();
   Task<> write_edge(TrackedEdge& edge);
+  // Adds `edge`, then removes and repairs it concurrently, and waits until the workload is idle.
+  Task<> repair_during_removal(TrackedEdge& edge);
 
  private:
   void start_operation(Task<> operation);
@@ -33,6 +38,8 @@ class Workload {
   SimulatedCluster& cluster_;
   GraphModel graph_;
   KeyValueWorkload key_value_;
+  // A vertex scan forces a checkpoint, so seeds with them rarely replay a long log.
+  bool scans_vertices_;
   size_t pending_operation_count_ = 0;
 };
 
