@@ -37,6 +37,26 @@ abort the next version exceeds the aborted expiry, and preparing a version raise
 horizon to it. Without that rule the search finds a violation after 1,368 states.
 `randomized_test.cc` covers splits and merges.
 
+## Repairs
+
+A repair uses the steps of a write, but two inferences of a write do not hold for it.
+
+| Inference | Failure in release 0.1 | Now |
+|---|---|---|
+| A write may abort only once it has expired | A restore that a removal had overtaken kept its intent, and pages of the list waited 4.7 s | A restore never changes the reverse link, so that shard refuses it at once, and its fence refuses duplicates |
+| After the expiry, a reverse link in the requested state proves a commit, and so a prepare | A repair can begin in that state. With its prepare lost, it replied `OK` without the forward link | The intent ends without an undo, and the sender repeats the repair |
+
+`Abort` fits neither case. In the first it would raise the shard's horizon to an expiry 5 s ahead, which
+expires other writes, and the sender would retry until its deadline. In the second it would undo a
+restore that an earlier leader may have acknowledged. Hence the steps `CancelRestore` and `ExpireRepair`.
+
+## Repeated neighbors
+
+A page that spans sub-partitions reads them in parallel, so an edge that was removed and added with a
+newer time could be in two replies. Reading them in order would cost a round trip each, and still repeat
+an edge that moves to an older time. The page drops the repetition instead, and reads on until it is
+full. Only a page with links from two replies builds the hash set for that.
+
 ## Apply cost
 
 CPU of all server processes for each edge of `generate --load --scale 0.05` (2M edges; 3 nodes of one

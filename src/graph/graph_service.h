@@ -140,7 +140,7 @@ class GraphService {
   virtual void locate_list(const ListId& list, MonotonicTime deadline,
                            ResultCallback<std::vector<SubPartition>> on_done) = 0;
 
-  // Returns exactly once each vertex whose list is non-empty throughout the enumeration. It can
+  // Returns exactly once each vertex with a link that is present throughout the enumeration. It can
   // also return a vertex whose list is split and empty.
   virtual void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
                              ResultCallback<VertexPage> on_done) = 0;
