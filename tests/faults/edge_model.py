@@ -14,6 +14,15 @@ SETTLEMENT_SECONDS = 10
 REFUSAL_PREFIXES = ("UNAVAILABLE", "OVERLOADED")
 
 
+def execute_without_raising(pipeline) -> list:
+    """The error of a failed connection becomes the reply to every command."""
+    command_count = len(pipeline)
+    try:
+        return pipeline.execute(raise_on_error=False)
+    except (redis.ConnectionError, redis.TimeoutError) as error:
+        return [error] * command_count
+
+
 class EdgeModel:
     """The state of an edge is (time_ms, properties), or None if it is absent."""
 
@@ -55,10 +64,7 @@ class EdgeModel:
             options += ("PROPS", state[1]) if state and state[1] else ()
             command = "EDGE.ADD" if state else "EDGE.REMOVE"
             pipeline.execute_command(command, self.edge_type, *edge, *options)
-        try:
-            replies = pipeline.execute(raise_on_error=False)
-        except (redis.ConnectionError, redis.TimeoutError) as error:
-            replies = [error] * (2 * len(writes))
+        replies = execute_without_raising(pipeline)
         for index, (edge, state) in enumerate(writes.items()):
             if not isinstance(read_reply := replies[index], redis.RedisError):
                 self.observe_state(edge, read_reply and (int(read_reply[0]), read_reply[1]))
