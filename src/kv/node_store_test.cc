@@ -5,6 +5,7 @@
 #include "base/codec.h"
 #include "kv/forced_recovery.h"
 #include "kv/key_value_service.h"
+#include "kv/records.h"
 #include "rpc/transport.h"
 #include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/simulation.h"
@@ -585,6 +586,20 @@ TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfDamagedShard) {
   put_rows(5);
   nodes_[2].reset();
   corrupt_rows(2, {"kx", "ky"});
+  start_node(2);
+  expect_repair(2, /*expected_snapshot_count=*/1);
+}
+
+TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfMissingShard) {
+  split_shard();
+  wait_for_checkpoints();
+  const ShardId right_shard = nodes_[2]->get_store().list_replicas().at(1).route.descriptor.id;
+  expect_admin_success({.operation = AdminOperation::Merge});
+  put_rows(5);
+  LocalWrites writes;
+  writes.remove_replica(right_shard, merged_shard_tombstone);
+  ASSERT_EQ(writes.commit(*nodes_[2]->engine->create_batch()), absl::OkStatus());
+  nodes_[2].reset();
   start_node(2);
   expect_repair(2, /*expected_snapshot_count=*/1);
 }

@@ -296,19 +296,17 @@ Progress Replica::apply_split(const ControlCommand& command) {
 
 Progress Replica::apply_merge(const ControlCommand& command) {
   Replica* right = host_.find_replica(command.right_shard);
-  const bool holds_freeze = right && right->raft_.contains_position(command.freeze_position);
   // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
-  if ((right && right->is_damaged()) || (!holds_freeze && (right || context_.is_running))) {
+  if (!right || right->is_damaged() || !right->raft_.contains_position(command.freeze_position)) {
     mark_damaged(fmt::format("shard {}, which it must absorb, is damaged or lacks entry {}",
                              command.right_shard, command.freeze_position.index));
     return Progress::Blocked;
   }
-  if (holds_freeze && !right->is_suspended_) {
+  if (!right->is_suspended_) {
     right->raft_.advance_commit_index(command.freeze_position.index);
     right->apply_entries();
   }
-  if (!holds_freeze || right->is_suspended_ ||
-      right->applied_index_ < command.freeze_position.index) {
+  if (right->is_suspended_ || right->applied_index_ < command.freeze_position.index) {
     schedule_timer(context_.reactor.get_time() + merge_poll_interval);
     return Progress::Blocked;
   }
