@@ -17,6 +17,10 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} shards lack a replica and have not been repaired"}
+      - alert: HivegraphReplicaDamaged
+        expr: increase(hivegraph_damage_detections_total[1h]) > 0 or hivegraph_damaged_replicas > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has found damaged data; check its disk"}
       - alert: HivegraphOverloaded
         expr: rate(hivegraph_errors_total{prefix="OVERLOADED"}[1m]) > 0
         for: 5m

@@ -84,7 +84,7 @@ TEST(RecoveryTest, ReportCountsOnceItsSenderHasLeftQuarantine) {
   TestGroup group(5, 5);
   group.elect_first_node();
   group.set_link_blocked(4, 1, true);
-  for (const int node : {1, 2}) group.restore_disk(node);
+  for (const int node : {2, 1}) group.restore_disk(node);
   group.run_for(2s);
   ASSERT_FALSE(group.is_quarantined(2));
   EXPECT_FALSE(group.is_quarantined(1));
