@@ -13,6 +13,7 @@ namespace {
 // Release 0.1 reads the first before it changes any file.
 constexpr std::string_view identity_file_names[] = {"identity", "identity-2"};
 constexpr std::string_view invalidation_file_name = "invalid";
+constexpr std::string_view outdated_file_name = "outdated";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
 constexpr std::string_view retired_store_prefix = "retired-";
@@ -107,6 +108,23 @@ absl::StatusOr<bool> DataDirectory::has_original_marker() const {
 
 absl::Status DataDirectory::remove_marker() const {
   return file_system_.remove_path(get_marker_path());
+}
+
+absl::Status DataDirectory::mark_outdated(uint64_t generation) const {
+  return write_record_file(file_system_, get_path(outdated_file_name),
+                           encode(std::optional(generation)));
+}
+
+absl::StatusOr<std::optional<uint64_t>> DataDirectory::read_outdated_mark() const {
+  auto generation =
+      read_record_file<std::optional<uint64_t>>(file_system_, get_path(outdated_file_name));
+  // The peer repeats its generation if the next one is too small.
+  if (absl::IsDataLoss(generation.status())) return std::optional<uint64_t>(0);
+  return generation;
+}
+
+absl::Status DataDirectory::remove_outdated_mark() const {
+  return file_system_.remove_path(get_path(outdated_file_name));
 }
 
 absl::Status DataDirectory::invalidate_on_data_loss(absl::Status status) const {

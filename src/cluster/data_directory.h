@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -38,6 +39,12 @@ class DataDirectory {
   bool was_created_in_version_1() const { return identity_.start_count > 0; }
   absl::StatusOr<bool> has_original_marker() const;
   absl::Status remove_marker() const;
+
+  // Records that a peer has seen writes of this store, in `generation`, that the store lacks.
+  absl::Status mark_outdated(uint64_t generation) const;
+  // Returns that generation until the mark is removed.
+  absl::StatusOr<std::optional<uint64_t>> read_outdated_mark() const;
+  absl::Status remove_outdated_mark() const;
 
   // If `status` is DataLoss, makes the next open_store() return it and returns Aborted, which asks
   // for a restart, or else the error of that write. Otherwise returns `status`.

@@ -23,9 +23,10 @@ std::vector<NodeId> list_gossip_peers(const ClusterView& view, NodeId self) {
   return peers;
 }
 
-Gossip::Gossip(NodeContext& context, MetadataCache& cache)
+Gossip::Gossip(NodeContext& context, MetadataCache& cache, MetadataClient& client)
     : context_(context),
       cache_(cache),
+      client_(client),
       announcement_timer_(context.reactor.create_timer([this] { announce_version(); })) {
   context.set_handler(pull_method, std::bind_front(&Gossip::serve_pull, this));
   context.endpoint.set_message_handler(
@@ -96,6 +97,10 @@ Task<> Gossip::pull_announced_changes() {
   is_pulling_announced_changes_ = true;
   while (newest_announcement_.first > cache_.get_metadata().get_version()) {
     const NodeId peer = std::exchange(newest_announcement_, {}).second;
+    // If the members were restored from snapshots, another node has changes that they abandoned.
+    const NodeRecord* record = cache_.get_view()->find_node(peer);
+    const bool is_member = record && record->state != NodeState::Removed;
+    if (!is_member && (co_await client_.refresh_cache()).ok()) continue;
     (co_await pull_changes(peer)).IgnoreError();  // A periodic pull makes up for a failure.
   }
   is_pulling_announced_changes_ = false;

@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "cluster/metadata_cache.h"
+#include "cluster/metadata_client.h"
 
 namespace hivegraph::cluster {
 
@@ -15,7 +15,7 @@ std::vector<NodeId> list_gossip_peers(const ClusterView& view, NodeId self);
 // gossip peers, which pull the changes, and it pulls from one of them periodically.
 class Gossip {
  public:
-  Gossip(NodeContext& context, MetadataCache& cache);
+  Gossip(NodeContext& context, MetadataCache& cache, MetadataClient& client);
 
   // Starts the periodic pulls. `on_unreachable` receives each peer that fails to answer one.
   void start(Callback<const NodeRecord&> on_unreachable);
@@ -31,6 +31,7 @@ class Gossip {
 
   NodeContext& context_;
   MetadataCache& cache_;
+  MetadataClient& client_;
   std::unique_ptr<Timer> announcement_timer_;
   std::pair<MetadataVersion, NodeId> newest_announcement_;
   bool is_pulling_announced_changes_ = false;

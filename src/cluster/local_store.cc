@@ -7,22 +7,32 @@
 namespace hivegraph::cluster {
 namespace {
 
-// Nonzero and below 2^53, so that every JSON parser can represent it.
-NodeId generate_node_id(Runtime& runtime) {
+uint64_t generate_random_bits(Runtime& runtime, int bit_count) {
   std::array<char, sizeof(uint64_t)> bytes{};
   runtime.generate_secure_random(bytes);
-  return NodeId{load_value<uint64_t>(bytes.data()) >> 11 | 1};
+  return load_value<uint64_t>(bytes.data()) >> (64 - bit_count);
 }
 
-absl::StatusOr<bool> detect_copy(const DataDirectory& directory, const LocalStore& store) {
+// Nonzero and below 2^53, so that every JSON parser can represent it.
+NodeId generate_node_id(Runtime& runtime) { return NodeId{generate_random_bits(runtime, 53) | 1}; }
+
+// Sets `store.is_copy`, and gives a copy a new generation.
+absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, LocalStore& store) {
   const ProgressRecord& record = store.progress.get_loaded_record();
   const storage::LogPosition position = store.stores->get_log().get_durable_position();
   const bool is_new = !directory.was_created_in_version_1() && record.sequence < 2 && position == 0;
-  // The files of a copy can be from different moments, so its log can end before the record.
-  if (!store.progress.are_files_original()) return !is_new;
-  if (position >= record.log_position) return false;
-  return absl::DataLossError(fmt::format("the log ends at position {}, but {} was durable",
-                                         position, record.log_position));
+  ASSIGN_OR_RETURN(const std::optional<uint64_t> peer_generation, directory.read_outdated_mark());
+  store.is_copy = peer_generation || !(is_new || store.progress.are_files_original());
+  if (store.is_copy) {
+    // The random step gives two copies of one store different generations.
+    store.progress.set_generation(std::max(record.generation, peer_generation.value_or(0)) + 1 +
+                                  generate_random_bits(runtime, 32));
+  } else if (position < record.log_position) {
+    // That proves nothing for a copy, whose files can be from different moments.
+    return absl::DataLossError(fmt::format("the log ends at position {}, but {} was durable",
+                                           position, record.log_position));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& directory,
@@ -35,7 +45,7 @@ absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& d
   log_options.directory = directory.get_log_path();
   ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, *store.engine, log_options,
                                                      directory.get_path("changes"), options.store));
-  ASSIGN_OR_RETURN(store.is_copy, detect_copy(directory, store));
+  RETURN_IF_ERROR(detect_copy(runtime, directory, store));
   return store;
 }
 

@@ -26,7 +26,7 @@ struct Components {
   ProgressFiles& progress_files;
   MetadataCache cache{context};
   MetadataClient client{context, cache};
-  Gossip gossip{context, cache};
+  Gossip gossip{context, cache, client};
   Discovery discovery{context, cache, gossip};
   StatusCollector collector{context, cache, gossip};
   MembershipKeeper keeper{context, cache, client, collector};
@@ -80,7 +80,8 @@ class ClusterNode final : public Node {
 
  private:
   absl::Status assemble_node() {
-    if (store_.is_copy) log_warning("the store is a copy; its replicas must catch up to vote");
+    if (store_.is_copy)
+      log_warning("the store is a copy or may be outdated; its replicas must catch up to vote");
     RETURN_IF_ERROR(create_transport());
     RETURN_IF_ERROR(store_.stores->create_stores(transport_->get_endpoints(), store_.is_copy));
     create_components();
@@ -95,6 +96,7 @@ class ClusterNode final : public Node {
     ProgressRecord record = store_.progress.get_loaded_record();
     record.log_position = store_.stores->get_log().get_durable_position();
     RETURN_IF_ERROR(store_.progress.save_record(std::move(record)));
+    RETURN_IF_ERROR(directory_.remove_outdated_mark());
     return directory_.remove_marker();
   }
 
@@ -111,11 +113,13 @@ class ClusterNode final : public Node {
               return rpc::LogProgress{log.get_durable_position(), log.get_end_position()};
             },
         .peer_records = store_.progress.get_loaded_record().peers,
-        .on_store_old =
-            [this](NodeId peer) {
-              runtime_.request_stop(absl::DataLossError(
-                  fmt::format("node {} has seen a later log position of this store", peer)));
+        .generation = store_.progress.get_generation(),
+        .is_removed =
+            [this](NodeId node) {
+              const NodeRecord* record = get_view(0).find_node(node);
+              return record && record->state == NodeState::Removed;
             },
+        .on_store_old = std::bind_front(&ClusterNode::restart_in_quarantine, this),
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
         .max_send_queue_size_bytes = options_.max_send_queue_size_bytes,
         .max_unaggregated_peer_count = options_.max_unaggregated_peer_count};
@@ -129,6 +133,28 @@ class ClusterNode final : public Node {
       endpoint->observe_cluster_time(cluster_time);
     }
     return absl::OkStatus();
+  }
+
+  // Blocks the reactor, which must not run another callback on the outdated store.
+  void restart_in_quarantine(NodeId peer, uint64_t remembered_generation) {
+    const absl::Status status = directory_.mark_outdated(remembered_generation);
+    if (!status.ok()) return runtime_.request_stop(status);
+    runtime_.request_stop(
+        absl::AbortedError(fmt::format("node {} has seen writes that this store lacks", peer)));
+  }
+
+  // Peers refuse a copy while its original answers, but would accept it at that node's next
+  // restart.
+  void stop_if_original_runs() {
+    const NodeRecord* record = get_view(0).find_node(get_id());
+    if (!record) return;
+    transport_->identify_peer(record->peer_address, reactor_, [this](const auto& identity) {
+      if (!absl::IsAlreadyExists(identity.status())) return;
+      runtime_.request_stop(absl::FailedPreconditionError(fmt::format(
+          "{} is a copy of a running node: {}. Stop that process, or start the copy in a network "
+          "that cannot reach it",
+          options_.data_directory, std::string(identity.status().message()))));
+    });
   }
 
   void create_components() {
@@ -177,6 +203,7 @@ class ClusterNode final : public Node {
       if (!status.ok()) co_return runtime_.request_stop(status);
       log_info("joined cluster {}", get_view(0).cluster_id);
     }
+    stop_if_original_runs();
     components_->gossip.start([this](const NodeRecord& peer) { invite_replacement(peer); });
     components_->fence.start_exchanges();
     co_await wait_for_confirmations();

@@ -41,9 +41,9 @@ class Node {
 // Opens the data directory and assembles a node, which starts when `runtime` runs. Blocks. Destroy
 // the node after the runtime has stopped and before the runtime is destroyed.
 //
-// An empty, damaged or outdated store is replaced by an empty one with a new identity. That can
-// need a restart: if this function returns Aborted or the runtime stops with it, create a new
-// runtime and call this function again.
+// An empty or damaged store is replaced by an empty one with a new identity, and the replicas of an
+// outdated one are quarantined. Either can need a restart: if this function returns Aborted or the
+// runtime stops with it, create a new runtime and call this function again.
 absl::StatusOr<std::unique_ptr<Node>> open_node(Runtime& runtime, NodeOptions options);
 
 }  // namespace hivegraph::cluster

@@ -13,6 +13,7 @@ absl::StatusOr<ProgressFiles> ProgressFiles::open_files(FileSystem& file_system,
   files.file_system_ = &file_system;
   files.directory_ = &directory;
   RETURN_IF_ERROR(files.load_newest_record());
+  files.generation_ = files.loaded_record_.generation;
   ASSIGN_OR_RETURN(files.are_files_original_, files.sequence_ == 0 ? directory.has_original_marker()
                                                                    : files.compare_identities());
   return files;
@@ -70,6 +71,7 @@ absl::StatusOr<std::map<std::string, FileIdentity>> ProgressFiles::identify_log_
 }
 
 absl::Status ProgressFiles::save_record(ProgressRecord record) {
+  record.generation = generation_;
   ASSIGN_OR_RETURN(record.log_segments, identify_log_segments());
   // Writes both files if the previous one is missing.
   for (int write_count = 0; write_count < 2; ++write_count) {

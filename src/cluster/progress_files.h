@@ -21,6 +21,7 @@ struct ProgressRecord {
   uint64_t sequence = 0;  // Zero in format version 1.
   FileIdentity previous_file;
   std::map<std::string, FileIdentity> log_segments;  // By file name.
+  uint64_t generation = 0;                           // See rpc::TransportOptions.
 };
 
 // Stores the ProgressRecord in two files in turn. Each record holds the identities of the other
@@ -37,6 +38,10 @@ class ProgressFiles {
   // Whether the loaded record proves that the store's files are those that this node last wrote.
   bool are_files_original() const { return are_files_original_; }
 
+  uint64_t get_generation() const { return generation_; }
+  // Applies to every later record.
+  void set_generation(uint64_t generation) { generation_ = generation; }
+
   absl::Status save_record(ProgressRecord record);
 
  private:
@@ -49,6 +54,7 @@ class ProgressFiles {
   const DataDirectory* directory_ = nullptr;
   ProgressRecord loaded_record_;
   uint64_t sequence_ = 0;  // Of the newest stored record.
+  uint64_t generation_ = 0;
   bool are_files_original_ = false;
 };
 

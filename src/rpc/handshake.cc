@@ -127,6 +127,7 @@ void Handshake::prepare_hello() {
   hello = {.node = local_.get_options().node,
            .incarnation = local_.get_incarnation(),
            .start_position = local_.get_start_position(),
+           .generation = local_.get_options().generation,
            .reactor_count = local_.get_runtime().get_reactor_count(),
            .supported_versions = local_.get_options().supported_versions,
            .cluster_version = local_.get_cluster_version(),

@@ -44,10 +44,12 @@ struct ConnectionPurpose {
 
 struct Hello {
   std::string get_address() const { return {address.begin(), std::ranges::find(address, '\0')}; }
+  PeerRecord get_start_record() const { return {node, incarnation, start_position, generation}; }
 
   NodeId node{};
   uint64_t incarnation = 0;
   uint64_t start_position = 0;
+  uint64_t generation = 0;
   uint64_t reactor_count = 0;
   VersionRange supported_versions;
   uint64_t cluster_version = 0;  // Zero until the sender is a member of a cluster.

@@ -46,6 +46,7 @@ absl::Status LocalNode::observe_stamp(const Reactor& reactor, const SenderStamp&
 }
 
 PeerRecord LocalNode::get_peer_record(NodeId node) const {
+  if (options_.is_removed(options_.node)) return {.node = node};
   const std::lock_guard lock(mutex_);
   const auto entry = peer_records_.find(node);
   return entry == peer_records_.end() ? PeerRecord{.node = node} : entry->second;
@@ -62,7 +63,7 @@ std::vector<PeerRecord> LocalNode::get_peer_records() const {
 void LocalNode::update_peer_record(const PeerRecord& record) {
   const std::lock_guard lock(mutex_);
   PeerRecord& remembered = peer_records_[record.node];
-  if (record.log_position >= remembered.log_position) remembered = record;
+  if (!remembered.is_newer_than(record)) remembered = record;
 }
 
 void LocalNode::erase_peer_record(NodeId node) {

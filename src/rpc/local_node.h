@@ -37,10 +37,10 @@ class LocalNode {
   // Returns FailedPrecondition if the sender belongs to another cluster.
   absl::Status observe_stamp(const Reactor& reactor, const SenderStamp& stamp);
 
-  // Returns zeros for an unknown node.
+  // Returns zeros for an unknown node, or if the local one was removed. For the control reactor.
   PeerRecord get_peer_record(NodeId node) const;
   std::vector<PeerRecord> get_peer_records() const;
-  // Ignores a position below the remembered one.
+  // Ignores a record that is older than the remembered one.
   void update_peer_record(const PeerRecord& record);
   void erase_peer_record(NodeId node);
 

@@ -20,8 +20,18 @@ constexpr Ticks idle_timeout = 60s;
 constexpr Ticks refusal_log_interval = 10s;
 constexpr size_t max_incoming_handshake_count = 4096;
 
-bool is_store_old(const PeerRecord& remembered, uint64_t incarnation, uint64_t start_position) {
-  return remembered.incarnation != incarnation && remembered.log_position > start_position;
+absl::Status validate_progress(const PeerRecord& actual, const PeerRecord& remembered) {
+  if (!remembered.is_newer_than(actual)) return absl::OkStatus();
+  return absl::FailedPreconditionError(fmt::format(
+      "the store of node {} is old: it has generation {} and log position {}, but had reached "
+      "generation {} and position {}",
+      actual.node, actual.generation, actual.log_position, remembered.generation,
+      remembered.log_position));
+}
+
+absl::Status create_duplicate_error(const Hello& other) {
+  return absl::AlreadyExistsError(
+      fmt::format("another process of node {} runs at {}", other.node, other.get_address()));
 }
 
 absl::Status create_stall_error() { return absl::UnavailableError("the local log is stalled"); }
@@ -150,35 +160,82 @@ Handshake& PeerManager::add_handshake(std::list<std::unique_ptr<Handshake>>& han
 }
 
 absl::Status PeerManager::observe_hello(const Hello& remote) {
-  if (remote.node == local_.get_options().node) return absl::OkStatus();
-  RETURN_IF_ERROR(local_.observe_stamp(reactor_, remote.stamp));
-
-  if (remote.receiver.node == local_.get_options().node) {
-    const bool is_old =
-        is_store_old(remote.receiver, local_.get_incarnation(), local_.get_start_position());
-    auto& report = is_old ? handlers_.on_store_old : handlers_.on_store_confirmed;
-    if (reported_store_checks_.emplace(remote.node, is_old).second && report) report(remote.node);
-    if (is_old) {
-      return absl::FailedPreconditionError(fmt::format(
-          "the local store is old: it started at log position {}, but {} remembers position {}",
-          local_.get_start_position(), remote.get_address(), remote.receiver.log_position));
-    }
+  if (remote.node == local_.get_options().node) {
+    if (remote.incarnation == local_.get_incarnation()) return absl::OkStatus();
+    return create_duplicate_error(remote);
   }
+  if (const auto entry = peers_.find(remote.node);
+      entry != peers_.end() && may_be_duplicate(entry->second, remote)) {
+    probe_previous_process(entry->second, remote);
+    return absl::UnavailableError("the previous process of the node may still run");
+  }
+  RETURN_IF_ERROR(local_.observe_stamp(reactor_, remote.stamp));
+  RETURN_IF_ERROR(check_local_store(remote));
 
   Peer& peer = get_peer(remote.node);
   if (peer.session && peer.session->get_remote_incarnation() != remote.incarnation) {
     close_session(peer, absl::UnavailableError("it restarted"));
   }
   const PeerRecord remembered = local_.get_peer_record(remote.node);
-  if (is_store_old(remembered, remote.incarnation, remote.start_position)) {
-    return absl::FailedPreconditionError(
-        fmt::format("the store of {} is old: it started at log position {}, but had reached {}",
-                    remote.get_address(), remote.start_position, remembered.log_position));
+  if (remembered.incarnation != remote.incarnation) {
+    RETURN_IF_ERROR(validate_progress(remote.get_start_record(), remembered));
   }
-  local_.update_peer_record({remote.node, remote.incarnation, remote.stamp.log_position});
+  local_.update_peer_record(
+      {remote.node, remote.incarnation, remote.stamp.log_position, remote.generation});
   peer.learned_address = remote.get_address();
   if (peer.is_down && remote.purpose.kind == ConnectionKind::Identification) connect_peer(peer);
   return absl::OkStatus();
+}
+
+absl::Status PeerManager::check_local_store(const Hello& remote) {
+  const TransportOptions& options = local_.get_options();
+  const PeerRecord& remembered = remote.receiver;
+  if (remembered.node != options.node) return absl::OkStatus();
+  // A virtual machine that was reverted together with its memory keeps its incarnation.
+  const uint64_t position = remembered.incarnation == local_.get_incarnation()
+                                ? local_.get_log_progress().durable_position
+                                : local_.get_start_position();
+  absl::Status status;
+  if (!options.is_removed(remote.node)) {
+    status = validate_progress(
+        {options.node, local_.get_incarnation(), position, options.generation}, remembered);
+  }
+  if (!reported_store_checks_.emplace(remote.node, !status.ok()).second) return status;
+  if (status.ok() && handlers_.on_store_confirmed) handlers_.on_store_confirmed(remote.node);
+  if (!status.ok() && handlers_.on_store_old) {
+    handlers_.on_store_old(remote.node, remembered.generation);
+  }
+  return status;
+}
+
+// An ordinary restart ends the session first, and keeps the address and the generation.
+bool PeerManager::may_be_duplicate(const Peer& peer, const Hello& remote) const {
+  const PeerRecord remembered = local_.get_peer_record(peer.node);
+  if (remote.incarnation == remembered.incarnation ||
+      remote.incarnation == peer.verified_incarnation || peer.get_last_address().empty()) {
+    return false;
+  }
+  if (peer.session) return peer.session->get_remote_incarnation() != remote.incarnation;
+  return remote.get_address() != peer.get_last_address() ||
+         (remembered.incarnation != 0 && remote.generation != remembered.generation);
+}
+
+void PeerManager::probe_previous_process(Peer& peer, const Hello& candidate) {
+  if (peer.session) peer.session->resume_monitoring();
+  if (peer.probe) return;
+  peer.probe =
+      std::make_unique<Handshake>(local_, [this, &peer, candidate](HandshakeResult result) {
+        peer.probe.reset();
+        if (result.ok() && result->remote.incarnation != candidate.incarnation) {
+          return log_refusal(create_duplicate_error(result->remote));
+        }
+        // A session whose process is gone fails within the silence timeout.
+        if (!result.ok() && peer.session) return;
+        peer.verified_incarnation = candidate.incarnation;
+        if (observe_hello(candidate).ok() && is_needed(peer)) connect_peer(peer);
+      });
+  peer.probe->initiate(peer.get_last_address(), extended_connect_timeout, peer.node,
+                       {ConnectionKind::Identification});
 }
 
 void PeerManager::log_refusal(const absl::Status& reason) {

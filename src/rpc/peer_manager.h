@@ -24,7 +24,7 @@ class PeerManager {
   struct Handlers {
     Callback<PeerState> on_state_changed;
     Callback<Link> on_link_opened;
-    Callback<NodeId> on_store_old;
+    Callback<NodeId, uint64_t> on_store_old;
     Callback<NodeId> on_store_confirmed;
   };
 
@@ -55,6 +55,10 @@ class PeerManager {
 
  private:
   struct Peer {
+    const std::string& get_last_address() const {
+      return learned_address.empty() ? configured_address : learned_address;
+    }
+
     NodeId node{};
     std::string configured_address;
     std::string learned_address;
@@ -66,6 +70,8 @@ class PeerManager {
     size_t attempt_count = 0;  // Since the last session.
     std::unique_ptr<Handshake> attempt;
     std::unique_ptr<Session> session;
+    std::unique_ptr<Handshake> probe;   // Looks for the peer's previous process.
+    uint64_t verified_incarnation = 0;  // The last one for which a probe found no other process.
   };
 
   using HandshakeResult = absl::StatusOr<AuthenticatedStream>;
@@ -79,6 +85,9 @@ class PeerManager {
   Handshake& add_handshake(std::list<std::unique_ptr<Handshake>>& handshakes,
                            Callback<HandshakeResult> on_done);
   absl::Status observe_hello(const Hello& remote);
+  absl::Status check_local_store(const Hello& remote);
+  bool may_be_duplicate(const Peer& peer, const Hello& remote) const;
+  void probe_previous_process(Peer& peer, const Hello& candidate);
   void log_refusal(const absl::Status& reason);
 
   void connect_peer(Peer& peer);

@@ -110,7 +110,7 @@ void Session::update_peer_record() {
   for (const auto& [id, link] : links_) {
     position = std::max(position, link.counters->remote_log_position.get_value());
   }
-  local_.update_peer_record({remote_.node, remote_.incarnation, position});
+  local_.update_peer_record({remote_.node, remote_.incarnation, position, remote_.generation});
 }
 
 void Session::send_heartbeat() {

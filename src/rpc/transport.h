@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "rpc/cluster_version.h"
@@ -22,7 +23,11 @@ struct PeerRecord {
   NodeId node{};
   uint64_t incarnation = 0;  // Random for each start of the peer.
   uint64_t log_position = 0;
+  uint64_t generation = 0;  // See TransportOptions.
 
+  bool is_newer_than(const PeerRecord& other) const {
+    return std::pair(generation, log_position) > std::pair(other.generation, other.log_position);
+  }
   bool operator==(const PeerRecord&) const = default;
 };
 
@@ -53,10 +58,17 @@ struct TransportOptions {
   // The result of get_peer_records() that an earlier run persisted.
   std::vector<PeerRecord> peer_records;
 
+  // Rises whenever the store's replicas are quarantined, which voids the log positions that peers
+  // remember of earlier generations.
+  uint64_t generation = 0;
+
+  // Runs on reactor 0. A removed node's records of its peers prove nothing.
+  std::function<bool(NodeId)> is_removed = [](NodeId /*node*/) { return false; };
+
   // Both run on reactor 0 after a handshake, at most once for each peer, and may be null. Watch a
-  // peer to cause a handshake. The local store is old if the peer remembers a position of an
-  // earlier incarnation beyond the start position; then no message flows between the two.
-  Callback<NodeId /*peer*/> on_store_old;
+  // peer to cause a handshake. The local store is old if the peer remembers a later generation, or
+  // a position that the log has lost; then no message flows between the two.
+  Callback<NodeId /*peer*/, uint64_t /*remembered_generation*/> on_store_old;
   Callback<NodeId /*peer*/> on_store_confirmed;
 
   // A connection that still has more unsent bytes when a message is added is reset, as is one that
@@ -101,6 +113,7 @@ class Transport {
   // Learns which node listens at `address`, possibly the local one, so that it can be called.
   // Completes on `reactor` within 5 s: with Unavailable if nothing answers, PermissionDenied for
   // another secret, and FailedPrecondition for another cluster, protocol version or an old store.
+  // Returns AlreadyExists for another process with the local node's ID.
   virtual void identify_peer(std::string address, Reactor& reactor,
                              Callback<absl::StatusOr<PeerIdentity>> on_identified) = 0;
 

@@ -45,7 +45,9 @@ struct TestNode {
         .supported_versions = supported_versions,
         .get_log_progress = [this] { return log; },
         .peer_records = peer_records,
-        .on_store_old = [this](NodeId peer) { objecting_peers.push_back(peer); },
+        .generation = generation,
+        .is_removed = [this](NodeId node) { return node == removed_node; },
+        .on_store_old = [this](NodeId peer, uint64_t) { objecting_peers.push_back(peer); },
         .on_store_confirmed = [this](NodeId peer) { confirming_peers.push_back(peer); },
         .max_send_queue_size_bytes = mebibyte,
         .max_unaggregated_peer_count = max_unaggregated_peer_count};
@@ -75,6 +77,8 @@ struct TestNode {
   size_t max_unaggregated_peer_count = 8;
   LogProgress log;
   std::vector<PeerRecord> peer_records;
+  uint64_t generation = 0;
+  NodeId removed_node{};
   std::unique_ptr<SimulatedRuntime> runtime;
   std::unique_ptr<Transport> transport;
 
@@ -358,6 +362,81 @@ TEST_P(TransportTest, OldStoreIsReportedAndIsolated) {
   simulation.run_for(200ms);
   EXPECT_TRUE(call_second_node("echo").ok());
   EXPECT_THAT(second.confirming_peers, ElementsAre(first.id));
+}
+
+TEST_P(TransportTest, OldStoreConnectsInALaterGenerationOnly) {
+  watch_second_node();
+  second.log = {100, 100};
+  ASSERT_TRUE(call_second_node("echo").ok());
+  second.log = {50, 50};
+  second.generation = 1;
+  restart_node(second);
+  simulation.run_for(1s);
+  EXPECT_TRUE(call_second_node("echo").ok());
+  EXPECT_THAT(second.objecting_peers, IsEmpty());
+
+  second.log = {200, 200};
+  second.generation = 0;
+  restart_node(second);
+  simulation.run_for(1s);
+  EXPECT_FALSE(call_second_node("echo").ok());
+  EXPECT_THAT(second.objecting_peers, ElementsAre(first.id));
+}
+
+TEST_P(TransportTest, DetectsRollbackThatKeepsTheProcess) {
+  watch_second_node();
+  second.log = {100, 100};
+  ASSERT_TRUE(call_second_node("echo").ok());
+  // A reverted virtual machine has stale TCP sequence numbers, so its connections fail.
+  simulation.get_network().set_link_blocked("node2", "node1", true);
+  second.log = {50, 50};
+  simulation.run_for(2s);
+  simulation.get_network().heal_partitions();
+  simulation.run_for(4s);
+  EXPECT_FALSE(call_second_node("echo").ok());
+  EXPECT_THAT(second.objecting_peers, ElementsAre(first.id));
+}
+
+TEST_P(TransportTest, IgnoresRecordsOfARemovedNodeIfEitherSideKnowsOfTheRemoval) {
+  watch_second_node();
+  second.log = {100, 100};
+  ASSERT_TRUE(call_second_node("echo").ok());
+  second.log = {50, 50};
+  for (TestNode* informed : {&second, &first}) {
+    informed->removed_node = first.id;
+    second.confirming_peers.clear();
+    restart_node(second);
+    simulation.run_for(2s);
+    EXPECT_THAT(second.objecting_peers, IsEmpty());
+    EXPECT_THAT(second.confirming_peers, ElementsAre(first.id));
+    informed->removed_node = {};
+  }
+}
+
+TEST_P(TransportTest, AcceptsCopyOfANodeOnlyAfterTheOriginalHasStopped) {
+  watch_second_node();
+  TestNode& copy = add_node(1);
+  copy.id = second.id;
+  copy.generation = 1;
+  copy.peer_records = {{.node = first.id, .generation = 5}};
+  const auto start_copy = [&] {
+    copy.restart_process();
+    copy.transport->set_peer_address(first.id, first.get_address());
+    copy.get_endpoint().watch_peer(first.id);
+    simulation.run_for(5s);
+    copy.get_endpoint().send_message({first.id}, open_type, "from the copy");
+    simulation.run_for(1s);
+  };
+  start_copy();
+  EXPECT_THAT(first.messages, IsEmpty());
+  EXPECT_THAT(first.events, IsEmpty());
+  EXPECT_THAT(first.objecting_peers, IsEmpty());
+  EXPECT_THAT(second.objecting_peers, IsEmpty());
+
+  second.runtime->crash();
+  copy.peer_records.clear();
+  start_copy();
+  EXPECT_EQ(first.messages.size(), 1);
 }
 
 TEST_P(TransportTest, AnotherNodeAtAddressLeavesPeerDown) {

@@ -79,6 +79,17 @@ TEST_F(DiskTest, CurrentCopyKeepsItsIdentity) {
   EXPECT_EQ(nodes_[2].node->get_id(), original_id_);
 }
 
+TEST_F(DiskTest, CopyNeedsNoQuarantineAtItsNextStart) {
+  crash_node(2);
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  start_node(2);
+  simulation_.run_for(4s);
+  for (const size_t index : {0, 2}) crash_node(index);
+  start_node(2);
+  simulation_.run_for(4s);
+  expect_all_keys("old", 2);
+}
+
 TEST_F(DiskTest, StatusReportsAQuarantinedVoterAsLagging) {
   crash_node(2);
   simulation_.run_for(2s);
@@ -159,7 +170,7 @@ TEST_F(DiskTest, RestartedPeersDetectABlockLevelRollback) {
   for (const size_t index : {0, 1, 2}) crash_node(index);
   get_disk().restore_image(image, RestoreLevel::Block);
   for (const size_t index : {0, 1, 2}) start_node(index);
-  expect_replacement("new");
+  expect_catch_up("new");
 }
 
 TEST_F(DiskTest, OldCopyFormsNoMajorityWithALaggingReplica) {
@@ -175,8 +186,72 @@ TEST_F(DiskTest, OldCopyFormsNoMajorityWithALaggingReplica) {
   const ClusterStatus status = get_status(1);
   EXPECT_EQ(status.unavailable_shard_count, status.shards.size());
   start_node(0);
-  expect_replacement("new");
+  expect_catch_up("new");
 }
+
+class SnapshotRestoreTest : public ClusterFixture,
+                            public testing::WithParamInterface<RestoreLevel> {
+ protected:
+  void restore_nodes(const std::vector<simulation::DiskImage>& images) {
+    for (size_t index = 0; index < nodes_.size(); ++index) crash_node(index);
+    for (size_t index = 0; index < images.size(); ++index) {
+      nodes_[index].machine.disk.restore_image(images[index], GetParam());
+      start_node(index);
+    }
+    simulation_.run_for(5s);
+    ASSERT_TRUE(wait_until_healthy(10s));
+  }
+
+  void expect_no_retired_store() {
+    for (TestNode& node : nodes_) {
+      EXPECT_THAT(node.machine.disk.list_directory("/data").value(), ElementsAre("store"));
+    }
+  }
+};
+
+TEST_P(SnapshotRestoreTest, ClusterResumesFromSnapshotsOfDifferentAges) {
+  create_cluster(5);
+  put_all_keys("old");
+  std::vector<simulation::DiskImage> images;
+  for (const TestNode& node : nodes_) {
+    simulation_.run_for(2s);
+    images.push_back(node.machine.disk.copy_image());
+    put_all_keys("old");
+  }
+  put_all_keys("lost");
+  ASSERT_NO_FATAL_FAILURE(restore_nodes(images));
+  expect_no_retired_store();
+  expect_all_keys("old");
+  put_all_keys("new");
+  crash_node(4);
+  expect_all_keys("new");
+}
+
+TEST_P(SnapshotRestoreTest, NodeThatJoinedAndLeftAfterTheSnapshotsChangesNoData) {
+  create_cluster(3);
+  put_all_keys("old");
+  std::vector<simulation::DiskImage> images;
+  images.reserve(nodes_.size());
+  for (const TestNode& node : nodes_) images.push_back(node.machine.disk.copy_image());
+  add_nodes(1);
+  simulation_.run_for(20s);
+  decommission_node(3);
+  ASSERT_NO_FATAL_FAILURE(restore_nodes(images));
+  put_all_keys("new");
+  const std::vector<kv::Route> routes = list_routes();
+
+  start_node(3);
+  simulation_.run_for(10s);
+  expect_no_retired_store();
+  EXPECT_TRUE(std::ranges::equal(list_routes(), routes, {}, &kv::Route::descriptor,
+                                 &kv::Route::descriptor));
+  expect_all_keys("new");
+  add_nodes(1);
+  EXPECT_TRUE(wait_for_status([](const auto& status) { return status.nodes.size() == 4; }, 10s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, SnapshotRestoreTest,
+                         testing::Values(RestoreLevel::File, RestoreLevel::Block));
 
 // Damage in a block that only a write reads.
 class UnwritableEngine final : public storage::Engine {

@@ -1,10 +1,11 @@
 """Membership changes and lost disks on real processes, under writes that must not fail."""
 
+import os
 import shutil
 from collections import Counter
 
 from churn import run_churn
-from harness import execute_pipeline, scan_list, wait_until
+from harness import execute_pipeline, run_program, scan_list, wait_until
 
 HUB = 7
 CHURN_EDGES = [(source, source + 1) for source in range(10**6, 10**6 + 500)]
@@ -83,8 +84,11 @@ def test_wiped_node_and_old_copy_rejoin_with_the_same_command_line(cluster, tmp_
         restored_node.delete_data()
         shutil.copytree(tmp_path / "copy", restored_node.data_directory)
         restored_node.start()
-        wait_until_replaced(cluster, restored_node, statuses[restored_node.address]["id"])
+        cluster.wait_until_healthy()
 
+    restored_status = get_node_statuses(cluster)[restored_node.address]
+    assert restored_status["id"] == statuses[restored_node.address]["id"]
+    assert not list(restored_node.data_directory.glob("retired-*"))
     cluster.run("verify")
     first_node.kill()
     assert_followers(restored_node, followers)
@@ -110,3 +114,38 @@ def test_shards_fail_over_while_the_metadata_shard_has_no_majority(start_cluster
     assert cluster.connect().execute_command("EDGE.ADD", "follow", vertex, vertex) == 1
     assert cluster.connect().execute_command("EDGE.DEGREE", "follow", "IN", vertex) == 1
     assert cluster.run_json("status", check=False)["unavailable_shard_count"] > 0
+
+
+def test_copy_of_a_running_node_exits_and_leaves_the_original(cluster):
+    followers = range(100, 200)
+    add_followers(cluster, followers)
+    original = cluster.nodes[0]
+    node_ids = {status["id"] for status in get_node_statuses(cluster).values()}
+    assert original.stop() == 0
+    copy = cluster.add_node()
+    shutil.copytree(original.data_directory, copy.data_directory)
+    original.start()
+    cluster.wait_until_healthy()
+
+    result = run_program(*copy.build_command(), check=False)
+    assert result.returncode == 1
+    assert "is a copy of a running node" in result.stderr
+    assert "seen writes" not in original.read_log()
+    assert {status["id"] for status in get_node_statuses(cluster).values()} == node_ids
+    assert_followers(original, followers)
+
+
+def test_two_of_three_nodes_serve_after_a_change_of_group(cluster):
+    followers = range(100, 200)
+    add_followers(cluster, followers)
+    for node in cluster.nodes:
+        node.kill()
+    for node in cluster.nodes[:2]:
+        for path in node.data_directory.rglob("*"):
+            os.chown(path, -1, os.getgid())
+        node.start()
+    wait_until(
+        lambda: cluster.run_json("status", check=False)["unavailable_shard_count"] == 0,
+        "every shard has a leader",
+    )
+    assert_followers(cluster.nodes[0], followers)
