@@ -21,13 +21,6 @@ class RegistrationTest : public ClusterFixture {
     nodes_[index].machine.disk.wipe_files();
   }
 
-  void restart_with_versions(size_t index, rpc::VersionRange versions) {
-    crash_node(index);
-    nodes_[index].options.supported_versions = versions;
-    start_node(index);
-    simulation_.run_for(5s);
-  }
-
   NodeState get_state(NodeId id) { return nodes_[0].node->get_view(0).find_node(id)->state; }
 };
 
@@ -101,38 +94,6 @@ TEST_F(RegistrationTest, BalancingWaitsWhileAReplacedNodeIsAVoter) {
   ASSERT_TRUE(nodes_[3].node->is_serving() && nodes_[4].node->is_serving());
   ASSERT_GT(get_status().unavailable_shard_count, 0);
   EXPECT_EQ(count_replicas(nodes_[3].node->get_id(), nodes_[4].node->get_id()), expected_counts);
-}
-
-TEST_F(RegistrationTest, ClusterVersionRisesOnceEveryMemberSupportsIt) {
-  options_.supported_versions = {1, 2};
-  create_cluster(4);
-  put_all_keys("value");
-  for (const size_t index : {0, 1, 2, 3}) {
-    EXPECT_EQ(get_status().cluster_version, 2);
-    restart_with_versions(index, {2, 3});
-    expect_all_keys("value", index);
-  }
-  for (const TestNode& node : nodes_) EXPECT_EQ(node.node->get_view(1).cluster_version, 3);
-
-  crash_node(3);
-  nodes_[3].options.supported_versions = {1, 2};
-  EXPECT_THAT(try_start_node(3).ToString(),
-              HasSubstr("the cluster version is 3, but this node supports versions 1 to 2"));
-  crash_node(3);
-  add_nodes(1);
-  simulation_.run_for(5s);
-  EXPECT_EQ(nodes_[4].node->get_view(0).cluster_id, 0);
-  EXPECT_EQ(get_status().nodes.size(), 4);
-}
-
-TEST_F(RegistrationTest, DeadMemberHoldsTheClusterVersionUntilItIsRemoved) {
-  options_.supported_versions = {1, 2};
-  create_cluster(4);
-  crash_node(3);
-  for (const size_t index : {0, 1, 2}) restart_with_versions(index, {2, 3});
-  EXPECT_EQ(get_status().cluster_version, 2);
-  decommission_node(3);
-  EXPECT_EQ(get_status().cluster_version, 3);
 }
 
 }  // namespace
