@@ -109,9 +109,7 @@ class ClusterNode final : public Node {
         .peer_secret = options_.peer_secret,
         .supported_versions = options_.supported_versions,
         .get_log_progress =
-            [&log] {
-              return rpc::LogProgress{log.get_durable_position(), log.get_end_position()};
-            },
+            [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
         .peer_records = store_.progress.get_loaded_record().peers,
         .generation = store_.progress.get_generation(),
         .is_removed =
@@ -126,9 +124,9 @@ class ClusterNode final : public Node {
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
     unconfirmed_peers_.insert(peers.begin(), peers.end());
     ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));
-    const ClusterTime cluster_time =
-        estimate_cluster_time(store_.progress.get_loaded_record(),
-                              store_.stores->get_recovered_time(), reactor_.get_wall_time());
+    const ClusterTime cluster_time = estimate_cluster_time(
+        store_.progress.get_loaded_record(), store_.stores->get_recovered_time(),
+        {reactor_.get_wall_time(), reactor_.get_time(), options_.boot_id});
     for (rpc::Endpoint* endpoint : transport_->get_endpoints()) {
       endpoint->observe_cluster_time(cluster_time);
     }

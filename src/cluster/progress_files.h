@@ -16,6 +16,8 @@ struct ProgressRecord {
   std::vector<rpc::PeerRecord> peers;
   ClusterTime cluster_time;
   WallTime wall_time;
+  MonotonicTime monotonic_time;
+  std::string boot_id;
 
   // ProgressFiles sets the remaining fields.
   uint64_t sequence = 0;  // Zero in format version 1.

@@ -11,11 +11,18 @@ constexpr Duration save_interval = 1s;
 }  // namespace
 
 ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime recovered_time,
-                                  WallTime now) {
-  if (record.wall_time == WallTime{}) return recovered_time;
+                                  const ClockReadings& now) {
   const ClusterTime stored_time = std::max(record.cluster_time, recovered_time);
-  return std::clamp(record.cluster_time + (now - record.wall_time), stored_time,
-                    stored_time + max_counted_downtime);
+  if (stored_time == ClusterTime{}) return stored_time;
+  if (now.boot_id.empty() || now.boot_id != record.boot_id) {
+    return stored_time + max_counted_downtime;
+  }
+  // The monotonic clock of a suspended virtual machine can stop, so the wall clock may add to it.
+  const Duration record_age =
+      std::max(now.monotonic_time - record.monotonic_time, now.wall_time - record.wall_time);
+  // A greater difference can be a jump of cluster time, which says nothing about the uptime.
+  const Duration uptime = std::min(stored_time - record.cluster_time, 2 * save_interval);
+  return stored_time + std::clamp(record_age - uptime, Duration{}, max_counted_downtime);
 }
 
 Task<> ProgressRecorder::save_periodically() {
@@ -29,7 +36,9 @@ Task<> ProgressRecorder::save_if_changed() {
   const ProgressRecord record{.log_position = context_.stores.get_log().get_durable_position(),
                               .peers = context_.transport.get_peer_records(),
                               .cluster_time = context_.endpoint.get_cluster_time(),
-                              .wall_time = context_.reactor.get_wall_time()};
+                              .wall_time = context_.reactor.get_wall_time(),
+                              .monotonic_time = context_.reactor.get_time(),
+                              .boot_id = context_.options.boot_id};
   if (saved_record_.wall_time != WallTime{} && record.log_position == saved_record_.log_position &&
       record.peers == saved_record_.peers) {
     co_return;

@@ -5,10 +5,16 @@
 
 namespace hivegraph::cluster {
 
-// Returns the greatest stored time plus the downtime. The downtime is clamped, because the wall
-// clock can be wrong and because every write has expired after the limit.
+struct ClockReadings {
+  WallTime wall_time;
+  MonotonicTime monotonic_time;
+  std::string_view boot_id;
+};
+
+// Returns the greatest stored time plus the downtime, up to the lifetime of a write. A downtime
+// that no monotonic clock has measured counts as that lifetime. See journal/write-expiry.md.
 ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime recovered_time,
-                                  WallTime now);
+                                  const ClockReadings& now);
 
 // Persists the node's ProgressRecord. An idle node writes nothing.
 class ProgressRecorder {
