@@ -108,7 +108,8 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
   ASSIGN_OR_RETURN(RecoveredState recovered, read_checkpoints(engine));
   if (!recovered.replicas.empty()) {
     const auto files = runtime.get_file_system().list_directory(log_options.directory);
-    if (files.ok() ? files->empty() : absl::IsNotFound(files.status())) {
+    const auto is_segment = [](const std::string& name) { return name.ends_with(".segment"); };
+    if (files.ok() ? std::ranges::none_of(*files, is_segment) : absl::IsNotFound(files.status())) {
       return absl::DataLossError(fmt::format("the log in {} is missing", log_options.directory));
     }
   }

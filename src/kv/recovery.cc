@@ -106,6 +106,9 @@ absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));
+  std::erase_if(unused_paths, [](const std::string& name) {
+    return name.find_first_not_of("0123456789") != std::string::npos;
+  });
   for (std::string& path : unused_paths) path = fmt::format("{}/{}", directory, path);
   // Each reactor reuses its file, because removing it can take seconds.
   for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {

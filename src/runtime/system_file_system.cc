@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <system_error>
 
+#include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
 
 namespace hivegraph {
@@ -27,7 +28,8 @@ absl::Status make_error(std::string_view operation, const std::string& path,
 class PosixFile final : public File {
  public:
   static absl::StatusOr<std::unique_ptr<PosixFile>> open_path(const std::string& path, int flags) {
-    const int descriptor = open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR | S_IRGRP);
+    const int descriptor =
+        open(resolve_pinned_path(path).c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (descriptor < 0) return make_error("open", path);
     return std::make_unique<PosixFile>(descriptor, path);
   }
@@ -135,7 +137,8 @@ class SystemFileSystem final : public FileSystem {
 
   absl::StatusOr<FileIdentity> get_identity(const std::string& path) override {
     struct statx attributes{};
-    if (statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME, &attributes) != 0) {
+    if (statx(AT_FDCWD, resolve_pinned_path(path).c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME,
+              &attributes) != 0) {
       return make_error("get the attributes of", path);
     }
     const auto get_nanoseconds = [](const statx_timestamp& time) {
@@ -149,11 +152,16 @@ class SystemFileSystem final : public FileSystem {
 
   absl::Status create_directories(const std::string& path) override {
     fs::path prefix;
-    for (const fs::path& component : fs::path(path)) {
+    for (const fs::path& component : fs::path(resolve_pinned_path(path))) {
       prefix /= component;
-      std::error_code error;
-      if (fs::create_directory(prefix, error)) RETURN_IF_ERROR(sync_parent_directory(prefix));
-      if (error) return make_error("create the directory", prefix, error.value());
+      if (mkdir(prefix.c_str(), S_IRWXU) == 0) {
+        RETURN_IF_ERROR(sync_parent_directory(prefix));
+        continue;
+      }
+      const int error_number = errno;
+      if (std::error_code error; !fs::is_directory(prefix, error)) {
+        return make_error("create the directory", restore_pinned_paths(prefix), error_number);
+      }
     }
     return absl::OkStatus();
   }
@@ -161,7 +169,8 @@ class SystemFileSystem final : public FileSystem {
   absl::StatusOr<std::vector<std::string>> list_directory(const std::string& path) override {
     std::vector<std::string> names;
     std::error_code error;
-    for (fs::directory_iterator entry(path, error); entry != end(entry); entry.increment(error)) {
+    for (fs::directory_iterator entry(resolve_pinned_path(path), error); entry != end(entry);
+         entry.increment(error)) {
       names.push_back(entry->path().filename());
     }
     if (error) return make_error("list", path, error.value());
@@ -170,7 +179,9 @@ class SystemFileSystem final : public FileSystem {
   }
 
   absl::Status rename_path(const std::string& source, const std::string& target) override {
-    if (rename(source.c_str(), target.c_str()) != 0) return make_error("rename", source);
+    if (rename(resolve_pinned_path(source).c_str(), resolve_pinned_path(target).c_str()) != 0) {
+      return make_error("rename", source);
+    }
     if (fs::path(source).parent_path() != fs::path(target).parent_path()) {
       RETURN_IF_ERROR(sync_parent_directory(target));
     }
@@ -179,7 +190,7 @@ class SystemFileSystem final : public FileSystem {
 
   absl::Status remove_path(const std::string& path) override {
     std::error_code error;
-    const auto removed_count = fs::remove_all(path, error);
+    const auto removed_count = fs::remove_all(resolve_pinned_path(path), error);
     if (error) return make_error("remove", path, error.value());
     return removed_count > 0 ? sync_parent_directory(path) : absl::OkStatus();
   }

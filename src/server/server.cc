@@ -1,12 +1,15 @@
 #include "server/server.h"
 
 #include <deque>
+#include <filesystem>
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "runtime/pinned_directory.h"
 #include "runtime/task.h"
 #include "server/allocator.h"
 #include "server/commands/commands.h"
+#include "server/data_directory_setup.h"
 #include "server/frontend/frontend.h"
 #include "server/memory_budget.h"
 #include "server/monitoring/http_routes.h"
@@ -45,7 +48,7 @@ class Server {
  private:
   absl::Status start() {
     ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
-    monitor_.emplace(runtime_, *engine_, options_.node.data_directory,
+    monitor_.emplace(runtime_, *engine_, resolve_pinned_path(options_.node.data_directory),
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
     RETURN_IF_ERROR(start_listeners());
@@ -94,8 +97,13 @@ class Server {
     if (options_.reactor_count >= 3) node.log.min_sync_interval = 650us;
     node.open_engine = [this](const std::string& directory) {
       auto engine = storage::open_rocksdb_engine(
-          {.directory = directory, .memory_bytes = budget_.engine_bytes, .maintenance_delay = 8s});
-      if (engine.ok()) engine_ = engine->get();
+          {.directory = directory,
+           .memory_bytes = budget_.engine_bytes,
+           .maintenance_delay = 8s,
+           .sequence_path =
+               std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE"});
+      // A running node opens only the engines of retired stores.
+      if (engine.ok() && !node_) engine_ = engine->get();
       return engine;
     };
     return node;
@@ -153,7 +161,7 @@ class Server {
 
 absl::Status run_server(ServerOptions options) {
   RETURN_IF_ERROR(resolve_options(options));
-  RETURN_IF_ERROR(lock_directory(options.node.data_directory));
+  RETURN_IF_ERROR(set_up_data_directory(options.node.data_directory));
   configure_allocator(options.memory_mib);
   SystemRuntimeOptions runtime_options{.reactor_count = options.reactor_count};
   if (options.uses_tls()) runtime_options.tls = options.tls;

@@ -26,6 +26,17 @@ size_t get_aligned_part_size(const ChangeExtent& extent, size_t part_index) {
                   max_part_size_bytes);
 }
 
+// Returns whether the checksum matches.
+absl::StatusOr<bool> read_parts(File& file, const ChangeExtent& extent, char* output) {
+  for (size_t index = 0; index < extent.part_offsets.size(); ++index) {
+    const std::span part(output + (index * max_part_size_bytes),
+                         get_aligned_part_size(extent, index));
+    yield_to_reactors(/*work_ns=*/part.size() / 2);
+    RETURN_IF_ERROR(file.read_at(extent.part_offsets[index], part).status());
+  }
+  return XXH3_64bits(output, extent.size_bytes) == extent.checksum;
+}
+
 std::string_view get_change_key(const char* change) {
   return {change + sizeof(uint16_t), load_value<uint16_t>(change)};
 }
@@ -93,14 +104,12 @@ absl::Status ChangeFile::remove_file() {
 
 absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const ChangeExtent& extent,
                                                          char* output) const {
-  const std::string_view changes(output, extent.size_bytes);
-  for (size_t index = 0; index < extent.part_offsets.size(); ++index) {
-    const size_t size_bytes = get_aligned_part_size(extent, index);
-    yield_to_reactors(/*work_ns=*/size_bytes / 2);
-    RETURN_IF_ERROR(file.read_at(extent.part_offsets[index], {output, size_bytes}).status());
-    output += size_bytes;
+  ASSIGN_OR_RETURN(bool is_intact, read_parts(file, extent, output));
+  if (!is_intact) {
+    ASSIGN_OR_RETURN(const auto uncached_file, file_system_.open_file(path_));
+    ASSIGN_OR_RETURN(is_intact, read_parts(*uncached_file, extent, output));
   }
-  if (XXH3_64bits(changes.data(), changes.size()) == extent.checksum) return changes;
+  if (is_intact) return std::string_view(output, extent.size_bytes);
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
 }
 

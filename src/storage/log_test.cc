@@ -150,6 +150,25 @@ TEST_F(LogTest, DetectsMissingAndTruncatedFiles) {
   }
 }
 
+TEST_F(LogTest, IgnoresSegmentsThatAnEarlierCopyPassLeft) {
+  append_blocks(0, 2);
+  const DiskImage first_pass = machine_.disk.copy_image();
+  // The stale segments are adjacent to the current ones at first, and later precede a gap.
+  for (size_t record_count = 1; record_count < 20; ++record_count) {
+    ASSERT_EQ(reopen_log_from(first_pass), absl::OkStatus());
+    append_blocks(0, record_count);
+    for (size_t index = 0; index < reactor_count; ++index) release_all(index);
+    simulation_.run_for(20s);
+    append_blocks(0, 1);
+    const LogPosition end_position = log_->get_end_position();
+    DiskImage image = machine_.disk.copy_image();
+    image.insert(first_pass.begin(), first_pass.end());
+    ASSERT_EQ(reopen_log_from(image), absl::OkStatus()) << "record_count " << record_count;
+    EXPECT_EQ(log_->get_end_position(), end_position);
+    EXPECT_FALSE(replayed_records_.empty());
+  }
+}
+
 TEST_F(LogTest, RefusesUnknownFormatVersion) {
   ByteBuffer content;
   content.append_value(uint32_t{99});

@@ -9,16 +9,21 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
 #include "runtime/thread_scheduling.h"
 #include "storage/engine/compaction_monitor.h"
 #include "storage/engine/full_compactor.h"
 #include "storage/engine/garbage_estimator.h"
+#include "storage/engine/guarded_environment.h"
 #include "storage/engine/key_filter.h"
-#include "storage/engine/nonblocking_reads.h"
 #include "storage/engine/rocksdb_adapter.h"
+#include "storage/engine/sequence_file.h"
 #include "storage/engine/space_reclaimer.h"
 #include "storage/engine/table_factory.h"
+#include "storage/engine/table_file.h"
+#include "storage/key_ranges.h"
+#include "storage/repeated_read.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -27,7 +32,11 @@ constexpr uint64_t reads_per_cache_fill = 16;
 
 // What an engine shares with its batches.
 struct Database {
-  std::unique_ptr<rocksdb::Env> environment = create_nonblocking_environment();
+  ErrorLatch error_latch;
+  DamageRegistry damage;
+  std::optional<TableGuard> table_guard;
+  std::optional<SequenceFile> sequence_file;
+  std::unique_ptr<rocksdb::Env> environment;
   rocksdb::Options options;
   std::string staging_directory;
   std::atomic<uint64_t> batch_count = 0;
@@ -38,38 +47,63 @@ struct Database {
   std::optional<FullCompactor> full_compactor;
 };
 
-// RocksDB would create an empty database and delete the tables.
-absl::Status verify_manifest_pointer(const std::string& directory) {
-  ASSIGN_OR_RETURN(const auto names, get_system_file_system().list_directory(directory));
-  const bool has_tables =
-      std::ranges::any_of(names, [](const std::string& name) { return name.ends_with(".sst"); });
-  if (!has_tables || std::ranges::binary_search(names, "CURRENT", std::less()))
-    return absl::OkStatus();
-  return absl::DataLossError(fmt::format("{}/CURRENT is missing", directory));
+absl::Status make_damage_error(std::string_view key) {
+  return absl::DataLossError(fmt::format("a table is damaged in the range of key {:?}", key));
+}
+
+// Removes the tables of the batches that a crash has interrupted.
+absl::Status clear_staging_directory(const std::string& directory) {
+  FileSystem& file_system = get_system_file_system();
+  RETURN_IF_ERROR(file_system.create_directories(directory));
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (!is_table_path(name)) continue;
+    RETURN_IF_ERROR(file_system.remove_path(fmt::format("{}/{}", directory, name)));
+  }
+  return absl::OkStatus();
+}
+
+// Returns the first damaged key of `range`, or its end.
+std::string find_intact_end(const DamageView& damage, const KeyRange& range) {
+  std::string end = range.end;
+  for (const KeyRange& damaged : damage.ranges) {
+    if (damaged.overlaps(range)) end = std::min(end, std::max(damaged.start, range.start));
+  }
+  return end;
 }
 
 class Snapshot final : public EngineSnapshot {
  public:
-  explicit Snapshot(rocksdb::DB& database) : database_(database), snapshot_(&database) {}
+  explicit Snapshot(Database& database)
+      : database_(database),
+        initial_damage_(database.damage.create_view()),
+        snapshot_(database.handle.get()) {}
 
   absl::Status scan(const KeyRange& range, ScanVisitor visit) const override {
     if (range.start >= range.end) return absl::OkStatus();
     const rocksdb::Slice end(range.end);
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = make_read_options();
     options.snapshot = snapshot_.snapshot();
     options.iterate_upper_bound = &end;
-    options.fill_cache = false;
-    const std::unique_ptr<rocksdb::Iterator> row(database_.NewIterator(options));
-    row->Seek(range.start);
-    while (row->Valid() && visit(row->key().ToStringView(), row->value().ToStringView())) {
+    DamageView damage = initial_damage_;
+    std::string intact_end = find_intact_end(damage, range);
+    const std::unique_ptr<rocksdb::Iterator> row(database_.handle->NewIterator(options));
+    for (row->Seek(range.start);; row->Next()) {
+      if (database_.error_latch.has_error()) return database_.error_latch.get_status();
+      if (database_.damage.update_view(damage)) intact_end = find_intact_end(damage, range);
+      if (!row->Valid()) break;
+      const std::string_view key = row->key().ToStringView();
+      if (!damage.ranges.empty() && key >= intact_end) break;
+      if (!visit(key, row->value().ToStringView())) return absl::OkStatus();
       yield_to_reactors(estimate_row_work_ns(row->value().size()));
-      row->Next();
     }
-    return convert_status(row->status());
+    RETURN_IF_ERROR(convert_status(row->status()));
+    return intact_end == range.end ? absl::OkStatus() : make_damage_error(intact_end);
   }
 
  private:
-  rocksdb::DB& database_;
+  Database& database_;
+  const DamageView initial_damage_;
   mutable rocksdb::ManagedSnapshot snapshot_;
 };
 
@@ -114,12 +148,15 @@ class IngestedBatch final : public BatchWriter {
     RETURN_IF_ERROR(convert_status(writer_->Finish()));
     database_.full_compactor->wait_for_space();
     RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
+    DamageView earlier_damage = database_.damage.create_view();
     RETURN_IF_ERROR(ingest_file());
     writer_.reset();
     for (const KeyRange& range : deleted_ranges_) {
       database_.garbage_estimator.add_deleted_range(*database_.handle, range);
     }
-    return absl::OkStatus();
+    RETURN_IF_ERROR(
+        database_.sequence_file->write_sequence(database_.handle->GetLatestSequenceNumber()));
+    return database_.damage.remove_ranges(deleted_ranges_, std::move(earlier_damage));
   }
 
  private:
@@ -155,21 +192,43 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   absl::Status open_database(const RocksDbOptions& options) {
-    ASSIGN_OR_RETURN(database_.options, make_database_options(options));
+    ASSIGN_OR_RETURN(database_.options,
+                     make_database_options(options, database_.damage, database_.error_latch));
+    RETURN_IF_ERROR(get_system_file_system().create_directories(options.directory));
+    RETURN_IF_ERROR(database_.damage.load_file(options.directory + "/DAMAGED_RANGES"));
+    SequenceFile& sequence_file = database_.sequence_file.emplace(options.sequence_path);
+    ASSIGN_OR_RETURN(const uint64_t min_sequence, sequence_file.read_sequence());
+    const auto read_manifest = [&] {
+      return verify_manifest(options.directory, database_.options, min_sequence, database_.damage);
+    };
+    ASSIGN_OR_RETURN(ManifestState manifest, repeat_on_data_loss(read_manifest));
+
+    database_.table_guard.emplace(database_.damage, database_.error_latch,
+                                  std::move(manifest.tables),
+                                  get_compaction_readahead_bytes(options.memory_bytes));
+    database_.environment =
+        create_guarded_environment(*database_.table_guard, database_.error_latch);
     database_.options.env = database_.environment.get();
     database_.monitor =
         std::make_shared<CompactionMonitor>(database_.options.level0_file_num_compaction_trigger);
     database_.options.listeners.push_back(database_.monitor);
     database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
-    database_.staging_directory = options.directory + "/staging";
-    RETURN_IF_ERROR(get_system_file_system().remove_path(database_.staging_directory));
-    RETURN_IF_ERROR(get_system_file_system().create_directories(database_.staging_directory));
-    RETURN_IF_ERROR(verify_manifest_pointer(options.directory));
+    // RocksDB opens, lists and deletes its files by path for as long as it runs.
+    const std::string pinned_directory = resolve_pinned_path(options.directory);
+    database_.staging_directory = pinned_directory + "/staging";
+    RETURN_IF_ERROR(clear_staging_directory(options.directory + "/staging"));
 
     rocksdb::DB* handle = nullptr;
     RETURN_IF_ERROR(
-        convert_status(rocksdb::DB::Open(database_.options, options.directory, &handle)));
+        convert_status(rocksdb::DB::Open(database_.options, pinned_directory, &handle)));
     database_.handle.reset(handle);
+    database_.table_guard->set_database(*handle);
+    RETURN_IF_ERROR(database_.error_latch.get_status());
+    if (handle->GetLatestSequenceNumber() != manifest.sequence) {
+      return absl::InternalError(
+          fmt::format("two reads of the manifest in {} differ", options.directory));
+    }
+    RETURN_IF_ERROR(sequence_file.write_sequence(manifest.sequence));
     database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
     database_.monitor->count_files(*handle);
     database_.full_compactor.emplace(*handle, *database_.monitor, options);
@@ -185,21 +244,27 @@ class IngestingEngine final : public RocksDbEngine {
     rocksdb::DB& handle = *database_.handle;
     // The caller caches the values, so caching their data blocks is wasted work. The same flag
     // governs index and filter partitions, which are read so often that a sample admits them.
-    rocksdb::ReadOptions options;
+    rocksdb::ReadOptions options = make_read_options();
     options.fill_cache = read_count_++ % reads_per_cache_fill == 0;
     const auto read_values = [&](size_t index, size_t count) {
       for (rocksdb::PinnableSlice& value : std::span(values).subspan(index, count)) value.Reset();
       handle.MultiGet(options, handle.DefaultColumnFamily(), count, slices.data() + index,
                       values.data() + index, statuses.data() + index);
     };
-    ReadScope first_attempt(ReadMode::Nonblocking);
+    DamageView damage = database_.damage.create_view();
+    ReadScope first_attempt(ReadMode::NonblockingLookup);
     read_values(0, keys.size());
 
-    const ReadScope second_attempt(ReadMode::Blocking);
+    ReadScope second_attempt(ReadMode::Lookup);
     if (first_attempt.has_pending_read && !first_attempt.has_large_read)
       read_values(0, keys.size());
+    const bool reads_singly = first_attempt.has_large_read || first_attempt.has_damaged_block ||
+                              second_attempt.has_damaged_block;
     for (size_t index = 0; index < keys.size(); ++index) {
-      if (first_attempt.has_large_read) read_values(index, 1);
+      if (reads_singly) read_values(index, 1);
+      if (database_.error_latch.has_error()) return database_.error_latch.get_status();
+      database_.damage.update_view(damage);
+      if (contains_key(damage.ranges, keys[index])) return make_damage_error(keys[index]);
       if (!statuses[index].IsNotFound()) RETURN_IF_ERROR(convert_status(statuses[index]));
       const rocksdb::PinnableSlice value = std::move(values[index]);
       if (!visit(keys[index], statuses[index].ok() ? value.ToStringView() : "")) break;
@@ -208,13 +273,18 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   bool may_contain(std::string_view key) const override {
-    return database_.key_filter->may_contain(key);
+    return database_.key_filter->may_contain(key) || database_.error_latch.has_error() ||
+           database_.damage.is_damaged(key);
+  }
+
+  std::vector<KeyRange> get_damaged_ranges() const override {
+    return database_.damage.create_view().ranges;
   }
 
   bool is_building_key_filter() const override { return database_.key_filter->is_scanning(); }
 
   std::shared_ptr<const EngineSnapshot> create_snapshot() override {
-    return std::make_shared<Snapshot>(*database_.handle);
+    return std::make_shared<Snapshot>(database_);
   }
 
   std::unique_ptr<BatchWriter> create_batch() override {

@@ -24,6 +24,9 @@ struct RocksDbOptions {
   std::string option_overrides;
   // Lets tests simulate a small disk. Null asks the file system.
   std::function<uint64_t()> get_free_disk_bytes;
+  // A file that each commit advances before it returns. It belongs with the log, which is released
+  // after commits, so that an older engine is never combined with that log. Empty for none.
+  std::string sequence_path;
 };
 
 struct EngineStatistics {
@@ -47,7 +50,8 @@ class RocksDbEngine : public Engine {
   virtual void begin_shutdown() = 0;
 };
 
-// Opens or creates an engine. Blocks. Returns DataLoss if its files are damaged.
+// Opens or creates an engine. Blocks. Returns DataLoss, and changes none of the database's files,
+// if its manifest is damaged or older than `sequence_path`. Damaged tables become damaged ranges.
 absl::StatusOr<std::unique_ptr<RocksDbEngine>> open_rocksdb_engine(const RocksDbOptions& options);
 
 }  // namespace hivegraph::storage

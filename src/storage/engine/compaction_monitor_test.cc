@@ -14,7 +14,7 @@ TEST(CompactionMonitorTest, SuppressesFullDiskButNotCorruption) {
 
   error = rocksdb::Status::Corruption();
   monitor.OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
-  EXPECT_TRUE(absl::IsDataLoss(monitor.wait_for_capacity()));
+  EXPECT_TRUE(absl::IsInternal(monitor.wait_for_capacity()));
 }
 
 }  // namespace

@@ -104,9 +104,7 @@ bool KeyFilter::contains_hash(uint64_t hash) const {
 }
 
 void KeyFilter::add_existing_keys(rocksdb::DB& database, const std::stop_token& stop_token) {
-  rocksdb::ReadOptions options;
-  options.fill_cache = false;
-  const std::unique_ptr<rocksdb::Iterator> row(database.NewIterator(options));
+  const std::unique_ptr<rocksdb::Iterator> row(database.NewIterator(make_read_options()));
   Inserter inserter(*this);
   for (row->SeekToFirst(); row->Valid(); row->Next()) {
     if (stop_token.stop_requested()) return;

@@ -36,7 +36,8 @@ class KeyFilter {
   // Scans the existing keys in the background. The caller inserts those that it writes from now on.
   KeyFilter(rocksdb::DB& database, size_t max_size_bytes, size_t base_size_bytes = 32 * mebibyte);
 
-  // Returns true for every key until the scan has completed.
+  // Returns true for every key until the scan has completed. That scan omits the keys of damaged
+  // blocks, and any keys after the engine's ErrorLatch is set.
   bool may_contain(std::string_view key) const;
   bool is_scanning() const { return is_scanning_; }
 

@@ -4,9 +4,12 @@
 
 #include <memory>
 
+#include "storage/engine/damage_registry.h"
+
 namespace hivegraph::storage {
 
-// Applies merge operands as patches. A patch that does not fit its value counts as corruption.
-std::shared_ptr<rocksdb::MergeOperator> create_patch_operator();
+// Applies merge operands as patches. A patch that does not fit its value is an error, unless damage
+// can have removed that value: no read returns the result then.
+std::shared_ptr<rocksdb::MergeOperator> create_patch_operator(const DamageRegistry& registry);
 
 }  // namespace hivegraph::storage

@@ -10,6 +10,7 @@
 
 #include "base/logging.h"
 #include "runtime/descriptor_budget.h"
+#include "runtime/pinned_directory.h"
 #include "storage/engine/patch_operator.h"
 #include "storage/engine/table_factory.h"
 
@@ -72,9 +73,15 @@ void configure_compaction(rocksdb::Options& options, size_t memory_bytes) {
 
 absl::Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
-  const std::string message = "storage engine: " + status.ToString();
-  if (status.IsCorruption() || status.IsPathNotFound()) return absl::DataLossError(message);
+  const std::string message = "storage engine: " + restore_pinned_paths(status.ToString());
   return status.IsNoSpace() ? absl::ResourceExhaustedError(message) : absl::InternalError(message);
+}
+
+rocksdb::ReadOptions make_read_options() {
+  rocksdb::ReadOptions options;
+  options.fill_cache = false;
+  options.verify_checksums = false;
+  return options;
 }
 
 uint64_t read_available_bytes(const std::string& directory) {
@@ -82,10 +89,14 @@ uint64_t read_available_bytes(const std::string& directory) {
   return std::filesystem::space(directory, error).available;
 }
 
-absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options) {
+absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options,
+                                                       const DamageRegistry& registry,
+                                                       ErrorLatch& error_latch) {
   const size_t memory_bytes = engine_options.memory_bytes;
   rocksdb::Options options;
   options.create_if_missing = true;
+  // TableGuard checks each table, and confines the loss of one to its key range.
+  options.paranoid_checks = false;
   options.info_log = std::make_shared<WarningLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
@@ -102,18 +113,18 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.bytes_per_sync = mebibyte;
   options.strict_bytes_per_sync = true;
   options.writable_file_max_buffer_size = 256 * kibibyte;
-  // For each input of a compaction. It replaces a system call for each block.
-  options.compaction_readahead_size = std::min(memory_bytes / 512, 64 * kibibyte);
 
-  options.merge_operator = create_patch_operator();
-  options.compression = rocksdb::kNoCompression;
+  options.merge_operator = create_patch_operator(registry);
   options.optimize_filters_for_hits = true;
-  options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes));
+  options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes), error_latch);
   configure_compaction(options, memory_bytes);
   options.disable_auto_compactions = engine_options.maintenance_delay > 0s;
   configure_file_deletion(options, engine_options.maintenance_delay);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
+  // Either would make RocksDB read several blocks at once, which TableFile cannot verify.
+  options.compression = rocksdb::kNoCompression;
+  options.compaction_readahead_size = 0;
   return options;
 }
 

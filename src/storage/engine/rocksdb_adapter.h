@@ -3,6 +3,8 @@
 
 #include <rocksdb/options.h>
 
+#include "storage/engine/damage_registry.h"
+#include "storage/engine/error_latch.h"
 #include "storage/rocksdb_engine.h"
 
 namespace hivegraph::storage {
@@ -21,13 +23,24 @@ constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_b
 
 constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_bytes / 8; }
 
+// For each input of a compaction.
+constexpr size_t get_compaction_readahead_bytes(size_t memory_bytes) {
+  return std::min(memory_bytes / 512, 64 * kibibyte);
+}
+
+// Never returns DataLoss: RocksDB also reports failed system calls and decode errors as corruption.
 absl::Status convert_status(const rocksdb::Status& status);
+
+// For reads that fill no cache. They leave the checksums to TableFile, which verifies every block.
+rocksdb::ReadOptions make_read_options();
 
 // Excludes reserved blocks, which Env::GetFreeSpace() counts for root even if root cannot use them.
 // Returns the maximum if the file system reports an error.
 uint64_t read_available_bytes(const std::string& directory);
 
 // journal/storage-engine.md has the measurements behind these settings.
-absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options);
+absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options,
+                                                       const DamageRegistry& registry,
+                                                       ErrorLatch& error_latch);
 
 }  // namespace hivegraph::storage

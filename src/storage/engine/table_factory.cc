@@ -3,7 +3,9 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 
-#include "storage/engine/nonblocking_reads.h"
+#include "storage/engine/rocksdb_adapter.h"
+#include "storage/engine/table_file.h"
+#include "storage/engine/table_format.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -28,13 +30,15 @@ std::unique_ptr<rocksdb::TableFactory> create_block_based_factory(
   options.index_block_restart_interval = 8;  // Enables delta encoding, which shrinks the index.
   options.block_size_deviation = 50;         // A large value mostly starts a block of its own.
   options.checksum = rocksdb::kXXH3;
+  options.format_version = table_format_version;
   return std::unique_ptr<rocksdb::TableFactory>(rocksdb::NewBlockBasedTableFactory(options));
 }
 
 // Both factories read both formats.
 class PinningTableFactory final : public BoundedTableFactory {
  public:
-  explicit PinningTableFactory(size_t memory_bytes) : memory_bytes_(memory_bytes) {}
+  PinningTableFactory(size_t memory_bytes, ErrorLatch* error_latch)
+      : memory_bytes_(memory_bytes), error_latch_(error_latch) {}
 
   size_t get_used_bytes() const override {
     return pinning_cache_->GetUsage() + evicting_cache_->GetUsage();
@@ -51,14 +55,17 @@ class PinningTableFactory final : public BoundedTableFactory {
                                  uint64_t file_size, std::unique_ptr<rocksdb::TableReader>* reader,
                                  bool prefetches_metadata) const override {
     // RocksDB tolerates some failed reads here, and would keep the incomplete reader.
-    const ReadScope scope(ReadMode::Blocking);
+    const ReadScope scope(error_latch_ != nullptr ? ReadMode::Preload : ReadMode::Default);
     const bool is_pinned = is_pinned_share_below(max_pinned_percent);
     evicting_cache_->SetCapacity(
         memory_bytes_ -
         std::min(pinning_cache_->GetUsage(), memory_bytes_ / 100 * max_pinned_percent));
-    return (is_pinned ? pinning_factory_ : partitioning_factory_)
-        ->NewTableReader(read_options, options, std::move(file), file_size, reader,
-                         is_pinned || prefetches_metadata);
+    rocksdb::Status status =
+        (is_pinned ? pinning_factory_ : partitioning_factory_)
+            ->NewTableReader(read_options, options, std::move(file), file_size, reader,
+                             scope.mode == ReadMode::Preload && (is_pinned || prefetches_metadata));
+    if (!status.ok() && error_latch_ != nullptr) error_latch_->set_error(convert_status(status));
+    return status;
   }
 
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
@@ -73,6 +80,7 @@ class PinningTableFactory final : public BoundedTableFactory {
   }
 
   size_t memory_bytes_;
+  ErrorLatch* error_latch_;  // Null for inspections.
   // Without capacity it holds only blocks that are in use. Values are cached above the engine, and
   // the lookup that precedes every read of a data block is fastest in a nearly empty cache.
   std::shared_ptr<rocksdb::Cache> pinning_cache_ = rocksdb::NewLRUCache(0, /*num_shard_bits=*/4);
@@ -87,8 +95,13 @@ class PinningTableFactory final : public BoundedTableFactory {
 
 }  // namespace
 
-std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes) {
-  return std::make_shared<PinningTableFactory>(memory_bytes);
+std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes,
+                                                          ErrorLatch& error_latch) {
+  return std::make_shared<PinningTableFactory>(memory_bytes, &error_latch);
+}
+
+std::shared_ptr<rocksdb::TableFactory> create_inspection_table_factory() {
+  return std::make_shared<PinningTableFactory>(/*memory_bytes=*/INT64_MAX, /*error_latch=*/nullptr);
 }
 
 }  // namespace hivegraph::storage

@@ -4,6 +4,8 @@
 
 #include <memory>
 
+#include "storage/engine/error_latch.h"
+
 namespace hivegraph::storage {
 
 class BoundedTableFactory : public rocksdb::TableFactory {
@@ -14,6 +16,11 @@ class BoundedTableFactory : public rocksdb::TableFactory {
 
 // While `memory_bytes` suffices, a new file gets one index block and one filter block, which
 // stay in memory. Beyond that, it gets partitions of them, which are slower but can be evicted.
-std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes);
+// A failure to open a table sets `error_latch`.
+std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes,
+                                                          ErrorLatch& error_latch);
+
+// Its readers cache no block and preload no partition.
+std::shared_ptr<rocksdb::TableFactory> create_inspection_table_factory();
 
 }  // namespace hivegraph::storage

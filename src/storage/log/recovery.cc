@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/logging.h"
+
 namespace hivegraph::storage {
 namespace {
 
@@ -32,6 +34,10 @@ class LogReader {
     ASSIGN_OR_RETURN(const auto file, directory_.open_segment(location.segment_number));
     RETURN_IF_ERROR(clear_file_range(
         *file, location.offset, std::min(location.offset + max_frame_size_bytes, segment_.size())));
+    for (const uint32_t number : detached_numbers_) {
+      log_warning("removing the obsolete log segment {}", directory_.get_segment_path(number));
+      RETURN_IF_ERROR(directory_.remove_segment(number));
+    }
     return log_;
   }
 
@@ -47,47 +53,64 @@ class LogReader {
                                            directory_.get_segment_path(segment_number), offset));
   }
 
+  // A copy in several passes keeps segments that were recycled between them. A gap is damage only
+  // if the last batch requires a segment in it.
   absl::Status find_segments() {
-    ASSIGN_OR_RETURN(const auto numbers, directory_.list_segments());
-    if (numbers.empty()) return make_missing_error(1);
-    const auto gap = std::ranges::adjacent_find(
-        numbers, [](uint32_t number, uint32_t next_number) { return number + 1 != next_number; });
-    if (gap != numbers.end()) return make_missing_error(*gap + 1);
-    log_.oldest_segment_number = numbers.front();
-    log_.newest_segment_number = numbers.back();
+    ASSIGN_OR_RETURN(detached_numbers_, directory_.list_segments());
+    if (detached_numbers_.empty()) return make_missing_error(1);
+    log_.newest_segment_number = detached_numbers_.back();
+    do {
+      log_.oldest_segment_number = detached_numbers_.back();
+      detached_numbers_.pop_back();
+    } while (!detached_numbers_.empty() &&
+             detached_numbers_.back() + 1 == log_.oldest_segment_number);
     return absl::OkStatus();
   }
 
-  // Most segments can be released ones that await reuse, and reading them would delay the start.
+  // Takes it from the last batch. Released segments can hold anything, and reading them would delay
+  // the start.
   absl::StatusOr<uint32_t> find_first_needed_segment() {
     for (uint32_t number = log_.newest_segment_number; number > log_.oldest_segment_number;
          --number) {
-      ASSIGN_OR_RETURN(const auto start,
-                       read_segment(number, std::min(max_frame_size_bytes, segment_.size())));
-      const DecodedFrame frame = decode_frame({number}, start, frame_buffer_);
-      if (frame.state == FrameState::Complete &&
-          frame.header.batch_offset + frame.payload.size() == frame.header.batch_size_bytes) {
-        return std::max(frame.header.first_segment_number, log_.oldest_segment_number);
+      ASSIGN_OR_RETURN(const auto first_block, read_segment({number}, File::alignment_bytes));
+      if (!contains_frame_from({number}, first_block)) continue;
+      ASSIGN_OR_RETURN(const auto segment, read_segment({number}, segment_.size()));
+      uint32_t first_number = 0;
+      for (FrameLocation location{number}; location.offset < segment.size();) {
+        const DecodedFrame frame = decode_frame(location, segment, frame_buffer_);
+        if (frame.state != FrameState::Complete) break;
+        if (frame.header.batch_offset + frame.payload.size() == frame.header.batch_size_bytes) {
+          first_number = frame.header.first_segment_number;
+        }
+        location.offset += frame.size_bytes;
       }
+      if (first_number != 0) return std::max(first_number, log_.oldest_segment_number);
     }
     return log_.oldest_segment_number;
   }
 
-  // Overwrites the previous result.
-  absl::StatusOr<std::string_view> read_segment(uint32_t number, size_t size_bytes) {
-    ASSIGN_OR_RETURN(const auto file, directory_.open_segment(number));
+  // Reads at most `size_bytes` from `start` to the same offset of `segment_`.
+  absl::StatusOr<std::string_view> read_segment(FrameLocation start, size_t size_bytes) {
+    ASSIGN_OR_RETURN(const auto file, directory_.open_segment(start.segment_number));
     // A killed process can leave a complete frame that a power loss would still take.
     RETURN_IF_ERROR(file->sync());
-    RETURN_IF_ERROR(file->read_at(0, {segment_.data(), size_bytes}).status());
-    return std::string_view(segment_.data(), size_bytes);
+    const std::span buffer(segment_.data() + start.offset,
+                           std::min(size_bytes, segment_.size() - start.offset));
+    RETURN_IF_ERROR(file->read_at(start.offset, buffer).status());
+    return std::string_view(buffer.data(), buffer.size());
   }
 
   // Advances the end location to the end of its segment or to the first incomplete frame.
   absl::Status replay_segment() {
     FrameLocation& location = log_.end_location;
-    ASSIGN_OR_RETURN(const auto segment, read_segment(location.segment_number, segment_.size()));
+    ASSIGN_OR_RETURN(const auto segment, read_segment(location, segment_.size()));
     while (location.offset < segment.size()) {
-      const DecodedFrame frame = decode_frame(location, segment, frame_buffer_);
+      DecodedFrame frame = decode_frame(location, segment, frame_buffer_);
+      if (frame.state != FrameState::Complete) {
+        // One wrong read proves neither damage nor the end of the log.
+        RETURN_IF_ERROR(read_segment(location, max_frame_size_bytes).status());
+        frame = decode_frame(location, segment, frame_buffer_);
+      }
       if (frame.state == FrameState::Incomplete) break;
       if (frame.state == FrameState::Damaged) return make_damage_error();
       RETURN_IF_ERROR(replay_frame(frame));
@@ -105,7 +128,8 @@ class LogReader {
 
     for (ByteReader records(batch_.view()); !records.empty();) {
       const std::string_view record = records.read_string();
-      RETURN_IF_ERROR(records.ok() ? replay_(record) : make_damage_error());
+      if (!records.ok()) return absl::InternalError("the log holds a malformed batch");
+      RETURN_IF_ERROR(replay_(record));
     }
     log_.end_position = frame.header.end_position;
     first_required_number_ = frame.header.first_segment_number;
@@ -119,7 +143,7 @@ class LogReader {
       return make_damage_error();
     }
     for (uint32_t number = log_.newest_segment_number; number > end_number; --number) {
-      ASSIGN_OR_RETURN(const auto first_block, read_segment(number, File::alignment_bytes));
+      ASSIGN_OR_RETURN(const auto first_block, read_segment({number}, File::alignment_bytes));
       if (contains_frame_from({number, 0}, first_block)) return make_damage_error();
     }
     return absl::OkStatus();
@@ -128,6 +152,7 @@ class LogReader {
   const SegmentDirectory& directory_;
   ReplayFunction replay_;
   RecoveredLog log_;
+  std::vector<uint32_t> detached_numbers_;  // The segments before the last gap.
   uint32_t first_required_number_ = 1;
   AlignedBytes segment_;
   ByteBuffer frame_buffer_;

@@ -37,7 +37,11 @@ absl::StatusOr<SegmentDirectory> SegmentDirectory::open_directory(FileSystem& fi
     return directory;
   }
   RETURN_IF_ERROR(format.status());
-  RETURN_IF_ERROR(directory.read_format(*format));
+  if (!directory.read_format(*format).ok()) {
+    ASSIGN_OR_RETURN(const auto second_read,
+                     file_system.read_file(options.directory + format_file_name));
+    RETURN_IF_ERROR(directory.read_format(second_read));
+  }
   RETURN_IF_ERROR(file_system.remove_path(options.directory + staging_file_name));
   return directory;
 }

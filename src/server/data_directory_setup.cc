@@ -1,0 +1,62 @@
+#include "server/data_directory_setup.h"
+
+#include <filesystem>
+
+#include "base/logging.h"
+#include "cluster/data_directory.h"
+#include "runtime/pinned_directory.h"
+#include "runtime/system_runtime.h"
+#include "server/host.h"
+
+namespace hivegraph::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+void make_private(const fs::path& path, std::error_code& error) {
+  constexpr fs::perms shared_permissions = fs::perms::group_all | fs::perms::others_all;
+  const fs::perms permissions = fs::status(path, error).permissions();
+  if (error || (permissions & shared_permissions) == fs::perms::none) return;
+  fs::permissions(path, shared_permissions, fs::perm_options::remove, error);
+}
+
+std::error_code make_store_private(const fs::path& store_path) {
+  std::error_code error;
+  make_private(store_path, error);
+  if (error) return error;
+  for (fs::recursive_directory_iterator entry(store_path, error), end; entry != end;
+       entry.increment(error)) {
+    // A new change time of its marker would make a version 1 store a copy.
+    if (entry->path().filename().string().starts_with("marker-")) continue;
+    make_private(entry->path(), error);
+    if (error) break;
+  }
+  return error;
+}
+
+}  // namespace
+
+absl::Status set_up_data_directory(const std::string& directory) {
+  RETURN_IF_ERROR(pin_directory(directory));
+  const fs::path pinned_path = resolve_pinned_path(directory);
+  if (const absl::Status status = lock_directory(pinned_path); !status.ok()) {
+    return {status.code(), restore_pinned_paths(std::string(status.message()))};
+  }
+  ASSIGN_OR_RETURN(const auto names, get_system_file_system().list_directory(directory));
+  bool has_foreign_files = false;
+  for (const std::string& name : names) {
+    if (name != "store" && !cluster::is_retired_store_name(name)) {
+      has_foreign_files |= name != "lost+found";
+    } else if (const std::error_code error = make_store_private(pinned_path / name)) {
+      // A container can get a new user at each start, and then has access only through the group.
+      log_warning("cannot make {}/{} private: {}", directory, name, error.message());
+    }
+  }
+  // The stores protect themselves, so a shared directory or a mount point of root can stay as it
+  // is.
+  std::error_code ignored_error;
+  if (!has_foreign_files) make_private(pinned_path, ignored_error);
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::server

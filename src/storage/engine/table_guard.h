@@ -1,0 +1,52 @@
+#pragma once
+
+#include <rocksdb/db.h>
+#include <rocksdb/file_system.h>
+
+#include <set>
+
+#include "storage/engine/manifest.h"
+#include "storage/engine/table_inspector.h"
+
+namespace hivegraph::storage {
+
+// Opens the tables of one database, so that no failure to read one depends on RocksDB to report it:
+// the merging iterator of 7.8.3 can drop the rest of a sorted run with status OK, in compactions
+// too.
+//
+// Proven damage is added to the registry, and from then on the block or table reads as empty, which
+// lets compactions dispose of it. Any other failure sets the latch. Thread-safe. See
+// journal/table-damage.md.
+class TableGuard {
+ public:
+  TableGuard(DamageRegistry& registry, ErrorLatch& error_latch, TableRanges initial_tables,
+             size_t readahead_bytes);
+
+  // Provides the ranges of later tables. It must remain open while tables are read.
+  void set_database(rocksdb::DB& database) { database_ = &database; }
+
+  // Returns null after setting the latch. Blocks.
+  std::unique_ptr<rocksdb::FSRandomAccessFile> open_table(const std::string& path);
+
+ private:
+  absl::StatusOr<std::unique_ptr<rocksdb::FSRandomAccessFile>> open_verified_table(
+      const std::string& path);
+  // Returns whether the block may read as empty.
+  absl::StatusOr<bool> handle_damaged_block(const std::string& path, uint64_t offset,
+                                            bool is_data_block);
+  // These two require `mutex_`.
+  absl::Status record_damaged_blocks(const std::string& path, uint64_t offset);
+  absl::Status record_lost_table(const std::string& path, const absl::Status& reason);
+  absl::StatusOr<KeyRange> find_table_range(const std::string& path) const;
+
+  DamageRegistry& registry_;
+  ErrorLatch& error_latch_;
+  const TableInspector inspector_;
+  const TableRanges initial_tables_;
+  const size_t readahead_bytes_;
+  std::atomic<rocksdb::DB*> database_ = nullptr;
+  std::mutex mutex_;
+  std::set<std::pair<std::string, uint64_t>> damaged_filter_blocks_;  // Paths and offsets.
+};
+
+}  // namespace hivegraph::storage
