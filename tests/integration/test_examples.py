@@ -59,7 +59,8 @@ class SourceStore:
     def apply_random_changes(self, change_count):
         for _ in range(change_count):
             source, target = self.generator.choices(range(40), k=2)
-            if self.edges.pop((source, target), None):
+            # A third of the changes to existing edges are adds with a new time.
+            if self.generator.randrange(3) > 0 and self.edges.pop((source, target), None):
                 self.change_log.append(f"remove,{source},{target}\n")
             else:
                 self.edges[source, target] = (len(self.change_log), b"")
@@ -95,3 +96,11 @@ def test_live_migration_does_not_restore_removed_edges(cluster):
     assert export_edges(cluster, "follow") == store.edges
     cluster.wait_until_healthy()
     assert cluster.run_json("verify")["reverse_link_count"] == len(store.edges)
+
+
+def test_replayed_add_sets_time_and_keeps_properties(shared_cluster, edge_type):
+    import_edges(shared_cluster, edge_type, {(1, 2): (10, b"\xff"), (3, 4): (10, b"old")})
+    node = shared_cluster.nodes[0]
+    command = build_example_command("replay_changes.py", node, "--type", edge_type)
+    run_program(*command, input="add,1,2,20\nremove,3,4\nadd,3,4,30\nadd,3,4,40\n")
+    assert export_edges(shared_cluster, edge_type) == {(1, 2): (20, b"\xff"), (3, 4): (40, b"")}
