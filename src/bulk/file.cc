@@ -40,25 +40,6 @@ bool is_file_system_root(const fs::path& directory) {
 
 void GzipCloser::operator()(gzFile_s* stream) const { gzclose(stream); }
 
-absl::StatusOr<InputFile> InputFile::open(const std::string& path) {
-  InputFile file;
-  file.name_ = path == "-" ? "<stdin>" : path;
-  file.stream_.reset(path == "-" ? gzdopen(dup(STDIN_FILENO), "r") : gzopen(path.c_str(), "re"));
-  if (!file.stream_) return absl::ErrnoToStatus(errno, fmt::format("cannot open {}", file.name_));
-  gzbuffer(file.stream_.get(), stream_buffer_size_bytes);
-  return file;
-}
-
-absl::StatusOr<size_t> InputFile::read(std::span<char> buffer) {
-  const size_t size_bytes = gzfread(buffer.data(), 1, buffer.size(), stream_.get());
-  int error_code = Z_OK;
-  gzerror(stream_.get(), &error_code);
-  if (error_code == Z_OK) return size_bytes;
-  if (error_code == Z_ERRNO)
-    return absl::ErrnoToStatus(errno, fmt::format("cannot read {}", name_));
-  return absl::DataLossError(fmt::format("{}: gzip data is truncated or damaged", name_));
-}
-
 absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string& path,
                                                                FileAccess access) {
   auto file = std::make_unique<OutputFile>();

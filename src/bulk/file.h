@@ -1,4 +1,4 @@
-// Sequential files, optionally compressed with gzip. The path "-" is standard input or output.
+// Writes files, optionally compressed with gzip. The path "-" is standard output.
 #pragma once
 
 #include <filesystem>
@@ -15,22 +15,6 @@ namespace hivegraph::bulk {
 
 struct GzipCloser {
   void operator()(gzFile_s* stream) const;
-};
-
-// Decompresses the content if it is in gzip format.
-class InputFile {
- public:
-  static absl::StatusOr<InputFile> open(const std::string& path);
-
-  // The name to use in messages.
-  const std::string& get_name() const { return name_; }
-
-  // Returns the number of bytes read, which is less than the buffer's size only at the end.
-  absl::StatusOr<size_t> read(std::span<char> buffer);
-
- private:
-  std::string name_;
-  std::unique_ptr<gzFile_s, GzipCloser> stream_;
 };
 
 enum class FileAccess : uint8_t {

@@ -1,9 +1,6 @@
 #include "bulk/importer.h"
 
-#include <unistd.h>
-
 #include <algorithm>
-#include <cerrno>
 #include <optional>
 #include <thread>
 
@@ -19,8 +16,12 @@ class Importer final : public EdgeListHandler {
  public:
   Importer(const ImportOptions& options, ClientPool* pool)
       : max_rows_per_second_(options.max_rows_per_second) {
-    if (pool != nullptr) loader_.emplace(*pool, options.format.edge_type, progress_);
+    if (pool == nullptr) return;
+    loader_.emplace(*pool, options.format.edge_type, progress_,
+                    LoadOptions{.allows_future_times = options.format.time.allow_future_times});
   }
+
+  bool stores_edges() const override { return loader_.has_value(); }
 
   void handle_layout(const std::string& description) override { print_message(description); }
 
@@ -70,15 +71,8 @@ class Importer final : public EdgeListHandler {
 }  // namespace
 
 absl::StatusOr<ImportSummary> import_edges(const ImportOptions& options, ClientPool* pool) {
-  for (const std::string& path : options.paths) {
-    if (path != "-" && access(path.c_str(), R_OK) != 0) {
-      return absl::ErrnoToStatus(errno, fmt::format("cannot open {}", path));
-    }
-  }
   Importer importer(options, pool);
-  for (const std::string& path : options.paths) {
-    RETURN_IF_ERROR(read_edge_list(path, options.format, importer));
-  }
+  RETURN_IF_ERROR(read_edge_lists(options.paths, options.format, importer));
   return importer.finish();
 }
 

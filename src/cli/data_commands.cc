@@ -5,6 +5,7 @@
 #include <absl/time/time.h>
 
 #include <chrono>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <optional>
@@ -201,7 +202,9 @@ void add_import_options(CLI::App& command, DataOptions& options) {
     throw CLI::ValidationError("--time-unit",
                                fmt::format("must be s, ms, us or ns, got '{}'", name));
   };
-  command.add_option("FILE", options.import.paths, "Text or gzip files; - is standard input")
+  command
+      .add_option("FILE", options.import.paths,
+                  "Text or gzip files, or directories; - is standard input")
       ->required();
   command.add_option("--type", format.edge_type, "Edge type")->required();
   command
@@ -214,6 +217,17 @@ void add_import_options(CLI::App& command, DataOptions& options) {
                                            "s, ms, us or ns. Default: detected");
   command.add_option("--time-format", format.time.format, "strptime pattern, such as %d/%m/%Y")
       ->excludes("--time-unit");
+  command.add_flag("--allow-future-times", format.time.allow_future_times,
+                   "Accept times that are more than a day ahead");
+  const std::map<std::string, bulk::Quoting> quotings = {{"double", bulk::Quoting::Double},
+                                                         {"backslash", bulk::Quoting::Backslash},
+                                                         {"none", bulk::Quoting::None}};
+  command
+      .add_option_function<std::string>(
+          "--quoting",
+          [&format, quotings](const std::string& name) { format.quoting = quotings.at(name); },
+          "How quotes inside fields are escaped. Default: detected")
+      ->check(CLI::IsMember(quotings));
   command.add_option("--rate", options.import.max_rows_per_second, "Maximum rows per second")
       ->check(CLI::Range(1, 1'000'000'000));
   command.add_flag("--allow-rounded-ids", format.allow_rounded_ids,

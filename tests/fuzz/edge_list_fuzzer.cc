@@ -29,7 +29,7 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
   std::ofstream(path, std::ios::binary) << std::string_view(data, size_bytes);
   CopyingHandler handler;
   const absl::Status status =
-      hivegraph::bulk::read_edge_list(path, {.edge_type = "follow"}, handler);
+      hivegraph::bulk::read_edge_lists({path}, {.edge_type = "follow"}, handler);
   HIVEGRAPH_CHECK(status.ok() || status.message().find(path) != std::string::npos,
                   "the error does not name the file: {}", status.ToString());
   return 0;

@@ -82,6 +82,93 @@ def test_dry_run_and_missing_file_write_nothing(shared_cluster, edge_type, tmp_p
     assert export_edges(shared_cluster, edge_type) == {}
 
 
+def write_files(directory, contents):
+    for name, text in contents.items():
+        (directory / name).write_text(text)
+    return [directory / name for name in contents]
+
+
+def run_refused_import(cluster, edge_type, *arguments, **options):
+    """Returns the message of an import that must fail without storing an edge."""
+    result = cluster.run("import", *arguments, "--type", edge_type, check=False, **options)
+    assert result.returncode == 1
+    assert len(export_edges(cluster, edge_type)) == 0
+    return result.stderr
+
+
+def test_ambiguous_last_file_prevents_all_writes(shared_cluster, edge_type, tmp_path):
+    paths = write_files(tmp_path, {"a.csv": "5,6\n", "b.csv": "1,41,72,1970-01-02\n"})
+    message = run_refused_import(shared_cluster, edge_type, *paths)
+    assert "column 2: '41'" in message
+    shared_cluster.run("import", paths[1], "--type", edge_type, *message.split()[-2:])
+    assert export_edges(shared_cluster, edge_type) == {(41, 72): (86_400_000, b"")}
+
+
+def test_header_file_applies_to_following_files(shared_cluster, edge_type, tmp_path):
+    paths = write_files(tmp_path, {"header.csv": ":END_ID|:START_ID\n", "part.csv": "2|1\n"})
+    assert "has no header" in run_refused_import(shared_cluster, edge_type, *reversed(paths))
+    shared_cluster.run("import", *paths, "--type", edge_type)
+    assert set(export_edges(shared_cluster, edge_type)) == {(1, 2)}
+
+
+def test_split_file_with_reversed_header_is_refused(shared_cluster, edge_type, tmp_path):
+    paths = write_files(tmp_path, {"xaa": "dst,src\n2,1\n", "xab": "4,3\n"})
+    assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)
+
+
+def test_files_with_different_labels_are_refused(shared_cluster, edge_type, tmp_path):
+    contents = {label: f"src,dst,label\n1,2,{label}\n" for label in ("knows", "mutes")}
+    assert "mixes" in run_refused_import(
+        shared_cluster, edge_type, *write_files(tmp_path, contents)
+    )
+
+
+def test_matrix_dimensions_without_banner_are_skipped(shared_cluster, edge_type, tmp_path):
+    paths = write_files(tmp_path, {"a.mtx": "9 9 1\n1 2 0.5\n", "b.mtx": "3 4 0.5\n5 6 0.5\n"})
+    shared_cluster.run("import", *paths, "--type", edge_type)
+    assert set(export_edges(shared_cluster, edge_type)) == {(1, 2), (3, 4), (5, 6)}
+
+
+def test_future_time_requires_option(shared_cluster, edge_type):
+    edges = {(1, 2): (int(time.time() * 1000) + 30 * 86_400_000, b"a")}
+    text, option = format_edges(edges), "--allow-future-times"
+    assert option in run_refused_import(shared_cluster, edge_type, "-", input=text)
+    shared_cluster.run("import", "-", "--type", edge_type, option, input=text)
+    assert export_edges(shared_cluster, edge_type) == edges
+
+
+def test_spark_directory_is_imported(shared_cluster, edge_type, tmp_path):
+    parts = {"part-0": "idol,fan\n2,1\n", "part-1": "", "part-2": "idol,fan\n4,3\n"}
+    write_files(tmp_path, parts | {"_SUCCESS": "{}", ".part-0.crc": "crc\0"})
+    shared_cluster.run("import", tmp_path, "--type", edge_type, "--columns=source=fan,target=idol")
+    assert set(export_edges(shared_cluster, edge_type)) == {(1, 2), (3, 4)}
+
+
+def test_literal_quotes_require_quoting_option(shared_cluster, edge_type):
+    text = '1|2|"Ace" b\n3|4|c\n5|6|d "Bee"\n'
+    assert "--quoting none" in run_refused_import(shared_cluster, edge_type, "-", input=text)
+    shared_cluster.run("import", "-", "--type", edge_type, "--quoting", "none", input=text)
+    assert set(export_edges(shared_cluster, edge_type)) == {(1, 2), (3, 4), (5, 6)}
+
+
+def test_pipe_with_unverifiable_type_column_is_refused(shared_cluster, edge_type):
+    text = "src,dst,type\n" + "1,2,blocks\n" * 2000 + "3,4,follows\n"
+    assert "a pipe" in run_refused_import(shared_cluster, edge_type, "-", input=text)
+
+
+@pytest.mark.parametrize("damaged_offset", [0, 102], ids=["header", "content"])
+def test_damaged_gzip_member_stores_nothing(shared_cluster, edge_type, tmp_path, damaged_offset):
+    member = gzip.compress((b"1" * 18 + b",2," + b"x" * 63 + b"\n") * 30_000, compresslevel=0)
+    damaged_member = bytearray(member)
+    damaged_member[damaged_offset] ^= 2
+    path = tmp_path / "edges.csv.gz"
+    path.write_bytes(member + damaged_member)
+    assert "truncated or damaged" in run_refused_import(shared_cluster, edge_type, path)
+    path.write_bytes(member + member)
+    summary = shared_cluster.run_json("import", path, "--type", edge_type, "--dry-run")
+    assert summary["row_count"] == 60_000
+
+
 @pytest.mark.parametrize("subcommand", ["import", "export"])
 def test_unknown_type_is_refused_and_file_is_kept(shared_cluster, subcommand, tmp_path):
     path = tmp_path / "edges.csv"

@@ -5,6 +5,8 @@
 
 #include "base/types.h"
 
+#include "bulk/input_file.h"
+
 namespace hivegraph::bulk {
 namespace {
 

@@ -1,13 +1,13 @@
-// Decides which columns of an edge list hold which parts of an edge.
+// Which columns of an edge list hold which parts of an edge.
 #pragma once
 
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 #include "base/status.h"
 #include "bulk/edge_list/table_sample.h"
-#include "bulk/edge_list/time_parser.h"
 
 namespace hivegraph::bulk {
 
@@ -18,17 +18,21 @@ struct ColumnLayout {
   std::optional<size_t> time;
   std::optional<size_t> base64_properties;
   std::optional<size_t> text_properties;
-  std::optional<size_t> edge_type;
+  std::optional<size_t> edge_type;  // Rows that name another type in it are invalid.
+  // Type and state columns. A second value in one means that not all rows are edges of one type.
+  std::vector<size_t> constant_columns;
 };
-
-// Uses the header's names, then the values. Returns an error instead of choosing between columns.
-absl::StatusOr<ColumnLayout> detect_layout(const TableSample& sample,
-                                           const TimeOptions& time_options);
 
 // Interprets the items of --columns: each column's role in file order ("-,target,source"),
 // assignments ("source=fan,target=3"), or the columns of the source, target and time ("2,1").
 absl::StatusOr<ColumnLayout> parse_layout(std::span<const std::string> items,
                                           const TableSample& sample);
+
+// Returns text such as "--columns source=2,target=3".
+std::string format_columns_option(const ColumnLayout& layout);
+
+// Returns text such as "column 1 'fan'".
+std::string describe_column(const TableSample& sample, size_t index);
 
 // Returns a description such as "source = column 1 'fan', target = column 2 'star', time = now".
 std::string describe_layout(const ColumnLayout& layout, const TableSample& sample);

@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 
+#include <algorithm>
 #include <regex>
 #include <utility>
 #include <vector>
@@ -15,32 +16,62 @@ constexpr size_t max_name_size = 200;
 // Patterns for whole normalized names. The first match decides.
 std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
   using enum ColumnRole;
-  const std::string qualifiers = "(id|node|vertex|user|account|profile|person)*";
+  const std::string qualifiers = "([uf]?id|node|vertex|user|account|profile|person)*";
   const auto qualify = [&](const char* words) {
     return std::regex(qualifiers + "(" + words + ")" + qualifiers);
   };
+  const std::string unit = "(utc|unix|epoch|[mun]?s(ec)?|(milli|micro|nano)?s(econds)?)?";
   return {
-      {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender"),
+      {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender|"
+               "(followed|liked)by"),
        Source},
       {qualify("target|tgt|dst|dest|destination|to|end(id|node|vertex)|followee|followed|"
                "following|follows|recipient|receiver"),
        Target},
-      {std::regex("(id|node|vertex|user|account|person)+1(id)?"), Source},
-      {std::regex("(id|node|vertex|user|account|person)+2(id)?"), Target},
+      {std::regex(
+           "(u?id|node|vertex|user|account|person)+1(id)?|(u?id|node|vertex|user|account)+a(id)?"),
+       Source},
+      {std::regex(
+           "(u?id|node|vertex|user|account|person)+2(id)?|(u?id|node|vertex|user|account)+b(id)?"),
+       Target},
+      {std::regex("[uf]id|(user|account|profile|person|member|customer)(id)?"), Actor},
+      {std::regex("(friend|post|comment|tweet|item|product|movie|video|photo|page|group|forum|"
+                  "channel|tag)(id)?"),
+       Object},
       {std::regex("properties|props"), Properties},
-      {std::regex("(edge|rel|relation|relationship|link)?type"), EdgeType},
-      {std::regex("|id|index|row|no|unnamed0|(row|edge|rel|relationship|follow)(id|number)"),
-       RowId},
-      {std::regex("weight|rating|score|sign|count|.*(update|modif|delet|expir|birth|zone).*"),
-       Attribute},
-      {std::regex("(unix|epoch|created?|creation)*"
-                  "(time|timestamp|ts|date|datetime|epoch|created|createdat|createdon)"
-                  "(utc|[mun]?s(ec)?|(milli|micro|nano)?s(econds)?)?"),
+      {std::regex("(edge|rel|relation|relationship|link)?(type|label|kind)(id)?|"
+                  "rel|relation|relationship|predicate"),
+       EdgeType},
+      {std::regex("|id|index|row|no|unnamed0|(row|edge|rel|relationship)(id|number)"), RowId},
+      {std::regex("weight|rating|score|sign|count"), Attribute},
+      {std::regex(".*(delet|remov|unfollow|unlike|unsubscrib|revok|cancel|archiv|discard|expir).*|"
+                  "(is)?del(flag)?|(end|ended|left)(at|on|date|time)|valid(to|until)|until"),
+       Deletion},
+      {std::regex(".*status|(follow|request)?state|visibility|op|operation|"
+                  "(is)?(active|enabled|valid|visible|pending|accepted|approved|confirmed|blocked)|"
+                  "(event|action|interaction|reaction)(type)?|"
+                  "(source|target|object|item|entity|follow|follower|.+able)type"),
+       State},
+      {std::regex("(gmt|unix|epoch|created?|creation|event|follow|like|join|add|insert|start)*"
+                  "(time|timestamp|ts|date|datetime|epoch)" +
+                  unit),
        Time},
-      {std::regex(".+id[0-9]?"), Endpoint},
-      {std::regex("t|.*(time|date|created|creation|epoch|since|when).*|.+(at|on|ts|ms|ed)"),
-       PossibleTime},
+      {std::regex("t|ctime|(gmt|date|time)?(created?|followed|liked|joined|added|inserted|"
+                  "subscribed|(member|following|friends?)?since)(at|on|date|time)?" +
+                  unit),
+       Time},
+      {std::regex("(time)?zone|tz|(utc|tz)offset"), TimeZone},
+      {std::regex("(time|date|created).*|.*(time|timestamp|updated|updatedat|modified)"),
+       OtherTime},
   };
+}
+
+// "Time (ms)" and "Time (UTC)" state what the parser assumes, unlike "Time (PST)".
+bool has_unknown_time_annotation(std::string_view name) {
+  const size_t index = name.find('(');
+  if (index == std::string_view::npos || find_unit_in_column_name(name)) return false;
+  const std::string annotation = normalize_column_name(name.substr(index + 1));
+  return annotation != "utc" && annotation != "gmt";
 }
 
 }  // namespace
@@ -64,9 +95,19 @@ ColumnRole classify_column_name(std::string_view name) {
   static const auto patterns = compile_name_patterns();
   const std::string normalized = normalize_column_name(name);
   for (const auto& [pattern, role] : patterns) {
-    if (std::regex_match(normalized, pattern)) return role;
+    if (!std::regex_match(normalized, pattern)) continue;
+    return role == ColumnRole::Time && has_unknown_time_annotation(name) ? ColumnRole::OtherTime
+                                                                         : role;
   }
   return ColumnRole::Unknown;
+}
+
+bool names_two_vertices(std::span<const std::string> names) {
+  return std::ranges::count_if(names, [](const std::string& name) {
+           using enum ColumnRole;
+           const ColumnRole role = classify_column_name(name);
+           return role == Source || role == Target || role == Actor || role == Object;
+         }) >= 2;
 }
 
 std::optional<TimeUnit> find_unit_in_column_name(std::string_view name) {

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 
@@ -14,19 +15,26 @@ enum class ColumnRole : uint8_t {
   Unknown,
   Source,
   Target,
-  Endpoint,  // An ID that could be either end, such as user_id.
+  Actor,   // A vertex that could be either end, such as user_id.
+  Object,  // A vertex that an actor refers to, such as post_id.
   Time,
-  PossibleTime,  // A time only if its values are, such as followed_at.
+  OtherTime,  // Not known to be the creation time, such as updated_at.
+  TimeZone,
   Properties,
   EdgeType,
+  State,     // May distinguish existing edges from others, such as status.
+  Deletion,  // Set for removed edges, such as deleted_at.
   RowId,
-  Attribute,  // Never imported, such as weight or updated_at.
+  Attribute,  // Never imported, such as weight.
 };
 
 // Keeps only letters and digits, in lower case, and drops Neo4j's ID space and type annotations.
 std::string normalize_column_name(std::string_view name);
 
 ColumnRole classify_column_name(std::string_view name);
+
+// Whether at least two of `names` denote vertices, which identifies a header.
+bool names_two_vertices(std::span<const std::string> names);
 
 // Returns the unit in a name such as time_ms, timeMillis or "Time (s)".
 std::optional<TimeUnit> find_unit_in_column_name(std::string_view name);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "bulk/edge_list/row_reader.h"
 #include "bulk/edge_list/time_parser.h"
 #include "bulk/edge_record.h"
 
@@ -14,6 +15,7 @@ struct EdgeListOptions {
   std::string edge_type;
   std::vector<std::string> columns;  // See parse_layout(). Empty means that they are detected.
   TimeOptions time;
+  std::optional<Quoting> quoting;  // Detected if absent.
   bool allow_rounded_ids = false;
 };
 
@@ -21,7 +23,11 @@ class EdgeListHandler {
  public:
   virtual ~EdgeListHandler() = default;
 
-  // Called once, before any row. The description names the file and says how its columns are used.
+  // Whether handle_edge() has lasting effects. If so, a file whose end can invalidate its earlier
+  // rows, as a gzip checksum can, is read twice.
+  virtual bool stores_edges() const { return true; }
+  // Called before the rows of each file. The description names it and says how its columns are
+  // used.
   virtual void handle_layout(const std::string& description) = 0;
   // `record` is valid during the call. An error ends the reading.
   virtual absl::Status handle_edge(const EdgeRecord& record) = 0;
@@ -29,9 +35,10 @@ class EdgeListHandler {
   virtual void handle_invalid_row(const std::string& message) = 0;
 };
 
-// Passes each row of `path` to `handler`, in order. Returns an error if the file is unreadable or
-// its format is ambiguous, but not for invalid rows.
-absl::Status read_edge_list(const std::string& path, const EdgeListOptions& options,
-                            EdgeListHandler& handler);
+// Passes each row of `paths` to `handler`, in order. A directory stands for its data files. Returns
+// an error if a file is unreadable or its format is ambiguous, but not for invalid rows. The
+// formats of all files are determined before the first row is passed.
+absl::Status read_edge_lists(const std::vector<std::string>& paths, const EdgeListOptions& options,
+                             EdgeListHandler& handler);
 
 }  // namespace hivegraph::bulk

@@ -24,6 +24,13 @@ using testing::IsEmpty;
 
 constexpr uint64_t sample_time_ms = 1'705'314'600'000;  // 2024-01-15T10:30:00Z
 
+// Substitutes the row's number for {} in `pattern`.
+std::string repeat_row(fmt::format_string<size_t> pattern, size_t row_count) {
+  std::string text;
+  for (size_t index = 0; index < row_count; ++index) text += fmt::format(pattern, index + 1);
+  return text;
+}
+
 struct ReadResult : EdgeListHandler {
   void handle_layout(const std::string& /*description*/) override {}
 
@@ -47,7 +54,7 @@ class EdgeListReaderTest : public testing::Test {
   ReadResult read_file(EdgeListOptions options = {}) const {
     ReadResult result;
     options.edge_type = "follow";
-    const absl::Status status = read_edge_list(path_, options, result);
+    const absl::Status status = read_edge_lists({path_}, options, result);
     if (!status.ok()) result.errors.emplace_back(status.message());
     return result;
   }
@@ -84,17 +91,38 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
            "%%MatrixMarket matrix coordinate pattern general\n4 4 2\n1 2\n3 4\n",
            ":END_ID(Person)|:START_ID(Forum)|:TYPE\n2|1|FOLLOWS\n4|3|FOLLOWS\n",
            "Followers, all regions\nGenerated;2024-01-15\n\nfrom;to\n1;2\n3;4\n",
-           "Export\nvoter,candidate\n1,2\n3,4\n",
+           "Export\nu,v\n1,2\n3,4\n",
            ",a,b\n0,1,2\n1,3,4\n",
            "id,user_id,follower_id\n9,2,1\n8,4,3\n",
            "user_id,post_id,source\n1,2,web\n3,4,app\n",
-           "id,friend_id\n1,2\n3,4\n",
+           "user_id,friend_id\n1,2\n3,4\n",
+           "user_id,followed_by\n2,1\n4,3\n",
+           "# Columns: user_id, follower_id\n2\t1\n4\t3\n",
+           "From;May;To;June\nto;from\n2;1\n4;3\n",
+           "%MatrixMarket matrix coordinate integer general\n4 4 2\n1 2 50\n3 4 60\n",
+           "% asym posweighted\n1 2 50\n3 4 60\n",
+           "1 2 {}\n3 4 {'weight': 2, \"color\": \"red\"}\n",
+           "```csv\nsrc,dst\n1,2\n3,4\n```\n",
+           "1::2\n3::4\n",
+           ",0,1\n0,1,2\n1,3,4\n",
+           "0,1,2\n1,2,0.5\n3,4,0.5\n",
+           "~id,~from,~to,~label\ne1,1,2,knows\ne2,3,4,KNOWS\n",
+           "src,dst,status,deleted_at\n1,2,active,\n3,4,active,NULL\n",
+           "1,2,a 5\" disk\n3,4,a 3\" disk\n",
+           "\"1\",\"2\",\"a \\\"b\\\", c\"\n\"3\",\"4\",\"\\\\\"\n",
            "src,dst,note\n1,2,\"a,\"\"b\n5,6\"\n3,4,\n",
            "src,dst\n1,2\nsrc,dst\n3,4\n",
            " src | dst\n-----+-----\n   1 |   2\n   3 |   4\n(2 rows)\n",
        }) {
     EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
   }
+}
+
+TEST_F(EdgeListReaderTest, ReadsPostgresDump) {
+  EXPECT_THAT(
+      read_edges("--\nSET lock_timeout = 0;\nCOPY f (id, \"to\", \"from\", note) FROM stdin;\n"
+                 "7\t2\t1\t\"a\n8\t4\t3\t\\N\n\\.\n\nSELECT setval('f_id', 8, true);\n"),
+      ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4}));
 }
 
 TEST_F(EdgeListReaderTest, FindsTimeColumn) {
@@ -104,7 +132,11 @@ TEST_F(EdgeListReaderTest, FindsTimeColumn) {
            "Source,Target,Weight,Timestamp\n1,2,-10,1705314600\n",
            "creationDate|Person.id|Person.id\n2024-01-15T10:30:00.000+0000|1|2\n",
            "id,updated_at,created_at,target_account_id,account_id\n7,2025-01-01,1705314600,2,1\n",
-           "von;nach;Zeit\n1;2;15.01.2024 10:30\n",
+           "from;to;Time (UTC)\n1;2;15.01.2024 10:30\n",
+           "follower_id,followee_id,gmt_modified,gmt_create\n1,2,1720000000000,1705314600000\n",
+           "userId,movieId,rating,timestamp\n1,2,4,1705314600\n",
+           "1 2 1/15/2024 10:30 AM\n",
+           "1,2,1705314600\n",
            "fan,star,followed_at\n1,2,1705314600000\n",
        }) {
     EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2, sample_time_ms})) << text;
@@ -123,6 +155,7 @@ TEST_F(EdgeListReaderTest, ReadsTimeFormatsAndUnits) {
   }
   EXPECT_THAT(read_edges("src,dst,ts\n1,2,1705314600.25\n3,4,\\N\n"),
               ElementsAre(TimedEdge{1, 2, sample_time_ms + 250}, TimedEdge{3, 4}));
+  EXPECT_THAT(read_edges("src,dst,ts\n1,2,0000-00-00 00:00:00\n"), ElementsAre(TimedEdge{1, 2}));
   EXPECT_THAT(read_edges("src,dst,time_s\n1,2,5\n"), ElementsAre(TimedEdge{1, 2, 5000}));
   EXPECT_THAT(read_edges("1 2 5\n", {.time = {.unit = TimeUnit::Seconds}}),
               ElementsAre(TimedEdge{1, 2, 5000}));
@@ -162,8 +195,19 @@ TEST_F(EdgeListReaderTest, NamesLineAndCauseInsteadOfGuessing) {
       {"src,dst,type\n1,2,a\n3,4,b\n", "mixes 'a' and 'b'"},
       {"src,dst\n\"1,2\n3,4\n", ":2: quoted field has no closing quote"},
       {"src,dst\nalice,bob\n", ":2: source must be an integer"},
-      {"alice,bob\ncarol,dave\n", ":2: source must be an integer"},
+      {"alice,bob\ncarol,dave\n", ":1: vertex IDs must be integers"},
       {std::string("1\0,\0002\0", 6), "UTF-16"},
+      {"1 2 2024-01-15 10:30:00 PST\n", "known date format"},
+      {"src|dst|note\n1|2|\"Ace\" b\n3|4|c \"d\"\n",
+       ":2: expected a delimiter after the closing quote"},
+      {"1,2,x\n3,4,\"Ace\n5,6,x\n7,8,5\"\n", ":2: quoted field includes line 3"},
+      {"source,target,time,properties\n1,2,1705314600,\n", "--time-unit s or --time-unit ms"},
+      {"COPY a (src, dst) FROM stdin;\n1\t2\n\\.\nCOPY b (src, dst) FROM stdin;\n3\t4\n\\.\n",
+       ":4: the dump has a second table"},
+      {"{\"src\": 1, \"dst\": 2}\n", "JSON Lines; convert it with: jq"},
+      {"PAR1", "Parquet"},
+      {"BZh9", "bzip2 -dc"},
+      {"\xFD\x37zXZ", "xz -dc"},
       {std::string(2'000'000, '1'), ":1: line is longer than"},
   };
   for (const auto& [text, expected_message] : cases) {
@@ -173,7 +217,91 @@ TEST_F(EdgeListReaderTest, NamesLineAndCauseInsteadOfGuessing) {
   }
 }
 
+TEST_F(EdgeListReaderTest, RefusesRolesWithoutEvidence) {
+  const std::pair<std::string, const char*> cases[] = {
+      {"1,41,72\n2,58,63\n", "column 3 could be a vertex ID"},
+      {"21,41,7\n22,58,7\n", "column 3 could be a vertex ID"},
+      {"41,1,7\n41,1,8\n", "column 3 could be a vertex ID"},
+      {"1705314600000|41|72\n", "pass --columns source=2,target=3,time=1"},
+      {"1,1305314600,1405314600\n", "column 3 could be a vertex ID"},
+      {"1,41,1705314600123456789\n", "column 3 could be a vertex ID"},
+      {repeat_row("{},41,1705314600\n", 20), "column 3 could be a vertex ID"},
+      {"1,2,2024-01-15,\\N\n3,4,2024-01-15,2024-02-15\n", "could be the time"},
+      {"id,user_id,follow_id,status\n1,41,72,1\n", "pass --columns source=2,target=3"},
+      {"id,friend_id\n1,2\n", "names no source"},
+      {"leader,supporter\n1,2\n", "names no source"},
+      {"post_id,user_id\n1,2\n", "names no source"},
+      {"follower_id,leader,tenant_id\n1,bob,3\n", "names no target"},
+      {"user_id,post_id,source\n41,72,1\n", "could be a vertex ID"},
+      {"src,dst,last_seen\n1,2,2024-01-15\n", "could be the creation time"},
+      {"src,dst,erstellt\n1,2,1705314600\n", "pass --columns source=1,target=2,time=3"},
+      {"src,dst,Time (PST)\n1,2,2024-01-15 10:30\n", "could be the creation time"},
+      {"src,dst,time,tz\n1,2,2024-01-15 10:30,PST\n", "could be the zone"},
+      {"1 2 {'timestamp': 1705314600}\n", "has a time attribute"},
+      {"src,dst,deleted_at\n1,2,\n3,4,2024-01-15\n", "'deleted_at' could mark removed edges"},
+      {"src,dst,is_active\n1,2,t\n3,4,f\n", "mixes 't' and 'f'"},
+      {"~from,~to,~label\n1,2,knows\n3,4,mutes\n", "mixes 'knows' and 'mutes'"},
+      {"1,2,follow\n3,4,unfollow\n", "mixes 'follow' and 'unfollow'"},
+      {"src,dst,type\n" + repeat_row("{},2,blocks\n", 2000) + "3,4,follow\n",
+       ":2002: column 3 'type' mixes"},
+      {repeat_row("{}\t2\t\\N\n", 2000) + "3\t4\t2024-01-15\n", ":2001: column 3 mixes"},
+      {"src,dst,is_deleted\n" + repeat_row("{},2,0\n", 2000) + "3,4,1\n", ":2002: column 3"},
+  };
+  for (const auto& [text, expected_message] : cases) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors,
+                ElementsAre(AllOf(HasSubstr(expected_message), HasSubstr("--columns source="))));
+    EXPECT_THAT(result.edges, IsEmpty()) << expected_message;
+  }
+}
+
+TEST_F(EdgeListReaderTest, IgnoresRatingsWithoutHeader) {
+  EXPECT_THAT(read_edges("41::72::4::1705314600\n41::95::5::1705314600\n"),
+              ElementsAre(TimedEdge{41, 72, sample_time_ms}, TimedEdge{41, 95, sample_time_ms}));
+}
+
+TEST_F(EdgeListReaderTest, StopsAtDifferentHeader) {
+  const ReadResult result = read_text("src,dst\n1,2\ndst,src\n4,3\n");
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":3: a table with another header")));
+  EXPECT_THAT(result.edges, ElementsAre(TimedEdge{1, 2}));
+}
+
+TEST_F(EdgeListReaderTest, ReportsRowThatStartsWithCommentMarker) {
+  EXPECT_THAT(read_text("note,src,dst\na,1,2\n#b,3,4\n").errors,
+              ElementsAre(HasSubstr(":3: could be a row or a comment")));
+}
+
+TEST_F(EdgeListReaderTest, PreservesTextProperties) {
+  const std::tuple<const char*, std::optional<Quoting>, const char*> cases[] = {
+      {"1,2,\"  a \"\"b\"\"\r\nc \"\r\n", {}, "  a \"b\"\r\nc "},
+      {"1,2,  a \r\n", {}, "  a "},
+      {"1, 2, a\n", {}, "a"},
+      {"1, 2, \" a\"\n", {}, " a"},
+      {"1,2,\"C:\\new\\\"\n", {}, "C:\\new\\"},
+      {"1,2,\"a \\\"b\\\" c\"\n", {}, "a \"b\" c"},
+      {"1,2,a\\,b\\\nc\\td\n", Quoting::Backslash, "a,b\nc\td"},
+      {"1,2,\"a\n3,4,b\"\n", Quoting::Double, "a\n3,4,b"},
+      {"1,2,\"a\" b\n", Quoting::None, "\"a\" b"},
+  };
+  for (const auto& [text, quoting, expected_properties] : cases) {
+    const ReadResult result =
+        read_text(text, {.columns = {"source", "target", "text"}, .quoting = quoting});
+    EXPECT_THAT(result.errors, IsEmpty()) << text;
+    EXPECT_THAT(result.properties, ElementsAre(expected_properties));
+  }
+}
+
+TEST_F(EdgeListReaderTest, AcceptsOnlyZoneNamesWithKnownOffset) {
+  const ReadResult result =
+      read_text("1,2,2024-01-15 10:30 UTC\n3,4,2024-01-15 13:30 +03\n5,6,2024-01-15 02:30 PST\n",
+                {.time = {.format = "%Y-%m-%d %H:%M %Z"}});
+  EXPECT_THAT(result.edges,
+              ElementsAre(TimedEdge{1, 2, sample_time_ms}, TimedEdge{3, 4, sample_time_ms}));
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr("other zone names are ambiguous")));
+}
+
 TEST_F(EdgeListReaderTest, AcceptsRoundIdBesideExactOnes) {
+  EXPECT_EQ(read_edges("source,target,time,properties\n1234567890123450000,2,5,\n").size(), 1);
   EXPECT_EQ(read_edges("1234567890123450000,1234567890123456789\n").size(), 1);
   EXPECT_EQ(read_edges("1000000000000000000,2\n").size(), 1);
   EXPECT_EQ(read_edges("1234567890123450000,2\n", {.allow_rounded_ids = true}).size(), 1);

@@ -21,6 +21,11 @@ std::optional<Decimal> parse_decimal(std::string_view text);
 // Whether `text` is meant as a number, even a negative, oversized or rounded one.
 bool is_numeric(std::string_view text);
 
+// Whether `text` is empty or a database's or data frame's spelling of a missing value.
+bool is_null(std::string_view text);
+
+bool equals_ignoring_case(std::string_view left, std::string_view right);
+
 // Returns `text` in quotes, shortened and with control characters escaped.
 std::string quote_field(std::string_view text);
 

@@ -1,13 +1,14 @@
 #include "bulk/edge_list/row_reader.h"
 
-#include <absl/cleanup/cleanup.h>
-#include <csv.h>
+#include <absl/strings/ascii.h>
 
 #include <algorithm>
 #include <array>
 #include <cstring>
 
 #include "base/types.h"
+#include "bulk/edge_list/field.h"
+#include "bulk/edge_list/unsupported_formats.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -25,7 +26,7 @@ std::string_view trim_spaces(std::string_view text) {
 }
 
 bool is_blank_or_table_rule(std::string_view line) {
-  return line.find_first_not_of(" \t\r,;|\"\x1a") == not_found ||
+  return line.find_first_not_of(" \t\r,;|\"\x1a") == not_found || line.starts_with("```") ||
          (line.find_first_not_of(" \t\r,;|+-=:") == not_found && line.find("--") != not_found);
 }
 
@@ -45,35 +46,49 @@ size_t get_comment_marker_size(std::string_view line) {
 
 // Whether `word` continues the date or the time of day in `previous_field`.
 bool continues_timestamp(std::string_view previous_field, std::string_view word) {
-  const bool is_time_of_day = word.size() >= 5 && word[2] == ':' && word[0] <= '9';
-  const bool is_zone = word[0] == '+' || word[0] == '-' || word == "UTC";
-  return is_time_of_day || (is_zone && previous_field.find(' ') != not_found && word.size() > 2);
+  if (absl::ascii_isdigit(word[0])) return word.size() >= 4 && (word[1] == ':' || word[2] == ':');
+  if (!absl::ascii_isdigit(previous_field[0]) || previous_field.find(':') == not_found)
+    return false;
+  const bool is_offset = (word[0] == '+' || word[0] == '-') && word.size() > 2;
+  return is_offset || word == "am" || word == "pm" ||
+         (word.size() <= 4 && std::ranges::all_of(word, absl::ascii_isupper));
 }
 
 void split_at_whitespace(std::string_view line, std::vector<std::string_view>& fields) {
   for (line = trim_spaces(line); !line.empty();) {
-    const std::string_view word(line.begin(), std::ranges::find_if(line, is_space));
+    // NetworkX ends a line with a dictionary of attributes.
+    const bool is_dictionary = line.front() == '{' && line.back() == '}';
+    const std::string_view word(line.begin(),
+                                is_dictionary ? line.end() : std::ranges::find_if(line, is_space));
     if (!fields.empty() && continues_timestamp(fields.back(), word)) {
       fields.back() = {fields.back().begin(), word.end()};
     } else {
-      fields.push_back(word);
+      fields.emplace_back(word.data(), word.size());
     }
     line = trim_spaces(line.substr(word.size()));
   }
 }
 
-struct CsvOutput {
-  std::vector<std::string>* fields;
-  bool is_row_complete = false;
+std::string_view trim_carriage_returns(std::string_view text) {
+  while (text.ends_with('\r')) text.remove_suffix(1);
+  return text;
+}
 
-  static void append_field(void* bytes, size_t size, void* output) {
-    static_cast<CsvOutput*>(output)->fields->emplace_back(static_cast<const char*>(bytes), size);
-  }
+bool has_quotes(Quoting quoting) {
+  return quoting == Quoting::Double || quoting == Quoting::Backslash;
+}
 
-  static void complete_row(int /*terminator*/, void* output) {
-    static_cast<CsvOutput*>(output)->is_row_complete = true;
-  }
-};
+bool has_escapes(Quoting quoting) {
+  return quoting == Quoting::Backslash || quoting == Quoting::EscapeOnly;
+}
+
+// `character` follows a backslash. \N is null, which is an empty field.
+void append_unescaped(char character, std::string& text) {
+  constexpr std::string_view letters = "0bfnrtvZ";
+  constexpr std::array values = {'\0', '\b', '\f', '\n', '\r', '\t', '\v', '\x1a'};
+  const size_t index = letters.find(character);
+  if (character != 'N') text += index == not_found ? character : values[index];
+}
 
 }  // namespace
 
@@ -84,25 +99,23 @@ absl::StatusOr<RowReader> RowReader::open(const std::string& path) {
   RowReader reader(std::move(file));
   RETURN_IF_ERROR(reader.fill_buffer());
   reader.preview_ = reader.unread_;
-  if (reader.preview_.substr(0, 64).find('\0') != not_found) {
-    return absl::InvalidArgumentError(
-        fmt::format("{}:1: expected UTF-8 text or gzip, got UTF-16 or binary data; save the file "
-                    "as CSV in UTF-8",
-                    reader.get_file_name()));
+  if (const auto description = describe_unsupported_format(reader.preview_)) {
+    return reader.create_error(1, *description);
   }
   if (reader.preview_.find('\n') == not_found) reader.line_terminator_ = '\r';
   return reader;
 }
 
-void RowReader::restart_preview(char delimiter) {
+void RowReader::restart_preview(const Dialect& dialect) {
   HIVEGRAPH_CHECK(is_previewing_, "the preview of {} has ended", get_file_name());
-  delimiter_ = delimiter;
+  dialect_ = dialect;
+  padded_columns_.clear();
   unread_ = preview_;
   line_number_ = 0;
 }
 
-void RowReader::end_preview(char delimiter) {
-  restart_preview(delimiter);
+void RowReader::end_preview(const Dialect& dialect) {
+  restart_preview(dialect);
   is_previewing_ = false;
 }
 
@@ -122,20 +135,25 @@ absl::StatusOr<Row> RowReader::read_row() {
         line = trim_spaces(*line).substr(marker_size);
       }
     }
-    if (row.is_comment || line->find('"') == not_found) {
+    if (row.is_comment || !requires_decoding(*line)) {
       split_plain_line(*line);
     } else {
-      RETURN_IF_ERROR(split_quoted_row(*line));
+      RETURN_IF_ERROR(decode_row(*line));
     }
   }
   row.fields = fields_;
   return row;
 }
 
+absl::Status RowReader::create_error(uint64_t line_number, std::string_view message) const {
+  return absl::InvalidArgumentError(
+      fmt::format("{}:{}: {}", get_file_name(), line_number, message));
+}
+
 absl::Status RowReader::fill_buffer() {
   if (unread_.size() == buffer_.size()) {
-    return absl::InvalidArgumentError(fmt::format(
-        "{}:{}: line is longer than {} bytes", get_file_name(), line_number_ + 1, buffer_.size()));
+    return create_error(line_number_ + 1,
+                        fmt::format("line is longer than {} bytes", buffer_.size()));
   }
   if (!unread_.empty()) std::memmove(buffer_.data(), unread_.data(), unread_.size());
   ASSIGN_OR_RETURN(const size_t read_size, file_.read(std::span(buffer_).subspan(unread_.size())));
@@ -158,43 +176,133 @@ absl::StatusOr<std::optional<std::string_view>> RowReader::read_line() {
   return line;
 }
 
+size_t RowReader::find_delimiter(std::string_view text) const {
+  return dialect_.delimiter == double_colon_delimiter ? text.find("::")
+                                                      : text.find(dialect_.delimiter);
+}
+
+bool RowReader::starts_with_delimiter(std::string_view text) const {
+  if (dialect_.delimiter == double_colon_delimiter) return text.starts_with("::");
+  return text.starts_with(dialect_.delimiter) ||
+         (dialect_.delimiter == whitespace_delimiter && text.starts_with('\t'));
+}
+
+std::string_view RowReader::skip_padding(std::string_view text) const {
+  while (!text.empty() && is_space(text.front()) && !starts_with_delimiter(text)) {
+    text.remove_prefix(1);
+  }
+  return text;
+}
+
+bool RowReader::requires_decoding(std::string_view line) const {
+  if (has_escapes(dialect_.quoting) && line.find('\\') != not_found) return true;
+  const size_t quote_index = has_quotes(dialect_.quoting) ? line.find('"') : not_found;
+  return quote_index != not_found &&
+         (dialect_.delimiter != whitespace_delimiter || quote_index < line.find('{'));
+}
+
+inline void RowReader::append_field(std::string_view field, bool is_quoted) {
+  if (fields_.size() != dialect_.text_column || (dialect_.has_padding && !is_quoted)) {
+    field = trim_spaces(field);
+  }
+  fields_.emplace_back(field.data(), field.size());
+}
+
 void RowReader::split_plain_line(std::string_view line) {
-  if (delimiter_ == whitespace_delimiter) return split_at_whitespace(line, fields_);
-  while (true) {
-    const size_t field_size = line.find(delimiter_);
-    fields_.push_back(trim_spaces(line.substr(0, field_size)));
+  if (dialect_.delimiter == whitespace_delimiter) return split_at_whitespace(line, fields_);
+  for (line = trim_carriage_returns(line);;) {
+    const size_t field_size = find_delimiter(line);
+    if (is_previewing_ && line.starts_with(' ') &&
+        is_numeric(trim_spaces(line.substr(0, field_size)))) {
+      padded_columns_.insert(fields_.size());
+    }
+    append_field(line.substr(0, field_size));
     if (field_size == not_found) return;
-    line.remove_prefix(field_size + 1);
+    line.remove_prefix(field_size + get_delimiter_size());
   }
 }
 
-absl::Status RowReader::split_quoted_row(std::string_view first_line) {
-  csv_parser parser{};
-  csv_init(&parser, 0);
-  const absl::Cleanup free_parser = [&] { csv_free(&parser); };
-  csv_set_delim(&parser, delimiter_);
-  csv_set_term_func(&parser, [](unsigned char byte) -> int { return byte == '\n'; });
-  csv_set_space_func(&parser, [](unsigned char byte) -> int { return is_space(byte); });
-  unquoted_fields_.clear();
-  CsvOutput output{&unquoted_fields_};
-  const uint64_t first_line_number = line_number_;
-  size_t row_size_bytes = 0;
-  for (std::optional<std::string_view> line = first_line;;) {
-    for (const std::string_view bytes : {*line, std::string_view("\n")}) {
-      row_size_bytes += csv_parse(&parser, bytes.data(), bytes.size(), CsvOutput::append_field,
-                                  CsvOutput::complete_row, &output);
+absl::Status RowReader::decode_row(std::string_view line) {
+  decoded_fields_.clear();
+  row_line_number_ = line_number_;
+  row_size_bytes_ = line.size();
+  current_line_ = line;
+  while (true) {
+    if (dialect_.delimiter == whitespace_delimiter) {
+      while (!line.empty() && is_space(line.front())) line.remove_prefix(1);
+      if (line.empty()) break;
     }
-    if (output.is_row_complete) break;
-    ASSIGN_OR_RETURN(line, read_line());
-    if (!line || row_size_bytes > max_row_size_bytes) {
-      return absl::InvalidArgumentError(fmt::format("{}:{}: quoted field has no closing quote",
-                                                    get_file_name(), first_line_number));
-    }
+    RETURN_IF_ERROR(decode_field(line, decoded_fields_.emplace_back()));
+    if (line.empty()) break;
+    line.remove_prefix(get_delimiter_size());
   }
-  for (const std::string& field : unquoted_fields_) {
-    if (delimiter_ != whitespace_delimiter || !field.empty()) fields_.push_back(trim_spaces(field));
+  for (const DecodedField& field : decoded_fields_) append_field(field.text, field.is_quoted);
+  return absl::OkStatus();
+}
+
+absl::Status RowReader::decode_field(std::string_view& line, DecodedField& field) {
+  field.is_quoted = has_quotes(dialect_.quoting) && skip_padding(line).starts_with('"');
+  if (field.is_quoted) line = skip_padding(line).substr(1);
+  while (field.is_quoted || !starts_with_delimiter(line)) {
+    if (!field.is_quoted && (line.empty() || line == "\r")) {
+      line = {};
+      break;
+    }
+    const bool is_escape = has_escapes(dialect_.quoting) && line.starts_with('\\');
+    if (line.empty() || (is_escape && line.size() == 1)) {
+      field.text += line_terminator_;
+      ASSIGN_OR_RETURN(line, read_continuation_line(!is_escape));
+    } else if (is_escape || (field.is_quoted && line.starts_with("\"\""))) {
+      append_unescaped(line[1], field.text);
+      line.remove_prefix(2);
+    } else if (field.is_quoted && line.front() == '"') {
+      line = skip_padding(line.substr(1));
+      if (line.empty() || starts_with_delimiter(line)) break;
+      return create_error(
+          row_line_number_,
+          fmt::format(
+              "expected a delimiter after the closing quote, got {}; pass --quoting none if "
+              "quotes are ordinary characters, or --quoting backslash if they are escaped as \\\"",
+              quote_field(line)));
+    } else {
+      const std::string_view literal(
+          line.begin(), std::find_if_not(line.begin() + 1, line.end(), absl::ascii_isalnum));
+      field.text += literal;
+      line.remove_prefix(literal.size());
+    }
   }
   return absl::OkStatus();
+}
+
+bool RowReader::resembles_row(std::string_view line) {
+  split_plain_line(line);
+  const bool result =
+      fields_.size() >= decoded_fields_.size() && std::ranges::count_if(fields_, is_numeric) >= 2;
+  fields_.clear();
+  return result;
+}
+
+absl::StatusOr<std::string_view> RowReader::read_continuation_line(bool is_quoted) {
+  const bool follows_row = is_quoted && dialect_.is_quoting_assumed && resembles_row(current_line_);
+  ASSIGN_OR_RETURN(const std::optional<std::string_view> line, read_line());
+  if (!line && !is_file_exhausted_) return absl::OutOfRangeError("the preview ends inside a row");
+  if (line) row_size_bytes_ += line->size() + 1;
+  if (!line || row_size_bytes_ > max_row_size_bytes) {
+    return create_error(row_line_number_, is_quoted
+                                              ? "quoted field has no closing quote; pass --quoting "
+                                                "none if quotes are ordinary characters"
+                                              : "row has no end after an escaped line break");
+  }
+  // Two unrelated literal quotes would otherwise turn the rows between them into one field.
+  if (follows_row && resembles_row(*line)) {
+    return create_error(
+        row_line_number_,
+        fmt::format("quoted field includes line {}, which resembles a row; pass --quoting none if "
+                    "quotes are ordinary characters, or else --quoting double",
+                    line_number_));
+  }
+  current_line_ = *line;
+  return *line;
 }
 
 }  // namespace hivegraph::bulk

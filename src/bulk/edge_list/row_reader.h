@@ -3,18 +3,36 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
-#include "bulk/file.h"
+#include "bulk/input_file.h"
 
 namespace hivegraph::bulk {
 
 // Stands for any run of spaces and tabs.
 inline constexpr char whitespace_delimiter = ' ';
+// Stands for "::".
+inline constexpr char double_colon_delimiter = ':';
+
+enum class Quoting : uint8_t {
+  Double,      // RFC 4180: a quote inside a quoted field is doubled.
+  Backslash,   // MySQL: fields may be quoted, and a backslash escapes the next character.
+  EscapeOnly,  // PostgreSQL's text format: backslash escapes, and quotes are ordinary characters.
+  None,
+};
+
+struct Dialect {
+  char delimiter = ',';
+  Quoting quoting = Quoting::Double;
+  bool is_quoting_assumed = true;     // If set, a quoted field must not enclose rows.
+  std::optional<size_t> text_column;  // Its fields keep their surrounding spaces.
+  bool has_padding = false;           // If set, they keep only the spaces inside quotes.
+};
 
 // Valid until the next call to its reader.
 struct Row {
@@ -26,28 +44,53 @@ struct Row {
 // Skips lines that hold only delimiters or a table rule.
 //
 // A new reader is in preview mode: it ends after the first mebibyte, and can be restarted with
-// another delimiter. That lets a caller detect the format of a pipe.
+// another dialect. That lets a caller detect the format of a pipe.
 class RowReader {
  public:
   static absl::StatusOr<RowReader> open(const std::string& path);
 
   const std::string& get_file_name() const { return file_.get_name(); }
 
-  // Both return to the first line, and require preview mode.
-  void restart_preview(char delimiter);
-  void end_preview(char delimiter);
+  // These three require preview mode.
+  std::string_view get_preview() const { return preview_; }
+  bool is_preview_complete() const { return is_file_exhausted_; }
+  // The columns in which a number followed a space, since the last restart.
+  const std::set<size_t>& get_padded_columns() const { return padded_columns_; }
 
-  // Errors name the file and the line. Reading cannot continue after one.
+  // Both return to the first line, and require preview mode.
+  void restart_preview(const Dialect& dialect);
+  void end_preview(const Dialect& dialect);
+
+  // Errors name the file and the line. Only a preview can continue after one. A preview that ends
+  // inside a row returns OutOfRange.
   absl::StatusOr<Row> read_row();
 
+  // Returns an InvalidArgument error that starts with the file and `line_number`.
+  absl::Status create_error(uint64_t line_number, std::string_view message) const;
+
  private:
+  struct DecodedField {
+    std::string text;
+    bool is_quoted = false;
+  };
+
   explicit RowReader(InputFile file);
 
   absl::Status fill_buffer();
   absl::StatusOr<std::optional<std::string_view>> read_line();
+  size_t get_delimiter_size() const { return dialect_.delimiter == double_colon_delimiter ? 2 : 1; }
+  size_t find_delimiter(std::string_view text) const;
+  bool starts_with_delimiter(std::string_view text) const;
+  std::string_view skip_padding(std::string_view text) const;
+  bool requires_decoding(std::string_view line) const;
+  void append_field(std::string_view field, bool is_quoted = false);
   void split_plain_line(std::string_view line);
-  // Reads further lines while a quoted field is open.
-  absl::Status split_quoted_row(std::string_view first_line);
+  bool resembles_row(std::string_view line);
+  // These read further lines while a field is open. decode_field() advances `line` to the next
+  // delimiter or to the end of the row.
+  absl::Status decode_row(std::string_view line);
+  absl::Status decode_field(std::string_view& line, DecodedField& field);
+  absl::StatusOr<std::string_view> read_continuation_line(bool is_quoted);
 
   InputFile file_;
   std::vector<char> buffer_;
@@ -56,10 +99,14 @@ class RowReader {
   bool is_previewing_ = true;
   bool is_file_exhausted_ = false;
   char line_terminator_ = '\n';
-  char delimiter_ = ',';
+  Dialect dialect_;
+  std::set<size_t> padded_columns_;
   uint64_t line_number_ = 0;
+  uint64_t row_line_number_ = 0;  // The first line of the row that is being decoded.
+  size_t row_size_bytes_ = 0;
+  std::string_view current_line_;
   std::vector<std::string_view> fields_;
-  std::vector<std::string> unquoted_fields_;
+  std::vector<DecodedField> decoded_fields_;
 };
 
 }  // namespace hivegraph::bulk

@@ -1,6 +1,8 @@
 #include "bulk/edge_list/table_sample.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_split.h>
 
 #include <algorithm>
 #include <set>
@@ -16,17 +18,35 @@ constexpr size_t max_sample_row_count = 1000;
 
 using Rows = std::vector<SampleRow>;
 
-// An error ends the sample. It is reported when the import reaches that line.
-Rows read_sample_rows(RowReader& reader, char delimiter) {
-  reader.restart_preview(delimiter);
+// The first rows of a file in one dialect.
+struct Preview {
+  Dialect dialect;
   Rows rows;
+  absl::Status status;  // The error of the first malformed row.
+  std::set<size_t> padded_columns;
+  bool is_complete = false;
+};
+
+Preview read_preview(RowReader& reader, const Dialect& dialect, uint64_t first_line_number = 1) {
+  reader.restart_preview(dialect);
+  Preview preview{.dialect = dialect};
   for (size_t row_count = 0; row_count < max_sample_row_count;) {
     const absl::StatusOr<Row> row = reader.read_row();
-    if (!row.ok() || row->fields.empty()) break;
-    rows.push_back({row->line_number, {row->fields.begin(), row->fields.end()}, row->is_comment});
-    if (!row->is_comment) ++row_count;
+    if (absl::IsOutOfRange(row.status()) || (row.ok() && row->fields.empty())) {
+      preview.is_complete = reader.is_preview_complete();
+      break;
+    }
+    if (!row.ok()) {
+      preview.status.Update(row.status());
+      ++row_count;
+    } else if (row->line_number >= first_line_number) {
+      preview.rows.push_back(
+          {row->line_number, {row->fields.begin(), row->fields.end()}, row->is_comment});
+      if (!row->is_comment) ++row_count;
+    }
   }
-  return rows;
+  preview.padded_columns = reader.get_padded_columns();
+  return preview;
 }
 
 bool has_two_numbers(const SampleRow& row) {
@@ -42,66 +62,132 @@ bool resembles_data(const SampleRow& row) {
   return !row.is_comment && std::ranges::any_of(row.fields, starts_with_number);
 }
 
-bool names_role(const SampleRow& row, ColumnRole role) {
-  return std::ranges::any_of(
-      row.fields, [&](const std::string& name) { return classify_column_name(name) == role; });
-}
-
-bool names_endpoints(const SampleRow& row) {
-  return names_role(row, ColumnRole::Source) && names_role(row, ColumnRole::Target);
-}
-
-std::pair<char, Rows> detect_delimiter(RowReader& reader) {
+Preview detect_delimiter(RowReader& reader, Dialect dialect) {
   const auto has_two_fields = [](const SampleRow& row) {
     return !row.is_comment && row.fields.size() >= 2;
   };
-  std::pair<char, Rows> best;
+  // "1, 2" has commas as its delimiter, although it also splits at whitespace.
+  const auto has_two_ids = [](const SampleRow& row) {
+    const auto is_id = [](const std::string& field) { return parse_decimal(field).has_value(); };
+    return !row.is_comment && std::ranges::count_if(row.fields, is_id) >= 2;
+  };
+  Preview best;
   std::pair<ptrdiff_t, ptrdiff_t> best_score{-1, -1};
-  for (const char delimiter : {'\t', ';', '|', ',', whitespace_delimiter}) {
-    Rows rows = read_sample_rows(reader, delimiter);
-    // "1, 2" has commas as its delimiter, although it also splits at whitespace.
-    const auto has_two_ids = [](const SampleRow& row) {
-      const auto is_id = [](const std::string& field) { return parse_decimal(field).has_value(); };
-      return !row.is_comment && std::ranges::count_if(row.fields, is_id) >= 2;
-    };
-    const std::pair score(std::ranges::count_if(rows, has_two_ids),
-                          std::ranges::count_if(rows, has_two_fields));
+  absl::Status first_error;
+  for (const char delimiter : {'\t', ';', '|', ',', double_colon_delimiter, whitespace_delimiter}) {
+    dialect.delimiter = delimiter;
+    Preview preview = read_preview(reader, dialect);
+    first_error.Update(preview.status);
+    const std::pair score(std::ranges::count_if(preview.rows, has_two_ids),
+                          std::ranges::count_if(preview.rows, has_two_fields));
     // Titles contain spaces, so whitespace must win by its data rows.
     const bool is_tie = delimiter == whitespace_delimiter && score.first == best_score.first &&
                         best_score.second > 0;
     if (score > best_score && !is_tie) {
       best_score = score;
-      best = {delimiter, std::move(rows)};
+      best = std::move(preview);
     }
+  }
+  // If every row is malformed, the best score belongs to a delimiter that the file does not use.
+  if (best_score.first == 0 && !best.rows.empty() && resembles_data(best.rows.front()) &&
+      !is_numeric(best.rows.front().fields.front())) {
+    best.status.Update(first_error);
   }
   return best;
 }
 
-Rows::const_iterator find_first_data_row(const Rows& rows) {
-  // Titles above a recognized header may contain numbers, but not in the first field.
-  const auto header = std::ranges::find_if(rows, [](const SampleRow& row) {
-    return !row.is_comment && (names_endpoints(row) || is_numeric(row.fields.front()));
-  });
-  if (header != rows.end() && names_endpoints(*header) && !has_two_numbers(*header)) {
-    return header + 1;
+Preview detect_dialect(RowReader& reader, std::optional<Quoting> quoting) {
+  if (quoting) return detect_delimiter(reader, {.quoting = *quoting, .is_quoting_assumed = false});
+  Preview preview = detect_delimiter(reader, {});
+  if (preview.status.ok() || reader.get_preview().find("\\\"") == std::string_view::npos) {
+    return preview;
   }
+  Preview escaped_preview = detect_delimiter(reader, {.quoting = Quoting::Backslash});
+  return escaped_preview.status.ok() ? escaped_preview : preview;
+}
+
+// Splits at every delimiter, because a comment need not use the one of the data rows.
+std::vector<std::string> split_into_words(const SampleRow& row) {
+  return absl::StrSplit(absl::StrJoin(row.fields, " "), absl::ByAnyChar(" \t,;|%"),
+                        absl::SkipEmpty());
+}
+
+// Whether the first row has three fields, of which the first two bound those of all other rows.
+bool starts_with_dimensions(const Rows& rows) {
+  const auto first_row = std::ranges::find(rows, false, &SampleRow::is_comment);
+  if (first_row == rows.end() || first_row->fields.size() != 3) return false;
+  const auto get_number = [](const SampleRow& row, size_t index) {
+    return parse_decimal(get_field(row.fields, index)).value_or(Decimal{}).integer_part;
+  };
+  return std::all_of(first_row, rows.end(), [&](const SampleRow& row) {
+    return row.is_comment || (get_number(row, 0) <= get_number(*first_row, 0) &&
+                              get_number(row, 1) <= get_number(*first_row, 1));
+  });
+}
+
+FileFormat detect_format(const RowReader& reader, const Rows& rows) {
+  if (reader.get_preview().starts_with("source,target,time,properties\n"))
+    return FileFormat::Export;
+  for (const SampleRow& row : rows) {
+    if (!row.is_comment) break;
+    const std::vector<std::string> words = split_into_words(row);
+    const std::string word = words.empty() ? "" : absl::AsciiStrToLower(words.front());
+    if (word == "matrixmarket") return FileFormat::MatrixMarket;
+    if (word == "sym" || word == "asym" || word == "bip") return FileFormat::Konect;
+  }
+  const std::string& name = reader.get_file_name();
+  const bool has_matrix_extension = name.ends_with(".mtx") || name.ends_with(".mtx.gz");
+  return has_matrix_extension && starts_with_dimensions(rows) ? FileFormat::MatrixMarket
+                                                              : FileFormat::Unknown;
+}
+
+// A data frame without column names has the header ",0,1", or "0,1,2" without its index. The latter
+// is a data row if the next row also has only integers.
+bool starts_with_numbered_header(const Preview& preview) {
+  if (preview.rows.size() < 2 || preview.rows[0].fields.size() < 3) return false;
+  std::span<const std::string> names = preview.rows[0].fields;
+  const auto is_integer = [](const std::string& field) {
+    return std::ranges::all_of(field, absl::ascii_isdigit);
+  };
+  if (names.front().empty()) {
+    names = names.subspan(1);
+  } else if (preview.dialect.delimiter != ',' ||
+             std::ranges::all_of(preview.rows[1].fields, is_integer)) {
+    return false;
+  }
+  for (size_t index = 0; index < names.size(); ++index) {
+    if (names[index] != std::to_string(index)) return false;
+  }
+  return true;
+}
+
+Rows::const_iterator find_first_data_row(const Rows& rows, FileFormat format) {
+  // Titles above a recognized header may contain numbers, but not in the first field.
+  std::optional<Rows::const_iterator> header;
+  for (auto row = rows.begin(); row != rows.end(); ++row) {
+    if (row->is_comment) continue;
+    if (is_numeric(row->fields.front()) || (header && has_two_numbers(*row))) break;
+    if (!has_two_numbers(*row) && names_two_vertices(row->fields)) header = row;
+  }
+  if (header) return *header + 1;
   const auto first_row = std::ranges::find_if(rows, resembles_data);
   // In Matrix Market format, the first row holds the dimensions.
-  const bool has_dimensions =
-      first_row != rows.end() && rows.front().fields.front().starts_with("%MatrixMarket");
-  return has_dimensions ? first_row + 1 : first_row;
+  return first_row != rows.end() && format == FileFormat::MatrixMarket ? first_row + 1 : first_row;
 }
 
 std::vector<std::string> find_header(std::span<const SampleRow> preamble,
                                      size_t data_column_count) {
   for (size_t index = preamble.size(); index-- > 0;) {
     const SampleRow& row = preamble[index];
-    const size_t name_count = count_used_fields(row.fields);
-    if (row.is_comment) {
-      if (names_endpoints(row) && name_count == data_column_count) return row.fields;
-    } else if (names_endpoints(row) ||
-               (name_count >= std::max<size_t>(data_column_count, 2) && !resembles_data(row))) {
+    const bool names_every_column =
+        count_used_fields(row.fields) >= std::max<size_t>(data_column_count, 2) &&
+        !resembles_data(row);
+    if (!row.is_comment && (names_every_column || names_two_vertices(row.fields)))
       return row.fields;
+    std::vector<std::string> words = split_into_words(row);
+    if (!words.empty() && words.front().ends_with(':')) words.erase(words.begin());  // "Columns:"
+    for (const std::vector<std::string>& names : {words, row.fields}) {
+      if (count_used_fields(names) == data_column_count && names_two_vertices(names)) return names;
     }
   }
   return {};
@@ -119,39 +205,78 @@ size_t get_median_column_count(const Rows& rows) {
   return std::min(counts[counts.size() / 2], used_count);
 }
 
+TableSample create_sample(const Preview& preview, FileFormat format) {
+  return {.format = format,
+          .dialect = preview.dialect,
+          .padded_columns = preview.padded_columns,
+          .is_complete = preview.is_complete};
+}
+
+std::optional<TableSample> sample_postgres_dump(RowReader& reader) {
+  const std::string_view text = reader.get_preview();
+  const size_t names_end = text.find(") FROM stdin;");
+  if (names_end == std::string_view::npos) return std::nullopt;
+  const auto line_number =
+      static_cast<uint64_t>(1 + std::ranges::count(text.substr(0, names_end), '\n'));
+  const Preview preview =
+      read_preview(reader, {.delimiter = '\t', .quoting = Quoting::EscapeOnly}, line_number);
+  if (preview.rows.empty() || !is_copy_statement(preview.rows[0].fields[0])) return std::nullopt;
+
+  TableSample sample = create_sample(preview, FileFormat::PostgresDump);
+  const std::string& statement = preview.rows[0].fields[0];
+  const size_t names_begin = statement.find('(') + 1;
+  sample.header =
+      absl::StrSplit(statement.substr(names_begin, statement.rfind(')') - names_begin), ", ");
+  sample.column_count = std::max<size_t>(sample.header.size(), 2);
+  sample.last_preamble_line = line_number;
+  for (const SampleRow& row : std::span(preview.rows).subspan(1)) {
+    if (is_copy_terminator(row.fields)) break;
+    sample.rows.push_back(row);
+  }
+  sample.is_complete &= text.rfind(") FROM stdin;") == names_end;
+  return sample;
+}
+
 }  // namespace
+
+bool is_copy_statement(std::string_view line) {
+  return line.starts_with("COPY ") && line.ends_with(") FROM stdin;");
+}
 
 std::vector<std::string_view> TableSample::get_values(size_t column_index) const {
   std::vector<std::string_view> values;
   for (const SampleRow& row : rows) {
-    if (column_index < row.fields.size() && !row.fields[column_index].empty()) {
+    if (column_index < row.fields.size() && !is_null(row.fields[column_index])) {
       values.emplace_back(row.fields[column_index]);
     }
   }
   return values;
 }
 
-TableSample sample_table(RowReader& reader) {
-  const auto [delimiter, rows] = detect_delimiter(reader);
-  const auto first_data_row = find_first_data_row(rows);
+absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting) {
+  if (std::optional<TableSample> sample = sample_postgres_dump(reader)) return *std::move(sample);
+  const Preview preview = detect_dialect(reader, quoting);
+  RETURN_IF_ERROR(preview.status);
+  const Rows& rows = preview.rows;
+  TableSample sample = create_sample(preview, detect_format(reader, rows));
+  const bool has_numbered_header = starts_with_numbered_header(preview);
+  auto first_data_row =
+      has_numbered_header ? rows.begin() + 1 : find_first_data_row(rows, sample.format);
+  // Without a single number, lines after the first are rows with invalid IDs and not titles.
+  const auto first_row = std::ranges::find(rows, false, &SampleRow::is_comment);
+  if (first_data_row == rows.end() && first_row != rows.end() && !resembles_data(*first_row) &&
+      !names_two_vertices(rows.back().fields)) {
+    first_data_row = first_row->fields.size() >= 2 ? first_row + 1 : first_row;
+  }
   const std::span preamble(rows.begin(), first_data_row);
-  TableSample sample{.delimiter = delimiter};
   if (!preamble.empty()) sample.last_preamble_line = preamble.back().line_number;
   std::copy_if(first_data_row, rows.end(), std::back_inserter(sample.rows),
                [](const SampleRow& row) { return !row.is_comment; });
   sample.column_count = get_median_column_count(sample.rows);
-  sample.header = find_header(preamble, sample.column_count);
+  sample.header =
+      has_numbered_header ? rows.front().fields : find_header(preamble, sample.column_count);
   if (!sample.header.empty()) sample.column_count = count_used_fields(sample.header);
   sample.column_count = std::max<size_t>(sample.column_count, 2);
-
-  // Without a single number, lines after the first are rows with invalid IDs and not titles.
-  const auto first_row = std::ranges::find(rows, false, &SampleRow::is_comment);
-  if (sample.rows.empty() && first_row != rows.end() && !names_endpoints(preamble.back())) {
-    const bool is_header = first_row->fields.size() >= 2;
-    sample.header = is_header ? first_row->fields : std::vector<std::string>();
-    sample.last_preamble_line = is_header ? first_row->line_number : 0;
-    sample.column_count = std::max<size_t>(sample.header.size(), 2);
-  }
   return sample;
 }
 
@@ -176,6 +301,10 @@ const SampleRow* find_rounded_id(const TableSample& sample, size_t source_index,
       if (first_row == nullptr) first_row = &row;
     }
   }
+  // A spreadsheet rarely reproduces the first line of an export, so more evidence is required.
+  constexpr size_t min_export_id_count = 10;
+  if (sample.format == FileFormat::Export && rounded_ids.size() < min_export_id_count)
+    return nullptr;
   return zero_count >= min_zero_count ? first_row : nullptr;
 }
 

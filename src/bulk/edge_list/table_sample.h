@@ -2,11 +2,15 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "base/status.h"
+#include "bulk/edge_list/field.h"
 #include "bulk/edge_list/row_reader.h"
 
 namespace hivegraph::bulk {
@@ -17,25 +21,44 @@ struct SampleRow {
   bool is_comment = false;
 };
 
+// A format that the first lines of a file identify.
+enum class FileFormat : uint8_t { Unknown, Export, Konect, MatrixMarket, PostgresDump };
+
 // The beginning of a file.
 struct TableSample {
-  char delimiter = ',';
+  FileFormat format = FileFormat::Unknown;
+  Dialect dialect;
+  std::set<size_t> padded_columns;  // Those with spaces before their numbers.
+  bool is_complete = false;         // Whether `rows` reach the end of the file.
   std::vector<std::string> header;  // Empty if there is none.
   uint64_t last_preamble_line = 0;  // Titles and the header end here.
   std::vector<SampleRow> rows;      // The first data rows.
   size_t column_count = 0;
 
-  // Returns the non-empty values of one column.
+  // Returns the non-null values of one column.
   std::vector<std::string_view> get_values(size_t column_index) const;
 };
 
-// `reader` must be in preview mode, and stays in it.
-TableSample sample_table(RowReader& reader);
+// `reader` must be in preview mode, and stays in it. `quoting` is detected if it is absent.
+absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting);
+
+// The lines before and after the rows of a table in a PostgreSQL dump.
+bool is_copy_statement(std::string_view line);
+template <typename Fields>
+bool is_copy_terminator(const Fields& fields) {
+  return fields.size() == 1 && fields.front() == ".";  // The reader has removed its backslash.
+}
 
 // Spreadsheets keep 15 significant digits and write zeros for the rest. One such ID is valid, so
 // this returns a row only if every long ID in the given columns of the sample looks rounded.
 const SampleRow* find_rounded_id(const TableSample& sample, size_t source_index,
                                  size_t target_index);
+
+// Returns an empty string for a missing or null field.
+template <typename Fields>
+std::string_view get_field(const Fields& fields, size_t index) {
+  return index < fields.size() && !is_null(fields[index]) ? std::string_view(fields[index]) : "";
+}
 
 // Returns the number of fields, not counting empty ones at the end.
 template <typename Fields>

@@ -1,5 +1,6 @@
 #include "bulk/edge_list/time_parser.h"
 
+#include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
 
@@ -10,6 +11,7 @@
 
 #include "base/containers.h"
 #include "bulk/edge_record.h"
+#include "graph/types.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -88,6 +90,19 @@ std::vector<std::string> select_formats(std::span<const std::string_view> sample
   return formats;
 }
 
+// absl::ParseTime() accepts any word for %Z and ignores it, so only known offsets are substituted.
+std::vector<std::string> expand_zone_name(const std::string& format) {
+  if (format.find("%Z") == std::string::npos) return {format};
+  if (format.find("%z") != std::string::npos || format.find("%Ez") != std::string::npos) {
+    return {format};
+  }
+  std::vector<std::string> formats;
+  for (const char* zone : {"UTC", "GMT", "%Ez"}) {
+    formats.push_back(absl::StrReplaceAll(format, {{"%Z", zone}}));
+  }
+  return formats;
+}
+
 std::optional<TimeUnit> infer_unit(uint64_t number) {
   if (number < min_inferable_number) return std::nullopt;
   if (number < min_inferable_number * 1'000) return TimeUnit::Seconds;
@@ -143,31 +158,41 @@ std::optional<TimeUnit> parse_time_unit(std::string_view name) {
 TimeParser::TimeParser(TimeOptions options, std::span<const std::string_view> sample_values)
     : options_(std::move(options)),
       formats_(options_.format.empty() ? select_formats(sample_values)
-                                       : std::vector{options_.format}),
-      max_time_ms_(absl::ToUnixMillis(absl::Now() + absl::Hours(24))) {}
+                                       : expand_zone_name(options_.format)),
+      max_time_ms_(options_.allow_future_times
+                       ? static_cast<int64_t>(graph::max_time_ms)
+                       : absl::ToUnixMillis(absl::Now() + absl::Hours(24))) {}
 
 absl::StatusOr<uint64_t> TimeParser::parse_time(std::string_view text) {
   const std::optional<Decimal> number =
       options_.format.empty() ? parse_decimal(text) : std::nullopt;
-  if (!number && is_any_of(text, {"", "NULL", "null", "\\N", "NA", "N/A", "NaN", "NaT", "None"})) {
-    return unspecified_time;
-  }
+  if (!number && is_null(text)) return unspecified_time;
   ASSIGN_OR_RETURN(const int64_t time_ms,
                    number ? convert_number(*number, text) : convert_date(text));
   if (time_ms < 0) return create_time_error(text, "is before 1970");
   if (time_ms > max_time_ms_) {
+    if (options_.allow_future_times)
+      return create_time_error(text,
+                               fmt::format("is after the greatest time, {} ms", max_time_ms_));
     return create_time_error(
-        text, number ? "is more than a day ahead; check --time-unit" : "is more than a day ahead");
+        text, fmt::format("is more than a day ahead; {}pass --allow-future-times if it is right",
+                          number ? "check --time-unit, or " : ""));
   }
   return time_ms;
 }
 
 bool TimeParser::resembles_time(std::string_view text) {
   if (text.find_first_of("123456789") == std::string_view::npos) return false;
-  static const std::regex date_shape(
-      R"(^(\d{1,4}[-/](\d\d?|[A-Za-z]{3})[-/]|\d\d\.\d\d\.)\d{2,4}($|[ T]))");
-  const std::string prefix(text.substr(0, 16));
-  return parse_time(text).ok() || std::regex_search(prefix, date_shape);
+  if (is_numeric(text) && options_.format.empty()) {
+    constexpr uint64_t min_time_ms = 631'152'000'000;  // 1990-01-01
+    const absl::StatusOr<uint64_t> time_ms = parse_time(text);
+    if (time_ms.ok()) return *time_ms >= min_time_ms || !parse_decimal(text);
+    if (parse_decimal(text)) return false;
+  }
+  static const std::regex shape(
+      R"(^(\d{1,4}[-/](\d\d?|[A-Za-z]{3})[-/]|\d\d?\.\d\d?\.)\d{2,4}($|[ T])|(^| )\d\d?:\d\d)");
+  const std::string prefix(text.substr(0, 32));
+  return std::regex_search(prefix, shape) || parse_time(text).ok();
 }
 
 absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,
@@ -187,6 +212,12 @@ absl::StatusOr<int64_t> TimeParser::convert_date(std::string_view text) {
       std::rotate(formats_.begin(), format, format + 1);
       return *time_ms;
     }
+  }
+  if (options_.format.find("%Z") != std::string::npos) {
+    return create_time_error(
+        text, fmt::format("does not match --time-format '{}' with the zone UTC, GMT or an offset; "
+                          "other zone names are ambiguous, so replace them with offsets (-08:00)",
+                          options_.format));
   }
   if (!options_.format.empty()) {
     return create_time_error(text,

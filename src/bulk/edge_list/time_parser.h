@@ -25,6 +25,8 @@ struct TimeOptions {
   std::optional<TimeUnit> small_number_unit;
   // A strptime pattern that replaces the built-in ones.
   std::string format;
+  // Accepts times that are more than a day ahead, which usually indicate a wrong unit.
+  bool allow_future_times = false;
 };
 
 // Times without a zone are UTC. Not thread-safe.
@@ -37,7 +39,7 @@ class TimeParser {
   // Returns `unspecified_time` for an empty or null field. Errors name the value.
   absl::StatusOr<uint64_t> parse_time(std::string_view text);
 
-  // Whether `text` is a time or has the shape of a date, and so hardly a weight or a label.
+  // Whether `text` is a Unix time since 1990, or has the shape of a date or a time of day.
   bool resembles_time(std::string_view text);
 
  private:

@@ -1,0 +1,40 @@
+# Detecting the columns of an edge list
+
+## Problem
+
+Release 0.1 took the most likely layout: columns 1 and 2 without a header, and the remaining numeric
+columns in file order with one. Twelve kinds of ordinary file imported wrongly with exit status 0,
+among them a table dump that starts with its row ID, `user_id,followed_by`, a Neo4j part whose header
+is a separate file, and soft-deleted rows. An import cannot be undone, whereas a refusal costs one
+more run with `--columns`.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Add names for each failing file | Not built: the next unknown name would still fall through to file order. |
+| Always require `--columns` | Not built: it breaks every documented command, also for `source,target`. |
+| Assign a role only on evidence, else refuse and propose `--columns` | Chosen. Of 21 files that 0.1 misread or refused, each is now imported exactly or refused with its cause. The six public data sets of the tests still need no option. |
+
+Evidence is a name, a format's banner, or the absence of another candidate. Three inputs of the old
+unit tests are now refused: `voter,candidate`, `id,friend_id` and `von;nach;Zeit`.
+
+## What did not suffice
+
+- **Refusing every headerless file with a third integer column.** MovieLens ratings and
+  `source,target,seconds` have one. Two exceptions remain. A rating is at most 10 while column 1
+  repeats, so that it is no row ID. A time is in seconds or milliseconds while columns 1 and 2 are
+  not; nanoseconds are excluded because Snowflake IDs have their magnitude.
+- **The sample of 1,000 rows.** A file sorted by label shows one label in it, and a gzip checksum comes
+  after the rows that it covers. Such files are read twice. Other files are read once, because a later
+  row cannot make an earlier one wrong.
+- **`gzread`.** It treats a member with a damaged signature as trailing garbage and reports a normal
+  end, so `InputFile` calls `inflate`.
+- **Strict RFC 4180.** `"Ace` in one row and `5"` in a later row form one valid field, which swallows
+  the rows between them. A field whose lines resemble rows therefore needs `--quoting`.
+- **libcsv.** It has neither backslash escapes nor delimiters of two characters. One decoder now
+  handles all dialects, and the binary no longer contains LGPL code.
+
+Some inputs stay undecidable: the header `0,1` of a data frame is also the first edge of a SNAP data
+set, and a headerless `id,user_id` table looks like any edge list. An export that a spreadsheet saved
+with rounded IDs and LF line endings is detected only from ten such IDs.

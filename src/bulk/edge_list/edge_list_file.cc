@@ -1,0 +1,235 @@
+#include "bulk/edge_list/edge_list_file.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <tuple>
+
+#include "bulk/edge_list/column_names.h"
+#include "bulk/edge_list/layout_detector.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+class DiscardingHandler final : public EdgeListHandler {
+ public:
+  void handle_layout(const std::string& /*description*/) override {}
+  absl::Status handle_edge(const EdgeRecord& /*record*/) override { return absl::OkStatus(); }
+  void handle_invalid_row(const std::string& /*message*/) override {}
+};
+
+bool resembles_seconds(std::span<const std::string_view> values) {
+  TimeParser parser({.unit = TimeUnit::Seconds}, {});
+  const auto is_time = [&](std::string_view value) {
+    return is_numeric(value) && parser.resembles_time(value);
+  };
+  return 2 * std::ranges::count_if(values, is_time) > std::ssize(values);
+}
+
+absl::StatusOr<TimeParser> create_time_parser(TimeOptions options, const ColumnLayout& layout,
+                                              const TableSample& sample) {
+  if (!layout.time) {
+    if ((!options.unit && options.format.empty()) || sample.column_count == 2)
+      return TimeParser(options, {});
+    return absl::InvalidArgumentError(
+        "--time-unit or --time-format is given, but no time column was found; pass --columns");
+  }
+  if (options.format.find("%j") != std::string::npos) {  // absl::ParseTime() ignores its value.
+    return absl::InvalidArgumentError("--time-format does not support %j");
+  }
+  const std::vector<std::string_view> values = sample.get_values(*layout.time);
+  if (!options.unit && *layout.time < sample.header.size()) {
+    const std::string& name = sample.header[*layout.time];
+    options.unit = find_unit_in_column_name(name);
+    // These are the names of an export, whose times are milliseconds however small they are.
+    if (!options.unit && normalize_column_name(name) == "time") {
+      (layout.base64_properties ? options.unit : options.small_number_unit) =
+          TimeUnit::Milliseconds;
+      if (options.unit && options.format.empty() && resembles_seconds(values)) {
+        return absl::InvalidArgumentError(fmt::format(
+            "times such as {} could be seconds, or an export's milliseconds in January 1970; pass "
+            "--time-unit s or --time-unit ms",
+            quote_field(values.front())));
+      }
+    }
+  }
+  return TimeParser(options, values);
+}
+
+absl::Status check_absence_of_second_table(RowReader& reader) {
+  while (true) {
+    ASSIGN_OR_RETURN(const Row row, reader.read_row());
+    if (row.fields.empty()) return absl::OkStatus();
+    if (is_copy_statement(row.fields.front())) {
+      return reader.create_error(row.line_number,
+                                 "the dump has a second table; select one with pg_dump --table");
+    }
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<EdgeListFile> EdgeListFile::open(const std::string& path,
+                                                const EdgeListOptions& options,
+                                                const std::vector<std::string>& separate_header) {
+  EdgeListFile file;
+  file.path_ = path;
+  TableSample& sample = file.sample_;
+  ASSIGN_OR_RETURN(RowReader reader, RowReader::open(path));
+  ASSIGN_OR_RETURN(sample, sample_table(reader, options.quoting));
+  const auto create_error = [&](std::string_view message) {
+    return reader.create_error(std::max<uint64_t>(sample.last_preamble_line, 1), message);
+  };
+  if (sample.rows.empty()) {
+    if (sample.is_complete) return file;
+    return create_error(sample.format == FileFormat::PostgresDump
+                            ? "the dump's first table is empty; select one with pg_dump --table"
+                            : "line is longer than 1 MiB, or the first 1 MiB has no row");
+  }
+  if (sample.header.empty() && !separate_header.empty()) {
+    const size_t name_count = count_used_fields(separate_header);
+    if (name_count != sample.column_count && name_count != sample.rows.front().fields.size()) {
+      return create_error(
+          fmt::format("expected the {} columns of the preceding header file, got {}", name_count,
+                      sample.column_count));
+    }
+    sample.header = separate_header;
+    sample.column_count = name_count;
+  }
+  if (const absl::Status status = file.determine_layout(options); !status.ok()) {
+    return create_error(std::string(status.message()));
+  }
+  const SampleRow* rounded_row =
+      find_rounded_id(sample, *file.layout_.source, *file.layout_.target);
+  if (rounded_row != nullptr && !options.allow_rounded_ids) {
+    return reader.create_error(
+        rounded_row->line_number,
+        "every long ID has only zeros after its 15th digit, so a spreadsheet probably "
+        "rounded them; save the IDs as text, or pass --allow-rounded-ids if they are exact");
+  }
+  std::error_code ignored_error;  // The file is then read only once, like a pipe.
+  if (path == "-" || !std::filesystem::is_regular_file(path, ignored_error)) {
+    if (file.requires_all_rows() && options.columns.empty()) {
+      return create_error(fmt::format(
+          "later rows could have another type, state or table, and a pipe cannot be checked in "
+          "advance; import a regular file, or pass {} to import every row",
+          format_columns_option(file.layout_)));
+    }
+    file.pipe_reader_ = std::move(reader);
+  }
+  sample.rows = std::vector{sample.rows.front()};
+  return file;
+}
+
+absl::Status EdgeListFile::determine_layout(const EdgeListOptions& options) {
+  ASSIGN_OR_RETURN(layout_, options.columns.empty()
+                                ? detect_layout(sample_, options.time, options.edge_type)
+                                : parse_layout(options.columns, sample_));
+  ASSIGN_OR_RETURN(TimeParser time_parser, create_time_parser(options.time, layout_, sample_));
+  parser_.emplace(layout_, sample_.column_count, std::move(time_parser), options.edge_type);
+  if (layout_.edge_type) labels_[describe_column(sample_, *layout_.edge_type)] = options.edge_type;
+  for (const size_t index : layout_.constant_columns) {
+    labels_[describe_column(sample_, index)] = get_field(sample_.rows.front().fields, index);
+  }
+  sample_.dialect.text_column = layout_.text_properties;
+  sample_.dialect.has_padding = sample_.padded_columns.contains(*layout_.source) ||
+                                sample_.padded_columns.contains(*layout_.target);
+  return absl::OkStatus();
+}
+
+bool EdgeListFile::requires_all_rows() const {
+  return !sample_.is_complete &&
+         (!layout_.constant_columns.empty() || sample_.format == FileFormat::PostgresDump);
+}
+
+bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
+  const auto get_roles = [](const ColumnLayout& layout) {
+    return std::tie(layout.source, layout.target, layout.time, layout.base64_properties,
+                    layout.edge_type, layout.constant_columns);
+  };
+  return sample_.column_count == other.sample_.column_count &&
+         get_roles(layout_) != get_roles(other.layout_);
+}
+
+absl::Status EdgeListFile::verify_content() {
+  if (pipe_reader_ || sample_.is_complete) return absl::OkStatus();
+  if (requires_all_rows()) {
+    DiscardingHandler handler;
+    return read_edges(handler);
+  }
+  ASSIGN_OR_RETURN(InputFile file, InputFile::open(path_));
+  return file.verify_checksums();
+}
+
+absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
+  if (!has_rows()) {
+    handler.handle_layout(fmt::format("{}: no rows", path_));
+    return absl::OkStatus();
+  }
+  ASSIGN_OR_RETURN(RowReader reader,
+                   pipe_reader_ ? *std::move(pipe_reader_) : RowReader::open(path_));
+  handler.handle_layout(
+      fmt::format("{}: {}", reader.get_file_name(), describe_layout(layout_, sample_)));
+  reader.end_preview(sample_.dialect);
+  return read_rows(reader, handler);
+}
+
+absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {
+  const bool is_dump = sample_.format == FileFormat::PostgresDump;
+  while (true) {
+    ASSIGN_OR_RETURN(const Row row, reader.read_row());
+    if (row.fields.empty()) break;
+    if (row.line_number <= sample_.last_preamble_line) continue;
+    const absl::StatusOr<EdgeRecord> record = parser_->parse_row(row.fields);
+    if (row.is_comment) {
+      // "#1,2" is a disabled row, but "#tag,1,2" could as well start with a text field.
+      if (!record.ok() || is_numeric(row.fields.front()) || layout_.time == 0) continue;
+      const absl::Status error = absl::InvalidArgumentError(
+          "could be a row or a comment; quote its first field or delete it");
+      RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
+    } else if (record.ok()) {
+      if (!layout_.constant_columns.empty()) RETURN_IF_ERROR(check_constant_columns(reader, row));
+      RETURN_IF_ERROR(handler.handle_edge(*record));
+    } else if (is_dump && is_copy_terminator(row.fields)) {
+      return check_absence_of_second_table(reader);
+    } else {
+      RETURN_IF_ERROR(report_invalid_row(reader, row, record.status(), handler));
+    }
+  }
+  if (!is_dump) return absl::OkStatus();
+  return reader.create_error(sample_.last_preamble_line,
+                             "COPY has no terminator, so the dump is truncated");
+}
+
+absl::Status EdgeListFile::check_constant_columns(const RowReader& reader, const Row& row) const {
+  for (const size_t index : layout_.constant_columns) {
+    const std::string_view expected_value = get_field(sample_.rows.front().fields, index);
+    const std::string_view value = get_field(row.fields, index);
+    if (equals_ignoring_case(value, expected_value)) continue;
+    return reader.create_error(
+        row.line_number,
+        fmt::format("{} mixes {} and {}; filter the rows, or pass {} to import all of them",
+                    describe_column(sample_, index), quote_field(expected_value),
+                    quote_field(value), format_columns_option(layout_)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status EdgeListFile::report_invalid_row(const RowReader& reader, const Row& row,
+                                              const absl::Status& error,
+                                              EdgeListHandler& handler) const {
+  // Concatenated files repeat their header. After another header, the layout would be wrong.
+  if (std::ranges::equal(row.fields, sample_.header)) return absl::OkStatus();
+  if (std::ranges::none_of(row.fields, is_numeric)) {
+    const std::vector<std::string> names(row.fields.begin(), row.fields.end());
+    if (std::ranges::is_permutation(names, sample_.header) || names_two_vertices(names)) {
+      return reader.create_error(
+          row.line_number, "a table with another header starts here; save it as a separate file");
+    }
+  }
+  const absl::Status located_error =
+      reader.create_error(row.line_number, std::string(error.message()));
+  handler.handle_invalid_row(std::string(located_error.message()));
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::bulk

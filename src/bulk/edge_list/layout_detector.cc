@@ -1,0 +1,331 @@
+#include "bulk/edge_list/layout_detector.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <regex>
+#include <set>
+
+#include "bulk/edge_list/column_names.h"
+#include "bulk/edge_list/field.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+using enum ColumnRole;
+using ColumnIndexes = std::vector<size_t>;
+using Values = std::span<const std::string_view>;
+
+// A ratio below 1 tolerates invalid rows, which are reported later.
+template <typename Predicate>
+bool has_match_ratio(Values values, double min_ratio, Predicate predicate) {
+  const auto match_count = static_cast<double>(std::ranges::count_if(values, predicate));
+  return match_count > 0 && match_count >= min_ratio * static_cast<double>(values.size());
+}
+
+// True for 0.5 and 0,5, but not for the IDs 7.0 and 1.2E+18.
+bool is_fractional(std::string_view value) {
+  const size_t point_index = value.find_first_of(".,");
+  return is_numeric(value) && value.find_first_of("eE") == std::string_view::npos &&
+         value.find_first_of("123456789", point_index) != std::string_view::npos;
+}
+
+// True for NetworkX attributes or JSON such as {'timestamp': 5}.
+bool has_time_attribute(std::string_view value) {
+  static const std::regex key(R"(['"](\w{1,40})['"] ?:)");
+  if (!value.starts_with('{')) return false;
+  return std::any_of(
+      std::cregex_iterator(value.begin(), value.end(), key), std::cregex_iterator(),
+      [](const std::cmatch& match) { return classify_column_name(match.str(1)) == Time; });
+}
+
+// What the sample shows about one column.
+struct Column {
+  ColumnRole role = Unknown;
+  std::vector<std::string_view> values;
+  std::vector<uint64_t> numbers;
+  bool could_hold_ids = false;
+  bool could_hold_times = false;
+  bool has_only_times = false;
+
+  bool has_only_ratings() const {
+    constexpr uint64_t max_rating = 10;
+    return !numbers.empty() && std::ranges::max(numbers) <= max_rating;
+  }
+
+  // In microseconds and nanoseconds, times have the magnitude of Snowflake IDs.
+  bool has_only_short_times() const {
+    constexpr uint64_t max_number = 100'000'000'000'000;
+    return has_only_times && (numbers.empty() || std::ranges::max(numbers) < max_number);
+  }
+
+  bool has_duplicates() const {
+    return std::set(numbers.begin(), numbers.end()).size() < numbers.size();
+  }
+
+  bool resembles_row_numbers() const {
+    constexpr size_t min_row_count = 10;
+    return numbers.size() >= min_row_count && !has_duplicates() &&
+           (std::ranges::is_sorted(numbers) || std::ranges::is_sorted(numbers, std::greater()));
+  }
+};
+
+Column analyze_column(const TableSample& sample, size_t index, TimeParser& time_parser) {
+  Column column{.values = sample.get_values(index)};
+  if (index < sample.header.size()) column.role = classify_column_name(sample.header[index]);
+  for (const std::string_view value : column.values) {
+    if (const auto number = parse_decimal(value)) column.numbers.push_back(number->integer_part);
+  }
+  column.could_hold_ids = has_match_ratio(column.values, 0.5, is_numeric) &&
+                          !has_match_ratio(column.values, 0.1, is_fractional);
+  constexpr size_t max_time_count = 50;  // Trying every date format is slow.
+  const Values first_values =
+      Values(column.values).first(std::min(column.values.size(), max_time_count));
+  const auto is_time = [&](std::string_view value) { return time_parser.resembles_time(value); };
+  column.could_hold_times = has_match_ratio(first_values, 0.5, is_time);
+  column.has_only_times = column.could_hold_times && has_match_ratio(first_values, 0.9, is_time);
+  return column;
+}
+
+class LayoutDetector {
+ public:
+  LayoutDetector(const TableSample& sample, const TimeOptions& time_options,
+                 std::string_view edge_type)
+      : sample_(sample),
+        edge_type_(edge_type),
+        has_time_option_(time_options.unit || !time_options.format.empty()) {
+    // With a given unit, every number would be a time.
+    TimeParser time_parser({.format = time_options.format}, {});
+    for (size_t index = 0; index < sample.column_count; ++index) {
+      columns_.push_back(analyze_column(sample, index, time_parser));
+    }
+  }
+
+  absl::StatusOr<ColumnLayout> detect_layout() {
+    if (sample_.header.empty()) {
+      assign_by_position();
+    } else {
+      assign_time_by_name();
+      assign_vertices_by_name();
+      layout_.base64_properties = select_column("the properties", find_role({Properties}));
+    }
+    assign_type_and_state();
+    if (!layout_.time) check_absence_of_time();
+    if (problems_.empty()) return layout_;
+    return create_error();
+  }
+
+ private:
+  template <typename Predicate>
+  ColumnIndexes find_unassigned(Predicate predicate) const {
+    ColumnIndexes indexes;
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      if (index == layout_.source || index == layout_.target || index == layout_.time) continue;
+      if (std::invoke(predicate, columns_[index])) indexes.push_back(index);
+    }
+    return indexes;
+  }
+
+  ColumnIndexes find_role(const std::set<ColumnRole>& roles) const {
+    return find_unassigned([&](const Column& column) { return roles.contains(column.role); });
+  }
+
+  ColumnIndexes find_id_columns(const std::set<ColumnRole>& roles) const {
+    return find_unassigned(
+        [&](const Column& column) { return roles.contains(column.role) && column.could_hold_ids; });
+  }
+
+  void add_problem(const ColumnIndexes& indexes, std::string_view description) {
+    std::vector<std::string> names;
+    for (const size_t index : indexes) names.push_back(describe_column(sample_, index));
+    if (!names.empty())
+      problems_.push_back(fmt::format("{} {}", fmt::join(names, " or "), description));
+  }
+
+  std::optional<size_t> select_column(std::string_view purpose, const ColumnIndexes& indexes) {
+    if (indexes.size() > 1) add_problem(indexes, fmt::format("could be {}", purpose));
+    return indexes.empty() ? std::nullopt : std::optional(indexes.front());
+  }
+
+  // Columns 1 and 2 are the vertices if the format says so or no other column could be one.
+  void assign_by_position() {
+    layout_ = {.source = 0, .target = 1};
+    if (sample_.format == FileFormat::MatrixMarket) return;
+    const bool is_konect = sample_.format == FileFormat::Konect;
+    const bool is_last_column_time = columns_.size() == (is_konect ? 4 : 3) && has_time_option_;
+    ColumnIndexes other_ids = find_unassigned(&Column::could_hold_ids);
+    layout_.time = is_last_column_time
+                       ? columns_.size() - 1
+                       : select_column("the time", find_unassigned(&Column::could_hold_times));
+    const Column& first = columns_[0];
+    const Column& second = columns_[1];
+    std::erase_if(other_ids, [&](size_t index) {
+      if (index == layout_.time) {
+        return !first.could_hold_times && !second.could_hold_times &&
+               (is_last_column_time ||
+                (columns_[index].has_only_short_times() && !first.resembles_row_numbers()));
+      }
+      return columns_[index].has_only_ratings() && first.has_duplicates() &&
+             !first.has_only_ratings() && !second.has_only_ratings() && !first.could_hold_times;
+    });
+    if (is_konect || other_ids.empty()) return;
+    add_problem(other_ids, "could be a vertex ID, and the file has no header");
+    propose_positions();
+  }
+
+  // Only the error message uses this layout.
+  void propose_positions() {
+    layout_.source = layout_.target = std::nullopt;
+    const ColumnIndexes times = find_unassigned(&Column::could_hold_times);
+    if (!layout_.time && times.size() == 1) layout_.time = times.front();
+    if (find_id_columns({Unknown}).size() > 2 && !columns_[0].has_duplicates() &&
+        !columns_[2].has_only_ratings()) {
+      columns_[0].role = RowId;
+    }
+  }
+
+  void assign_time_by_name() {
+    layout_.time = select_column("the time", find_role({Time}));
+    if (layout_.time && !columns_[*layout_.time].could_hold_ids) {
+      add_problem(
+          find_role({TimeZone}),
+          "could be the zone of the times, which are read as UTC unless they have an offset");
+    }
+  }
+
+  void assign_vertices_by_name() {
+    // In "user_id,post_id,source", the source is a label such as "web".
+    const bool has_unordered_pair = find_id_columns({Actor, Object}).size() >= 2;
+    const auto find_named = [&](ColumnRole role) {
+      const ColumnIndexes indexes = find_role({role});
+      return has_unordered_pair || indexes.size() > 1 ? find_id_columns({role}) : indexes;
+    };
+    layout_.source = select_column("the source", find_named(Source));
+    layout_.target = select_column("the target", find_named(Target));
+    const size_t missing_count = (layout_.source ? 0 : 1) + (layout_.target ? 0 : 1);
+    if (missing_count == 0 && !has_unordered_pair) return;
+
+    const ColumnIndexes candidates = find_id_columns({Actor, Object, Unknown});
+    if (candidates.size() > missing_count) {
+      add_problem(candidates, "could be a vertex ID");
+    } else if (candidates.size() == missing_count && are_remaining_vertices(candidates)) {
+      assign_missing_vertices(candidates);
+    } else if (std::ranges::count(columns_, true, &Column::could_hold_ids) < 2) {
+      problems_.emplace_back(
+          "vertex IDs must be integers, but fewer than two columns hold integers");
+    } else {
+      problems_.push_back(
+          fmt::format("the header names no {} column", layout_.source ? "target" : "source"));
+    }
+  }
+
+  // `indexes` has one column for each of the source and the target that is still missing.
+  bool are_remaining_vertices(const ColumnIndexes& indexes) const {
+    const ColumnRole role = columns_[indexes.front()].role;
+    if (indexes.size() == 1)
+      return role != Unknown || find_role({Actor, Object, Unknown, RowId}).size() == 1;
+    return (role == Actor && columns_[indexes[1]].role == Object) ||
+           are_ordered_names(sample_.header[indexes[0]], sample_.header[indexes[1]]);
+  }
+
+  // Such names leave the position as the only meaning: "Person.id|Person.id", "a,b" or "u,v".
+  static bool are_ordered_names(const std::string& first, const std::string& second) {
+    return first == second ||
+           (first.size() == 1 && second.size() == 1 && first[0] + 1 == second[0]);
+  }
+
+  void assign_missing_vertices(const ColumnIndexes& indexes) {
+    for (const size_t index : indexes) {
+      if (!layout_.source) {
+        layout_.source = index;
+      } else if (!layout_.target) {
+        layout_.target = index;
+      }
+    }
+  }
+
+  void assign_type_and_state() {
+    const auto is_requested_type = [&](std::string_view value) {
+      return equals_ignoring_case(value, edge_type_);
+    };
+    const auto is_type_name = [&](std::string_view value) {
+      static const std::regex type_name("(un)?(follow|like|block)s?", std::regex::icase);
+      return is_requested_type(value) || std::regex_match(value.begin(), value.end(), type_name);
+    };
+    const auto is_false = [](std::string_view value) {
+      static const std::regex spelling("0|f|false|n|no", std::regex::icase);
+      return std::regex_match(value.begin(), value.end(), spelling);
+    };
+    const auto could_exclude_rows = [&](const Column& column) {
+      return column.role == EdgeType || column.role == State || column.role == Deletion ||
+             (sample_.header.empty() && column.values.empty()) ||
+             (column.role == Unknown && std::ranges::any_of(column.values, is_type_name));
+    };
+    for (const size_t index : find_unassigned(could_exclude_rows)) {
+      const Column& column = columns_[index];
+      if (column.role == EdgeType && !layout_.edge_type &&
+          std::ranges::any_of(column.values, is_requested_type)) {
+        layout_.edge_type = index;
+      } else if (column.role == Deletion && !std::ranges::all_of(column.values, is_false)) {
+        add_problem({index}, "could mark removed edges, which --columns would import too");
+      } else {
+        add_constant_column(index);
+      }
+    }
+  }
+
+  void add_constant_column(size_t index) {
+    layout_.constant_columns.push_back(index);
+    const std::string_view first_value = get_field(sample_.rows.front().fields, index);
+    for (const SampleRow& row : sample_.rows) {
+      const std::string_view value = get_field(row.fields, index);
+      if (equals_ignoring_case(value, first_value) || std::ranges::none_of(row.fields, is_numeric))
+        continue;
+      return add_problem({index},
+                         fmt::format("mixes {} and {}, and --columns would import the rows of both",
+                                     quote_field(first_value), quote_field(value)));
+    }
+  }
+
+  void check_absence_of_time() {
+    const ColumnIndexes indexes = find_unassigned([](const Column& column) {
+      return column.role == OtherTime || (column.role == Unknown && column.could_hold_times);
+    });
+    add_problem(indexes, "could be the creation time");
+    if (!indexes.empty()) layout_.time = indexes.back();
+    add_problem(find_unassigned([](const Column& column) {
+                  return std::ranges::any_of(column.values, has_time_attribute);
+                }),
+                "has a time attribute, which is imported only from a column of its own");
+  }
+
+  absl::Status create_error() {
+    assign_missing_vertices(find_id_columns({Actor, Object, Unknown}));
+    std::string message = fmt::format("{}. The first row has:\n", fmt::join(problems_, "; "));
+    for (size_t index = 0; index < columns_.size(); ++index) {
+      message += fmt::format("  {}: {}\n", describe_column(sample_, index),
+                             quote_field(get_field(sample_.rows.front().fields, index)));
+    }
+    return absl::InvalidArgumentError(
+        fmt::format("{}An edge leads from its source, such as a follower, to its target. If these "
+                    "roles are right, pass {}",
+                    message, format_columns_option(layout_)));
+  }
+
+  const TableSample& sample_;
+  std::string_view edge_type_;
+  bool has_time_option_;
+  std::vector<Column> columns_;
+  ColumnLayout layout_;  // Only a proposal if there are problems.
+  std::vector<std::string> problems_;
+};
+
+}  // namespace
+
+absl::StatusOr<ColumnLayout> detect_layout(const TableSample& sample,
+                                           const TimeOptions& time_options,
+                                           std::string_view edge_type) {
+  return LayoutDetector(sample, time_options, edge_type).detect_layout();
+}
+
+}  // namespace hivegraph::bulk
