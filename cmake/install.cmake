@@ -8,14 +8,12 @@ install(FILES cmake/hivegraph-config.cmake ${CMAKE_BINARY_DIR}/hivegraph-config-
   DESTINATION lib/cmake/hivegraph)
 install(FILES LICENSE DESTINATION share/doc/hivegraph RENAME copyright)
 # The licenses of the libraries that the binary contains. Slim images can lack these files.
-foreach(library libabsl libboost1.81 libbz2 libcli11 libcsv libfmt libjemalloc liblz4 librocksdb
+foreach(library libabsl libboost1.81 libbz2 libcli11 libfmt libjemalloc liblz4 librocksdb
     libsnappy libspdlog libssl libtomlplusplus libxxhash libzstd nlohmann-json3 zlib1g)
   file(REAL_PATH /usr/share/doc/${library}-dev/copyright license_path)
   install(FILES ${license_path} DESTINATION share/doc/hivegraph/licenses RENAME ${library} OPTIONAL)
 endforeach()
-# Section 6 of libcsv's license requires its text and a notice in each copy of the program.
-install(FILES /usr/share/common-licenses/LGPL-2.1 DESTINATION share/doc/hivegraph/licenses)
-install(FILES packaging/NOTICE docs/installation.md DESTINATION share/doc/hivegraph)
+install(FILES docs/installation.md DESTINATION share/doc/hivegraph)
 install(FILES packaging/alerts.yml DESTINATION share/hivegraph)
 
 # Only the package installs these, because they have fixed system paths.

@@ -7,7 +7,7 @@ list_packages() {
   case "$1" in
     build)
       echo clang-19 lld-19 llvm-19 cmake ninja-build libabsl-dev libboost1.81-dev libbz2-dev \
-        libcli11-dev libcsv-dev libfmt-dev libjemalloc-dev liblz4-dev librocksdb-dev \
+        libcli11-dev libfmt-dev libjemalloc-dev liblz4-dev librocksdb-dev \
         libsnappy-dev libspdlog-dev libssl-dev libtomlplusplus-dev libxxhash-dev libzstd-dev \
         nlohmann-json3-dev zlib1g-dev
       ;;
@@ -17,7 +17,7 @@ list_packages() {
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
       echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
-        redis-tools
+        redis-tools strace
       command -v npm >/dev/null || echo nodejs npm
       ;;
     fault-test) echo iproute2 mount nftables ;;

@@ -61,9 +61,8 @@ def test_package_holds_binary_service_and_valid_configuration(start_cluster, tmp
     assert version == run_hivegraph("--version").stdout
     assert (root / "usr/lib/cmake/hivegraph/hivegraph-config.cmake").is_file()
     documentation = root / "usr/share/doc/hivegraph"
-    assert "libcsv" in (documentation / "NOTICE").read_text()
-    assert "LESSER GENERAL PUBLIC LICENSE" in (documentation / "licenses/LGPL-2.1").read_text()
-    assert "relink" in (documentation / "installation.md").read_text()
+    assert "Apache License" in (documentation / "copyright").read_text()
+    assert (documentation / "installation.md").is_file()
     configuration_path = "etc/hivegraph/hivegraph.toml"
     unit = (root / "lib/systemd/system/hivegraph.service").read_text()
     assert f"ExecStart=/usr/bin/hivegraph server --config /{configuration_path}\n" in unit
