@@ -5,7 +5,6 @@ python3 examples/feed.py --url redis://127.0.0.1:7400 42
 
 import argparse
 import heapq
-import itertools
 from typing import NamedTuple
 
 import redis
