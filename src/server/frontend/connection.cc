@@ -50,7 +50,8 @@ Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Sessi
       replies_(frontend.buffer_pool_),
       stream_(std::move(stream)) {
   if (frontend.statistics_.connection_count > frontend.options_.max_connection_count) {
-    reject_input(ErrorKind::Overloaded, "too many connections for --memory-mib");
+    reject_input(ErrorKind::Overloaded,
+                 "too many connections for --memory-mib or the limit of open files");
   }
   start_read();
 }
@@ -145,7 +146,8 @@ void Connection::process_input() {
 
 // Returns false if the command must wait.
 bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
-  const CommandSpec* command = frontend_.commands_.find_command(arguments[0]);
+  const CommandSpec* command =
+      is_in_transaction_ ? nullptr : frontend_.commands_.find_command(arguments[0]);
   if (command == nullptr && is_http_request(arguments)) {
     drop_connection("it sent HTTP to the client port", State::Closed);
     return true;
@@ -193,7 +195,7 @@ void Connection::execute_request(Request& request, std::string_view name) {
   const CommandSpec* command = request.command_;
   const size_t argument_count = request.get_arguments().size();
   if (command == nullptr) {
-    request.fail(ErrorKind::Invalid, "unknown command " + quote_argument(name));
+    reject_unsupported_command(request, name);
   } else if (session_.role == Role::None && command->required_role != Role::None) {
     request.fail(ErrorKind::NoAuthentication, "Authentication required.");
   } else if (session_.role < command->required_role) {
@@ -211,6 +213,19 @@ void Connection::execute_request(Request& request, std::string_view name) {
   } else {
     request.run_handler();
   }
+}
+
+// A client sends a whole transaction before it reads the reply to MULTI, and reports an error in
+// that reply as the failure of every command.
+void Connection::reject_unsupported_command(Request& request, std::string_view name) {
+  const bool ends_transaction = matches_keyword(name, "EXEC") || matches_keyword(name, "DISCARD");
+  if (!is_in_transaction_ && !ends_transaction && !matches_keyword(name, "MULTI")) {
+    return request.fail(ErrorKind::Invalid, "unknown command " + quote_argument(name));
+  }
+  is_in_transaction_ = !ends_transaction;
+  request.fail(ErrorKind::Invalid,
+               "transactions are not supported, so no command from MULTI to EXEC or DISCARD is "
+               "executed; use a plain pipeline, such as pipeline(transaction=False) in redis-py");
 }
 
 void Connection::refuse_command() {

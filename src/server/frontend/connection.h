@@ -53,6 +53,7 @@ class Connection {
   bool dispatch_command(Arguments arguments, size_t size_bytes);
   Admission decide_admission(const CommandSpec* command);
   void execute_request(Request& request, std::string_view name);
+  void reject_unsupported_command(Request& request, std::string_view name);
   void refuse_command();
   Request& append_request(const CommandSpec* command, size_t size_bytes);
   void set_request_memory(Request& request, size_t size_bytes);
@@ -72,7 +73,8 @@ class Connection {
   Session session_;
   State state_ = State::Reading;
   bool is_flush_scheduled_ = false;
-  bool is_socket_drained_ = true;  // The last read took all pending input.
+  bool is_socket_drained_ = true;   // The last read took all pending input.
+  bool is_in_transaction_ = false;  // Between a refused MULTI and its EXEC or DISCARD.
   CommandKind executing_kind_ = CommandKind::Keyed;
   uint32_t executing_kind_count_ = 0;  // Requests in progress, except those of kind Local.
   size_t window_bytes_ = 0;
