@@ -41,6 +41,8 @@ class Listener {
   virtual ~Listener() = default;
 
   virtual std::string get_local_address() const = 0;
+  // From now on, closes a new connection that would take a file descriptor reserved for peers.
+  virtual void exclude_peer_descriptors() {}
 };
 
 // Addresses have the form HOST:PORT.

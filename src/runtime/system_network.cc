@@ -7,6 +7,7 @@
 
 #include "base/address.h"
 #include "base/logging.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/socket_stream.h"
 
 namespace hivegraph {
@@ -50,6 +51,9 @@ class SocketListener final : public Listener {
   }
 
   std::string get_local_address() const override { return local_address_; }
+  void exclude_peer_descriptors() override {
+    descriptor_bound_ = get_descriptor_budget().client_socket_bound;
+  }
 
  private:
   struct TlsHandshake {
@@ -66,6 +70,10 @@ class SocketListener final : public Listener {
       if (error == boost::asio::error::would_block) break;
       if (error == boost::asio::error::connection_aborted) continue;
       if (error) return retry_later(error);
+      if (static_cast<size_t>(socket.native_handle()) >= descriptor_bound_) {
+        log_failure("the remaining file descriptors are reserved; raise the limit of open files");
+        continue;
+      }
       is_failing_ = false;
       start_stream(prepare_socket(socket, remote));
       if (lifetime.expired()) return;
@@ -75,10 +83,13 @@ class SocketListener final : public Listener {
 
   // The socket stays readable while descriptors or memory are exhausted, so waiting would spin.
   void retry_later(const error_code& error) {
-    if (!std::exchange(is_failing_, true)) {
-      log_warning("cannot accept a connection on {}: {}", local_address_, error.message());
-    }
+    log_failure(error.message());
     retry_timer_->schedule_after(accept_retry_delay);
+  }
+
+  void log_failure(std::string_view reason) {
+    if (std::exchange(is_failing_, true)) return;
+    log_warning("cannot accept a connection on {}: {}", local_address_, reason);
   }
 
   void start_stream(std::unique_ptr<DetachedSocket> socket) {
@@ -105,6 +116,7 @@ class SocketListener final : public Listener {
   Callback<std::unique_ptr<Stream>> on_accepted_;
   IoEvent event_;
   std::unique_ptr<Timer> retry_timer_;
+  size_t descriptor_bound_ = get_descriptor_budget().peer_socket_bound;
   bool is_failing_ = false;
   std::list<TlsHandshake> handshakes_;
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();

@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
 #include "server/allocator.h"
@@ -116,11 +117,13 @@ class Server {
     services_.push_back({reactor, *node_, graph_.create_service(reactor, router, endpoint),
                          kv::KeyValueService(reactor, endpoint, router), authenticator_,
                          *monitor_});
+    const size_t max_connection_count =
+        std::min(budget_.max_connection_count, get_descriptor_budget().max_client_connection_count);
     const FrontendOptions options{
         .services = &services_.back(),
         .initial_role = authenticator_.is_enabled() ? Role::None : Role::Admin,
         .memory_bytes = budget_.client_bytes / options_.reactor_count,
-        .max_connection_count = budget_.max_connection_count / options_.reactor_count,
+        .max_connection_count = max_connection_count / options_.reactor_count,
         .slow_request_threshold = options_.slow_request_threshold};
     frontends_.emplace_back(reactor, get_command_table(), connection_counters_, options);
     monitor_->add_reactor(services_.back(), frontends_.back());
@@ -134,6 +137,7 @@ class Server {
     };
     Network& network = runtime_.get_reactor(0).get_network();
     ASSIGN_OR_RETURN(listener_, network.listen(options_.listen_address, assign_connection));
+    listener_->exclude_peer_descriptors();
     if (options_.http_listen_address.empty()) return absl::OkStatus();
     Services& services = services_.back();
     http_server_.emplace(services.reactor, [&services](HttpRequest request) {

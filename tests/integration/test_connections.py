@@ -7,7 +7,9 @@ import socket
 import time
 from contextlib import ExitStack
 
-from harness import run_program, wait_until
+import pytest
+import redis
+from harness import HOST, run_hivegraph, run_program, wait_until
 from raw_client import RawClient, encode_command
 
 
@@ -47,6 +49,23 @@ def test_pipeline_gives_the_replies_of_sequential_execution(shared_cluster, edge
         pipeline.execute_command("KV.GET", f"order{source}")
         expected += [b"OK", b"%d" % target]
     assert pipeline.execute() == expected
+
+
+def test_refused_transaction_applies_nothing(shared_cluster, edge_type):
+    client = shared_cluster.connect()
+    pipeline = client.pipeline()
+    pipeline.execute_command("EDGE.ADD", edge_type, 1, 2)
+    with pytest.raises(redis.ResponseError, match="transaction=False"):
+        pipeline.execute()
+    assert client.execute_command("EDGE.DEGREE", edge_type, "OUT", 1) == 0
+
+
+@pytest.mark.parametrize("last_command", ["EXEC", "discard"])
+def test_connection_serves_again_after_a_refused_transaction(shared_cluster, last_command):
+    with RawClient(shared_cluster.nodes[0]) as client:
+        for command in ("multi", "KV.PUT transaction 1", "MULTI", "PING", last_command):
+            assert client.execute_command(*command.split()).startswith(b"-ERR transactions")
+        assert client.execute_command("KV.GET", "transaction") == b"$-1\r\n"
 
 
 def test_redis_cli_pipe_loads_without_an_error(shared_cluster, edge_type):
@@ -95,9 +114,38 @@ def test_writes_sent_to_a_paused_node_are_never_applied(cluster):
     assert cluster.connect().execute_command("EDGE.DEGREE", "follow", "OUT", 1) == 0
 
 
-def test_serves_thousands_of_connections(shared_cluster):
+def raise_file_limit():
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    return file_limit
+
+
+def test_idle_connections_leave_descriptors_for_storage_and_peers(start_cluster):
+    raise_file_limit()
+    cluster = start_cluster(start=False, server_arguments=["--checkpoint-interval-ms=100"])
+    node, peer, _ = cluster.nodes
+    node.process_options = {
+        "preexec_fn": lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (1024, 1024))
+    }
+    cluster.start()
+    cluster.initialize()
+    client = node.connect(single_connection_client=True)
+    with ExitStack() as stack:
+        for port in [node.port] * 1100 + [node.http_port] * 100:
+            stack.enter_context(socket.create_connection((HOST, port)))
+        wait_until(lambda: client.info()["connected_clients"] >= 700, "the node has accepted them")
+        peer.restart()
+        checkpoint_count = client.info()["checkpoints_total"]
+        client.execute_command("KV.PUT", "key", "value")
+        wait_until(
+            lambda: client.info()["checkpoints_total"] > checkpoint_count, "a checkpoint is written"
+        )
+        run_hivegraph("status", "--wait-healthy", "--address", peer.address)
+        assert client.execute_command("KV.GET", "key") == b"value"
+
+
+def test_serves_thousands_of_connections(shared_cluster):
+    file_limit = raise_file_limit()
     node = shared_cluster.nodes[2]
     with ExitStack() as stack:
         connection_count = min(10_000, file_limit // 2)

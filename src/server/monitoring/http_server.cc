@@ -53,6 +53,7 @@ HttpServer::~HttpServer() = default;
 absl::Status HttpServer::listen(const std::string& address) {
   ASSIGN_OR_RETURN(listener_, reactor_.get_network().listen(
                                   address, std::bind_front(&HttpServer::accept_connection, this)));
+  listener_->exclude_peer_descriptors();
   return absl::OkStatus();
 }
 
