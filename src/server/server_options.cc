@@ -4,6 +4,7 @@
 
 #include "base/address.h"
 #include "base/secret_file.h"
+#include "runtime/descriptor_budget.h"
 #include "server/host.h"
 #include "server/memory_budget.h"
 #include "server/protocol/arguments.h"
@@ -59,6 +60,10 @@ absl::Status resolve_addresses(ServerOptions& options) {
 
 absl::Status read_credentials(ServerOptions& options) {
   if (!options.users_path.empty()) {
+    if (options.peer_secret_path.empty()) {
+      return absl::InvalidArgumentError(
+          "--users-file needs --peer-secret-file, because a peer has access to all data");
+    }
     ASSIGN_OR_RETURN(options.users, read_users_file(options.users_path));
     if (options.users.empty()) {
       return absl::InvalidArgumentError(fmt::format(
@@ -77,6 +82,10 @@ absl::Status read_credentials(ServerOptions& options) {
 }
 
 absl::Status resolve_resources(ServerOptions& options) {
+  if (const size_t limit = get_descriptor_budget().limit; limit < min_descriptor_limit) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the hard limit of open files must be at least {}, got {}", min_descriptor_limit, limit));
+  }
   if (options.memory_mib == 0) {
     options.memory_mib = std::max(get_usable_memory_bytes() / mebibyte / 4, min_memory_mib);
   }

@@ -22,6 +22,10 @@ TEST(ServerOptionsTest, RequiresCredentialsBeyondLoopback) {
               HasSubstr("--peer-secret-file"));
 }
 
+TEST(ServerOptionsTest, RequiresPeerSecretWithUsersOnLoopback) {
+  EXPECT_THAT(get_resolution_error({.users_path = "users"}), HasSubstr("--peer-secret-file"));
+}
+
 TEST(ServerOptionsTest, NamesTheInvalidOption) {
   EXPECT_THAT(get_resolution_error({.listen_address = "7400"}), HasSubstr("--listen"));
   EXPECT_THAT(get_resolution_error({.reactor_count = 32, .memory_mib = 128}),

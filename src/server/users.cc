@@ -1,13 +1,16 @@
 #include "server/users.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/strings/ascii.h>
 #include <absl/strings/escaping.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <openssl/crypto.h>
 #include <openssl/evp.h>
 #include <openssl/rand.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -110,6 +113,12 @@ absl::Status add_user(const std::string& path, const std::string& name, Role rol
     return absl::InvalidArgumentError(fmt::format("password must be at most {} bytes, got {}",
                                                   max_password_size_bytes, password.size()));
   }
+  // The directory holds the lock, because the file is replaced and need not exist.
+  const int directory = open(std::filesystem::absolute(path).parent_path().c_str(),
+                             O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (directory < 0) return make_file_error("write", path);
+  const absl::Cleanup close_directory = [directory] { close(directory); };
+  if (flock(directory, LOCK_EX) != 0) return make_file_error("lock", path);
   UserMap users;
   if (std::filesystem::exists(path)) {
     ASSIGN_OR_RETURN(users, read_users_file(path));
@@ -120,7 +129,8 @@ absl::Status add_user(const std::string& path, const std::string& name, Role rol
     content += fmt::format("{}:{}:{}:{}:{}:{}\n", user_name, get_role_name(user.role), hash_scheme,
                            user.iteration_count, user.salt, user.password_hash);
   }
-  return replace_private_file(path, content);
+  RETURN_IF_ERROR(replace_private_file(path, content));
+  return fsync(directory) == 0 ? absl::OkStatus() : make_file_error("sync", path);
 }
 
 User create_user(Role role, std::string_view password, int iteration_count) {

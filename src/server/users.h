@@ -30,7 +30,8 @@ using UserMap = std::map<std::string, User, std::less<>>;
 // Errors name the file and the line.
 absl::StatusOr<UserMap> read_users_file(const std::string& path);
 
-// Adds or replaces a user, atomically. A new file is accessible to its owner only.
+// Adds or replaces a user, atomically and durably. Concurrent calls are serialized, also across
+// processes. A new file is accessible to its owner only.
 absl::Status add_user(const std::string& path, const std::string& name, Role role,
                       std::string_view password);
 

@@ -2,6 +2,7 @@
 
 import ssl
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import create_tls_options, run_hivegraph
@@ -21,10 +22,12 @@ def users_path(tmp_path):
 
 
 def test_roles_limit_commands_and_http(start_cluster, tmp_path, users_path):
+    secret_path = tmp_path / "secret"
+    secret_path.write_text("the shared secret")
     cluster = start_cluster(
         1,
         replica_count=1,
-        server_arguments=["--users-file", users_path],
+        server_arguments=["--users-file", users_path, "--peer-secret-file", secret_path],
         client_arguments=["--user=admin", "--password-file", tmp_path / "admin"],
     )
     [node] = cluster.nodes
@@ -51,6 +54,20 @@ def test_roles_limit_commands_and_http(start_cluster, tmp_path, users_path):
         assert [fetch_path(node, path, value)[0] for value in credentials] == [401, 401, 200]
     assert fetch_path(node, "/readyz")[0] == 200
     assert "-secret" not in node.read_log()
+
+
+def test_concurrent_user_additions_are_all_stored(tmp_path):
+    (tmp_path / "password").write_text("secret")
+    files = (f"--users-file={tmp_path / 'users'}", f"--password-file={tmp_path / 'password'}")
+    names = [f"user{index}" for index in range(8)]
+
+    def add_user(name):
+        run_hivegraph("user", "add", name, "--role=read", *files)
+
+    with ThreadPoolExecutor(len(names)) as executor:
+        list(executor.map(add_user, names))
+    lines = (tmp_path / "users").read_text().splitlines()
+    assert [line.split(":")[0] for line in lines] == names
 
 
 def test_node_with_another_peer_secret_does_not_join(start_cluster, tmp_path):
