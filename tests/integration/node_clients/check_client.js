@@ -1,6 +1,7 @@
 // Uses a cluster through an unmodified Node.js client. Run by test_node_clients.py.
-// Usage: node check_client.js {ioredis|node-redis|node-redis-resp3} {commands|failover} PORT TYPE
+// Usage: node check_client.js {ioredis|node-redis|node-redis-resp3} SCENARIO PORT TYPE
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
 import Redis from "ioredis";
 import { createClient } from "redis";
@@ -12,15 +13,31 @@ const followerIds = Array.from({ length: 250 }, (_, index) =>
   (2n ** 63n + BigInt(index)).toString(),
 );
 
+// The settings of docs/clients.md.
+function createIoredisClient() {
+  const settings = { socketTimeout: 6000, connectTimeout: 2000, maxRetriesPerRequest: 0 };
+  return new Redis(url, { ...settings, lazyConnect: true });
+}
+
+async function sendWithTimeout(client, command) {
+  const timer = setTimeout(() => {
+    client.destroy();
+    client.connect().catch(() => {});
+  }, 6000);
+  return client.sendCommand(command).finally(() => clearTimeout(timer));
+}
+
 async function connectClient() {
   const isIoredis = libraryName === "ioredis";
   const client = isIoredis
-    ? new Redis(url, { lazyConnect: true })
+    ? createIoredisClient()
     : createClient({ url, RESP: libraryName.endsWith("resp3") ? 3 : 2 });
   const connection = {
     readyCount: 0,
     sendCommand: (...command) =>
-      isIoredis ? client.call(...command) : client.sendCommand(command.map(String)),
+      isIoredis ? client.call(...command) : sendWithTimeout(client, command.map(String)),
+    sendTransaction: (...command) =>
+      (isIoredis ? client.multi().call(...command) : client.multi().addCommand(command)).exec(),
     close: () => client.quit(),
   };
   client.on("ready", () => connection.readyCount++);
@@ -58,6 +75,9 @@ async function checkCommands(connection) {
   assert.equal(await sendCommand("EDGE.GET", edgeType, oldestId, hubId), null);
   assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "IN", hubId), followerIds.length - 1);
   await assert.rejects(sendCommand("EDGE.ADD", edgeType, "-1", hubId), /ERR .*-1/);
+  const transaction = connection.sendTransaction("EDGE.ADD", edgeType, oldestId, hubId);
+  await assert.rejects(transaction, /transactions are not supported/);
+  assert.equal(await sendCommand("EDGE.GET", edgeType, oldestId, hubId), null);
 }
 
 // Keeps writing while the test restarts the node, and continues a scan from before the restart.
@@ -82,7 +102,20 @@ async function checkFailover(connection) {
   assert.deepEqual([...firstPage, ...remainingIds].reverse(), followerIds);
 }
 
+// The test pauses the node before the first line of input, and resumes it before the second.
+async function checkPause(connection) {
+  const { sendCommand } = connection;
+  console.log("connected");
+  await once(process.stdin, "data");
+  await assert.rejects(sendCommand("EDGE.ADD", edgeType, 1, 2));
+  console.log("timed out");
+  await once(process.stdin, "data");
+  while (connection.readyCount < 2) await sleep(50);
+  assert.equal(await sendCommand("EDGE.GET", edgeType, 1, 2), null, "the write was resent");
+}
+
+const scenarios = { commands: checkCommands, failover: checkFailover, pause: checkPause };
 const connection = await connectClient();
-await { commands: checkCommands, failover: checkFailover }[scenarioName](connection);
+await scenarios[scenarioName](connection);
 await connection.close();
 console.log("passed");
