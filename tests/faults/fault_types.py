@@ -1,13 +1,30 @@
 """The faults. Each is a context manager that holds for `nodes` during its block.
 
-Leaving the block ends the fault, except that stopped processes stay stopped.
+Leaving the block ends the fault, except that stopped processes stay stopped. Each fault asserts
+that it has taken effect.
 """
 
 import random
+import signal
 import time
+import zlib
 from contextlib import ExitStack, contextmanager
 
+from harness import wait_until
 from network import drop_packets, get_links_between
+from power_loss import undo_unsynced_writes
+
+
+@contextmanager
+def expect_increase(nodes, counter_name):
+    """Ends the block only once the counter has increased on one of `nodes`."""
+
+    def read_total():
+        return sum(node.read_setting(counter_name) for node in nodes)
+
+    initial_total = read_total()
+    yield
+    wait_until(lambda: read_total() > initial_total, f"{counter_name} has increased")
 
 
 @contextmanager
@@ -19,7 +36,19 @@ def kill_nodes(run, nodes):
             node.process.kill()
         for node in nodes:
             node.kill()
+            assert node.process.returncode == -signal.SIGKILL, f"{node.name} had already exited"
     yield
+
+
+@contextmanager
+def cut_power(run, nodes):
+    """The cluster must record unsynced writes. They are lost, or half of their blocks."""
+    with kill_nodes(run, nodes):
+        run.count_fault("power loss", nodes)
+        for node in nodes:
+            generator = run.random.choice([None, random.Random(run.random.random())])
+            run.totals["files_with_undone_writes"] += undo_unsynced_writes(node, generator)
+        yield
 
 
 @contextmanager
@@ -38,6 +67,8 @@ def pause_nodes(run, nodes):
             node.pause()
             cleanup.callback(node.resume)
         yield
+        for node in nodes:
+            node.wait_until_paused()
 
 
 @contextmanager
@@ -84,7 +115,8 @@ def shift_clocks(run, nodes):
     run.count_fault("clock forward" if sign > 0 else "clock backward", nodes)
     for node in nodes:
         node.set_clock_offset(sign * run.random.choice([7, 3600, 400 * 86400]))
-    yield
+    with expect_increase(nodes, "shifted_clock_read_count"):
+        yield
     for node in nodes:
         node.set_clock_offset(0)
 
@@ -92,9 +124,10 @@ def shift_clocks(run, nodes):
 @contextmanager
 def delay_disks(run, nodes, delay_seconds=None):
     run.count_fault("slow disk", nodes)
-    for node in nodes:
-        node.set_disk_delay(delay_seconds or run.random.choice([0.02, 0.2, 3]))
-    yield
+    with expect_increase(nodes, "delayed_access_count"):
+        for node in nodes:
+            node.set_disk_delay(delay_seconds or run.random.choice([0.02, 0.2, 3]))
+        yield
     for node in nodes:
         node.set_disk_delay(0)
 
@@ -117,6 +150,7 @@ def erase_disks(run, nodes):
     run.count_fault("empty disk", nodes)
     for node in nodes:
         node.delete_data()
+        assert not node.data_directory.exists()
     yield
 
 
@@ -127,6 +161,8 @@ def restore_old_disks(run, nodes):
     copies = [node.copy_data() for node in nodes]
     yield
     for node, copy_directory in zip(nodes, copies, strict=True):
+        node.kill()
+        assert hash_files(copy_directory) != hash_files(node.data_directory)
         node.restore_data(copy_directory)
 
 
@@ -139,9 +175,17 @@ def corrupt_disks(run, nodes):
         paths = sorted(path for path in node.data_directory.rglob("*") if path.is_file())
         # A separate generator keeps the later faults independent of the files' number and sizes.
         generator = random.Random(run.random.random())
-        for path in generator.sample(paths, 3):
-            run.log_event(f"{corrupt_file(path, generator)} {path.name}", [node])
+        intact_hashes = hash_files(node.data_directory)
+        # Truncating a file at its end changes nothing.
+        while hash_files(node.data_directory) == intact_hashes:
+            for path in generator.sample(paths, 3):
+                run.log_event(f"{corrupt_file(path, generator)} {path.name}", [node])
     yield
+
+
+def hash_files(directory) -> dict:
+    paths = (path for path in directory.rglob("*") if path.is_file())
+    return {path.relative_to(directory): zlib.crc32(path.read_bytes()) for path in paths}
 
 
 def corrupt_file(path, generator) -> str:

@@ -12,6 +12,16 @@ from harness import REPOSITORY_ROOT, Cluster, Node, run_program
 from network import enter_private_namespaces, mark_connections
 
 TOOL_DIRECTORY = REPOSITORY_ROOT / "build"
+# The 64-bit fields of Settings in preload_main.cc.
+SETTING_NAMES = (
+    "disk_delay_microseconds",
+    "clock_offset_seconds",
+    "compaction_microseconds_per_mib",
+    "is_direct_io_refused",
+    "is_log_sync_skipped",
+    "delayed_access_count",
+    "shifted_clock_read_count",
+)
 
 
 class FaultyNode(Node):
@@ -28,11 +38,15 @@ class FaultyNode(Node):
         if self.has_own_file_system:
             run_program("mount", "--types", "tmpfs", "--options", "size=1g", name, self.volume)
         self._settings_path = cluster.directory / f"{name}.faults"
-        self._settings_path.write_bytes(bytes(24))
+        self._settings_path.write_bytes(bytes(8 * len(SETTING_NAMES)))
         environment = {
             "LD_PRELOAD": str(TOOL_DIRECTORY / "libhivegraph_preload.so"),
             "HIVEGRAPH_FAULT_FILE": str(self._settings_path),
         }
+        self.undo_directory = cluster.directory / f"{name}.undo"
+        if cluster.records_unsynced_writes:
+            self.undo_directory.mkdir()
+            environment["HIVEGRAPH_UNDO_DIRECTORY"] = str(self.undo_directory)
         self.process_options = {"group": self.group_id, "env": os.environ | environment}
 
     def try_command(self, *arguments: object):
@@ -44,13 +58,13 @@ class FaultyNode(Node):
         return json.loads(self.try_command(command) or "null")
 
     def set_disk_delay(self, delay_seconds: float) -> None:
-        self._write_setting(0, round(delay_seconds * 1e6))
+        self.write_setting("disk_delay_microseconds", round(delay_seconds * 1e6))
 
     def set_clock_offset(self, offset_seconds: int) -> None:
-        self._write_setting(1, offset_seconds)
+        self.write_setting("clock_offset_seconds", offset_seconds)
 
     def set_compaction_delay(self, seconds_per_mib: float) -> None:
-        self._write_setting(2, round(seconds_per_mib * 1e6))
+        self.write_setting("compaction_microseconds_per_mib", round(seconds_per_mib * 1e6))
 
     def limit_free_space(self, free_bytes: int | None) -> None:
         """None restores the volume's original size."""
@@ -63,11 +77,15 @@ class FaultyNode(Node):
             if run_program("mount", *options, self.volume, check=not is_limited).returncode == 0:
                 return
 
+    def wait_until_paused(self) -> None:
+        result = os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert result.si_code == os.CLD_STOPPED, f"{self.name} exited instead of pausing"
+
     def copy_data(self) -> Path:
         """Returns a crash-consistent copy of the running node's data directory."""
         copy_directory = self.volume / "copy"
         self.pause()
-        os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        self.wait_until_paused()
         shutil.copytree(self.data_directory, copy_directory)
         self.resume()
         return copy_directory
@@ -76,16 +94,30 @@ class FaultyNode(Node):
         self.delete_data()
         copy_directory.rename(self.data_directory)
 
-    def _write_setting(self, field_index: int, value: int) -> None:
+    def write_setting(self, name: str, value: int) -> None:
         with self._settings_path.open("r+b") as settings_file:
-            os.pwrite(settings_file.fileno(), struct.pack("q", value), 8 * field_index)
+            os.pwrite(
+                settings_file.fileno(), struct.pack("q", value), 8 * SETTING_NAMES.index(name)
+            )
+
+    def read_setting(self, name: str) -> int:
+        return memoryview(self._settings_path.read_bytes()).cast("q")[SETTING_NAMES.index(name)]
 
 
 class FaultyCluster(Cluster):
     node_class = FaultyNode
 
-    def __init__(self, directory: Path, node_count: int, server_options: dict, **options):
+    def __init__(
+        self,
+        directory: Path,
+        node_count: int,
+        server_options: dict,
+        *,
+        records_unsynced_writes: bool = False,
+        **options,
+    ):
         enter_private_namespaces()
+        self.records_unsynced_writes = records_unsynced_writes
         arguments = [f"--{name}={value}" for name, value in server_options.items()]
         arguments += options.pop("server_arguments", [])
         super().__init__(directory, node_count, server_arguments=arguments, **options)
@@ -98,3 +130,4 @@ class FaultyCluster(Cluster):
                 if node.has_own_file_system:
                     run_program("umount", node.volume)
                 shutil.rmtree(node.volume)
+                shutil.rmtree(node.undo_directory, ignore_errors=True)

@@ -3,11 +3,12 @@
 import ctypes
 import functools
 import os
+import re
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from itertools import count
 
-from harness import run_program
+from harness import run_program, wait_until
 
 CLONE_NEWNS = 0x00020000
 CLONE_NEWNET = 0x40000000
@@ -37,10 +38,15 @@ def mark_connections(group_id: int) -> None:
     }}; }}""")
 
 
+def has_dropped_packet(table: str) -> bool:
+    return bool(re.search("counter packets [1-9]", run_program("nft", f"list {table}").stdout))
+
+
 @contextmanager
 def drop_packets(links: Iterable[tuple], loss_percent: int = 100) -> Iterator[None]:
     """Drops a share of the packets of each (sender, receiver) pair of nodes during the block."""
-    action = "drop" if loss_percent == 100 else f"numgen random mod 100 < {loss_percent} drop"
+    condition = "" if loss_percent == 100 else f"numgen random mod 100 < {loss_percent}"
+    action = f"{condition} counter drop"
     rules = "".join(
         f"ct mark {sender.group_id} tcp dport {receiver.peer_port} {action}\n"
         f"ct mark {receiver.group_id} tcp sport {sender.peer_port} {action}\n"
@@ -50,6 +56,7 @@ def drop_packets(links: Iterable[tuple], loss_percent: int = 100) -> Iterator[No
     apply_rules(f"{table} {{ chain input {{ type filter hook input priority 0;\n{rules}}}; }}")
     try:
         yield
+        wait_until(lambda: has_dropped_packet(table), "a packet has been dropped")
     finally:
         apply_rules(f"delete {table}")
 
