@@ -80,6 +80,8 @@ once, without the dead-node timeout, and the new node can be the target even in 
 - Ignoring a removed node's log positions was not enough. Its gossip carried the routes that the restored
   cluster had abandoned, and their greater versions hid the real leaders. A version that a non-member
   announces is now read from the metadata shard, and pulled from that node only if the read fails.
+- Snapshots that span a move leave routes that no replica reaches, or an earlier replica on a voter's
+  node. `shard recover` took both for a working shard, and now compares descriptors and replica IDs.
 - A virtual machine that is reverted with its memory keeps its incarnation, which 0.1 took as proof of
   continuity. The node now compares what a peer remembers with its current position. The peer cannot make
   that comparison, because a hello can be overtaken by later frames.
@@ -107,6 +109,10 @@ once, without the dead-node timeout, and the new node can be the target even in 
   detected if its log has passed the lost position by then. Comparing the position at which the last
   session ended would narrow that. It was rejected, because another reactor can still send after that
   moment, and a network failure would then quarantine a healthy node.
+- Five simulated nodes were restored from snapshots with splits and random moves between them, followed
+  by `shard recover`. With at most one move of each shard, 100 of 100 runs served every key. With a move of
+  two thirds of the shards after each snapshot, 90 did. In 3, no replica of some shard remained. In 7, an old
+  and a new configuration both elected a leader, and a node stopped at the check for two leaders of a term.
 - Without birth times, the change time is compared, so `chgrp` still causes a quarantine there.
 - A quarantined replica of three needs both other voters. If one is gone for good, run `shard recover`.
 - A new identity cannot register while the metadata shard is down.

@@ -1,3 +1,4 @@
+#include "base/containers.h"
 #include "cluster/cluster_fixture.h"
 #include "cluster/record_file.h"
 #include "cluster/status_collector.h"
@@ -198,8 +199,7 @@ class SnapshotRestoreTest : public ClusterFixture,
       nodes_[index].machine.disk.restore_image(images[index], GetParam());
       start_node(index);
     }
-    simulation_.run_for(5s);
-    ASSERT_TRUE(wait_until_healthy(10s));
+    simulation_.run_for(10s);
   }
 
   void expect_no_retired_store() {
@@ -219,7 +219,8 @@ TEST_P(SnapshotRestoreTest, ClusterResumesFromSnapshotsOfDifferentAges) {
     put_all_keys("old");
   }
   put_all_keys("lost");
-  ASSERT_NO_FATAL_FAILURE(restore_nodes(images));
+  restore_nodes(images);
+  ASSERT_TRUE(wait_until_healthy(5s));
   expect_no_retired_store();
   expect_all_keys("old");
   put_all_keys("new");
@@ -236,7 +237,8 @@ TEST_P(SnapshotRestoreTest, NodeThatJoinedAndLeftAfterTheSnapshotsChangesNoData)
   add_nodes(1);
   simulation_.run_for(20s);
   decommission_node(3);
-  ASSERT_NO_FATAL_FAILURE(restore_nodes(images));
+  restore_nodes(images);
+  ASSERT_TRUE(wait_until_healthy(5s));
   put_all_keys("new");
   const std::vector<kv::Route> routes = list_routes();
 
@@ -248,6 +250,38 @@ TEST_P(SnapshotRestoreTest, NodeThatJoinedAndLeftAfterTheSnapshotsChangesNoData)
   expect_all_keys("new");
   add_nodes(1);
   EXPECT_TRUE(wait_for_status([](const auto& status) { return status.nodes.size() == 4; }, 10s));
+}
+
+TEST_P(SnapshotRestoreTest, ShardsThatSplitAndMovedBetweenTheSnapshotsAreRecovered) {
+  options_.is_balancing_enabled = false;
+  create_cluster(5);
+  put_all_keys("old");
+  std::vector<simulation::DiskImage> images;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    simulation_.run_for(2s);
+    images.push_back(nodes_[index].machine.disk.copy_image());
+    for (const kv::Route& route : list_routes()) {
+      const kv::ShardDescriptor& shard = route.descriptor;
+      const std::vector<size_t> voters = list_voter_indexes(shard);
+      size_t target = static_cast<size_t>(shard.id) % nodes_.size();
+      while (contains(voters, target)) target = (target + 1) % nodes_.size();
+      ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, shard.id,
+                                         get_address(voters[(target + index) % voters.size()]),
+                                         get_address(target)),
+                absl::OkStatus());
+    }
+    const std::string key{kv::user_key_prefix, static_cast<char>(50 * index), 'a'};
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard(key).id, key),
+              absl::OkStatus());
+  }
+  restore_nodes(images);
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      0, &Administration::recover_shards);
+  ASSERT_EQ(shards.status(), absl::OkStatus());
+  ASSERT_FALSE(shards->empty());
+  ASSERT_TRUE(wait_until_healthy(60s));
+  expect_no_retired_store();
+  for (size_t index = 0; index < nodes_.size(); ++index) expect_all_keys("old", index);
 }
 
 INSTANTIATE_TEST_SUITE_P(Levels, SnapshotRestoreTest,

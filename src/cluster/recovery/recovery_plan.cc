@@ -40,6 +40,29 @@ raft::Configuration make_single_voter_configuration(NodeId node) {
   return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
 }
 
+using ReplicasByNode = absl::btree_map<NodeId, const kv::ShardStatus*>;
+
+// After a restore from snapshots, the leader may never reach the newest descriptor, so routers
+// reject its route. A voter's node can also hold an earlier replica, which cannot vote.
+bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas) {
+  bool has_current_replica = false;
+  bool has_outdated_leader = false;
+  absl::btree_set<NodeId> usable_nodes;
+  for (const auto& [node, replica] : replicas) {
+    const kv::ShardDescriptor& local = replica->route.descriptor;
+    if (local == shard && replica->route.leader == node) return true;
+    has_outdated_leader |= replica->route.leader == node;
+    has_current_replica |= local == shard;
+    const raft::Member* member = local.configuration.find_member(node);
+    if (!replica->is_quarantined && member &&
+        shard.configuration.find_member(member->peer.replica)) {
+      usable_nodes.insert(node);
+    }
+  }
+  return has_current_replica && !has_outdated_leader &&
+         has_majority(shard, [&](NodeId node) { return usable_nodes.contains(node); });
+}
+
 }  // namespace
 
 std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
@@ -51,14 +74,11 @@ std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
     });
   };
   for (const kv::Route& route : directory) add_shard(route.descriptor);
-  absl::btree_set<ShardId> led_shards;
-  absl::btree_set<std::pair<ShardId, NodeId>> usable_replicas;
+  absl::btree_map<ShardId, ReplicasByNode> replicas_by_shard;
   for (const auto& [node, replicas] : survey) {
     for (const kv::ShardStatus& replica : replicas) {
-      const kv::ShardDescriptor& shard = replica.route.descriptor;
-      add_shard(shard);
-      if (replica.route.leader == node) led_shards.insert(shard.id);
-      if (!replica.is_quarantined) usable_replicas.emplace(shard.id, node);
+      add_shard(replica.route.descriptor);
+      replicas_by_shard[replica.route.descriptor.id][node] = &replica;
     }
   }
 
@@ -66,9 +86,8 @@ std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
   const KeyRange all_keys{"", std::string(1, kv::local_key_prefix)};
   shards.visit_intervals(all_keys, [&](const KeyRange& range, const kv::ShardDescriptor* shard) {
     if (!shard) return;
-    const auto is_usable = [&](NodeId node) { return usable_replicas.contains({shard->id, node}); };
     const bool is_live = has_majority(*shard, [&](NodeId node) { return survey.contains(node); });
-    if (is_live && (led_shards.contains(shard->id) || has_majority(*shard, is_usable))) return;
+    if (is_live && can_serve(*shard, replicas_by_shard[shard->id])) return;
     lost_ranges.push_back({range, *shard, is_live});
   });
   return lost_ranges;

@@ -47,6 +47,22 @@ TEST(RecoveryPlanTest, RangeIsLostOnlyWithoutAUsableMajority) {
   EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
 }
 
+TEST(RecoveryPlanTest, RangeIsLostIfItsReplicasWereRestoredToAnEarlierConfiguration) {
+  const kv::Route restored{make_shard(1, {"a", "d"}, 1), NodeId{1}};
+  kv::Route newest{restored.descriptor};
+  newest.descriptor.configuration.version = 6;
+  newest.descriptor.configuration.members[1].peer.replica = ReplicaId{5};
+  ReplicaSurvey survey = {{NodeId{1}, {{.route = restored}}}, {NodeId{2}, {{.route = restored}}}};
+  EXPECT_EQ(find_lost_ranges({newest}, survey).size(), 1);
+  survey[NodeId{3}] = {{.route = newest}};
+  EXPECT_EQ(find_lost_ranges({newest}, survey).size(), 1);
+  survey.erase(NodeId{3});
+  survey[NodeId{1}] = {{.route = newest}};
+  EXPECT_EQ(find_lost_ranges({newest}, survey).size(), 1);
+  survey[NodeId{3}] = {{.route = restored}};
+  EXPECT_THAT(find_lost_ranges({newest}, survey), IsEmpty());
+}
+
 TEST(RecoveryPlanTest, SurvivorFromBeforeSplitsSuppliesOnlyTheLostRanges) {
   const RecoveryPlan plan = create_plan(
       {make_shard(1, {"a", "b"}, 4), make_shard(2, {"b", "c"}, 4), make_shard(3, {"d", "e"}, 4)},
