@@ -23,6 +23,7 @@ from deployment import (
 
 # Where each search starts, which affects only its number of steps.
 INITIAL_RATES_PER_CORE = {"hivegraph": 80_000, "valkey": 45_000, "kvrocks": 6000, "mariadb": 2500}
+FOREIGN_DATA_FLAG = "--allow-foreign-data"
 
 
 @dataclass(frozen=True)
@@ -105,6 +106,9 @@ def run_workload(
     """Prints the driver's report, and returns it as decoded JSON."""
     report_path = deployment.directory / "report.json"
     arguments += (f"--duration={options.duration}", f"--output={report_path}")
+    # The cluster is this script's own, and may hold its probe edges. Release 0.1 has no such flag.
+    if FOREIGN_DATA_FLAG in run_driver(options, layout, deployment, "bench", "--help"):
+        arguments += (FOREIGN_DATA_FLAG,)
     text = run_driver(options, layout, deployment, "bench", *options.bench_arguments, *arguments)
     print(text, end="", flush=True)
     return json.loads(report_path.read_text())

@@ -62,4 +62,5 @@ both ends of a generated edge share their top 21 bits after the inversion, whate
 
 A first version required four sampled sources with the same top bits. By calculation, the hubs that
 the `churn` workload leaves beside a hub of 60M followers would have been too rare in the sample, and
-refused. The target of one edge is evidence that does not depend on the sample.
+refused. The target of one edge is evidence that does not depend on the sample. That version
+took a self-loop for foreign, and the integration tests showed that workloads add them too.

@@ -50,20 +50,22 @@ std::optional<std::string> find_foreign_data(client::Client& client) {
     return "keys that do not start with 'bench:'";
   }
   std::set<uint64_t> generated_intervals;
+  std::optional<std::string> description;
   for (const auto& [source, edge_type] : sample_sources(client)) {
     const uint64_t interval = get_index_interval(source);
     if (generated_intervals.contains(interval)) continue;
     const client::Page page =
         client::Graph(client, edge_type).read_page(client::Direction::Out, source, {.limit = 2});
     if (page.links.empty()) continue;
-    const auto is_generated = [&](const client::Link& link) {
-      return link.neighbor != source && get_index_interval(link.neighbor) == interval;
-    };
-    if (std::ranges::none_of(page.links, is_generated))
-      return fmt::format("'{}' edges from vertex {}", edge_type, source);
-    generated_intervals.insert(interval);
+    description = fmt::format("'{}' edges from vertex {}", edge_type, source);
+    for (const client::Link& link : page.links) {
+      // A self-loop proves nothing, and workloads add some.
+      if (link.neighbor == source) continue;
+      if (get_index_interval(link.neighbor) != interval) return description;
+      generated_intervals.insert(interval);
+    }
   }
-  return std::nullopt;
+  return generated_intervals.empty() ? description : std::nullopt;
 }
 
 }  // namespace hivegraph::bench

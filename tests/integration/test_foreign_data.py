@@ -1,6 +1,9 @@
 """The generate and bench subcommands do not write into a cluster that is in other use."""
 
+import json
+
 import pytest
+from harness import run_hivegraph
 
 GRAPH = "--scale=0.002"
 GENERATE = ("generate", "--load", GRAPH)
@@ -21,6 +24,7 @@ def assert_refuses_to_write(cluster, arguments, expected_message):
     ("write", "expected_message"),
     [
         (("EDGE.ADD", "member", 42, 7), "'member' edges from vertex 42"),
+        (("EDGE.ADD", "like", 42, 42), "'like' edges from vertex 42"),
         (("KV.PUT", "account", ""), "keys"),
         (("KV.PUT", "session", ""), "keys"),
     ],
@@ -30,6 +34,17 @@ def test_refuses_cluster_with_foreign_data(start_cluster, write, expected_messag
     cluster.connect().execute_command(*write)
     for arguments in (GENERATE, BENCH):
         assert_refuses_to_write(cluster, arguments, expected_message)
+
+
+def test_accepts_self_loop_beside_generated_edges(start_cluster):
+    """It can be the only sampled edge that a workload of another seed has added."""
+    cluster = start_cluster(1, replica_count=1)
+    cluster.run(*GENERATE)
+    hub = json.loads(run_hivegraph("generate", "/dev/null", GRAPH, "--seed=2", "--json").stdout)[
+        "hub"
+    ]
+    cluster.connect().execute_command("EDGE.ADD", "follow", hub, hub)
+    assert cluster.run_json(*BENCH)["wrong_count"] == 0
 
 
 def test_flag_allows_foreign_data_for_one_run(start_cluster):
