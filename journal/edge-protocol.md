@@ -50,6 +50,10 @@ A repair uses the steps of a write, but two inferences of a write do not hold fo
 expires other writes, and the sender would retry until its deadline. In the second it would undo a
 restore that an earlier leader may have acknowledged. Hence the steps `CancelRestore` and `ExpireRepair`.
 
+Their first version took the forward link's reply to them for an admitted commit, so reads could briefly
+see a removed edge. The unit tests missed it, because their index shard always applied the step first.
+Two of 1,200 simulator seeds found it.
+
 ## Repeated neighbors
 
 A page that spans sub-partitions reads them in parallel, so an edge that was removed and added with a

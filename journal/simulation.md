@@ -33,6 +33,18 @@ Each defect was inserted alone, and 30 seeds were run.
 | Followers acknowledge before their sync | 0 |
 | The same, after adding a fault that stalls all disks and then cuts the power | 4 |
 
+Release 0.1 simulated no vertex scan, index read, repair or backup, and did not check a page for repeated
+neighbors. After these were added, two later fixes were reverted in turn, and 200 seeds were run.
+
+| Restored defect | Failing seeds |
+|---|--:|
+| A vertex scan uses the checkpoint of an unrelated scan with the same cursor | 5 |
+| A page holds a neighbor twice | 36 |
+
+Random hashes would rarely give two scans the same cursor, so each hub has a neighbor whose hash follows
+its own. A vertex scan forces a checkpoint and so shortens log replays; only half the seeds run them
+during faults.
+
 ## Defects found
 
 | Layer | Defect | Fix |

@@ -52,10 +52,30 @@ class EdgeProtocolTest : public GraphFixture, public testing::WithParamInterface
     return *result;
   }
 
+  // Makes the forward link answer a final step before the index shard applies that step.
+  void delay_final_steps() {
+    request_filter = [this](const kv::ReceivedRequest& received) {
+      if (is_step(received, WriteStep::Confirm)) {
+        restore_confirmation_count +=
+            WriteCommand(received.request.payload).get_header().is_restore;
+      } else if (is_step(received, WriteStep::Commit) || is_step(received, WriteStep::Query)) {
+        TestShard& index_shard = find_owner(SectionKind::Index);
+        index_shard.is_paused = true;
+        simulation.schedule_after(10ms, [&index_shard] {
+          index_shard.is_paused = false;
+          index_shard.wake_reads();
+        });
+      }
+      return true;
+    };
+  }
+
   void repair_edge(uint64_t link_time_ms) {
     visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); },
                  &GraphService::repair_edge, edge, link_time_ms);
   }
+
+  size_t restore_confirmation_count = 0;
 };
 
 INSTANTIATE_TEST_SUITE_P(SplitForwardList, EdgeProtocolTest, testing::Bool());
@@ -297,6 +317,7 @@ TEST_P(EdgeProtocolTest, RepairLeavesEdgeAbsentWhenRemovalOvertakesIt) {
 }
 
 TEST_P(EdgeProtocolTest, RepairConcurrentWithRemovalSucceedsAndDelaysNoRequest) {
+  delay_final_steps();
   for (Duration delay = 0ms; delay < 8ms; delay += 250us) {
     ASSERT_TRUE(add_edge(edge, time_ms).value());
     const Duration start_time = simulation.get_elapsed_time();
@@ -308,6 +329,7 @@ TEST_P(EdgeProtocolTest, RepairConcurrentWithRemovalSucceedsAndDelaysNoRequest) 
     expect_edge_time(edge, std::nullopt);
     ASSERT_LT(simulation.get_elapsed_time() - start_time, 200ms);
   }
+  EXPECT_EQ(restore_confirmation_count, 0);
 }
 
 TEST_P(EdgeProtocolTest, RepairSucceedsOnlyAfterForwardLinkIsRestored) {
@@ -320,7 +342,7 @@ TEST_P(EdgeProtocolTest, RepairSucceedsOnlyAfterForwardLinkIsRestored) {
     drop_requests(WriteStep::Prepare);
     simulation.schedule_after(100ms, [this] {
       network.cluster_time_offset += 1min;
-      request_filter = nullptr;
+      delay_final_steps();
     });
     repair_edge(time_ms);
     expect_edge_time(edge, time_ms);

@@ -206,10 +206,10 @@ void Coordinator::send_step(WriteStep step, IntentSpan intents, bool is_retry) {
 }
 
 void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration timeout) {
-  // The holder of a link asks for the outcome itself if Confirm or Abort is lost.
+  // The holder of a link asks for the outcome itself if a final step is lost.
   kv::ResponseCallback on_reply = [](const absl::StatusOr<std::string_view>&) {};
   StepRequest* request = nullptr;
-  if (step != WriteStep::Confirm && step != WriteStep::Abort) {
+  if (step == WriteStep::Prepare || step == WriteStep::Commit || step == WriteStep::Query) {
     request = context_.step_requests.acquire();
     request->coordinator = weak_from_this();
     request->step = step;
