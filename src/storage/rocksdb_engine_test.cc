@@ -486,16 +486,23 @@ TEST_F(EngineDamageTest, FindsDamageInLookupWhileOpen) {
   EXPECT_THAT(count_damaged_keys(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
 }
 
-TEST_F(EngineDamageTest, TakesFailedReadForNoDamage) {
+TEST_F(EngineDamageTest, ReportsFailedSystemCallAsInternalError) {
+  options_.option_overrides = "target_file_size_base=50000";
   ASSERT_NO_FATAL_FAILURE(write_compacted_run());
-  const std::string path = list_files(".sst").at(1);
-  fs::rename(path, saved_directory_);
-  fs::create_directory(path);  // Reads fail with EISDIR.
-  EXPECT_TRUE(absl::IsInternal(open_engine()));
-  fs::remove(path);
-  fs::create_symlink(path, path);  // open() and stat() fail with ELOOP.
-  EXPECT_TRUE(absl::IsInternal(open_engine()));
-  fs::rename(saved_directory_, path);
+  const auto open_and_scan = [this] {
+    RETURN_IF_ERROR(open_engine());
+    return engine_->create_snapshot()->scan({"a", "z"}, [](auto, auto) { return true; });
+  };
+  // RocksDB opens some of the tables at once, and the others on their first read.
+  for (const std::string& path : list_files(".sst")) {
+    fs::rename(path, saved_directory_);
+    fs::create_directory(path);  // Reads fail with EISDIR.
+    EXPECT_EQ(open_and_scan().code(), absl::StatusCode::kInternal);
+    fs::remove(path);
+    fs::create_symlink(path, path);  // open() and stat() fail with ELOOP.
+    EXPECT_EQ(open_and_scan().code(), absl::StatusCode::kInternal);
+    fs::rename(saved_directory_, path);
+  }
   ASSERT_EQ(open_engine(), absl::OkStatus());
   EXPECT_EQ(count_damaged_keys(), 0);
 }
