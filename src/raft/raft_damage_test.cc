@@ -26,14 +26,17 @@ TEST(DamageTest, RestartedFollowerNotifiesIdleLeader) {
   EXPECT_TRUE(group.run_until(3s, [&] { return !group.is_damaged(2); }));
 }
 
-TEST(DamageTest, DamagedReplicaNeitherLeadsNorElectsLaggingReplica) {
+TEST(DamageTest, RestartedReplicaNeitherLeadsNorElectsLaggingReplica) {
   TestGroup group(3, 3);
   group.elect_first_node();
-  group.isolate_node(2);
+  group.crash_node(2);
   ASSERT_TRUE(group.commit_entry(0));
   group.crash_node(0);
   group.damage_replica(1);
-  group.heal_links();
+  for (const int node : {1, 2}) {
+    group.run_for(10ms);
+    group.restart_node(node);
+  }
   group.broadcast_liveness(0, /*is_down=*/true);
   group.run_for(10s);
   EXPECT_EQ(group.find_leader(), -1);
