@@ -36,22 +36,27 @@ def create_parser(description: str) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
     add = parser.add_argument
     add("--scale", type=float, default=1.0, help="1 is 40M edges (default)")
-    add("--seed", type=int, default=1, help="selects the graph")
     add("--hub-followers", type=int, default=0, help="followers of one extra hub")
     add("--duration", type=float, default=20, help="seconds of the final run (default 20)")
+    add("--nodes", type=int, help="default: 6, or 3 on a small machine")
+    add("--cores-per-node", type=int, help="default: 3, or fewer on a small machine")
+    add_common_options(parser)
+    return parser
+
+
+def add_common_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("--seed", type=int, default=1, help="selects the graph")
     add(
         "--cpus",
         type=parse_cpu_list,
         default=sorted(os.sched_getaffinity(0)),
         help="such as 0-15; the servers get the first ones and the driver the rest",
     )
-    add("--nodes", type=int, help="default: 6, or 3 on a small machine")
-    add("--cores-per-node", type=int, help="default: 3, or fewer on a small machine")
     add("--base-port", type=int, default=7700, help="first of 300 ports (default 7700)")
     add("--binary", type=Path, default=BUILD_DIRECTORY / "hivegraph")
     add("--data-parent", type=Path, default=BUILD_DIRECTORY, help="holds the data directory")
     add("bench_arguments", nargs="*", help="after --: more arguments for `hivegraph bench`")
-    return parser
 
 
 @contextmanager

@@ -36,6 +36,8 @@ void validate_options(const Store& store, const BenchmarkOptions& options,
   };
   require(!options.searches_rate || workload.supports_search,
           fmt::format("--search does not apply to workload {}", workload.name));
+  require(!options.saturates || workload.supports_search,
+          fmt::format("--saturate does not apply to workload {}", workload.name));
   const bool is_portable = workload.run == run_standard || workload.run == run_overload ||
                            workload.run == run_unloaded ||
                            (workload.run == run_hot_hub && options.hot_lookup_share == 0);

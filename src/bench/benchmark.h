@@ -20,6 +20,7 @@ struct BenchmarkOptions {
 
   std::optional<double> rate;  // Of all clients together. The default depends on the workload.
   bool searches_rate = false;
+  bool saturates = false;  // A closed loop of `pipeline_depth`, for which `rate` is an upper bound.
   double duration_seconds = 20;
   double step_seconds = 3;
   double warmup_seconds = 1;

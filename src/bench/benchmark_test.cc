@@ -31,6 +31,8 @@ enum class Defect : uint8_t {
   OmitsLastLink,
   RepeatsAtCursor,
   SkipsAtCursor,
+  ReturnsWrongTime,
+  IgnoresTypeOfPage,
   // These two cost time, but give no wrong answer.
   FailsSomeWrites,
   StallsOnce,
@@ -62,6 +64,10 @@ class MemoryStore final : public Store {
 
   int remaining_value_write_count = INT_MAX;
   uint64_t continuation_count = 0;
+  // Of the scheduled pages of accounts.
+  uint64_t absent_page_count = 0;
+  uint64_t timed_page_count = 0;
+  uint64_t like_page_count = 0;
 
  private:
   using CompletionHandler = decltype(SessionContext::on_completed);
@@ -79,11 +85,10 @@ class MemoryStore final : public Store {
                                    ? store_.read_page(operation)
                                    : store_.apply_write(operation));
     }
-    void write_edges(std::string_view type, std::span<const Edge> edges) override {
-      if (type != workload_edge_type) return;
+    void write_edges(std::string_view /*type*/, std::span<const Edge> edges) override {
       for (const Edge& edge : edges) {
         for (const auto& [list, link] : get_list_entries(edge)) store_.get_list(list).insert(link);
-        store_.edges_.emplace(edge.source, edge.target);
+        store_.edges_.emplace(edge.type, edge.source, edge.target);
       }
     }
 
@@ -94,10 +99,17 @@ class MemoryStore final : public Store {
 
   using List = std::set<Link, std::greater<>>;
 
-  List& get_list(ListId list) { return lists_[{list.direction, list.vertex}]; }
+  List& get_list(ListId list) { return lists_[list]; }
 
   Outcome read_page(const Operation& operation) {
-    const List& list = get_list(operation.list);
+    ListId list_id = operation.list;
+    if (defect_ == Defect::IgnoresTypeOfPage) list_id.type = EdgeType::Follow;
+    const List& list = get_list(list_id);
+    if (operation.operation_class <= OperationClass::PageIn) {
+      absent_page_count += list.empty();
+      timed_page_count += operation.needs_times;
+      like_page_count += list_id.type == EdgeType::Like;
+    }
     auto next = list.begin();
     if (!operation.cursor.empty()) {
       ++continuation_count;
@@ -105,9 +117,12 @@ class MemoryStore final : public Store {
       next = defect_ == Defect::RepeatsAtCursor ? list.lower_bound(last) : list.upper_bound(last);
       if (defect_ == Defect::SkipsAtCursor && next != list.end()) ++next;
     }
+    times_ms_.clear();
     for (page_.clear(); next != list.end() && page_.size() < page_limit; last_link_ = *next++) {
       page_.push_back(next->neighbor);
+      if (operation.needs_times) times_ms_.push_back(next->time_ms);
     }
+    if (defect_ == Defect::ReturnsWrongTime && !times_ms_.empty()) ++times_ms_.back();
     if (page_.size() > 2) {
       if (defect_ == Defect::SwapsLinks) std::swap(page_[0], page_[1]);
       if (defect_ == Defect::InventsLink) page_[0] ^= 1;
@@ -116,7 +131,8 @@ class MemoryStore final : public Store {
     return {.integer = std::ssize(page_),
             .is_last_page = next == list.end(),
             .cursor = view_bytes(last_link_),
-            .neighbors = page_};
+            .neighbors = page_,
+            .times_ms = times_ms_};
   }
 
   bool is_lost(const Operation& operation, Direction direction) const {
@@ -133,7 +149,7 @@ class MemoryStore final : public Store {
     const bool fails = defect_ == Defect::FailsSomeWrites && write_count_ % 5 == 0;
     if (fails && write_count_ % 2 == 0) return {.error = "INDETERMINATE and not applied"};
     const bool is_add = operation.kind == OperationKind::Add;
-    const std::pair key(operation.edge.source, operation.edge.target);
+    const std::tuple key(operation.edge.type, operation.edge.source, operation.edge.target);
     if (is_add ? !edges_.insert(key).second : edges_.erase(key) == 0) return {.integer = 0};
     for (const auto& [list, link] : get_list_entries(operation.edge)) {
       if (is_lost(operation, list.direction)) continue;
@@ -147,9 +163,10 @@ class MemoryStore final : public Store {
   Defect defect_;
   std::mutex mutex_;
   std::map<std::string, std::string> values_;
-  std::set<std::pair<uint64_t, uint64_t>> edges_;
-  std::map<std::pair<Direction, uint64_t>, List> lists_;
+  std::set<std::tuple<EdgeType, uint64_t, uint64_t>> edges_;
+  std::map<ListId, List> lists_;
   std::vector<uint64_t> page_;
+  std::vector<uint64_t> times_ms_;
   Link last_link_;
   uint64_t write_count_ = 0;
 };
@@ -182,6 +199,35 @@ TEST(BenchmarkTest, SendsStandardMixAndAcceptsCorrectStore) {
   EXPECT_NEAR(get_count(OperationClass::Remove) / total, 0.056, 0.006);
   EXPECT_NEAR(store.continuation_count / total, 0.0083, 0.0025);
   EXPECT_EQ(run.checked_count, total + get_count(OperationClass::Probe));
+}
+
+BenchmarkOptions create_deployment_options() {
+  BenchmarkOptions options = create_options();
+  options.graph = {.scale = GraphOptions::min_scale, .is_deployment = true};
+  return options;
+}
+
+TEST(BenchmarkTest, SendsDeploymentMixAndAcceptsCorrectStore) {
+  BenchmarkOptions options = create_deployment_options();
+  options.duration_seconds = 0.25;
+  MemoryStore store(options.graph, Defect::None);
+  RunResult run = run_benchmark(store, options).runs.at(0);
+
+  EXPECT_THAT(run.violations, testing::IsEmpty());
+  const double total = run.merge_classes().get_total_count();
+  EXPECT_NEAR(run.get_class(OperationClass::Add).get_total_count() / total, 0.0835, 0.007);
+  EXPECT_NEAR(run.get_class(OperationClass::Remove).get_total_count() / total, 0.0835, 0.007);
+  EXPECT_NEAR(store.absent_page_count / total, 0.75 / 5, 0.015);
+  EXPECT_NEAR(store.timed_page_count / total, 0.6 / 2, 0.012);
+  EXPECT_NEAR(store.like_page_count / total, 0.75 * 0.064, 0.006);
+}
+
+TEST(BenchmarkTest, DeploymentMixDetectsWrongTimesAndTypes) {
+  const BenchmarkOptions options = create_deployment_options();
+  for (const Defect defect : {Defect::ReturnsWrongTime, Defect::IgnoresTypeOfPage}) {
+    MemoryStore store(options.graph, defect);
+    EXPECT_GT(run_benchmark(store, options).get_wrong_count(), 0);
+  }
 }
 
 TEST(BenchmarkTest, WritesStayValidInLaterInvocations) {

@@ -23,7 +23,7 @@ class BatchQueue {
   BatchQueue(std::span<const EdgeSet> edge_sets, ClientIdentity client, std::string_view type) {
     uint64_t batch_index = 0;
     for (const EdgeSet& edge_set : edge_sets) {
-      if (!type.empty() && edge_set.get_type() != type) continue;
+      if (!type.empty() && get_type_name(edge_set.get_type()) != type) continue;
       for (uint64_t offset = 0; offset < edge_set.get_edge_count(); offset += batch_size) {
         if (batch_index++ % client.count != client.index) continue;
         const uint64_t count = std::min(batch_size, edge_set.get_edge_count() - offset);
@@ -40,7 +40,7 @@ class BatchQueue {
     const size_t index = next_index_++;
     if (index >= batches_.size()) return false;
     const Batch& batch = batches_[index];
-    type = batch.edge_set->get_type();
+    type = get_type_name(batch.edge_set->get_type());
     edges.resize(batch.count);
     for (uint64_t offset = batch.offset; Edge & edge : edges) {
       edge = batch.edge_set->get_edge(offset++);

@@ -37,12 +37,29 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RunResult, name, offered_rate, duration_secon
 
 namespace {
 
+Json encode_classes(const ClassHistograms& classes) {
+  Json json = Json::object();
+  for (size_t index = 0; index < classes.size(); ++index) {
+    if (classes[index].get_total_count() > 0) json[operation_class_names[index]] = classes[index];
+  }
+  return json;
+}
+
+ClassHistograms decode_classes(const Json& json) {
+  ClassHistograms classes;
+  for (size_t index = 0; index < classes.size(); ++index) {
+    classes[index] = json.value(operation_class_names[index], Histogram());
+  }
+  return classes;
+}
+
 Json encode_run(const RunResult& run) {
   Json json = run;
-  json["classes"] = Json::object();
-  for (size_t index = 0; index < run.classes.size(); ++index) {
-    if (run.classes[index].get_total_count() == 0) continue;
-    json["classes"][operation_class_names[index]] = run.classes[index];
+  json["start_unix_seconds"] = run.start_unix_seconds;
+  json["classes"] = encode_classes(run.classes);
+  json["minutes"] = Json::array();
+  for (const ClassHistograms& minute : run.minutes) {
+    json["minutes"].push_back(encode_classes(minute));
   }
   json["throughput"] = run.get_throughput();
   json["worst_p99_ms"] = run.get_worst_p99_ms();
@@ -58,8 +75,10 @@ Json encode_run(const RunResult& run) {
 
 RunResult decode_run(const Json& json) {
   auto run = json.get<RunResult>();
-  for (size_t index = 0; index < run.classes.size(); ++index) {
-    run.classes[index] = json.at("classes").value(operation_class_names[index], Histogram());
+  run.start_unix_seconds = json.value("start_unix_seconds", 0.0);
+  run.classes = decode_classes(json.at("classes"));
+  for (const Json& minute : json.value("minutes", Json::array())) {
+    run.minutes.push_back(decode_classes(minute));
   }
   run.cpu_seconds_by_server.reset();
   if (json.contains("cpu_seconds_by_server")) {

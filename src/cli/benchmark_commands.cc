@@ -54,6 +54,8 @@ void add_graph_options(CLI::App& command, GraphOptions& graph, bench::ClientIden
   command.add_option("--seed", graph.seed, "Selects the graph")->capture_default_str();
   add_bounded_option(command, "--scale", graph.scale, GraphOptions::min_scale,
                      GraphOptions::max_scale, "1 is 2M accounts and 40M edges; 0.002 to 1000");
+  command.add_flag("--deployment", graph.is_deployment,
+                   "The deployment benchmark's graph and mix; scale 1 is then 160M edges");
   add_bounded_option(command, "--hub-followers", graph.hub_follower_count, 0,
                      GraphOptions::max_extra_degree, "Followers of one extra hub");
   add_bounded_option(command, "--following", graph.following_count, 0,
@@ -191,6 +193,11 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--routed", options.access.is_routed, "Send each operation to its leader");
   command.add_flag("--separate-writes", options.separates_writes,
                    "Send the writes of each driver thread on a connection of their own");
+  command
+      .add_flag("--saturate", options.saturates,
+                "Keep --pipeline operations outstanding per connection; --rate is an upper bound")
+      ->needs("--rate")
+      ->excludes("--search", "--separate-writes");
   add_bounded_option(command, "--tick-us", options.tick_us, 0, 10'000,
                      "Interval at which due operations are sent");
   add_bounded_option(command, "--check-interval", options.check_interval, 1, 1024,
@@ -211,7 +218,7 @@ void add_workload_options(CLI::App& command, BenchOptions& options) {
   add_bounded_option(command, "--edges", options.edge_count, 1000, GraphOptions::max_extra_degree,
                      "churn, commands: size of each data set that they create");
   add_bounded_option(command, "--pipeline", options.pipeline_depth, 1, 4096,
-                     "add-load, churn, commands: outstanding commands per connection");
+                     "--saturate, add-load, churn, commands: outstanding commands per connection");
 }
 
 void add_bench_command(CLI::App& app, const StoreFactory& open_store) {

@@ -28,7 +28,7 @@ void AddHistory::update_list(WriteEvent event, ListId list, Link link) {
   if (!is_tracked(list.vertex)) return;
   Stripe& stripe = get_stripe(list);
   const std::scoped_lock lock(stripe.mutex);
-  std::vector<AddedLink>& links = stripe.lists[{list.direction, list.vertex}];
+  std::vector<AddedLink>& links = stripe.lists[{list.direction, list.type, list.vertex}];
   const auto position = std::ranges::lower_bound(links, link, {}, &AddedLink::link);
   if (event == WriteEvent::AddSent) {
     links.insert(position, {.link = link});
@@ -49,7 +49,7 @@ void AddHistory::copy_links(ListId list, std::vector<AddedLink>& links) const {
   if (!is_tracked(list.vertex)) return;
   Stripe& stripe = get_stripe(list);
   const std::scoped_lock lock(stripe.mutex);
-  const auto entry = stripe.lists.find(std::pair(list.direction, list.vertex));
+  const auto entry = stripe.lists.find(std::tuple(list.direction, list.type, list.vertex));
   if (entry != stripe.lists.end()) links = entry->second;
 }
 

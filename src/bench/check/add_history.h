@@ -5,7 +5,7 @@
 
 #include <array>
 #include <mutex>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "bench/check/write_planner.h"
@@ -45,10 +45,12 @@ class AddHistory {
  private:
   struct Stripe {
     std::mutex mutex;
-    absl::flat_hash_map<std::pair<Direction, uint64_t>, std::vector<AddedLink>> lists;
+    absl::flat_hash_map<std::tuple<Direction, EdgeType, uint64_t>, std::vector<AddedLink>> lists;
   };
 
-  Stripe& get_stripe(ListId list) const { return stripes_[(list.vertex >> 32) % stripes_.size()]; }
+  Stripe& get_stripe(ListId list) const {
+    return stripes_[hash_integer(list.vertex, 0) % stripes_.size()];
+  }
   void update_list(WriteEvent event, ListId list, Link link);
 
   uint64_t tracking_interval_;

@@ -17,6 +17,8 @@ struct ExpectedGraph {
   AddHistory history;
   // A read sent before this time need not return the edges of the extra accounts.
   std::atomic<Clock::time_point> extra_edges_loaded_time = Clock::time_point::min();
+  // The operations that all threads have created, which they add in batches.
+  alignas(64) std::atomic<uint64_t> operation_count = 0;
 };
 
 }  // namespace hivegraph::bench

@@ -16,6 +16,16 @@ std::string describe_violation(std::string_view origin, Link link, bool is_retur
                      is_returned ? "returned after its removal" : "missing or out of order");
 }
 
+// `neighbor` refers to an element of `page.neighbors`.
+bool has_wrong_time(const ObservedPage& page, const uint64_t& neighbor, Link expected) {
+  return !page.times_ms.empty() &&
+         page.times_ms[&neighbor - page.neighbors.data()] != expected.time_ms;
+}
+
+std::string describe_wrong_time(Link expected) {
+  return fmt::format("neighbor {} does not have time {}", expected.neighbor, expected.time_ms);
+}
+
 }  // namespace
 
 Verdict PageChecker::check_page(const ObservedPage& page) {
@@ -83,13 +93,14 @@ std::string PageChecker::check_history(const ObservedPage& page,
   }
 
   bool covers_history = page.is_last || neighbors.size() < page.neighbors.size();
-  for (const uint64_t neighbor : neighbors) {
+  for (const uint64_t& neighbor : neighbors) {
     const auto match = find_neighbor(next, end, neighbor);
     if (match != end) {
       if (!skip_until(match)) return describe_violation("added", next->link, false);
       if (!is_allowed(next->get_presence(page.send_time), true)) {
         return describe_violation("added", next->link, true);
       }
+      if (has_wrong_time(page, neighbor, next->link)) return describe_wrong_time(next->link);
       ++next;
     } else if (find_neighbor(history_.rbegin(), next, neighbor) != next) {
       return fmt::format("added neighbor {} is out of order", neighbor);
@@ -103,7 +114,7 @@ std::string PageChecker::check_history(const ObservedPage& page,
 
 std::string PageChecker::check_generated_links(const ObservedPage& page, Link after,
                                                std::span<const uint64_t> neighbors) const {
-  const uint64_t first_extra_number = graph_.model.get_regular_follow_count();
+  const uint64_t first_extra_number = graph_.model.get_removable_edge_count();
   const Presence extra_presence = page.send_time < graph_.extra_edges_loaded_time.load()
                                       ? Presence::Optional
                                       : Presence::Required;
@@ -119,7 +130,11 @@ std::string PageChecker::check_generated_links(const ObservedPage& page, Link af
     if (!is_allowed(presence, is_returned)) {
       return describe_violation("generated", expected->link, is_returned);
     }
-    if (is_returned) neighbors = neighbors.subspan(1);
+    if (!is_returned) continue;
+    if (has_wrong_time(page, neighbors.front(), expected->link)) {
+      return describe_wrong_time(expected->link);
+    }
+    neighbors = neighbors.subspan(1);
   }
   if (neighbors.empty()) return {};
   return fmt::format("neighbor {} is unexpected or out of order", neighbors.front());

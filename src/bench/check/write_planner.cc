@@ -20,7 +20,7 @@ WritePlanner::WritePlanner(const GraphModel& model, Store& store, ClientIdentity
     : model_(model),
       sequences_(store, model.get_options(), client),
       index_differences_(model.get_account_count()),
-      removal_order_(model.get_regular_follow_count()) {}
+      removal_order_(model.get_removable_edge_count()) {}
 
 void WritePlanner::reserve_writes(double operation_count) {
   sequences_.reserve_values(operation_count);
@@ -45,7 +45,7 @@ uint64_t WritePlanner::choose_new_neighbor(ListId list) {
     const uint64_t difference = index_differences_.map_value(value);
     const uint64_t neighbor_index =
         (index + (is_out ? account_count - difference : difference)) % account_count;
-    if (is_out && neighbor_index < GraphModel::hub_count) continue;
+    if (is_out && neighbor_index < model_.get_hub_count()) continue;
     const uint64_t neighbor = model_.get_ids().get_id(neighbor_index);
     if (!model_.find_edge_time(list.get_edge(neighbor))) return neighbor;
   }

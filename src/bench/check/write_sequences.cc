@@ -13,12 +13,15 @@ namespace {
 constexpr size_t sequence_count =
     WriteSequences::first_add_sequence + WriteSequences::add_sequence_count;
 // Covers the random variation of a short run.
-constexpr uint64_t reserve_margin_per_client = 500;
+uint64_t get_margin_per_client(const GraphOptions& graph) {
+  return graph.is_deployment ? 10'000 : 500;
+}
 
 // An upper bound of the fraction of any workload's operations that take a value from `sequence`.
-double get_max_share(size_t sequence) {
+double get_max_share(const GraphOptions& graph, size_t sequence) {
   if (sequence == WriteSequences::new_account_sequence) return 1;
-  return sequence == WriteSequences::removal_sequence ? 0.032 : 0.01;
+  if (sequence == WriteSequences::removal_sequence) return graph.is_deployment ? 0.045 : 0.032;
+  return graph.is_deployment ? 0.003 : 0.01;
 }
 
 }  // namespace
@@ -57,12 +60,12 @@ void WriteSequences::read_records(size_t workload_index) {
 }
 
 void WriteSequences::reserve_values(double operation_count) {
-  const uint64_t margin = operation_count > 0 ? reserve_margin_per_client * client_.count : 0;
+  const uint64_t margin = operation_count > 0 ? get_margin_per_client(graph_) * client_.count : 0;
   ByteBuffer record;
   record.append_value(client_.run_id);
   for (size_t sequence = 0; sequence < sequence_count; ++sequence) {
     reserved_[sequence] = next_[sequence] - client_.index + margin +
-                          static_cast<uint64_t>(get_max_share(sequence) * operation_count);
+                          static_cast<uint64_t>(get_max_share(graph_, sequence) * operation_count);
     record.append_value(initial_[sequence]);
     record.append_value(reserved_[sequence]);
   }

@@ -158,7 +158,9 @@ void DriverThread::record_outcome(const Operation& operation, const Outcome& out
   };
   record_in(result_.get_class(operation.operation_class));
   if (is_probe) return;
-  TimelineSecond& second = result_.get_second((operation.scheduled_time - state_.start_time) / 1s);
+  const size_t second_index = (operation.scheduled_time - state_.start_time) / 1s;
+  record_in(result_.get_minute(second_index / 60)[static_cast<size_t>(operation.operation_class)]);
+  TimelineSecond& second = result_.get_second(second_index);
   const bool is_write =
       operation.kind == OperationKind::Add || operation.kind == OperationKind::Remove;
   record_in(is_write ? second.writes : second.reads);

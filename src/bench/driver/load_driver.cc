@@ -74,6 +74,7 @@ RunResult supervise_run(Store& store, const RunOptions& options, RunState& state
   state.is_started = true;
 
   std::this_thread::sleep_until(state.start_time);
+  const Seconds start_unix_time = std::chrono::system_clock::now().time_since_epoch();
   const ResourceSample first_sample = sample_resources(store);
   if (options.foreground_task) {
     options.foreground_task();
@@ -87,7 +88,10 @@ RunResult supervise_run(Store& store, const RunOptions& options, RunState& state
   }
   state.end_time = std::min(Clock::now(), end_time);
   RunResult result{.name = options.name,
-                   .offered_rate = options.get_operation_count() / options.get_duration_seconds(),
+                   .offered_rate = options.pipeline_depth > 0 ? 0
+                                                              : options.get_operation_count() /
+                                                                    options.get_duration_seconds(),
+                   .start_unix_seconds = start_unix_time.count(),
                    .duration_seconds = Seconds(state.end_time.load() - state.start_time).count(),
                    .is_aborted = options.aborts_on_miss && state.end_time.load() < end_time};
   record_resources(first_sample, sample_resources(store), result);

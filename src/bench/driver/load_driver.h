@@ -24,6 +24,7 @@ struct RunOptions {
   std::vector<RatePhase> phases;
   double warmup_seconds = 0;
   // If not zero, a closed loop instead, with this many operations outstanding per connection.
+  // The rates are then only upper bounds, for which writes are reserved.
   size_t pipeline_depth = 0;
   bool separates_writes = false;
   size_t connection_count = 64;

@@ -48,6 +48,7 @@ struct OperationFields {
   OperationClass operation_class = OperationClass::PageOut;
   bool needs_neighbors = false;  // Otherwise a page's neighbors are only counted.
   bool needs_cursor = false;     // The page's scan will be continued.
+  bool needs_times = false;      // The page has WITHTIMES.
   ListId list;                   // Of a Page.
   Edge edge;                     // Of an Add or a Remove.
   uint64_t tag = 0;              // For the workload's own use.
@@ -68,6 +69,7 @@ struct Outcome {
   bool is_last_page = false;
   std::string_view cursor;              // If `needs_cursor` and not `is_last_page`.
   std::span<const uint64_t> neighbors;  // If `needs_neighbors`.
+  std::span<const uint64_t> times_ms;   // If `needs_neighbors` and `needs_times`.
   std::string_view raw_reply;           // Of a Raw operation.
 };
 

@@ -13,7 +13,16 @@ std::span<const Histogram> get_scheduled_classes(const RunResult& result) {
   return std::span(result.classes).first(static_cast<size_t>(OperationClass::Probe));
 }
 
+void merge_histograms(const ClassHistograms& source, ClassHistograms& target) {
+  for (size_t index = 0; index < source.size(); ++index) target[index].merge_from(source[index]);
+}
+
 }  // namespace
+
+ClassHistograms& RunResult::get_minute(size_t index) {
+  if (index >= minutes.size()) minutes.resize(index + 1);
+  return minutes[index];
+}
 
 TimelineSecond& RunResult::get_second(size_t index) {
   if (index >= timeline.size()) timeline.resize(index + 1);
@@ -31,8 +40,9 @@ void RunResult::merge_from(const RunResult& other) {
   offered_rate += other.offered_rate;
   duration_seconds = std::max(duration_seconds, other.duration_seconds);
   is_aborted |= other.is_aborted;
-  for (size_t index = 0; index < classes.size(); ++index) {
-    classes[index].merge_from(other.classes[index]);
+  merge_histograms(other.classes, classes);
+  for (size_t index = 0; index < other.minutes.size(); ++index) {
+    merge_histograms(other.minutes[index], get_minute(index));
   }
   for (size_t index = 0; index < other.timeline.size(); ++index) {
     TimelineSecond& second = get_second(index);
@@ -69,6 +79,11 @@ double RunResult::get_worst_p99_ms() const {
   double worst_ms = 0;
   for (const Histogram& histogram : get_scheduled_classes(*this)) {
     worst_ms = std::max(worst_ms, histogram.get_percentile_ms(99));
+  }
+  for (const ClassHistograms& minute : minutes) {
+    for (const Histogram& histogram : minute) {
+      worst_ms = std::max(worst_ms, histogram.get_percentile_ms(99));
+    }
   }
   return worst_ms;
 }

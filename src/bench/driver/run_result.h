@@ -12,11 +12,13 @@
 
 namespace hivegraph::bench {
 
-// A run meets the latency target if the p99 of every operation class is below this.
+// A run meets the latency target if the p99 of every operation class is below this in every minute.
 inline constexpr double latency_target_ms = 20;
 
 // CPU time by a name of the server process that is the same for every client.
 using CpuSecondsByServer = std::map<std::string, double>;
+
+using ClassHistograms = std::array<Histogram, operation_class_names.size()>;
 
 struct TimelineSecond {
   // Of the operations that were scheduled in this second.
@@ -30,9 +32,11 @@ struct TimelineSecond {
 struct RunResult {
   std::string name;
   double offered_rate = 0;  // Zero for a closed loop.
+  double start_unix_seconds = 0;
   double duration_seconds = 0;
   bool is_aborted = false;
-  std::array<Histogram, operation_class_names.size()> classes;
+  ClassHistograms classes;
+  std::vector<ClassHistograms> minutes;  // By scheduled time, without probes.
   std::vector<TimelineSecond> timeline;
   uint64_t page_count = 0;
   uint64_t link_count = 0;
@@ -50,6 +54,7 @@ struct RunResult {
     return classes[static_cast<size_t>(operation_class)];
   }
   TimelineSecond& get_second(size_t index);
+  ClassHistograms& get_minute(size_t index);
   void record_verdict(Verdict verdict);
 
   // Adds the result of another thread or client of the same run.
@@ -57,7 +62,7 @@ struct RunResult {
 
   // These exclude probes.
   Histogram merge_classes() const;
-  double get_worst_p99_ms() const;
+  double get_worst_p99_ms() const;  // Of any class, in the whole run or in one minute.
   // Successful operations per second, not counting those that completed after the run's end.
   double get_throughput() const;
   std::optional<double> get_server_cpu_seconds() const;

@@ -18,5 +18,16 @@ TEST(RunResultTest, MergedCpuTimeIsUnknownIfOneClientLacksIt) {
   EXPECT_EQ(merged.get_server_cpu_seconds(), std::nullopt);
 }
 
+TEST(RunResultTest, OneSlowMinuteMissesTheLatencyTarget) {
+  RunResult result{.duration_seconds = 120};
+  result.get_second(0).completed_count = 1;
+  for (const size_t minute : {0, 1}) result.get_minute(minute)[0].record_latency(1000, 1000);
+  result.classes[0].record_latency(1000, 2000);
+  result.classes[0].record_latency(50'000, 15);
+  EXPECT_TRUE(result.meets_latency_target());
+  result.get_minute(1)[0].record_latency(50'000, 15);
+  EXPECT_FALSE(result.meets_latency_target());
+}
+
 }  // namespace
 }  // namespace hivegraph::bench

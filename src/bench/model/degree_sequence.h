@@ -24,6 +24,7 @@ class DegreeSequence {
   static DegreeSequence create_with_sum(uint64_t vertex_count, uint64_t stub_count,
                                         uint64_t max_degree);
 
+  uint64_t get_vertex_count() const { return vertex_count_; }
   uint64_t get_stub_count() const { return stub_count_; }
   uint64_t get_max_degree() const { return runs_.front().degree; }
 

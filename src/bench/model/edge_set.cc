@@ -4,8 +4,8 @@
 
 namespace hivegraph::bench {
 
-EdgeSet::EdgeSet(std::string_view type, Endpoints sources, Endpoints targets,
-                 uint64_t first_edge_number, uint64_t seed)
+EdgeSet::EdgeSet(EdgeType type, Endpoints sources, Endpoints targets, uint64_t first_edge_number,
+                 uint64_t seed)
     : type_(type),
       sources_{std::move(sources)},
       targets_{std::move(targets)},
@@ -27,7 +27,7 @@ Edge EdgeSet::get_edge(uint64_t offset) const {
   StubRange stubs;
   const uint64_t source = find_vertex(sources_, offset, stubs);
   const Link link = get_link(Direction::Out, stubs, offset - stubs.first).link;
-  return {.source = source, .target = link.neighbor, .time_ms = link.time_ms};
+  return {.source = source, .target = link.neighbor, .time_ms = link.time_ms, .type = type_};
 }
 
 StubRange EdgeSet::get_stubs(ListId list) const {
@@ -67,7 +67,10 @@ std::optional<uint64_t> EdgeSet::find_edge_time(uint64_t source, uint64_t target
 }
 
 uint64_t EdgeSet::find_vertex(const Side& side, uint64_t stub, StubRange& stubs) const {
-  const uint64_t rank = side.degrees.find_rank(stub, stubs);
+  return get_vertex(side, side.degrees.find_rank(stub, stubs));
+}
+
+uint64_t EdgeSet::get_vertex(const Side& side, uint64_t rank) const {
   return ids_.get_id(side.first_index + (rank + side.rotation) % side.index_count);
 }
 

@@ -8,65 +8,100 @@
 namespace hivegraph::bench {
 namespace {
 
-constexpr size_t regular_edge_set_count = 4;
 constexpr uint64_t extra_hub_index = GraphModel::first_unused_index - 1;
 constexpr uint64_t extra_following_index = GraphModel::first_unused_index - 2;
 constexpr uint64_t max_regular_degree = 5000;
+constexpr double total_edges_per_account = 20;
+// Without the edges to hubs.
+constexpr double follows_per_account = 4.0;
+constexpr double likes_per_account = 1.5;
+constexpr double memberships_per_account = 0.65;
 
 Endpoints create_single_vertex(uint64_t index, uint64_t degree) {
   return {.degrees = DegreeSequence::create_constant(1, degree), .first_index = index};
 }
 
-// Continues past the regular accounts if there are too few of them.
-Endpoints create_neighbors(uint64_t count) {
-  return {.degrees = DegreeSequence::create_constant(count, 1),
-          .first_index = GraphModel::hub_count,
-          .index_count = count};
-}
-
 }  // namespace
 
 GraphModel::GraphModel(const GraphOptions& options)
-    : options_(options), ids_(options.seed), account_count_(std::llround(2e6 * options.scale)) {
-  const DegreeSequence hubs =
-      DegreeSequence::create_bounded(hub_count, 5000 * options.scale, 60000 * options.scale);
-  const uint64_t hub_edge_count = hubs.get_stub_count();
-  add_edge_set(workload_edge_type,
-               create_accounts(0, hub_edge_count, hub_edge_count / (2 * hubs.get_max_degree())),
-               {.degrees = hubs, .index_count = hub_count});
-  add_regular_edge_set(workload_edge_type, 4.0);
-  add_regular_edge_set("like", 1.5);
-  add_regular_edge_set("member", 0.65);
+    : options_(options),
+      ids_(options.seed),
+      account_count_(std::llround((options.is_deployment ? 8e6 : 2e6) * options.scale)) {
+  double density = 1;
+  if (options.is_deployment) {
+    add_hub_edge_sets(0.5e6 * options.scale, 6e6 * options.scale, /*separate_hub_count=*/16);
+    density = (total_edges_per_account - static_cast<double>(edge_count_) / account_count_) /
+              (follows_per_account + likes_per_account + memberships_per_account);
+  } else {
+    add_hub_edge_sets(5000 * options.scale, 60000 * options.scale, /*separate_hub_count=*/0);
+  }
+  add_regular_edge_set(EdgeType::Follow, density * follows_per_account);
+  const uint64_t follow_count = edge_count_;
+  add_regular_edge_set(EdgeType::Like, density * likes_per_account);
+  add_regular_edge_set(EdgeType::Member, density * memberships_per_account);
+  removable_edge_count_ = options.is_deployment ? edge_count_ : follow_count;
+  regular_edge_set_count_ = edge_sets_.size();
   if (const uint64_t count = options.hub_follower_count; count > 0) {
-    add_edge_set(workload_edge_type, create_neighbors(count),
+    add_edge_set(EdgeType::Follow, create_neighbors(count),
                  create_single_vertex(extra_hub_index, count));
   }
   if (const uint64_t count = options.following_count; count > 0) {
-    add_edge_set(workload_edge_type, create_single_vertex(extra_following_index, count),
+    add_edge_set(EdgeType::Follow, create_single_vertex(extra_following_index, count),
                  create_neighbors(count));
   }
 }
 
-void GraphModel::add_edge_set(std::string_view type, Endpoints sources, Endpoints targets) {
+void GraphModel::add_edge_set(EdgeType type, Endpoints sources, Endpoints targets) {
   edge_sets_.emplace_back(type, std::move(sources), std::move(targets), edge_count_, options_.seed);
   edge_count_ += edge_sets_.back().get_edge_count();
 }
 
+// In one edge set, a source's degree is at most the edge count over twice the largest hub's degree.
+// The `separate_hub_count` largest hubs have a set each, which raises that bound for the others.
+void GraphModel::add_hub_edge_sets(double min_degree, double max_degree,
+                                   uint64_t separate_hub_count) {
+  const uint64_t hub_count = get_hub_count();
+  DegreeSequence hubs = DegreeSequence::create_bounded(hub_count, min_degree, max_degree);
+  for (uint64_t index = 0; index < separate_hub_count; ++index) {
+    const uint64_t degree = hubs.get_stubs(index).count;
+    add_edge_set(EdgeType::Follow, assign_accounts(0, DegreeSequence::create_constant(degree, 1)),
+                 {DegreeSequence::create_constant(1, degree), index, hub_count - index});
+    max_degree = hubs.get_stubs(index + 1).count;
+  }
+  hubs = DegreeSequence::create_bounded(hub_count - separate_hub_count, min_degree, max_degree);
+  const uint64_t edge_count = hubs.get_stub_count();
+  add_edge_set(EdgeType::Follow,
+               create_accounts(0, edge_count, edge_count / (2 * hubs.get_max_degree())),
+               {hubs, separate_hub_count, hubs.get_vertex_count()});
+}
+
 // Hubs are not targets here, so that no edge is in two sets.
-void GraphModel::add_regular_edge_set(std::string_view type, double edges_per_account) {
+void GraphModel::add_regular_edge_set(EdgeType type, double edges_per_account) {
   const uint64_t edge_count = std::llround(edges_per_account * account_count_);
   const uint64_t max_degree =
       std::min(max_regular_degree, static_cast<uint64_t>(std::sqrt(edge_count / 2.0)));
   add_edge_set(type, create_accounts(0, edge_count, max_degree),
-               create_accounts(hub_count, edge_count, max_degree));
+               create_accounts(get_hub_count(), edge_count, max_degree));
 }
 
 Endpoints GraphModel::create_accounts(uint64_t first_index, uint64_t edge_count,
                                       uint64_t max_degree) const {
-  const uint64_t index_count = account_count_ - first_index;
   // A power law needs a mean well above the minimum degree, so a sparse type omits accounts.
-  const uint64_t vertex_count = std::min(index_count, edge_count / 3);
-  return {.degrees = DegreeSequence::create_with_sum(vertex_count, edge_count, max_degree),
+  const uint64_t vertex_count = std::min(account_count_ - first_index, edge_count / 3);
+  return assign_accounts(first_index,
+                         DegreeSequence::create_with_sum(vertex_count, edge_count, max_degree));
+}
+
+// Continues past the regular accounts if there are too few of them.
+Endpoints GraphModel::create_neighbors(uint64_t count) const {
+  return {.degrees = DegreeSequence::create_constant(count, 1),
+          .first_index = get_hub_count(),
+          .index_count = count};
+}
+
+Endpoints GraphModel::assign_accounts(uint64_t first_index, DegreeSequence degrees) const {
+  const uint64_t index_count = account_count_ - first_index;
+  return {.degrees = std::move(degrees),
           .first_index = first_index,
           .index_count = index_count,
           .rotation = hash_integer(edge_count_ + first_index, options_.seed) % index_count};
@@ -94,16 +129,16 @@ Edge GraphModel::get_edge(uint64_t edge_number) const {
 }
 
 std::span<const EdgeSet> GraphModel::get_extra_edge_sets() const {
-  return get_edge_sets().subspan(regular_edge_set_count);
+  return get_edge_sets().subspan(regular_edge_set_count_);
 }
 
-uint64_t GraphModel::get_regular_follow_count() const {
-  return edge_sets_[0].get_edge_count() + edge_sets_[1].get_edge_count();
+std::span<const EdgeSet> GraphModel::get_regular_edge_sets() const {
+  return get_edge_sets().first(regular_edge_set_count_);
 }
 
 std::optional<uint64_t> GraphModel::find_edge_time(const Edge& edge) const {
   for (const EdgeSet& edge_set : edge_sets_) {
-    if (edge_set.get_type() != workload_edge_type) continue;
+    if (edge_set.get_type() != edge.type) continue;
     if (const auto time_ms = edge_set.find_edge_time(edge.source, edge.target)) return time_ms;
   }
   return std::nullopt;
@@ -112,7 +147,7 @@ std::optional<uint64_t> GraphModel::find_edge_time(const Edge& edge) const {
 LinkIterator::LinkIterator(const GraphModel& model, ListId list, Link after)
     : direction_(list.direction) {
   for (const EdgeSet& edge_set : model.get_edge_sets()) {
-    if (edge_set.get_type() != workload_edge_type) continue;
+    if (edge_set.get_type() != list.type) continue;
     const StubRange stubs = edge_set.get_stubs(list);
     if (stubs.count > 0 && edge_set.get_sorted_direction() == direction_) {
       sorted_set_ = &edge_set;

@@ -9,8 +9,8 @@
 
 namespace hivegraph::bench {
 
-// The edge type that workloads read and write.
-inline constexpr std::string_view workload_edge_type = "follow";
+// The edge type of the hubs, and of the workloads that use a single type.
+inline constexpr std::string_view workload_edge_type = get_type_name(EdgeType::Follow);
 
 struct GraphOptions {
   static constexpr double min_scale = 0.002;
@@ -24,13 +24,14 @@ struct GraphOptions {
   uint64_t hub_follower_count = 0;
   // If not zero, one extra account follows this many accounts.
   uint64_t following_count = 0;
+  // Selects the graph and the operation mix of the deployment benchmark. Scale 1 then has 8M
+  // accounts, 160M edges, and 125 hubs of 0.5M to 6M followers.
+  bool is_deployment = false;
 };
 
 // Immutable, and so thread-safe. Takes under 2 MB at any scale.
 class GraphModel {
  public:
-  // The hubs are the accounts with the lowest indexes.
-  static constexpr uint64_t hub_count = 3000;
   // No generated edge has an endpoint at or above this index.
   static constexpr uint64_t first_unused_index = uint64_t{1} << 40;
 
@@ -39,6 +40,8 @@ class GraphModel {
   const GraphOptions& get_options() const { return options_; }
   const IdPermutation& get_ids() const { return ids_; }
   uint64_t get_account_count() const { return account_count_; }
+  // The hubs are the accounts with the lowest indexes.
+  uint64_t get_hub_count() const { return options_.is_deployment ? 125 : 3000; }
   ListId get_extra_hub_list() const;
   ListId get_extra_following_list() const;
   // The extra hub if there is one, and otherwise the largest regular hub.
@@ -47,26 +50,33 @@ class GraphModel {
   std::span<const EdgeSet> get_edge_sets() const { return edge_sets_; }
   // The last elements of get_edge_sets(): those of the extra accounts.
   std::span<const EdgeSet> get_extra_edge_sets() const;
-  // Edge numbers below this belong to the `follow` edges between regular accounts.
-  uint64_t get_regular_follow_count() const;
+  std::span<const EdgeSet> get_regular_edge_sets() const;
+  // Workloads remove only edges with lower numbers: those between regular accounts, of every type
+  // in the deployment graph and otherwise of type `follow`.
+  uint64_t get_removable_edge_count() const { return removable_edge_count_; }
   Edge get_edge(uint64_t edge_number) const;
 
-  // Returns the time of a generated `follow` edge.
+  // Returns the time of a generated edge.
   std::optional<uint64_t> find_edge_time(const Edge& edge) const;
 
  private:
-  void add_edge_set(std::string_view type, Endpoints sources, Endpoints targets);
-  void add_regular_edge_set(std::string_view type, double edges_per_account);
+  void add_edge_set(EdgeType type, Endpoints sources, Endpoints targets);
+  void add_hub_edge_sets(double min_degree, double max_degree, uint64_t separate_hub_count);
+  void add_regular_edge_set(EdgeType type, double edges_per_account);
   Endpoints create_accounts(uint64_t first_index, uint64_t edge_count, uint64_t max_degree) const;
+  Endpoints assign_accounts(uint64_t first_index, DegreeSequence degrees) const;
+  Endpoints create_neighbors(uint64_t count) const;
 
   GraphOptions options_;
   IdPermutation ids_;
   uint64_t account_count_;
   uint64_t edge_count_ = 0;
+  uint64_t removable_edge_count_ = 0;
+  size_t regular_edge_set_count_ = 0;
   std::vector<EdgeSet> edge_sets_;
 };
 
-// Iterates over the generated links of one `follow` list, newest first. Opening a hub's list at
+// Iterates over the generated links of one list, newest first. Opening a hub's list at
 // any link takes logarithmic time.
 class LinkIterator {
  public:

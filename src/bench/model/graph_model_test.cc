@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <map>
+#include <numeric>
 #include <set>
 #include <tuple>
 
@@ -16,23 +17,27 @@ std::vector<Link> read_links(const GraphModel& model, ListId list, Link after = 
   return links;
 }
 
-TEST(GraphModelTest, ListsAgreeWithDistinctEnumeratedEdges) {
-  const GraphModel model(
-      {.seed = 7, .scale = 0.002, .hub_follower_count = 5000, .following_count = 700});
-  std::set<std::tuple<std::string_view, uint64_t, uint64_t>> edges;
-  std::map<std::pair<Direction, uint64_t>, std::set<Link, std::greater<>>> lists;
+class GraphShapeTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(, GraphShapeTest, testing::Bool());
+
+TEST_P(GraphShapeTest, ListsAgreeWithDistinctEnumeratedEdges) {
+  const GraphModel model({.seed = 7,
+                          .scale = 0.002,
+                          .hub_follower_count = 5000,
+                          .following_count = 700,
+                          .is_deployment = GetParam()});
+  std::set<std::tuple<EdgeType, uint64_t, uint64_t>> edges;
+  std::map<ListId, std::set<Link, std::greater<>>> lists;
   for (const EdgeSet& edge_set : model.get_edge_sets()) {
     for (uint64_t offset = 0; offset < edge_set.get_edge_count(); ++offset) {
       const Edge edge = edge_set.get_edge(offset);
       ASSERT_TRUE(edges.emplace(edge_set.get_type(), edge.source, edge.target).second);
-      if (edge_set.get_type() != workload_edge_type) continue;
       ASSERT_EQ(model.find_edge_time(edge), edge.time_ms);
-      lists[{Direction::Out, edge.source}].insert({edge.time_ms, edge.target});
-      lists[{Direction::In, edge.target}].insert({edge.time_ms, edge.source});
+      for (const auto& [list, link] : get_list_entries(edge)) lists[list].insert(link);
     }
   }
-  for (const auto& [key, expected_links] : lists) {
-    const ListId list{key.first, key.second};
+  for (const auto& [list, expected_links] : lists) {
     ASSERT_EQ(read_links(model, list), std::vector(expected_links.begin(), expected_links.end()));
     const auto middle = std::next(expected_links.begin(), expected_links.size() / 2);
     ASSERT_EQ(read_links(model, list, *middle),
@@ -54,7 +59,24 @@ TEST(GraphModelTest, SizesAreProportionalToScale) {
     };
     EXPECT_NEAR(hubs.get_edge_count() / scale, 28e6, 0.5e6);
     EXPECT_EQ(get_degree(0), 60000 * scale);
-    EXPECT_EQ(get_degree(GraphModel::hub_count - 1), 5000 * scale);
+    EXPECT_EQ(get_degree(model.get_hub_count() - 1), 5000 * scale);
+  }
+}
+
+TEST(GraphModelTest, DeploymentGraphHasSpecifiedSizes) {
+  for (const double scale : {0.01, 0.25, 1.0}) {
+    const GraphModel model({.scale = scale, .is_deployment = true});
+    std::vector<uint64_t> degrees(model.get_hub_count());
+    for (const EdgeSet& edge_set : model.get_edge_sets()) {
+      for (size_t index = 0; index < degrees.size(); ++index) {
+        degrees[index] += edge_set.get_stubs({Direction::In, model.get_ids().get_id(index)}).count;
+      }
+    }
+    EXPECT_EQ(model.get_account_count(), 8e6 * scale);
+    EXPECT_NEAR(model.get_removable_edge_count(), 160e6 * scale, 2);
+    EXPECT_NEAR(std::reduce(degrees.begin(), degrees.end()) / scale, 115e6, 3.5e6);
+    EXPECT_EQ(degrees.front(), 6e6 * scale);
+    EXPECT_EQ(degrees.at(124), 0.5e6 * scale);
   }
 }
 

@@ -8,7 +8,6 @@
 #include <map>
 #include <utility>
 
-#include "bench/model/graph_model.h"
 #include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
 #include "bulk/client_pool.h"
@@ -59,11 +58,11 @@ class HivegraphSession final : public StoreSession {
         return queue_page(operation, *connection);
       case OperationKind::Add:
         return connection->queue_command(
-            &operation, {"EDGE.ADD", workload_edge_type, DecimalText(edge.source),
+            &operation, {"EDGE.ADD", get_type_name(edge.type), DecimalText(edge.source),
                          DecimalText(edge.target), "TIME", DecimalText(edge.time_ms)});
       case OperationKind::Remove:
         return connection->queue_command(
-            &operation, {"EDGE.REMOVE", workload_edge_type, DecimalText(edge.source),
+            &operation, {"EDGE.REMOVE", get_type_name(edge.type), DecimalText(edge.source),
                          DecimalText(edge.target)});
       case OperationKind::Raw:
         return connection->queue_command(
@@ -116,8 +115,10 @@ class HivegraphSession final : public StoreSession {
   void queue_page(Operation& operation, RespConnection& connection) const {
     const DecimalText vertex(operation.list.vertex);
     const std::string_view direction = operation.list.direction == Direction::Out ? "OUT" : "IN";
-    Arguments arguments = {"EDGE.PAGE", workload_edge_type, direction, vertex, "LIMIT", limit_};
+    Arguments arguments = {
+        "EDGE.PAGE", get_type_name(operation.list.type), direction, vertex, "LIMIT", limit_};
     if (!operation.cursor.empty()) arguments.insert(arguments.end(), {"CURSOR", operation.cursor});
+    if (operation.needs_times) arguments.emplace_back("WITHTIMES");
     if (is_packed_) arguments.emplace_back("PACKED");
     connection.queue_command(&operation, arguments);
   }
@@ -131,39 +132,59 @@ class HivegraphSession final : public StoreSession {
       outcome.error = token.text;
     } else if (operation->kind == OperationKind::Page) {
       outcome.is_malformed = token.type != ReplyType::Array || token.integer != 2 ||
-                             !decode_page(reader, operation->needs_neighbors, outcome);
+                             !decode_page(reader, *operation, outcome);
     } else if (operation->kind != OperationKind::Raw) {
       outcome.is_malformed = token.type != ReplyType::Integer;
     }
     context_.on_completed(*operation, outcome);
   }
 
-  bool decode_page(RespReader& reader, bool needs_neighbors, Outcome& outcome) {
+  bool decode_page(RespReader& reader, const Operation& operation, Outcome& outcome) {
+    const size_t packed_size_bytes = (operation.needs_times ? 2 : 1) * sizeof(uint64_t);
     RespToken cursor;
     RespToken links;
     reader.read_token(cursor);
     reader.read_token(links);
-    if (cursor.type != ReplyType::String || links.text.size() % sizeof(uint64_t) != 0 ||
+    if (cursor.type != ReplyType::String || links.text.size() % packed_size_bytes != 0 ||
         links.type != (is_packed_ ? ReplyType::String : ReplyType::Array)) {
       return false;
     }
     outcome.cursor = cursor.text;
     outcome.is_last_page = cursor.text == client::initial_cursor;
-    outcome.integer = is_packed_ ? links.text.size() / sizeof(uint64_t) : links.integer;
-    if (!needs_neighbors) return true;
+    outcome.integer = is_packed_ ? links.text.size() / packed_size_bytes : links.integer;
+    if (!operation.needs_neighbors) return true;
     neighbors_.resize(outcome.integer);
+    times_ms_.resize(operation.needs_times ? outcome.integer : 0);
     outcome.neighbors = neighbors_;
-    if (is_packed_) {
-      store_bytes(reinterpret_cast<char*>(neighbors_.data()), links.text);
-      return true;
+    outcome.times_ms = times_ms_;
+    if (!is_packed_) return decode_links(reader);
+    ByteReader packed(links.text);
+    for (size_t index = 0; index < neighbors_.size(); ++index) {
+      neighbors_[index] = packed.read_value<uint64_t>();
+      if (operation.needs_times) times_ms_[index] = packed.read_value<uint64_t>();
     }
-    return std::ranges::all_of(neighbors_, [&](uint64_t& neighbor) {
-      RespToken token;
+    return true;
+  }
+
+  // Fills `neighbors_` and `times_ms_`, which have their final sizes.
+  bool decode_links(RespReader& reader) {
+    RespToken token;
+    const auto read_number = [&](uint64_t& number) {
       reader.read_token(token);
-      const std::optional<uint64_t> parsed = parse_decimal(token.text);
-      neighbor = parsed.value_or(0);
+      const std::optional<uint64_t> parsed =
+          token.type == ReplyType::Integer ? token.integer : parse_decimal(token.text);
+      number = parsed.value_or(0);
       return parsed.has_value();
-    });
+    };
+    if (times_ms_.empty()) return std::ranges::all_of(neighbors_, read_number);
+    for (size_t index = 0; index < neighbors_.size(); ++index) {
+      reader.read_token(token);
+      if (token.type != ReplyType::Array || token.integer != 2 || !read_number(neighbors_[index]) ||
+          !read_number(times_ms_[index])) {
+        return false;
+      }
+    }
+    return true;
   }
 
   SessionContext context_;
@@ -175,6 +196,7 @@ class HivegraphSession final : public StoreSession {
   size_t next_index_ = 0;
   size_t unflushed_count_ = 0;  // Of the connections that precede next_index_.
   std::vector<uint64_t> neighbors_;
+  std::vector<uint64_t> times_ms_;
 };
 
 class HivegraphSink final : public EdgeSink {

@@ -208,7 +208,7 @@ void run_commands(WorkloadRunner& runner) {
 void run_add_load(WorkloadRunner& runner) {
   const BenchmarkOptions& options = runner.get_options();
   const GraphModel model({.seed = runner.create_seed(), .scale = options.graph.scale});
-  const ModularPermutation order(model.get_regular_follow_count());
+  const ModularPermutation order(model.get_removable_edge_count());
   const auto build_add = [&](uint64_t index) {
     return build_add_command(model.get_edge(order.map_value(index)));
   };

@@ -78,6 +78,7 @@ Verdict GraphSource::complete_page(const Operation& operation, const Outcome& ou
       {.list = operation.list,
        .previous_neighbor = operation.cursor.empty() ? std::nullopt : std::optional(operation.tag),
        .neighbors = outcome.neighbors,
+       .times_ms = outcome.times_ms,
        .is_last = outcome.is_last_page,
        .send_time = operation.creation_time});
   next_check_time_ = std::max(next_check_time_, start_time - check_burst_window) +

@@ -1,15 +1,24 @@
 #include "bench/workloads/standard_source.h"
 
+#include <algorithm>
 #include <utility>
 
 namespace hivegraph::bench {
 namespace {
 
-// Cumulative shares in thousandths. The remaining 56 are removals.
-constexpr uint64_t page_out_end = 600;
-constexpr uint64_t page_in_end = page_out_end + 150;
-constexpr uint64_t hub_page_end = page_in_end + 83;
-constexpr uint64_t add_end = hub_page_end + 111;
+// Cumulative shares of `total_share`. The remainder is removals.
+constexpr uint64_t total_share = 10'000;
+constexpr uint64_t page_out_end = 6000;
+constexpr uint64_t page_in_end = page_out_end + 1500;
+constexpr uint64_t hub_page_end = page_in_end + 830;
+constexpr uint64_t add_end = hub_page_end + 1110;
+constexpr uint64_t deployment_add_end = (hub_page_end + total_share) / 2;
+
+constexpr uint64_t deployment_epoch_operation_count = 96'000;
+constexpr uint64_t counter_batch_size = 64;
+constexpr uint64_t absent_list_interval = 5;
+// No workload writes an edge of the vertices from this index on, up to twice this index.
+constexpr uint64_t first_absent_index = GraphModel::first_unused_index / 4;
 
 constexpr uint64_t continuation_interval = 10;
 constexpr size_t open_scan_count = 16;
@@ -19,21 +28,38 @@ constexpr size_t max_added_edge_count = 65536;
 
 StandardSource::StandardSource(ExpectedGraph& graph, const SourceOptions& options)
     : GraphSource(graph, options),
-      hubs_(0, GraphModel::hub_count),
-      accounts_(GraphModel::hub_count, graph.model.get_account_count() - GraphModel::hub_count),
-      hot_key_seed_(options.hot_key_seed) {}
+      is_deployment_(graph.model.get_options().is_deployment),
+      hubs_(0, graph.model.get_hub_count()),
+      accounts_(hubs_.order.size(), graph.model.get_account_count() - hubs_.order.size()),
+      absent_accounts_(first_absent_index, graph.model.get_account_count()),
+      hot_key_seed_(options.hot_key_seed) {
+  const std::span<const EdgeSet> edge_sets = graph.model.get_regular_edge_sets();
+  for (const EdgeType type : edge_types) {
+    TypeLists& lists = types_.emplace_back();
+    for (const EdgeSet& edge_set : edge_sets) {
+      if (edge_set.get_type() == type) lists.edge_count += edge_set.get_edge_count();
+    }
+    for (const Direction direction : {Direction::Out, Direction::In}) {
+      const EdgeSet& largest =
+          *std::ranges::max_element(edge_sets, {}, [&](const EdgeSet& edge_set) {
+            return edge_set.get_type() == type ? edge_set.get_list_count(direction) : 0;
+          });
+      lists.directions.emplace_back(&largest, Population(0, largest.get_list_count(direction)));
+    }
+  }
+}
 
 bool StandardSource::create_operation(Operation& operation) {
-  const uint64_t choice = get_random()() % 1000;
+  advance_epoch(operation);
+  const uint64_t choice = get_random()() % total_share;
   if (choice < page_out_end) {
-    create_page(operation, OperationClass::PageOut,
-                draw_list(accounts_, Direction::Out, Access::Read, operation));
+    create_page(operation, OperationClass::PageOut, draw_account_list_to_read(Direction::Out));
+    operation.needs_times = is_deployment_ && choice % 2 == 0;
   } else if (choice < page_in_end) {
-    create_page(operation, OperationClass::PageIn,
-                draw_list(accounts_, Direction::In, Access::Read, operation));
+    create_page(operation, OperationClass::PageIn, draw_account_list_to_read(Direction::In));
   } else if (choice < hub_page_end) {
     create_hub_page(operation);
-  } else if (choice < add_end) {
+  } else if (choice < (is_deployment_ ? deployment_add_end : add_end)) {
     create_add(operation);
   } else {
     create_removal(operation);
@@ -41,16 +67,50 @@ bool StandardSource::create_operation(Operation& operation) {
   return true;
 }
 
+void StandardSource::advance_epoch(const Operation& operation) {
+  if (!is_deployment_) {
+    epoch_ = get_epoch(operation);
+  } else if (operation_count_++ % counter_batch_size == 0) {
+    const uint64_t client_count = get_graph().planner.get_sequences().get_client().count;
+    epoch_ = get_graph().operation_count.fetch_add(counter_batch_size) * client_count /
+             deployment_epoch_operation_count;
+  }
+}
+
+EdgeType StandardSource::draw_type() {
+  if (!is_deployment_) return EdgeType::Follow;
+  uint64_t edge_number = get_random()() % get_graph().model.get_removable_edge_count();
+  size_t index = 0;
+  for (; edge_number >= types_[index].edge_count; ++index) edge_number -= types_[index].edge_count;
+  return edge_types[index];
+}
+
 // Each epoch rotates the ranks by a random amount. The four combinations of access and direction
 // are a further quarter of the population apart, so their hot keys differ.
-ListId StandardSource::draw_list(const Population& population, Direction direction, Access access,
-                                 const Operation& operation) {
+uint64_t StandardSource::draw_index(const Population& population, Direction direction,
+                                    Access access) {
   const uint64_t quarter = 2 * static_cast<uint64_t>(access) + static_cast<uint64_t>(direction);
   const uint64_t rotation =
-      hash_integer(get_epoch(operation), hot_key_seed_) / 2 + quarter * population.order.size() / 4;
-  const uint64_t offset =
-      population.order.map_value(population.ranks.draw_rank(get_random()) + rotation);
-  return {direction, get_graph().model.get_ids().get_id(population.first_index + offset)};
+      hash_integer(epoch_, hot_key_seed_) / 2 + quarter * population.order.size() / 4;
+  return population.first_index +
+         population.order.map_value(population.ranks.draw_rank(get_random()) + rotation);
+}
+
+ListId StandardSource::draw_list(const Population& population, Direction direction, Access access,
+                                 EdgeType type) {
+  const uint64_t index = draw_index(population, direction, access);
+  return {direction, get_graph().model.get_ids().get_id(index), type};
+}
+
+ListId StandardSource::draw_account_list_to_read(Direction direction) {
+  if (!is_deployment_) return draw_list(accounts_, direction, Access::Read);
+  const EdgeType type = draw_type();
+  if (get_random()() % absent_list_interval == 0) {
+    return draw_list(absent_accounts_, direction, Access::Read, type);
+  }
+  const auto& [edge_set, ranks] =
+      types_[static_cast<size_t>(type)].directions[static_cast<size_t>(direction)];
+  return edge_set->get_list(direction, draw_index(ranks, direction, Access::Read));
 }
 
 void StandardSource::create_page(Operation& operation, OperationClass operation_class,
@@ -68,8 +128,7 @@ void StandardSource::create_hub_page(Operation& operation) {
     operation.needs_cursor = true;
     open_scans_.pop_front();
   } else {
-    create_page(operation, OperationClass::HubPage,
-                draw_list(hubs_, Direction::In, Access::Read, operation));
+    create_page(operation, OperationClass::HubPage, draw_list(hubs_, Direction::In, Access::Read));
     operation.needs_cursor = open_scans_.size() < open_scan_count;
   }
   operation.needs_neighbors |= operation.needs_cursor;
@@ -81,7 +140,7 @@ void StandardSource::create_add(Operation& operation) {
   const uint64_t choice = get_random()() % 4;
   const ListId list =
       draw_list(choice < 2 ? hubs_ : accounts_, choice < 3 ? Direction::In : Direction::Out,
-                Access::Write, operation);
+                Access::Write, choice < 2 ? EdgeType::Follow : draw_type());
   prepare_add(operation, OperationClass::Add,
               list.get_edge(get_graph().planner.choose_new_neighbor(list)));
 }

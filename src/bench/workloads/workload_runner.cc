@@ -84,6 +84,12 @@ RunResult WorkloadRunner::execute_run(const Sources& sources, RunOptions run) {
 }
 
 void WorkloadRunner::run_or_search(const Sources& sources) {
+  if (options_.saturates) {
+    RunOptions run = create_open_loop("saturation", get_rate(), options_.duration_seconds);
+    run.pipeline_depth = options_.pipeline_depth;
+    execute_run(sources, std::move(run));
+    return;
+  }
   if (!options_.searches_rate) {
     execute_run(sources,
                 create_open_loop(options_.workload, get_rate(), options_.duration_seconds));

@@ -44,7 +44,7 @@ class WorkloadRunner {
 
   // Runs this client's share of the rates, and appends the result to the report.
   RunResult execute_run(const Sources& sources, RunOptions run);
-  // Runs at the given rate, or searches from it.
+  // Runs at the given rate or in a closed loop, or searches from that rate.
   void run_or_search(const Sources& sources);
   // Adds the verdict of a check outside the load driver to the last run.
   void record_verdict(Verdict verdict);

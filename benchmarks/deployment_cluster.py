@@ -1,0 +1,105 @@
+"""Controls the Hivegraph cluster of the deployment benchmark."""
+
+import json
+import socket
+import subprocess
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from deployment import HOST, Layout, build_pinned_command, run_pinned, start_nodes
+
+EDGE_TYPES = ("follow", "like", "member")
+REPLY_TIMEOUT_SECONDS = 10
+# The shards have settled once their placement has been unchanged for this long.
+SETTLED_SECONDS = 5
+
+
+def fetch_text(port: int, command: str) -> str:
+    """Returns a bulk string reply. Raises OSError if there is another reply, or none."""
+    with socket.create_connection((HOST, port), REPLY_TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"{command}\r\n".encode())
+        with connection.makefile("rb") as reply:
+            header = reply.readline()
+            if not header.startswith(b"$"):
+                raise ConnectionError(f"{command} on port {port} returned {header!r}")
+            return reply.read(int(header[1:])).decode()
+
+
+@dataclass(frozen=True)
+class Cluster:
+    binary: Path
+    layout: Layout
+    directory: Path
+    base_port: int
+    config_text: str
+
+    @property
+    def ports(self) -> range:
+        return range(self.base_port, self.base_port + self.layout.node_count)
+
+    def start_nodes(self, memory_mib: int) -> None:
+        """Starts the nodes that are not running, and waits until every shard is available."""
+        config_path = self.directory / "server.toml"
+        config_path.write_text(self.config_text)
+        arguments = [f"--memory-mib={memory_mib}", f"--config={config_path}"]
+        start_nodes(self.binary, self.layout, self.directory, self.base_port, arguments)
+
+    def stop_nodes(self) -> None:
+        run_pinned(
+            self.layout.driver_cpus, self.binary, "cluster", "down", f"--dir={self.directory}"
+        )
+
+    def read_process_id(self, index: int) -> int:
+        return int((self.directory / f"node{index}.pid").read_text())
+
+    def read_info(self, index: int) -> dict[str, str]:
+        lines = fetch_text(self.ports[index], "INFO").splitlines()
+        return dict(line.split(":", 1) for line in lines if ":" in line)
+
+    def read_counters(self) -> dict[int, dict[str, float]]:
+        """A node that does not answer has no counters."""
+        counters: dict[int, dict[str, float]] = {}
+        for index in range(self.layout.node_count):
+            with suppress(OSError, ValueError):
+                process_id = self.read_process_id(index)
+                counters[process_id] = {}
+                for name, value in self.read_info(index).items():
+                    if name.endswith("_total"):
+                        counters[process_id][name] = float(value)
+        return counters
+
+    def read_status(self) -> Any:
+        return json.loads(fetch_text(self.base_port, "ADMIN.STATUS"))
+
+    def wait_until_settled(self, timeout_seconds: float) -> None:
+        """Waits until no shard splits, merges or moves, and prints a warning on timeout."""
+        deadline = time.time() + timeout_seconds
+        previous_counts = None
+        while time.time() < deadline:
+            with suppress(OSError):
+                status = self.read_status()
+                counts = [node["replica_count"] for node in status["nodes"]]
+                if status["healthy"] and counts == previous_counts:
+                    return
+                previous_counts = counts
+            time.sleep(SETTLED_SECONDS)
+        print(f"Warning: the shards have not settled after {timeout_seconds:g} s", flush=True)
+
+    def import_graph(self, generate_command: Sequence[object]) -> None:
+        """Pipes each edge type from `generate_command` into the `import` of the server's binary."""
+        cpus = self.layout.driver_cpus
+        addresses = ",".join(f"{HOST}:{port}" for port in self.ports)
+        for edge_type in EDGE_TYPES:
+            arguments = ["-", f"--type={edge_type}"]
+            with subprocess.Popen(
+                build_pinned_command(cpus, *generate_command, *arguments), stdout=subprocess.PIPE
+            ) as generator:
+                arguments += [f"--address={addresses}", "--time-unit=ms"]
+                command = build_pinned_command(cpus, self.binary, "import", *arguments)
+                importer = subprocess.run(command, stdin=generator.stdout, check=False)
+            if importer.returncode != 0 or generator.returncode != 0:
+                raise SystemExit(f"the import of type {edge_type} failed")
