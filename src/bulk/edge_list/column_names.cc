@@ -16,7 +16,7 @@ constexpr size_t max_name_size = 200;
 // Patterns for whole normalized names. The first match decides.
 std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
   using enum ColumnRole;
-  const std::string qualifiers = "([uf]?id|node|vertex|user|account|profile|person)*";
+  const std::string qualifiers = "([ufn]?id|node|vertex|user|account|profile|person)*";
   const auto qualify = [&](const char* words) {
     return std::regex(qualifiers + "(" + words + ")" + qualifiers);
   };
@@ -49,6 +49,7 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
        Deletion},
       {std::regex(".*status|(follow|request)?state|visibility|op|operation|"
                   "(is)?(active|enabled|valid|visible|pending|accepted|approved|confirmed|blocked)|"
+                  "is(following|followed|liked|member|subscribed|current)|"
                   "(event|action|interaction|reaction)(type)?|"
                   "(source|target|object|item|entity|follow|follower|.+able)type"),
        State},
@@ -61,7 +62,7 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
                   unit),
        Time},
       {std::regex("(time)?zone|tz|(utc|tz)offset"), TimeZone},
-      {std::regex("(time|date|created).*|.*(time|timestamp|updated|updatedat|modified)"),
+      {std::regex("year|day|(time|date|created).*|.*(time|timestamp|updated|updatedat|modified)"),
        OtherTime},
   };
 }

@@ -48,6 +48,12 @@ struct Column {
   bool could_hold_times = false;
   bool has_only_times = false;
 
+  bool has_only_text() const {
+    return !values.empty() && !could_hold_times && std::ranges::none_of(values, is_numeric);
+  }
+
+  bool has_times_of_day() const { return could_hold_times && values.front().find(':') <= 2; }
+
   bool has_only_ratings() const {
     constexpr uint64_t max_rating = 10;
     return !numbers.empty() && std::ranges::max(numbers) <= max_rating;
@@ -153,7 +159,11 @@ class LayoutDetector {
     if (sample_.format == FileFormat::MatrixMarket) return;
     const bool is_konect = sample_.format == FileFormat::Konect;
     const bool is_last_column_time = columns_.size() == (is_konect ? 4 : 3) && has_time_option_;
-    ColumnIndexes other_ids = find_unassigned(&Column::could_hold_ids);
+    // After a row ID and a source, text could be the name or the UUID of the target.
+    const bool starts_with_row_id = columns_[0].resembles_row_numbers();
+    ColumnIndexes other_ids = find_unassigned([&](const Column& column) {
+      return column.could_hold_ids || (starts_with_row_id && column.has_only_text());
+    });
     layout_.time = is_last_column_time
                        ? columns_.size() - 1
                        : select_column("the time", find_unassigned(&Column::could_hold_times));
@@ -187,6 +197,8 @@ class LayoutDetector {
   void assign_time_by_name() {
     layout_.time = select_column("the time", find_role({Time}));
     if (layout_.time && !columns_[*layout_.time].could_hold_ids) {
+      add_problem(find_unassigned(&Column::has_times_of_day),
+                  "could be the time of day, which is imported only from the column of its date");
       add_problem(
           find_role({TimeZone}),
           "could be the zone of the times, which are read as UTC unless they have an offset");

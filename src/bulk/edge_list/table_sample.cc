@@ -176,14 +176,26 @@ Rows::const_iterator find_first_data_row(const Rows& rows, FileFormat format) {
 }
 
 std::vector<std::string> find_header(std::span<const SampleRow> preamble,
-                                     size_t data_column_count) {
+                                     const TableSample& sample) {
+  const size_t data_column_count = sample.column_count;
+  const bool has_banner = sample.format != FileFormat::Unknown;
   for (size_t index = preamble.size(); index-- > 0;) {
     const SampleRow& row = preamble[index];
+    const size_t name_count = count_used_fields(row.fields);
     const bool names_every_column =
-        count_used_fields(row.fields) >= std::max<size_t>(data_column_count, 2) &&
-        !resembles_data(row);
-    if (!row.is_comment && (names_every_column || names_two_vertices(row.fields)))
+        name_count >= std::max<size_t>(data_column_count, 2) && !resembles_data(row);
+    if (!row.is_comment && (names_every_column || names_two_vertices(row.fields))) {
       return row.fields;
+    }
+    // Single words between delimiters are no title, even in a comment or if one name is missing.
+    const auto is_word = [](const std::string& field) {
+      return field.find(' ') == std::string::npos && !starts_with_number(field);
+    };
+    if (!has_banner && sample.dialect.delimiter != whitespace_delimiter && name_count >= 2 &&
+        std::ranges::all_of(row.fields, is_word) &&
+        name_count + (row.is_comment ? 0 : 1) == data_column_count) {
+      return row.fields;
+    }
     std::vector<std::string> words = split_into_words(row);
     if (!words.empty() && words.front().ends_with(':')) words.erase(words.begin());  // "Columns:"
     for (const std::vector<std::string>& names : {words, row.fields}) {
@@ -273,8 +285,7 @@ absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quotin
   std::copy_if(first_data_row, rows.end(), std::back_inserter(sample.rows),
                [](const SampleRow& row) { return !row.is_comment; });
   sample.column_count = get_median_column_count(sample.rows);
-  sample.header =
-      has_numbered_header ? rows.front().fields : find_header(preamble, sample.column_count);
+  sample.header = has_numbered_header ? rows.front().fields : find_header(preamble, sample);
   if (!sample.header.empty()) sample.column_count = count_used_fields(sample.header);
   sample.column_count = std::max<size_t>(sample.column_count, 2);
   return sample;

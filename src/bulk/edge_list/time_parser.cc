@@ -190,7 +190,8 @@ bool TimeParser::resembles_time(std::string_view text) {
     if (parse_decimal(text)) return false;
   }
   static const std::regex shape(
-      R"(^(\d{1,4}[-/](\d\d?|[A-Za-z]{3})[-/]|\d\d?\.\d\d?\.)\d{2,4}($|[ T])|(^| )\d\d?:\d\d)");
+      R"(^(\d{1,4}[-/](\d\d?|[A-Za-z]{3})[-/]|\d\d?\.\d\d?\.)\d{2,4}($|[ T]))"
+      R"(|^\d\d?\.? \S+ (19|20)\d\d|(^| )\d\d?:\d\d)");
   const std::string prefix(text.substr(0, 32));
   return std::regex_search(prefix, shape) || parse_time(text).ok();
 }
