@@ -38,3 +38,18 @@ unit tests are now refused: `voter,candidate`, `id,friend_id` and `von;nach;Zeit
 Some inputs stay undecidable: the header `0,1` of a data frame is also the first edge of a SNAP data
 set, and a headerless `id,user_id` table looks like any edge list. An export that a spreadsheet saved
 with rounded IDs and LF line endings is detected only from ten such IDs.
+
+## Speed
+
+CPU seconds of `import --dry-run` for 10M rows: the median and range of five alternating runs, both
+built without a profile, on a busy machine. Only the difference for quoted fields exceeds the noise.
+
+| File | Reader of 0.1 | This reader |
+|---|---|---|
+| CSV | 1.36 (1.26 to 1.50) | 1.26 (0.80 to 1.39) |
+| Spaces | 1.51 (1.43 to 1.81) | 1.52 (0.88 to 1.57) |
+| CSV with gzip | 2.91 (2.17 to 3.38) | 3.01 (2.33 to 3.10) |
+| CSV with every field quoted | 4.07 (3.14 to 4.16) | 2.10 (1.36 to 2.30) |
+
+A real import decompresses a gzip file once more, which by the difference of the rows above costs
+about 1.7 s for 10M rows.

@@ -176,23 +176,24 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
 absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {
   const bool is_dump = sample_.format == FileFormat::PostgresDump;
   while (true) {
-    ASSIGN_OR_RETURN(const Row row, reader.read_row());
+    ASSIGN_OR_RETURN(const Row& row, reader.read_row());
     if (row.fields.empty()) break;
     if (row.line_number <= sample_.last_preamble_line) continue;
-    const absl::StatusOr<EdgeRecord> record = parser_->parse_row(row.fields);
+    EdgeRecord record;
+    const absl::Status status = parser_->parse_row(row.fields, record);
     if (row.is_comment) {
       // "#1,2" is a disabled row, but "#tag,1,2" could as well start with a text field.
-      if (!record.ok() || is_numeric(row.fields.front()) || layout_.time == 0) continue;
+      if (!status.ok() || is_numeric(row.fields.front()) || layout_.time == 0) continue;
       const absl::Status error = absl::InvalidArgumentError(
           "could be a row or a comment; quote its first field or delete it");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
-    } else if (record.ok()) {
+    } else if (status.ok()) {
       if (!layout_.constant_columns.empty()) RETURN_IF_ERROR(check_constant_columns(reader, row));
-      RETURN_IF_ERROR(handler.handle_edge(*record));
+      RETURN_IF_ERROR(handler.handle_edge(record));
     } else if (is_dump && is_copy_terminator(row.fields)) {
       return check_absence_of_second_table(reader);
     } else {
-      RETURN_IF_ERROR(report_invalid_row(reader, row, record.status(), handler));
+      RETURN_IF_ERROR(report_invalid_row(reader, row, status, handler));
     }
   }
   if (!is_dump) return absl::OkStatus();

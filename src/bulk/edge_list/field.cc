@@ -42,7 +42,7 @@ bool fits_64_bits(std::string_view text) {
 
 }  // namespace
 
-std::optional<Decimal> parse_decimal(std::string_view text) {
+[[gnu::always_inline]] std::optional<Decimal> parse_decimal(std::string_view text) {
   Decimal number;
   if (text.starts_with('+')) text.remove_prefix(1);
   // Faster than std::from_chars(), which checks each digit for overflow.

@@ -17,13 +17,13 @@ RowParser::RowParser(const ColumnLayout& layout, size_t column_count, TimeParser
                        *std::max({layout.source, layout.target, layout.time, layout.edge_type})),
       max_field_count_(std::max(column_count, min_field_count_)) {}
 
-absl::StatusOr<EdgeRecord> RowParser::parse_row(Fields fields) {
+absl::Status RowParser::parse_row(Fields fields, EdgeRecord& record) {
   if (fields.size() < min_field_count_ || count_used_fields(fields) > max_field_count_) {
     return absl::InvalidArgumentError(fmt::format("expected {} fields, got {} starting with {}",
                                                   max_field_count_, fields.size(),
                                                   quote_field(fields.front())));
   }
-  EdgeRecord record;
+  record = {};
   ASSIGN_OR_RETURN(record.edge.source, parse_vertex_id("source", fields[*layout_.source]));
   ASSIGN_OR_RETURN(record.edge.target, parse_vertex_id("target", fields[*layout_.target]));
   if (layout_.time) {
@@ -34,8 +34,10 @@ absl::StatusOr<EdgeRecord> RowParser::parse_row(Fields fields) {
         fmt::format("type must be {}, got {}; pass --columns to ignore the type column",
                     quote_field(edge_type_), quote_field(fields[*layout_.edge_type])));
   }
-  ASSIGN_OR_RETURN(record.properties, parse_properties(fields));
-  return record;
+  if (layout_.text_properties || layout_.base64_properties) {
+    ASSIGN_OR_RETURN(record.properties, parse_properties(fields));
+  }
+  return absl::OkStatus();
 }
 
 absl::StatusOr<std::string_view> RowParser::parse_properties(Fields fields) {

@@ -21,8 +21,9 @@ class RowParser {
   RowParser(const ColumnLayout& layout, size_t column_count, TimeParser time_parser,
             std::string edge_type);
 
-  // The record is valid until the next call, and while `fields` are.
-  absl::StatusOr<EdgeRecord> parse_row(Fields fields);
+  // Fills `record`, which is valid until the next call, and while `fields` are. Returning it would
+  // cost a copy for each row.
+  absl::Status parse_row(Fields fields, EdgeRecord& record);
 
  private:
   absl::StatusOr<std::string_view> parse_properties(Fields fields);
