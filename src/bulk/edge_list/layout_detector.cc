@@ -39,6 +39,25 @@ bool has_time_attribute(std::string_view value) {
       [](const std::cmatch& match) { return classify_column_name(match.str(1)) == Time; });
 }
 
+bool is_false(std::string_view value) {
+  static const std::regex spelling("0|f|false|n|no", std::regex::icase);
+  return std::regex_match(value.begin(), value.end(), spelling);
+}
+
+bool is_boolean(std::string_view value) {
+  static const std::regex spelling("1|t|true|y|yes", std::regex::icase);
+  return is_false(value) || std::regex_match(value.begin(), value.end(), spelling);
+}
+
+bool is_type_or_state(std::string_view value) {
+  static const std::regex spelling(
+      "(un|dis)?(follow|like|block|mute|subscribe)(s|e?d)?|(in)?active|pending|banned|up|down|"
+      "(add|insert|remove|delete|accept|approve|reject|decline|request|invite|cancell?|expire)(e?d)"
+      "?",
+      std::regex::icase);
+  return std::regex_match(value.begin(), value.end(), spelling);
+}
+
 // What the sample shows about one column.
 struct Column {
   ColumnRole role = Unknown;
@@ -50,6 +69,12 @@ struct Column {
 
   bool has_only_text() const {
     return !values.empty() && !could_hold_times && std::ranges::none_of(values, is_numeric);
+  }
+
+  // A column of ones is a weight.
+  bool has_only_booleans() const {
+    return std::ranges::all_of(values, is_boolean) &&
+           std::ranges::count(values, "1") < std::ssize(values);
   }
 
   bool has_times_of_day() const { return could_hold_times && values.front().find(':') <= 2; }
@@ -113,6 +138,9 @@ class LayoutDetector {
     } else {
       assign_time_by_name();
       assign_vertices_by_name();
+      // A further "from" or "following" holds something else, such as a date or a flag.
+      for (const size_t index : find_role({Source, Target, Actor, Object}))
+        columns_[index].role = Unknown;
       layout_.base64_properties = select_column("the properties", find_role({Properties}));
     }
     assign_type_and_state();
@@ -195,6 +223,12 @@ class LayoutDetector {
   }
 
   void assign_time_by_name() {
+    // A name such as "liked" or "joined" denotes a time or a flag.
+    for (const size_t index : find_role({Time})) {
+      if (normalize_column_name(sample_.header[index]).ends_with("ed") &&
+          has_match_ratio(columns_[index].values, 0.5, is_boolean))
+        columns_[index].role = State;
+    }
     layout_.time = select_column("the time", find_role({Time}));
     if (layout_.time && !columns_[*layout_.time].could_hold_ids) {
       add_problem(find_unassigned(&Column::has_times_of_day),
@@ -257,21 +291,16 @@ class LayoutDetector {
   }
 
   void assign_type_and_state() {
+    if (sample_.format == FileFormat::Konect || sample_.format == FileFormat::MatrixMarket) return;
     const auto is_requested_type = [&](std::string_view value) {
       return equals_ignoring_case(value, edge_type_);
     };
-    const auto is_type_name = [&](std::string_view value) {
-      static const std::regex type_name("(un)?(follow|like|block)s?", std::regex::icase);
-      return is_requested_type(value) || std::regex_match(value.begin(), value.end(), type_name);
-    };
-    const auto is_false = [](std::string_view value) {
-      static const std::regex spelling("0|f|false|n|no", std::regex::icase);
-      return std::regex_match(value.begin(), value.end(), spelling);
-    };
     const auto could_exclude_rows = [&](const Column& column) {
-      return column.role == EdgeType || column.role == State || column.role == Deletion ||
-             (sample_.header.empty() && column.values.empty()) ||
-             (column.role == Unknown && std::ranges::any_of(column.values, is_type_name));
+      if (column.role != Unknown)
+        return column.role == EdgeType || column.role == State || column.role == Deletion;
+      return (sample_.header.empty() && column.values.empty()) || column.has_only_booleans() ||
+             std::ranges::any_of(column.values, is_requested_type) ||
+             std::ranges::any_of(column.values, is_type_or_state);
     };
     for (const size_t index : find_unassigned(could_exclude_rows)) {
       const Column& column = columns_[index];
@@ -304,7 +333,7 @@ class LayoutDetector {
       return column.role == OtherTime || (column.role == Unknown && column.could_hold_times);
     });
     add_problem(indexes, "could be the creation time");
-    if (!indexes.empty()) layout_.time = indexes.back();
+    if (!indexes.empty()) layout_.time = indexes.front();
     add_problem(find_unassigned([](const Column& column) {
                   return std::ranges::any_of(column.values, has_time_attribute);
                 }),
