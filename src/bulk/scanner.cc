@@ -33,8 +33,10 @@ class ListScanner {
         pipeline_depth_(request.with_properties ? 4 : max_pipeline_depth) {}
 
   void add_list(uint64_t vertex) {
-    pending_lists_.push_back(
-        {vertex, {.limit = first_page_limit, .with_properties = request_.with_properties}});
+    pending_lists_.push_back({vertex,
+                              {.limit = first_page_limit,
+                               .with_properties = request_.with_properties,
+                               .with_all_links = request_.with_all_links}});
   }
 
   absl::Status scan_pending_lists(const BatchVisitor& visit_batch) {

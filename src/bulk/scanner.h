@@ -20,6 +20,7 @@ struct ScanRequest {
   // An edge that is removed and added with an older time during the scan can be read twice. This
   // keeps the first version, and takes memory for the neighbors of the lists in progress.
   bool skips_repeated_edges = false;
+  bool with_all_links = false;  // See client::PageOptions.
 };
 
 struct ScannedPage {

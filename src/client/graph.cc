@@ -101,6 +101,7 @@ Command Graph::build_page_command(Direction direction, uint64_t vertex,
     command.insert(command.end(), {"CURSOR", options.cursor});
   }
   command.insert(command.end(), {"WITHTIMES", options.with_properties ? "WITHPROPS" : "PACKED"});
+  if (options.with_all_links) command.emplace_back("ALLLINKS");
   return command;
 }
 

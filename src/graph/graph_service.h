@@ -41,6 +41,8 @@ struct PageRequest {
   uint32_t limit = 100;
   bool with_properties = false;
   const void* callback_object = nullptr;  // Prefetched before the callback runs.
+  // Keeps every link of a neighbor, which a repair needs. Excludes `with_properties`.
+  bool with_all_links = false;
 };
 
 struct Page {

@@ -55,8 +55,11 @@ class FakeGraph:
                 return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
             case ["EDGE.PAGE", _, _, _, "LIMIT", limit, *_] if limit > self.max_page_limit:
                 return "UNAVAILABLE the deadline passed"
-            case ["EDGE.PAGE", _, direction, vertex, *_]:
+            case ["EDGE.PAGE", _, direction, vertex, *_, "ALLLINKS"]:
                 return encode_page(self.get_list(direction, vertex))
+            case ["EDGE.PAGE", _, direction, vertex, *_]:
+                newest_times = dict(sorted(self.get_list(direction, vertex)))
+                return encode_page(newest_times.items())
             case ["EDGE.DEGREE", _, direction, vertex]:
                 return len(self.get_list(direction, vertex)) + self.degree_errors.get(vertex, 0)
             case ["EDGE.INDEX", _, source, 0, _]:

@@ -87,7 +87,8 @@ class TypeVerifier {
   ScanRequest make_scan_request(EdgeCopy copy) const {
     return {.edge_type = edge_type_,
             .direction = copy == EdgeCopy::ReverseLink ? Direction::In : Direction::Out,
-            .reads_index = copy == EdgeCopy::IndexEntry};
+            .reads_index = copy == EdgeCopy::IndexEntry,
+            .with_all_links = true};
   }
 
   // The first pass fills the balance table and checks degrees.

@@ -10,6 +10,7 @@ void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
   operation.request =
       ReadRequest::for_list(ReadKind::Page, request.list, request.range, request.limit);
   operation.deadline = deadline;
+  operation.with_all_links = request.with_all_links;
   operation.on_done = std::move(on_done);
   const SpanHint& hint = get_span_hint(request.list);
   if (hint.list == request.list && hint.part_starts.size() > 1 &&
@@ -73,7 +74,7 @@ bool PageReader::add_links(Operation& operation, const ReadReply& reply,
   const size_t missing_count = operation.request.limit - newer_links.size();
   LinkSpan links(reply.body);
   std::string distinct_links;
-  if (!newer_links.empty() && !links.empty()) {
+  if (!newer_links.empty() && !links.empty() && !operation.with_all_links) {
     if (neighbors.empty()) {
       neighbors.reserve(newer_links.size() + links.size());
       for (size_t index = 0; index < newer_links.size(); ++index) {

@@ -30,6 +30,7 @@ class PageReader {
     MonotonicTime deadline;
     ResultCallback<Page> on_done;
     // For a page that spans sub-partitions.
+    bool with_all_links = false;
     std::string links;
     std::optional<Link> next;
     std::vector<Link> part_starts;

@@ -22,6 +22,7 @@ struct PageOptions {
   uint64_t since_ms = 0;
   uint64_t until_ms = UINT64_MAX;
   PageFormat format;
+  bool with_all_links = false;
 };
 
 PageOptions read_page_options(ArgumentReader& arguments) {
@@ -41,12 +42,17 @@ PageOptions read_page_options(ArgumentReader& arguments) {
       options.format.with_properties = true;
     } else if (arguments.consume_keyword("PACKED")) {
       options.format.is_packed = true;
+    } else if (arguments.consume_keyword("ALLLINKS")) {
+      options.with_all_links = true;
     } else {
       arguments.reject_option();
     }
   }
   if (options.format.is_packed && options.format.with_properties) {
     arguments.set_error("PACKED excludes WITHPROPS");
+  }
+  if (options.with_all_links && options.format.with_properties) {
+    arguments.set_error("ALLLINKS excludes WITHPROPS");
   }
   return options;
 }
@@ -105,7 +111,8 @@ void read_page(Request& request, ArgumentReader& arguments) {
   }
   const PageContext context{list->type, list->direction, options.format};
   request.get_services().graph.read_page(
-      {*list, range, options.limit, options.format.with_properties, &request},
+      {*list, range, options.limit, options.format.with_properties, &request,
+       options.with_all_links},
       request.get_deadline(), [&request, context](const absl::StatusOr<graph::Page>& page) {
         complete_page(request, context, page);
       });

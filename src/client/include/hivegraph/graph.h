@@ -43,6 +43,8 @@ struct PageOptions {
   std::optional<uint64_t> since_ms = std::nullopt;
   std::optional<uint64_t> until_ms = std::nullopt;
   bool with_properties = false;
+  // Returns every link of a neighbor instead of its newest. Excludes `with_properties`.
+  bool with_all_links = false;
 };
 
 struct Page {
