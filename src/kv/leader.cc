@@ -48,6 +48,11 @@ void Leader::update_serving() {
   });
 }
 
+void Leader::restart_serving() {
+  stop_serving();
+  replica_.schedule_processing();
+}
+
 void Leader::stop_serving() {
   if (!server_) return;
   replica_.get_state_machine().stop_serving();

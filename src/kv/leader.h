@@ -25,6 +25,8 @@ class Leader {
 
   // Starts or stops serving, as the state of the replica and of its operations requires.
   void update_serving();
+  // Drops the state machine's leader-only state. The routers resend the unanswered requests.
+  void restart_serving();
   void process_events();
   bool has_ready_work() const {
     return (server_ && server_->has_ready_work()) || operations_.has_satisfied_waiter();

@@ -169,7 +169,11 @@ TEST_F(NodeStoreTest, RestartsAndSendsSnapshotAfterPartialCheckpoints) {
 // A command is a key, and appends the size of the key's value to that value.
 class AppendingStateMachine final : public StateMachine {
  public:
+  static inline size_t serving_start_count = 0;
+
   explicit AppendingStateMachine(Shard& shard) : shard_(shard) {}
+
+  void start_serving() override { ++serving_start_count; }
 
   Progress apply_command(std::string_view key, const Responder* responder) override {
     ShardData& data = shard_.get_data();
@@ -726,6 +730,18 @@ TEST_F(NodeStoreTest, RefusesWritesWithoutMajorityAndRecovers) {
   simulation_.run_for(2s);
   put_rows(5);
   expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, RecoveryOfAnotherShardResetsLeaderOnlyState) {
+  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
+    return std::make_unique<AppendingStateMachine>(shard);
+  };
+  start_cluster();
+  simulation_.run_for(1s);
+  AppendingStateMachine::serving_start_count = 0;
+  nodes_[0]->get_store().fence_replicas({Route{{ShardId{2}, get_key_space_range('g'), 2}}});
+  simulation_.run_for(1s);
+  EXPECT_EQ(AppendingStateMachine::serving_start_count, 1);
 }
 
 TEST_F(NodeStoreTest, ServesFromSurvivorAfterForcedRecovery) {

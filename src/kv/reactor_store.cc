@@ -158,6 +158,10 @@ void ReactorStore::fence_replicas(const std::vector<Route>& routes) {
       replica->fence_if_superseded();
     }
   }
+  // A leader can rely on an entry of another shard, such as a seal, that the recovery has lost.
+  for (Replica* replica : replicas_.list_replicas()) {
+    if (Leader* leader = replica->get_leader()) leader->restart_serving();
+  }
 }
 
 StoreStatistics ReactorStore::get_statistics() const {
