@@ -161,7 +161,9 @@ absl::Status run_transfer_leader(const AdminOptions& options) {
 }
 
 absl::Status run_recover(const AdminOptions& options) {
-  client::Client client(options.get_change_connection());
+  client::ClientOptions connection = options.connection;
+  connection.reply_timeout = 24h;  // Nodes can have to copy whole retired stores.
+  client::Client client(std::move(connection));
   const Json shards = fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"});
   if (options.prints_json) {
     print_json(shards);

@@ -48,8 +48,8 @@ using ResultCallback = Callback<absl::StatusOr<T>>;
 using StatusCallback = Callback<absl::Status>;
 
 // Belongs to one reactor, on which every completion runs, exactly once and never inside the call.
-// Until the cluster is initialized, every other operation fails with FailedPrecondition. A `node`
-// parameter is a client address, a peer address or a decimal node ID.
+// Until the node has a cluster, the operations that cannot give it one fail with
+// FailedPrecondition. A `node` parameter is a client address, a peer address or a decimal node ID.
 class Administration {
  public:
   virtual ~Administration() = default;

@@ -40,7 +40,7 @@ class AdministrationProxy final : public Administration {
                     std::move(on_done));
   }
   void recover_shards(ResultCallback<std::vector<kv::ShardDescriptor>> on_done) override {
-    start_operation(administrator_.recover_shards(), std::move(on_done));
+    spawn_task(run_on_control_reactor(administrator_.recover_shards()), std::move(on_done));
   }
   void compare_replicas(ResultCallback<ReplicaComparison> on_done) override {
     start_operation(administrator_.compare_replicas(), std::move(on_done));

@@ -4,6 +4,7 @@
 
 #include "base/containers.h"
 #include "cluster/initializer.h"
+#include "cluster/recovery/metadata_rebuild.h"
 #include "cluster/recovery/recovery_coordinator.h"
 #include "cluster/shard_operations.h"
 
@@ -169,7 +170,8 @@ StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node
 }
 
 ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
-  return recover_lost_shards(context_, cache_, client_, collector_, fence_);
+  if (!is_member()) CO_RETURN_IF_ERROR(co_await resume_retired_cluster(context_, discovery_));
+  co_return co_await recover_lost_shards(context_, cache_, client_, collector_, fence_);
 }
 
 // Follows the key range and not one shard, which can split or merge meanwhile.

@@ -69,6 +69,13 @@ StatusTask Discovery::find_cluster() {
   co_return absl::OkStatus();
 }
 
+void Discovery::resume_cluster(const Metadata& metadata) {
+  if (!on_found_ || chosen_cluster_id_ != 0) return;
+  chosen_cluster_id_ = metadata.get_settings().cluster_id;
+  cache_.apply_changes(metadata.list_all_changes());
+  std::exchange(on_found_, nullptr)();
+}
+
 Task<> Discovery::contact_join_addresses() {
   const std::vector<std::string>& addresses = context_.options.join_addresses;
   for (size_t count = 0; on_found_ && !addresses.empty();) {

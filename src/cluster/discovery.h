@@ -48,6 +48,8 @@ class Discovery {
   // On return the cache holds that cluster's metadata. Returns FailedPrecondition if the store
   // holds the data of another cluster.
   StatusTask find_cluster();
+  // Completes find_cluster() with `metadata`, unless the node has chosen a cluster.
+  void resume_cluster(const Metadata& metadata);
 
   // Returns the shards of the cluster's accepted proposal, until discard_proposal().
   std::vector<kv::ShardDescriptor> list_initial_shards() const;

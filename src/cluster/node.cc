@@ -13,6 +13,7 @@
 #include "cluster/placement/placement_driver.h"
 #include "cluster/progress_recorder.h"
 #include "cluster/recovering_runtime.h"
+#include "cluster/recovery/metadata_rebuild.h"
 #include "cluster/recovery/recovery_service.h"
 
 namespace hivegraph::cluster {
@@ -80,6 +81,7 @@ class ClusterNode final : public Node {
 
  private:
   absl::Status assemble_node() {
+    RETURN_IF_ERROR(rebuild_metadata_file(runtime_.get_file_system(), directory_, *store_.stores));
     if (store_.is_copy)
       log_warning("the store is a copy or may be outdated; its replicas must catch up to vote");
     RETURN_IF_ERROR(create_transport());

@@ -63,6 +63,8 @@ StatusTask Registrar::confirm_replacement(std::vector<NodeId> replaced_nodes) {
 
   if (result == ReplacementCheck::Approved) co_return absl::OkStatus();
   if (result == ReplacementCheck::Unconfirmed) {
+    // Gossip cannot update the voters if every node that this one knows has been replaced.
+    (co_await client_.refresh_cache()).IgnoreError();
     co_return absl::UnavailableError(fmt::format(
         "none of its voters reaches this node at peer address {}", context_.self.peer_address));
   }

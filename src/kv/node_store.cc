@@ -28,6 +28,13 @@ class RecoveredNodeStore final : public NodeStore {
   std::vector<NodeId> get_recovered_peers() const override {
     return {recovered_peers_.begin(), recovered_peers_.end()};
   }
+  const StoredReplica* find_recovered_replica(std::string_view key) const override {
+    for (const auto& [shard, stored] : recovered_.replicas) {
+      const std::optional<ShardState>& state = stored.record.state;
+      if (state && state->descriptor.range.contains(key)) return &stored;
+    }
+    return nullptr;
+  }
   Store& get_store(size_t reactor_index) override { return *stores_.at(reactor_index); }
 
   absl::Status create_stores(const std::vector<rpc::Endpoint*>& endpoints, bool is_copy) override {

@@ -64,7 +64,8 @@ class Store {
   // which must outlive the call. Completes once they are durable. An error changes nothing.
   virtual void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                                Callback<absl::Status> on_done) = 0;
-  // Gives the router `routes`. The local replicas that they supersede never serve again.
+  // Gives the router `routes`. The local replicas that they supersede never serve again, and the
+  // other leaders drop their leader-only state.
   virtual void fence_replicas(const std::vector<Route>& routes) = 0;
 
   virtual StoreStatistics get_statistics() const = 0;
@@ -80,6 +81,8 @@ class NodeStore {
   virtual ClusterTime get_recovered_time() const = 0;
   // The other nodes that hold replicas of the recovered shards.
   virtual std::vector<NodeId> get_recovered_peers() const = 0;
+  // Returns the recovered replica that holds `key`, or null. Valid until create_stores().
+  virtual const StoredReplica* find_recovered_replica(std::string_view key) const = 0;
 
   // Creates the stores, before the runtime runs. `endpoints` has one element for each reactor.
   // If `is_copy`, the files may be older than what this node once acknowledged, and every replica

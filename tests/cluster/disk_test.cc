@@ -135,19 +135,6 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
 }
 
-TEST_F(DiskTest, StoresWithoutMetadataRefuseInitializationAndResumeFromOneCopy) {
-  const std::string metadata = get_disk().read_file("/data/store/metadata").value();
-  for (const size_t index : {0, 1, 2}) crash_and_remove_metadata(index);
-  for (const size_t index : {0, 1, 2}) start_node(index);
-  ASSERT_THAT(initialize_cluster(0).ToString(), testing::HasSubstr("store/metadata is missing"));
-
-  crash_node(2);
-  ASSERT_EQ(get_disk().write_file("/data/store/metadata", metadata), absl::OkStatus());
-  start_node(2);
-  ASSERT_TRUE(wait_until_healthy(10s, 2));
-  expect_all_keys("old");
-}
-
 TEST_F(DiskTest, StoreWithoutMetadataRejoinsItsCluster) {
   crash_and_remove_metadata(2);
   start_node(2);

@@ -1,4 +1,6 @@
+#include "base/containers.h"
 #include "cluster/cluster_fixture.h"
+#include "cluster/metadata_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -152,6 +154,50 @@ TEST_F(RecoveryTest, RetiredStoresSupplyTheirWritesAndAreKept) {
   for (const size_t index : {0, 1}) {
     EXPECT_THAT(get_disk(index).list_directory("/data").value(), Contains("retired-1"));
   }
+}
+
+TEST_F(RecoveryTest, ClusterResumesAfterEveryNodeHasRetiredItsStore) {
+  create_loaded_cluster();
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    ASSERT_EQ(get_disk(index).write_file("/data/store/invalid", "damaged"), absl::OkStatus());
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(1), 0);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  expect_all_keys("old");
+}
+
+TEST_F(RecoveryTest, RefusesANodeThatNeverHadACluster) {
+  add_nodes(1);
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      0, &Administration::recover_shards);
+  EXPECT_THAT(shards.status().ToString(), testing::HasSubstr("belongs to no cluster"));
+}
+
+TEST_F(RecoveryTest, ClusterRestartsAfterEveryNodeHasLostItsMetadataFile) {
+  create_cluster(5);
+  put_all_keys("old");
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, "new"), absl::OkStatus());
+  const std::vector<size_t> metadata_voters = list_voter_indexes(find_shard(metadata_key));
+  size_t other_index = 0;
+  while (contains(metadata_voters, other_index)) ++other_index;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    crash_node(index);
+    ASSERT_EQ(get_disk(index).remove_path("/data/store/metadata"), absl::OkStatus());
+  }
+  start_node(other_index);
+  ASSERT_THAT(initialize_cluster(other_index).ToString(),
+              testing::HasSubstr("store/metadata is missing"));
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (index != other_index) start_node(index);
+  }
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    ASSERT_NO_FATAL_FAILURE(wait_until_serving(index));
+  }
+  expect_all_keys("old");
+  simulation_.run_for(3s);
+  for (const TestNode& node : nodes_) EXPECT_THAT(node.node->get_view(0).names, Contains("new"));
 }
 
 TEST_F(RecoveryTest, IdleShardsWithOneVoterAnswerAdministrativeRequests) {

@@ -66,29 +66,23 @@ def test_local_cluster_is_not_initialized_over_damaged_stores(cluster_directory,
     assert "node0/retired-1 holds the old files" in result.stderr
 
 
-def test_local_cluster_is_not_initialized_over_stores_without_metadata(
-    cluster_directory, base_port
-):
+def test_local_cluster_rebuilds_the_metadata_files_of_all_nodes(cluster_directory, base_port):
     start_local_cluster(cluster_directory, base_port)
     assert redis.Redis(HOST, base_port).execute_command("EDGE.ADD", "follow", 1, 2) == 1
     stop_local_cluster(cluster_directory)
     paths = sorted(cluster_directory.glob("node*/store/metadata"))
-    metadata = paths[0].read_bytes()
     for path in paths:
         path.unlink()
-    result = start_local_cluster(cluster_directory, base_port, check=False)
-    assert result.returncode == 1
-    assert "node0/store/metadata is missing" in result.stderr
-
-    paths[0].write_bytes(metadata)
     start_local_cluster(cluster_directory, base_port)
+    assert [path.exists() for path in paths] == [True] * 3
     assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
 
 
 def test_store_without_metadata_does_not_join_another_cluster(start_cluster):
-    cluster = start_cluster(1, replica_count=1)
-    [old_node] = cluster.nodes
-    assert old_node.stop() == 0
+    cluster = start_cluster(2, replica_count=1, server_arguments=["--balancing=false"])
+    metadata_shard = cluster.run_json("shard", "list")[-1]
+    [old_node] = (node for node in cluster.nodes if node.address not in metadata_shard["replicas"])
+    assert [node.stop() for node in cluster.nodes] == [0, 0]
     metadata_path = old_node.data_directory / "store/metadata"
     metadata_path.unlink()
     new_node = cluster.add_node()

@@ -149,3 +149,17 @@ def test_two_of_three_nodes_serve_after_a_change_of_group(cluster):
         "every shard has a leader",
     )
     assert_followers(cluster.nodes[0], followers)
+
+
+def test_recovery_reads_the_retired_stores_of_all_nodes_and_keeps_them(cluster):
+    followers = range(100, 200)
+    add_followers(cluster, followers)
+    for node in cluster.nodes:
+        node.kill()
+        (node.data_directory / "store/invalid").write_text("damaged")
+    for node in cluster.nodes:
+        node.start()
+    assert cluster.run_json("shard", "recover", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    assert_followers(cluster.nodes[0], followers)
+    assert all((node.data_directory / "retired-1/keep").exists() for node in cluster.nodes)

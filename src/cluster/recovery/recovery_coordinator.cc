@@ -104,10 +104,11 @@ class RecoveryCoordinator {
         list_live_nodes(), [this](NodeId node) { return fence_.exchange_routes(node); });
   }
 
-  // Its range can still change.
-  bool has_replaying_survivor(const std::vector<LostRange>& lost_ranges) const {
+  // Its range can still change. Only the replay of a recovered replica is awaited without a limit.
+  bool has_replaying_survivor(const std::vector<LostRange>& lost_ranges, bool has_timed_out) const {
     const auto is_replaying = [&](const kv::ShardStatus& replica) {
       return replica.unapplied_size_bytes > 0 &&
+             (!has_timed_out || replica.route.descriptor.epoch == kv::unassigned_epoch) &&
              std::ranges::any_of(lost_ranges, [&](const LostRange& lost) {
                return lost.range.overlaps(replica.route.descriptor.range);
              });
@@ -128,7 +129,7 @@ class RecoveryCoordinator {
         co_await spread_recovered_routes();
         std::vector<LostRange> lost_ranges =
             find_lost_ranges(context_.get_router().get_routes().list_routes(), survey_);
-        bool may_change = now < replay_deadline && has_replaying_survivor(lost_ranges);
+        bool may_change = has_replaying_survivor(lost_ranges, now >= replay_deadline);
         auto previous_loss_times = std::exchange(first_loss_times, {});
         for (const LostRange& lost : lost_ranges) {
           if (!lost.has_live_majority) continue;

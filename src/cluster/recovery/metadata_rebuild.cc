@@ -1,0 +1,105 @@
+#include "cluster/recovery/metadata_rebuild.h"
+
+#include "base/logging.h"
+#include "cluster/metadata.h"
+#include "cluster/metadata_state_machine.h"
+#include "cluster/record_file.h"
+#include "kv/shard_scanner.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+constexpr Duration join_timeout = 5s;
+constexpr Duration invitation_interval = 100ms;
+
+StatusTask invite_until_joined(NodeContext& context, Discovery& discovery, std::string address,
+                               MonotonicTime deadline) {
+  while (context.reactor.get_time() < deadline) {
+    co_await sleep_for(context.reactor, invitation_interval);
+    CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity, co_await context.identify_peer(address));
+    if (identity.cluster_id != 0) break;
+    CO_RETURN_IF_ERROR((co_await discovery.contact_address(address)).status());
+  }
+  co_return absl::OkStatus();
+}
+
+// Numbers the changes as the state machine does, so the result is a copy that gossip can continue.
+absl::StatusOr<Metadata> replay_replica(const kv::StoredReplica& replica,
+                                        const kv::ShardState& state) {
+  Metadata metadata;
+  if (!replica.machine_state.empty()) {
+    ASSIGN_OR_RETURN(const auto page, decode<ChangePage>(replica.machine_state));
+    for (const auto& change : page.changes) metadata.apply_change(change);
+  }
+  ClusterTime shard_time = state.shard_time;
+  std::vector<std::string_view> commands;
+  for (const raft::Entry& entry : replica.record.raft.entries) {
+    if (entry.kind != raft::EntryKind::Command) continue;
+    const bool is_committed = entry.position.index <= replica.record.raft.commit_index;
+    if (!is_committed && metadata.get_version() != 0) break;
+    const kv::EntryPayload payload = kv::parse_entry_payload(*entry.payload);
+    shard_time = std::max(shard_time, payload.stamp);
+    if (payload.kind != kv::PayloadKind::Commands) continue;
+    kv::parse_commands(payload.body, commands);
+    for (const std::string_view command : commands) {
+      ASSIGN_OR_RETURN(const auto update, decode<MetadataUpdate>(command));
+      // The first update repeats the initial metadata, so it holds even if it never commits.
+      metadata.apply_update(update, is_committed ? shard_time.time_since_epoch().count() : 0)
+          .IgnoreError();
+      if (!is_committed && metadata.get_version() != 0) break;
+    }
+  }
+  return metadata;
+}
+
+absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context) {
+  ASSIGN_OR_RETURN(const auto paths, context.directory.list_retired_stores());
+  Metadata newest;
+  for (const std::string& path : paths) {
+    const auto page = read_record_file<ChangePage>(context.runtime.get_file_system(),
+                                                   fmt::format("{}/{}", path, metadata_file_name));
+    if (!page.ok()) continue;
+    Metadata metadata;
+    for (const auto& change : page->changes) metadata.apply_change(change);
+    if (metadata.get_version() > newest.get_version() &&
+        metadata.create_view().find_node(context.self.predecessor)) {
+      newest = std::move(metadata);
+    }
+  }
+  if (newest.get_version() != 0) return newest;
+  return absl::FailedPreconditionError(
+      fmt::format("node {} belongs to no cluster and has no retired store of one",
+                  context.self.client_address));
+}
+
+}  // namespace
+
+absl::Status rebuild_metadata_file(FileSystem& file_system, const DataDirectory& directory,
+                                   const kv::NodeStore& stores) {
+  const kv::StoredReplica* replica = stores.find_recovered_replica(metadata_key);
+  if (!replica || !replica->record.state) return absl::OkStatus();
+  const std::string path = directory.get_path(metadata_file_name);
+  absl::Status status = read_record_payload(file_system, path).status();
+  if (!absl::IsNotFound(status) && !absl::IsDataLoss(status)) return status;
+  ASSIGN_OR_RETURN(const Metadata metadata, replay_replica(*replica, *replica->record.state));
+  if (metadata.get_version() == 0) return absl::OkStatus();
+  log_warning("rebuilding {} from the replica of the metadata shard: {}", path, status.ToString());
+  return write_record_file(file_system, path, encode(metadata.list_all_changes()));
+}
+
+StatusTask resume_retired_cluster(NodeContext& context, Discovery& discovery) {
+  CO_ASSIGN_OR_RETURN(const Metadata metadata,
+                      co_await run_job(context.file_executor, context.reactor,
+                                       [&] { return read_retired_metadata(context); }));
+  discovery.resume_cluster(metadata);
+  const MonotonicTime deadline = context.reactor.get_time() + join_timeout;
+  std::vector<NodeRecord> nodes = metadata.create_view().nodes;
+  nodes.push_back(context.self);
+  const auto wait_until_joined = [&](const NodeRecord& node) {
+    return invite_until_joined(context, discovery, node.peer_address, deadline);
+  };
+  co_await run_concurrently<absl::Status>(std::move(nodes), wait_until_joined);
+  co_return absl::OkStatus();
+}
+
+}  // namespace hivegraph::cluster
