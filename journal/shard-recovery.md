@@ -50,6 +50,16 @@ These were compared by argument; only the last was built.
 A lost `store/metadata` needs no command. It is a cache of the metadata shard, so a node with a
 replica of that shard replays it into a new file, and the other nodes join that node.
 
+## What the simulator found
+
+With a lost majority at the end of every seed, 6 of 800 seeds failed: a removed edge reappeared in a
+page, or a degree exceeded its list. The first guess was a seal. A surviving leader skips an empty
+sub-partition, whose recovered replica can lack the seal and so never revokes it. Every leader now
+drops its leader-only state when it learns of a recovery, but five of the six seeds still failed.
+
+A recovery can leave a stale link beside a neighbor's current one, and a page returns only the newer
+link of a neighbor. The repair therefore never saw the older one. `verify` now reads with `ALLLINKS`.
+
 ## Limits
 
 - An old majority that reaches no node which knows of the recovery cannot be told from a healthy one.

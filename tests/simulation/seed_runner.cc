@@ -5,6 +5,7 @@
 #include "base/logging.h"
 #include "simulation/checkers/cluster_checks.h"
 #include "simulation/faults/fault_injector.h"
+#include "simulation/faults/lost_majority.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -24,6 +25,15 @@ Task<> initialize_cluster(SimulatedCluster& cluster) {
   HIVEGRAPH_CHECK(status.ok(), "the cluster cannot be initialized: {}", status.ToString());
 }
 
+Task<> check_repaired_cluster(SimulatedCluster& cluster, Workload& workload) {
+  co_await workload.wait_until_idle();
+  co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
+  co_await check_settled_state(cluster, workload);
+  co_await check_writes_succeed(cluster, workload);
+  check_histories(workload);
+  co_await check_replica_checksums(cluster);
+}
+
 Task<> run_checked_rounds(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
   cluster.set_short_timeouts(true);
   for (uint64_t round_count = 1 + cluster.draw_below(2); round_count > 0; --round_count) {
@@ -34,12 +44,7 @@ Task<> run_checked_rounds(SimulatedCluster& cluster, Workload& workload, FaultIn
     log_info("the cluster is repaired");
   }
   cluster.set_short_timeouts(false);
-  co_await workload.wait_until_idle();
-  co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
-  co_await check_settled_state(cluster, workload);
-  co_await check_writes_succeed(cluster, workload);
-  check_histories(workload);
-  co_await check_replica_checksums(cluster);
+  co_await check_repaired_cluster(cluster, workload);
 }
 
 Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& injector) {
@@ -51,6 +56,11 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
   if (workload.get_graph().get_hub_size() > cluster.get_scenario().graph_options.split_link_count) {
     workload.start_purge();
     co_await run_checked_rounds(cluster, workload, injector);
+  }
+  if (cluster.draw_boolean(0.25)) {
+    co_await recover_from_lost_majority(cluster, workload);
+    co_await wait_for_repair(cluster);
+    co_await check_repaired_cluster(cluster, workload);
   }
 }
 

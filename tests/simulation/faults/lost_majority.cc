@@ -1,0 +1,145 @@
+#include "simulation/faults/lost_majority.h"
+
+#include "base/logging.h"
+#include "simulation/coverage.h"
+#include "simulation/workloads/edge_workload.h"
+
+namespace hivegraph::simulation {
+namespace {
+
+using Shards = std::vector<kv::ShardDescriptor>;
+
+template <typename T>
+Task<T> send_until_success(SimulatedCluster& cluster, std::string_view description,
+                           SimulatedCluster::Request<T> request) {
+  const Duration deadline = cluster.get_elapsed_time() + 30s;
+  while (true) {
+    Outcome<T> outcome = co_await cluster.send_request<T>(request);
+    if (outcome.result.ok()) co_return *std::move(outcome.result);
+    HIVEGRAPH_CHECK(cluster.get_elapsed_time() < deadline, "{} failed: {}", description,
+                    outcome.result.status().ToString());
+    co_await cluster.sleep_for({100ms, 100ms});
+  }
+}
+
+Task<kv::ShardDescriptor> draw_shard(SimulatedCluster& cluster) {
+  const auto status = co_await send_until_success<cluster::ClusterStatus>(
+      cluster, "a status request", [](Services& services, MonotonicTime, auto on_done) {
+        services.administration.get_status(std::move(on_done));
+      });
+  co_return draw_element(cluster, status.shards).status.route.descriptor;
+}
+
+Task<> split_shards(SimulatedCluster& cluster) {
+  for (int attempt_count = 0; attempt_count < 4; ++attempt_count) {
+    const kv::ShardDescriptor shard = co_await draw_shard(cluster);
+    const auto outcome =
+        co_await cluster.send_request<bool>([&](Services& services, MonotonicTime, auto on_done) {
+          services.administration.split_shard(
+              shard.id, /*split_key=*/"",
+              [on_done = std::move(on_done)](const auto& status) mutable { on_done(status.ok()); });
+        });
+    if (outcome.result.value_or(false)) count_event<"splits missed by a survivor">();
+  }
+}
+
+// Returns false if some keys have no surviving replica.
+Task<bool> recover_shards(SimulatedCluster& cluster) {
+  const auto outcome =
+      co_await cluster.send_request<Shards>([](Services& services, MonotonicTime, auto on_done) {
+        services.administration.recover_shards(std::move(on_done));
+      });
+  log_info("the recovery ended with {}", outcome.result.status().ToString());
+  if (absl::IsDataLoss(outcome.result.status())) co_return false;
+  HIVEGRAPH_CHECK(outcome.result.ok(), "the recovery failed: {}",
+                  outcome.result.status().ToString());
+  count_event<"recovered shards">(outcome.result->size());
+  co_return true;
+}
+
+std::vector<graph::Link> copy_links(const graph::Page& page) {
+  HIVEGRAPH_CHECK(!page.remaining_range, "a list exceeds one page of {} links", page.size());
+  std::vector<graph::Link> links(page.size());
+  for (size_t index = 0; index < links.size(); ++index) links[index] = page.get_link(index);
+  return links;
+}
+
+Task<> repair_list(SimulatedCluster& cluster, const TrackedList& list) {
+  const auto links = co_await send_until_success<std::vector<graph::Link>>(
+      cluster, "a read after the recovery",
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.read_page({.list = list.id, .limit = 10'000, .with_all_links = true},
+                                 deadline, convert_result(std::move(on_done), copy_links));
+      });
+  for (const graph::Link link : links) {
+    co_await send_until_success<bool>(
+        cluster, "an edge repair", [&](Services& services, MonotonicTime deadline, auto on_done) {
+          services.graph.repair_edge(list.edges.at(link.neighbor)->id, link.time_ms, deadline,
+                                     [on_done = std::move(on_done)](const auto& status) mutable {
+                                       on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
+                                     });
+        });
+  }
+}
+
+Task<> erase_data(SimulatedCluster& cluster, Workload& workload) {
+  for (TrackedEdge& edge : workload.get_graph().get_edges()) {
+    co_await send_until_success<bool>(
+        cluster, "an edge removal", [&](Services& services, MonotonicTime deadline, auto on_done) {
+          services.graph.remove_edge(edge.id, deadline, std::move(on_done));
+        });
+    edge.history = {};
+  }
+  for (TrackedKey& key : workload.get_key_value().get_keys()) {
+    co_await send_until_success<bool>(
+        cluster, "a key deletion", [&](Services& services, MonotonicTime deadline, auto on_done) {
+          services.key_value.write_value({kv::KeyValueOperation::Delete, key.name}, deadline,
+                                         std::move(on_done));
+        });
+    key.history = {};
+  }
+}
+
+}  // namespace
+
+Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload) {
+  const kv::ShardDescriptor shard = co_await draw_shard(cluster);
+  std::vector<SimulatedNode*> lost_nodes(cluster.get_scenario().replication_factor);
+  for (size_t index = 0; index < lost_nodes.size(); ++index) {
+    lost_nodes[index] = cluster.find_node(shard.configuration.members.at(index).peer.node);
+  }
+  SimulatedNode* survivor = draw_element(cluster, lost_nodes);
+  std::erase(lost_nodes, survivor);
+
+  const bool is_survivor_lagging = cluster.draw_boolean(0.6);
+  if (is_survivor_lagging) survivor->crash_process();
+  co_await workload.generate_load(cluster.draw_delay({0s, 1s}));
+  if (is_survivor_lagging) co_await split_shards(cluster);
+  co_await workload.generate_burst(cluster.draw_below(20));
+  log_info("shard {} loses all of its nodes but {}", shard.id, survivor->get_host());
+  for (SimulatedNode* node : lost_nodes) node->crash_process();
+  survivor->start_process();
+  co_await cluster.sleep_for({5s, 8s});
+
+  const auto restart_lost_nodes = [&] {
+    for (SimulatedNode* node : lost_nodes) node->start_process();
+  };
+  if (!co_await recover_shards(cluster)) {
+    // A snapshot of one half of a missed split deletes the survivor's keys of the other half.
+    HIVEGRAPH_CHECK(is_survivor_lagging, "the recovery overlooked a live replica");
+    restart_lost_nodes();
+  }
+  co_await workload.wait_until_idle();
+  co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
+  for (const auto& [id, list] : workload.get_graph().get_lists()) {
+    co_await repair_list(cluster, list);
+  }
+  co_await erase_data(cluster, workload);
+  co_await workload.generate_load(500ms);
+  log_info("the old majority returns");
+  count_event<"returns of an old majority">();
+  restart_lost_nodes();
+  co_await workload.generate_load(2s);
+}
+
+}  // namespace hivegraph::simulation
