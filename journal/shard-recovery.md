@@ -60,6 +60,11 @@ drops its leader-only state when it learns of a recovery, but five of the six se
 A recovery can leave a stale link beside a neighbor's current one, and a page returns only the newer
 link of a neighbor. The repair therefore never saw the older one. `verify` now reads with `ALLLINKS`.
 
+One seed missed the 90 s repair limit. The collector keeps a replica while the preceding one may still
+merge it, so a returned node deleted its 40 adjacent replicas at one for each 2 s round. The old group
+also kept offering snapshots to the survivor. A fenced replica now leaves Raft, so it can commit no
+further merge and does not delay its neighbor.
+
 ## Limits
 
 - An old majority that reaches no node which knows of the recovery cannot be told from a healthy one.

@@ -110,7 +110,7 @@ void Replica::resume_blocked_work() {
 void Replica::process_events() {
   if (is_suspended_) return;
   apply_entries();
-  if (!context_.is_running) {
+  if (!context_.is_running || is_fenced_) {
     prefetch_entries();
     is_scheduled_ = false;
     return;
@@ -156,10 +156,12 @@ void Replica::update_leadership() {
 bool Replica::fence_if_superseded() {
   const ShardDescriptor& local = state_.descriptor;
   const Route* route = context_.router.get_routes().find_route(local.range.start);
-  if (local.epoch != unassigned_epoch &&
-      (!route || route->descriptor.id == local.id || route->descriptor.epoch <= local.epoch)) {
-    return false;
-  }
+  const bool is_superseded =
+      local.epoch == unassigned_epoch
+          ? !has_unapplied_commits()
+          : route && route->descriptor.id != local.id && route->descriptor.epoch > local.epoch;
+  if (!is_superseded) return false;
+  is_fenced_ = true;
   if (leader_) resign_leadership();
   mark_obsolete();
   return true;

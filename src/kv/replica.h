@@ -73,7 +73,7 @@ class Replica final : public Shard {
 
   // Passes `input` the Raft state machine, to which it delivers an event.
   void deliver_to_raft(const auto& input) {
-    if (is_suspended_) return;
+    if (is_suspended_ || is_fenced_) return;
     input(raft_);
     update_leadership();
     schedule_processing();
@@ -119,8 +119,10 @@ class Replica final : public Shard {
   // Marks a replica that has left its group and is yet to be destroyed.
   void mark_obsolete() { is_obsolete_ = true; }
   bool is_obsolete() const { return is_obsolete_; }
-  // If the router knows a newer shard for the start key, stops serving and returns true.
+  // If the router knows a newer shard for the start key, returns true. The replica then neither
+  // serves nor takes part in Raft, and only applies the entries that it knows to be committed.
   bool fence_if_superseded();
+  bool is_fenced() const { return is_fenced_; }
   // False if its keys and state are still those that it was created with from the engine.
   bool has_applied_entries() const { return has_applied_entries_; }
 
@@ -211,6 +213,7 @@ class Replica final : public Shard {
   bool is_scheduled_ = false;
   bool is_suspended_ = false;
   bool has_stopped_applying_ = false;
+  bool is_fenced_ = false;
   bool is_obsolete_ = false;
   bool has_applied_entries_ = false;
   bool has_changed_ = true;

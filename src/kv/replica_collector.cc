@@ -66,7 +66,9 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
 // The preceding local replica may still have to apply the merge, unless its range is current.
 Task<bool> ReplicaCollector::is_needed_for_merge(std::string start_key) {
   const Replica* preceding = replicas_.find_preceding_replica(start_key);
-  if (!preceding) co_return false;
+  if (!preceding || (preceding->is_fenced() && !preceding->has_unapplied_commits())) {
+    co_return false;
+  }
   const ShardDescriptor local = preceding->get_descriptor();
   const std::optional<ShardDescriptor> current = co_await read_descriptor(local.range.start);
   co_return !current || current->id != local.id || current->epoch != local.epoch;

@@ -60,6 +60,15 @@ TEST_F(RecoveryTest, RestartedOldMajorityNeverServesItsReplicas) {
   for (const size_t index : {0, 1, 2}) expect_all_keys("new", index);
 }
 
+TEST_F(RecoveryTest, OldNodesDeleteAdjacentSupersededReplicasConcurrently) {
+  create_loaded_cluster();
+  for (char suffix = 'a'; suffix <= 'z'; ++suffix) split_at(std::string("k\x10") + suffix);
+  for (const size_t index : {0, 1}) crash_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  for (const size_t index : {0, 1}) start_node(index);
+  EXPECT_TRUE(wait_until_healthy(10s, 2));
+}
+
 TEST_F(RecoveryTest, FencedMajorityStaysFencedWhenItRestartsAlone) {
   options_.placement_interval = 1h;
   create_loaded_cluster();
