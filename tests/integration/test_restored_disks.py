@@ -3,6 +3,7 @@
 import filecmp
 import os
 import shutil
+import time
 
 import pytest
 from harness import execute_pipeline, scan_list, wait_until
@@ -63,6 +64,7 @@ def test_cluster_resumes_at_new_addresses_from_snapshots_of_different_ages(start
         commands = [("EDGE.ADD", "follow", follower, HUB) for follower in followers]
         original.wait_until_healthy()
         execute_pipeline(original.connect(), commands)
+        time.sleep(1.2)  # Nodes save the log positions of their peers once a second.
         take_snapshot(node, restored.nodes[index].data_directory)
     for node in original.nodes:
         node.kill()
