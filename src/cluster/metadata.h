@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
-#include "kv/route_table.h"
+#include "kv/routing/route_table.h"
 
 namespace hivegraph::cluster {
 

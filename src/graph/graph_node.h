@@ -6,7 +6,7 @@
 
 #include "graph/graph_options.h"
 #include "graph/graph_service.h"
-#include "kv/router.h"
+#include "kv/routing/router.h"
 #include "kv/state_machine.h"
 
 namespace hivegraph::graph {

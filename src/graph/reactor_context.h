@@ -2,7 +2,7 @@
 
 #include "graph/graph_options.h"
 #include "graph/graph_service.h"
-#include "kv/router.h"
+#include "kv/routing/router.h"
 
 namespace hivegraph::graph {
 

@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "kv/route_table.h"
+#include "kv/routing/route_table.h"
 
 namespace hivegraph::graph {
 

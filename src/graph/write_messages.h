@@ -8,10 +8,10 @@
 #include <string_view>
 #include <vector>
 
-#include "base/types.h"
 #include "base/status.h"
+#include "base/types.h"
 #include "graph/layout/keys.h"
-#include "kv/route_table.h"
+#include "kv/routing/route_table.h"
 
 namespace hivegraph::graph {
 

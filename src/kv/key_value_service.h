@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "kv/key_value_state_machine.h"
-#include "kv/router.h"
+#include "kv/routing/router.h"
 
 namespace hivegraph::kv {
 

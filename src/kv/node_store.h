@@ -3,7 +3,7 @@
 #include <memory>
 #include <vector>
 
-#include "kv/router.h"
+#include "kv/routing/router.h"
 #include "kv/shard_admin.h"
 #include "kv/store_options.h"
 #include "runtime/runtime.h"

@@ -3,9 +3,9 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
-#include "kv/forced_recovery.h"
 #include "kv/key_value_service.h"
-#include "kv/records.h"
+#include "kv/replica/forced_recovery.h"
+#include "kv/replica/records.h"
 #include "rpc/transport.h"
 #include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/simulation.h"

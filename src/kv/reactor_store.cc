@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
-#include "kv/leader.h"
+#include "kv/rebalancing/leader.h"
 
 namespace hivegraph::kv {
 namespace {

@@ -2,11 +2,11 @@
 
 #include <vector>
 
-#include "kv/damage_monitor.h"
-#include "kv/log_batcher.h"
-#include "kv/recovery.h"
-#include "kv/replay_scheduler.h"
-#include "kv/snapshot_receiver.h"
+#include "kv/persistence/damage_monitor.h"
+#include "kv/persistence/log_batcher.h"
+#include "kv/persistence/recovery.h"
+#include "kv/persistence/replay_scheduler.h"
+#include "kv/rebalancing/snapshot_receiver.h"
 
 namespace hivegraph::kv {
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "kv/descriptor.h"
-#include "kv/router.h"
+#include "kv/routing/router.h"
 
 namespace hivegraph::kv {
 

@@ -1,6 +1,6 @@
 #include "base/codec.h"
 #include "cluster/cluster_fixture.h"
-#include "kv/protocol.h"
+#include "kv/routing/protocol.h"
 
 namespace hivegraph::cluster {
 namespace {

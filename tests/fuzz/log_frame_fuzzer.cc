@@ -1,6 +1,6 @@
 // Log frames and records: a damaged frame must never be decoded to another payload.
 #include "base/codec.h"
-#include "kv/records.h"
+#include "kv/replica/records.h"
 #include "storage/log/frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {

@@ -1,6 +1,6 @@
 // Peer frames, and the replication messages in them.
 #include "base/codec.h"
-#include "kv/replica_protocol.h"
+#include "kv/replica/replica_protocol.h"
 #include "rpc/frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {

@@ -4,7 +4,7 @@
 #include "cluster/metadata.h"
 #include "cluster/metadata_state_machine.h"
 #include "cluster/record_file.h"
-#include "kv/shard_scanner.h"
+#include "kv/persistence/shard_scanner.h"
 
 namespace hivegraph::cluster {
 namespace {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "kv/forced_recovery.h"
+#include "kv/replica/forced_recovery.h"
 #include "kv/shard_admin.h"
 
 namespace hivegraph::cluster {

@@ -5,7 +5,7 @@
 #include "cluster/message_types.h"
 #include "cluster/recovery/recovery_fence.h"
 #include "cluster/recovery/recovery_plan.h"
-#include "kv/retired_store.h"
+#include "kv/persistence/retired_store.h"
 
 namespace hivegraph::cluster {
 

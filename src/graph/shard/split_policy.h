@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "graph/shard/shard_state.h"
-#include "kv/route_table.h"
+#include "kv/routing/route_table.h"
 
 namespace hivegraph::graph {
 

@@ -6,7 +6,7 @@
 #include <string>
 
 #include "graph/testing/test_storage.h"
-#include "kv/protocol.h"
+#include "kv/routing/protocol.h"
 
 namespace hivegraph::graph {
 

@@ -1,0 +1,205 @@
+#include "kv/persistence/checkpointer.h"
+
+#include "base/logging.h"
+#include "kv/persistence/shard_scanner.h"
+#include "storage/patched_snapshot.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// Frequent checkpoints coalesce few writes, so those that no limit forces keep this distance.
+constexpr int idle_to_busy_ratio = 8;
+constexpr Duration max_idle_duration = 1s;
+// A restart absorbs a byte of changes several times as fast as it replays a byte of log.
+constexpr size_t change_file_to_log_ratio = 5;
+constexpr uint32_t machine_state_group = storage::dirty_partition_count;
+
+}  // namespace
+
+Checkpointer::Checkpointer(StoreContext& context, ReplicaSet& replicas)
+    : context_(context),
+      replicas_(replicas),
+      timer_(context.reactor.create_timer([this] { on_changes(0); })),
+      log_limit_bytes_(draw_log_limit()),
+      change_file_(context.runtime.get_file_system(),
+                   get_change_file_path(context.change_directory, context.reactor.get_index())) {}
+
+// Random, because reactors log at the same rate and would otherwise all write at once.
+size_t Checkpointer::draw_log_limit() {
+  const size_t max_bytes = context_.get_reactor_share(context_.options.checkpoint_log_size_bytes);
+  return max_bytes - (context_.reactor.generate_random() % ((max_bytes / 3) + 1));
+}
+
+size_t Checkpointer::get_max_dirty_bytes() const {
+  return context_.get_reactor_share(context_.options.cache_size_bytes) / 3;
+}
+
+double Checkpointer::get_waiter_urgency() const {
+  return waiters_.empty() ? 0 : context_.transfer_pacer.get_urgency();
+}
+
+void Checkpointer::on_changes(size_t logged_size_bytes) {
+  logged_size_bytes_ += logged_size_bytes;
+  if (context_.is_replaying) return;
+  const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
+  const bool exceeds_limit =
+      logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();
+  const MonotonicTime now = context_.reactor.get_time();
+  if (is_writing_) {
+    // The pace rises as the next checkpoint approaches.
+    const size_t percent = exceeds_limit ? 100 : logged_size_bytes_ * 100 / (log_limit_bytes_ + 1);
+    const double urgency = std::max(static_cast<double>(percent) / 100, get_waiter_urgency());
+    if (urgency > urgency_) urgency_ = urgency;
+  } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
+    spawn_task(write_checkpoint());
+  } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
+    schedule_checkpoint(now + context_.options.checkpoint_interval);
+  }
+}
+
+void Checkpointer::schedule_checkpoint(MonotonicTime due_time) {
+  if (due_time >= due_time_) return;
+  due_time_ = due_time;
+  timer_->schedule_at(std::max(due_time_, earliest_start_time_));
+}
+
+Task<> Checkpointer::request_checkpoint(Duration max_delay, bool must_be_full) {
+  is_full_requested_ |= must_be_full;
+  schedule_checkpoint(context_.reactor.get_time() + max_delay);
+  co_await await_callback([this](auto on_done) { waiters_.emplace_back(std::move(on_done)); });
+}
+
+Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
+  return request_checkpoint(max_delay, /*must_be_full=*/true);
+}
+
+Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_snapshot(
+    ShardId shard, raft::Index index) {
+  if (!is_engine_complete_ || saved_indexes_[shard] < index) {
+    co_await request_checkpoint(0s, /*must_be_full=*/is_engine_complete_);
+  }
+  auto snapshot = context_.engine.create_snapshot();
+  if (is_engine_complete_) co_return snapshot;
+  absl::Status file_status;
+  // This job precedes the next checkpoint's, so the file matches the snapshot.
+  co_await context_.run_paced_job(context_.commit_executor, [&] {
+    ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
+    if (!stored.record.state) return absl::OkStatus();
+    const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
+    const std::array ranges{stored.record.state->descriptor.range,
+                            KeyRange{state_key, state_key + '\xff'}};
+    const absl::StatusOr<storage::ChangeListWriter> changes = change_file_.read_changes(ranges);
+    file_status = changes.status();
+    if (!changes.ok()) return absl::IsDataLoss(file_status) ? absl::OkStatus() : file_status;
+    ASSIGN_OR_RETURN(snapshot, storage::create_patched_snapshot(snapshot, changes->view()));
+    return absl::OkStatus();
+  });
+  if (file_status.ok()) co_return snapshot;
+  // The cache still holds every change, so a full checkpoint supersedes the file.
+  log_error("replacing a damaged change file by a full checkpoint: {}", file_status.ToString());
+  co_await wait_for_checkpoint(0s);
+  co_return context_.engine.create_snapshot();
+}
+
+Task<> Checkpointer::wait_until_keys_saved(ShardId shard, raft::Index index) {
+  if (saved_indexes_[shard] < index) co_await wait_for_checkpoint(0s);
+}
+
+Task<> Checkpointer::wait_until_measurable(ShardId shard, Duration max_delay) {
+  const Replica* replica = replicas_.find_replica(shard);
+  const bool is_mostly_written =
+      replica != nullptr &&
+      std::abs(replica->get_state().unwritten_growth_bytes) < replica->get_state().size_bytes / 8;
+  return request_checkpoint(max_delay, /*must_be_full=*/is_engine_complete_ || !is_mostly_written);
+}
+
+Task<> Checkpointer::write_checkpoint_now() {
+  is_full_requested_ = true;
+  co_await await_callback([this](auto on_done) {
+    waiters_.emplace_back(std::move(on_done));
+    spawn_task(write_checkpoint());
+  });
+}
+
+storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
+  const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
+  if (is_full_requested_ || is_memory_full || has_timed_out) {
+    return {.records_changes = !is_memory_full};
+  }
+  const StoreOptions& options = context_.options;
+  // A restart holds the change file in memory. The dirty limit leaves room for the next interval.
+  return {.max_change_file_bytes = context_.get_reactor_share(
+              std::min(options.checkpoint_log_size_bytes * change_file_to_log_ratio,
+                       options.cache_size_bytes / 2)),
+          .max_dirty_bytes = get_max_dirty_bytes() / 3 * 2};
+}
+
+Task<> Checkpointer::write_checkpoint() {
+  is_writing_ = true;
+  const bool has_timed_out = logged_size_bytes_ <= log_limit_bytes_ && waiters_.empty();
+  const storage::WriteBackLimits limits = choose_write_back_limits(has_timed_out);
+  const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
+  const bool is_partial = dirty_set.is_partial();
+  is_engine_complete_ &= !is_partial;
+  // A full checkpoint that was requested under load keeps the file for the next partial one.
+  const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
+  may_have_change_file_ |= is_partial;
+  urgency_ = limits.records_changes ? get_waiter_urgency() : 1;
+  is_full_requested_ = false;
+  logged_size_bytes_ = 0;
+  log_limit_bytes_ = draw_log_limit();
+  due_time_ = MonotonicTime::max();
+  timer_->cancel();
+  std::vector<Callback<>> waiters = std::exchange(waiters_, {});
+  const MonotonicTime start_time = context_.reactor.get_time();
+  const storage::LogPosition log_position = context_.log.get_end_position();
+
+  LocalWrites writes;
+  replicas_.save_changes(writes, dirty_set);
+  absl::flat_hash_map<ShardId, raft::Index> indexes;
+  for (Replica* replica : replicas_.list_replicas()) {
+    indexes[replica->get_name().shard] = replica->get_applied_index();
+  }
+  co_await context_.run_job_at_urgency(
+      context_.commit_executor, urgency_,
+      [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
+        RETURN_IF_ERROR(commit_checkpoint(dirty_set, std::move(writes), *batch));
+        return removes_change_file ? change_file_.remove_file() : absl::OkStatus();
+      });
+
+  context_.cache.finish_checkpoint();
+  context_.log.release(context_.reactor, log_position);
+  ++context_.statistics.checkpoint_count;
+  context_.statistics.partial_checkpoint_count += static_cast<uint64_t>(is_partial);
+  is_engine_complete_ = !is_partial;
+  if (!is_partial) saved_indexes_ = std::move(indexes);
+  const MonotonicTime now = context_.reactor.get_time();
+  earliest_start_time_ = now + std::min((now - start_time) * idle_to_busy_ratio, max_idle_duration);
+  for (Callback<>& on_done : waiters) on_done();
+  is_writing_ = false;
+  schedule_checkpoint(std::exchange(due_time_, MonotonicTime::max()));
+  for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
+  on_changes(0);
+}
+
+absl::Status Checkpointer::commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
+                                             storage::BatchWriter& batch) {
+  const bool had_extents = !change_file_.get_extents().empty();
+  RETURN_IF_ERROR(dirty_set.append_changes(change_file_));
+  // The next checkpoint replaces these states, so compactions should not handle them.
+  change_file_.remove_group(machine_state_group);
+  if (dirty_set.is_partial()) {
+    RETURN_IF_ERROR(
+        change_file_.append_changes(machine_state_group, writes.extract_machine_states()));
+    RETURN_IF_ERROR(change_file_.sync());
+  }
+  if (had_extents || dirty_set.is_partial()) {
+    writes.put_change_extents(context_.reactor.get_index(), change_file_.get_extents());
+  }
+  RETURN_IF_ERROR(dirty_set.write_to(batch));
+  RETURN_IF_ERROR(writes.commit(batch));
+  change_file_.release_space();
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::kv

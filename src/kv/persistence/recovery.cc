@@ -1,0 +1,143 @@
+#include "kv/persistence/recovery.h"
+
+#include "base/codec.h"
+
+namespace hivegraph::kv {
+namespace {
+
+absl::Status read_local_record(std::string_view key, std::string_view value,
+                               RecoveredState& state) {
+  const auto [kind, shard] = parse_local_key(key).value_or(std::pair<LocalKeyKind, ShardId>());
+  switch (kind) {
+    case LocalKeyKind::Ancestor: {
+      ASSIGN_OR_RETURN(state.ancestors[shard], decode<ShardDescriptor>(value));
+      return absl::OkStatus();
+    }
+    case LocalKeyKind::ChangeExtents:
+      break;
+    case LocalKeyKind::CopyFlag:
+      state.has_copy_flag = true;
+      return absl::OkStatus();
+    case LocalKeyKind::Replica: {
+      ASSIGN_OR_RETURN(state.replicas[shard].record, decode<ReplicaRecord>(value));
+      return absl::OkStatus();
+    }
+    case LocalKeyKind::StateMachine:
+      state.replicas[shard].machine_state += value;
+      return absl::OkStatus();
+    case LocalKeyKind::Tombstone: {
+      ASSIGN_OR_RETURN(const ReplicaId replica, decode<ReplicaId>(value));
+      state.tombstones.raise(shard, replica);
+      return absl::OkStatus();
+    }
+  }
+  return absl::InternalError("the engine holds an unknown local record");
+}
+
+absl::Status replay_write(LogRecord write, RecoveredState& state) {
+  if (state.tombstones.covers(write.name)) return absl::OkStatus();
+  ReplicaRecord& record = state.replicas[write.name.shard].record;
+  if (write.name.replica < record.name.replica || write.log_sequence <= record.log_sequence) {
+    return absl::OkStatus();
+  }
+  const auto make_gap_error = [&] {
+    return absl::DataLossError(fmt::format("the log of shard {} has a gap before record {}",
+                                           write.name.shard, write.log_sequence));
+  };
+  if (write.log_sequence != record.log_sequence + 1) return make_gap_error();
+  record.name = write.name;
+  record.log_sequence = write.log_sequence;
+
+  raft::PersistentState& raft = record.raft;
+  raft.hard_state = write.hard_state;
+  raft.commit_index = std::max(raft.commit_index, write.commit_index);
+  // A replica with entries and no checkpointed state comes from a split that will be replayed.
+  const raft::Index base_index = std::max(raft.base.index, raft::initial_position.index);
+  for (raft::Entry& entry : write.entries) {
+    if (entry.position.index <= base_index) {
+      raft.entries.clear();
+      continue;
+    }
+    const size_t offset = entry.position.index - base_index - 1;
+    if (offset > raft.entries.size()) return make_gap_error();
+    raft.entries.resize(offset);
+    raft.entries.push_back(std::move(entry));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status absorb_reactor_changes(FileSystem& file_system, storage::Engine& engine,
+                                    const std::string& directory, std::string_view key,
+                                    std::string_view value) {
+  const auto parsed_key = parse_local_key(key);
+  if (!parsed_key) return absl::InternalError("the engine holds a malformed local key");
+  const auto reactor_index = static_cast<size_t>(parsed_key->second);
+  ASSIGN_OR_RETURN(auto extents, decode<std::vector<storage::ChangeExtent>>(value));
+  const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
+                                 std::move(extents));
+  const auto batch = engine.create_batch();
+  RETURN_IF_ERROR(file.write_to(*batch));
+  LocalWrites writes;
+  writes.put_change_extents(reactor_index, {});
+  return writes.commit(*batch);
+}
+
+}  // namespace
+
+absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+                                 const std::string& directory) {
+  const std::string prefix{local_key_prefix, static_cast<char>(LocalKeyKind::ChangeExtents)};
+  std::vector<std::pair<std::string, std::string>> records;
+  RETURN_IF_ERROR(
+      engine.create_snapshot()->scan({prefix, get_key_space_range(local_key_prefix).end},
+                                     [&](std::string_view key, std::string_view value) {
+                                       records.emplace_back(key, value);
+                                       return true;
+                                     }));
+  FileSystem& file_system = runtime.get_file_system();
+  if (absl::IsNotFound(file_system.list_directory(directory).status())) {
+    RETURN_IF_ERROR(file_system.create_directories(directory));
+  }
+  // A key leaves a reactor only after a full checkpoint, so no two reactors have changes of it.
+  std::vector<absl::Status> statuses(records.size());
+  runtime.run_in_parallel(records.size(), [&](size_t index) {
+    const auto& [key, value] = records[index];
+    statuses[index] = absorb_reactor_changes(file_system, engine, directory, key, value);
+  });
+  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));
+  std::erase_if(unused_paths, [](const std::string& name) {
+    return name.find_first_not_of("0123456789") != std::string::npos;
+  });
+  for (std::string& path : unused_paths) path = fmt::format("{}/{}", directory, path);
+  // Each reactor reuses its file, because removing it can take seconds.
+  for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {
+    std::erase(unused_paths, get_change_file_path(directory, index));
+  }
+  for (const std::string& path : unused_paths) RETURN_IF_ERROR(file_system.remove_path(path));
+  return absl::OkStatus();
+}
+
+absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
+  RecoveredState state;
+  absl::Status status;
+  RETURN_IF_ERROR(engine.create_snapshot()->scan(get_key_space_range(local_key_prefix),
+                                                 [&](std::string_view key, std::string_view value) {
+                                                   status = read_local_record(key, value, state);
+                                                   return status.ok();
+                                                 }));
+  RETURN_IF_ERROR(status);
+  return state;
+}
+
+absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {
+  for (ByteReader reader(bytes); !reader.empty();) {
+    LogRecord write;
+    read_encoded(reader, write);
+    if (!reader.ok()) return absl::InternalError("the log holds a malformed record");
+    RETURN_IF_ERROR(replay_write(std::move(write), state));
+  }
+  return absl::OkStatus();
+}
+
+}  // namespace hivegraph::kv

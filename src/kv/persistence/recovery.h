@@ -1,0 +1,27 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "kv/persistence/shard_scanner.h"
+
+namespace hivegraph::kv {
+
+// The replicas of a node as its disk holds them.
+struct RecoveredState {
+  absl::btree_map<ShardId, StoredReplica> replicas;
+  Tombstones tombstones;
+  bool has_copy_flag = false;
+  absl::btree_map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
+};
+
+// Moves the contents of the change files in `directory` into the engine. Blocks.
+absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+                                 const std::string& directory);
+
+// Call it after absorb_change_files(). Blocks.
+absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);
+
+// Adds the Raft writes of one record of the shared log, except those that a checkpoint includes.
+absl::Status replay_log_record(std::string_view bytes, RecoveredState& state);
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,141 @@
+#include "kv/rebalancing/admin_handler.h"
+
+#include "base/codec.h"
+#include "kv/rebalancing/shard_merge.h"
+#include "kv/rebalancing/shard_move.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// Most operations take a few log syncs, so a request waits this long before it is refused as busy.
+constexpr Duration busy_timeout = 100ms;
+constexpr Duration checksum_timeout = 20s;
+constexpr Duration checksum_retry_delay = 100ms;
+constexpr int max_checksum_attempt_count = 200;
+
+}  // namespace
+
+void AdminHandler::receive_request(const Request& request) {
+  spawn_task(answer_request({request.responder, std::string(request.key)},
+                            decode_trusted<AdminRequest>(request.payload)));
+}
+
+Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest request) {
+  const auto position = pending_requests_.insert(pending_requests_.end(), pending);
+  const absl::Status status = co_await execute_request(std::move(request));
+  pending_requests_.erase(position);
+  if (status.ok()) {
+    runner_.get_replica().send_reply(pending.responder, encode(get_status()));
+  } else {
+    runner_.get_replica().send_error(pending.responder, status);
+  }
+}
+
+Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
+  using enum AdminOperation;
+  if (request.operation != Describe) {
+    co_await runner_.wait_until([this] { return !runner_.is_busy(); }, busy_timeout);
+  }
+  const ShardState& state = runner_.get_replica().get_state();
+  if (request.operation == Unfreeze && request.epoch < state.descriptor.epoch) {
+    co_return absl::OkStatus();
+  }
+  if (request.epoch != 0 && request.epoch != state.descriptor.epoch) {
+    co_return absl::FailedPreconditionError(fmt::format("shard {} has epoch {}, not {}",
+                                                        state.descriptor.id, state.descriptor.epoch,
+                                                        request.epoch));
+  }
+  if (state.merge_phase != MergePhase::None && request.operation != Describe &&
+      request.operation != Unfreeze) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("shard {} is part of a merge", state.descriptor.id));
+  }
+  switch (request.operation) {
+    case Describe:
+      co_return co_await confirm_leadership();
+    case Split:
+      co_return co_await runner_.run_operation(split_controller_.split_shard(request.split_key));
+    case Merge:
+      co_return co_await runner_.run_operation(merge_following_shard(runner_));
+    case ChangeReplicas:
+      co_return co_await runner_.run_operation(change_replicas(runner_, request.nodes));
+    case TransferLeader:
+      if (request.nodes.size() != 1) break;
+      co_return co_await runner_.run_operation(transfer_leadership(runner_, request.nodes[0]));
+    case CompareReplicas:
+      co_return co_await runner_.run_operation(compare_replicas());
+    case Freeze:
+      co_return co_await runner_.run_operation(freeze_shard(runner_, request.nodes));
+    case Unfreeze:
+      co_return co_await runner_.run_operation(unfreeze_shard(runner_));
+  }
+  co_return absl::InvalidArgumentError("malformed administrative request");
+}
+
+Task<absl::Status> AdminHandler::confirm_leadership() {
+  Replica& replica = runner_.get_replica();
+  raft::Raft& raft = replica.get_raft();
+  const raft::Index read_index = raft.get_commit_index();
+  const uint64_t round = raft.start_read_round();
+  co_await runner_.wait_until([&] {
+    return raft.get_confirmed_read_round() >= round && replica.get_applied_index() >= read_index;
+  });
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> AdminHandler::compare_replicas() {
+  const ShardDescriptor& descriptor = runner_.get_replica().get_descriptor();
+  const auto all_reports_satisfy = [&](const auto& predicate) {
+    return std::ranges::all_of(descriptor.configuration.members, [&](const raft::Member& member) {
+      return predicate(checksum_reports_[member.peer.node]);
+    });
+  };
+  for (int attempt = 0; attempt < max_checksum_attempt_count; ++attempt) {
+    const NodeId local_node = runner_.get_context().get_node();
+    const raft::Index index =
+        co_await runner_.commit_control({.kind = ControlKind::Checksum, .report_node = local_node});
+    const auto has_all_reports = [&] {
+      return all_reports_satisfy([&](const auto& report) { return report.index == index; });
+    };
+    co_await runner_.wait_until(
+        [&] { return has_all_reports() || !runner_.list_lagging_nodes().empty(); },
+        checksum_timeout);
+    if (!has_all_reports()) break;
+    if (all_reports_satisfy([](const auto& report) { return report.checksum.has_value(); })) {
+      const std::optional<uint64_t> expected = checksum_reports_[local_node].checksum;
+      co_return all_reports_satisfy([&](const auto& report) { return report.checksum == expected; })
+          ? absl::OkStatus()
+          : absl::DataLossError(
+                fmt::format("the replicas of shard {} differ at index {}", descriptor.id, index));
+    }
+    const auto jitter = static_cast<int64_t>(runner_.get_context().reactor.generate_random() % 100);
+    co_await runner_.sleep_for(checksum_retry_delay * jitter / 50);
+  }
+  co_return absl::FailedPreconditionError(
+      fmt::format("a replica of shard {} did not report its checksum", descriptor.id));
+}
+
+void AdminHandler::receive_checksum(NodeId node, const ChecksumReport& report) {
+  if (report.index > checksum_reports_[node].index) checksum_reports_[node] = report;
+  runner_.get_replica().schedule_processing();
+}
+
+void AdminHandler::redirect_requests() {
+  for (const auto& [responder, key] : pending_requests_) {
+    runner_.get_context().send_redirect(responder, key);
+  }
+}
+
+ShardStatus AdminHandler::get_status() {
+  Replica& replica = runner_.get_replica();
+  const ShardState& state = replica.get_state();
+  return {.route = replica.get_route(),
+          .size_bytes = replica.get_size_bytes(),
+          .merge_limit_bytes = split_controller_.get_merge_limit_bytes(),
+          .requests_per_second = split_controller_.get_request_rate(),
+          .is_changing = runner_.is_busy() || state.merge_phase != MergePhase::None,
+          .lagging_nodes = runner_.list_lagging_nodes(),
+          .freeze_position = state.freeze_position};
+}
+
+}  // namespace hivegraph::kv

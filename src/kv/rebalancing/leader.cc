@@ -1,0 +1,101 @@
+#include "kv/rebalancing/leader.h"
+
+#include "kv/rebalancing/shard_merge.h"
+#include "kv/rebalancing/shard_move.h"
+
+namespace hivegraph::kv {
+
+Leader::Leader(StoreContext& context, ReplicaHost& host, Replica& replica)
+    : context_(context),
+      replica_(replica),
+      term_(replica.get_raft().get_hard_state().term),
+      operations_(context, replica, [this] { update_serving(); }),
+      split_controller_(host, operations_),
+      admin_handler_(operations_, split_controller_) {}
+
+void Leader::receive_request(const ReceivedRequest& received) {
+  replica_.schedule_processing();
+  if (received.kind == RequestKind::Admin) [[unlikely]] {
+    admin_handler_.receive_request(received.request);
+    update_serving();
+  } else if (server_) [[likely]] {
+    split_controller_.record_request(received.request.key);
+    context_.transfer_pacer.record_request();
+    server_->receive_request(received);
+  } else if (paused_requests_.get_size_bytes() < context_.get_request_limit_bytes()) {
+    paused_requests_.push_request(received);
+  } else {
+    context_.send_redirect(received.request.responder, received.request.key);
+  }
+}
+
+void Leader::update_serving() {
+  const bool should_serve = !operations_.is_serving_paused() &&
+                            replica_.get_state().merge_phase != MergePhase::Frozen &&
+                            !replica_.get_raft().is_transferring_leadership();
+  if (!should_serve) stop_serving();
+  if (!should_serve || server_) return;
+
+  server_ = std::make_unique<ShardServer>(context_, replica_);
+  replica_.get_state_machine().start_serving();
+  paused_requests_.drain_requests([this](const ReceivedRequest& received) {
+    if (received.deadline < context_.reactor.get_time()) return;
+    if (replica_.get_descriptor().range.contains(received.request.key)) {
+      receive_request(received);
+    } else {
+      context_.send_redirect(received.request.responder, received.request.key);
+    }
+  });
+}
+
+void Leader::restart_serving() {
+  stop_serving();
+  replica_.schedule_processing();
+}
+
+void Leader::stop_serving() {
+  if (!server_) return;
+  replica_.get_state_machine().stop_serving();
+  server_->announce_stop();
+  server_.reset();
+}
+
+void Leader::process_events() {
+  operations_.resume_waiters();
+  split_controller_.update_load();
+  start_due_operation();
+  update_serving();
+  if (server_) server_->process_requests();
+}
+
+void Leader::start_due_operation() {
+  if (context_.is_draining) return hand_over_leadership(operations_);
+  if (operations_.is_busy()) return;
+  switch (replica_.get_state().merge_phase) {
+    case MergePhase::Preparing:
+    case MergePhase::Aborting:
+      return operations_.start_operation(abort_merge(operations_));
+    case MergePhase::Frozen:
+      return;
+    case MergePhase::None:
+      if (has_learner(replica_.get_raft().get_configuration())) {
+        return operations_.start_operation(remove_learners(operations_, {}));
+      }
+      return split_controller_.start_due_operation();
+  }
+}
+
+MonotonicTime Leader::get_deadline() const {
+  return std::min(operations_.get_deadline(),
+                  server_ ? server_->get_deadline() : MonotonicTime::max());
+}
+
+void Leader::resign() {
+  stop_serving();
+  admin_handler_.redirect_requests();
+  paused_requests_.visit_requests([this](const ReceivedRequest& received) {
+    context_.send_redirect(received.request.responder, received.request.key);
+  });
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+
+#include "kv/rebalancing/admin_handler.h"
+#include "kv/rebalancing/operation_runner.h"
+#include "kv/rebalancing/split_controller.h"
+#include "kv/replica/shard_server.h"
+
+namespace hivegraph::kv {
+
+// The state of a replica for one term of leadership, from when it has applied the entries of all
+// earlier leaders. Destroying it cancels the operations in progress.
+class Leader {
+ public:
+  Leader(StoreContext& context, ReplicaHost& host, Replica& replica);
+
+  raft::Term get_term() const { return term_; }
+  ShardServer* get_server() { return server_.get(); }  // Null while serving is paused.
+  AdminHandler& get_admin_handler() { return admin_handler_; }
+
+  // The request's key must be within the shard.
+  void receive_request(const ReceivedRequest& received);
+  void request_split(std::string_view key) { split_controller_.request_split(key); }
+
+  // Starts or stops serving, as the state of the replica and of its operations requires.
+  void update_serving();
+  // Drops the state machine's leader-only state. The routers resend the unanswered requests.
+  void restart_serving();
+  void process_events();
+  bool has_ready_work() const {
+    return (server_ && server_->has_ready_work()) || operations_.has_satisfied_waiter();
+  }
+  MonotonicTime get_deadline() const;
+
+  // Redirects every unanswered request. The caller then destroys this object.
+  void resign();
+
+ private:
+  void stop_serving();
+  void start_due_operation();
+
+  StoreContext& context_;
+  Replica& replica_;
+  const raft::Term term_;
+  std::unique_ptr<ShardServer> server_;
+  RequestQueue paused_requests_;
+  OperationRunner operations_;
+  SplitController split_controller_;
+  AdminHandler admin_handler_;
+};
+
+}  // namespace hivegraph::kv

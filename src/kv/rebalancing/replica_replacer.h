@@ -1,0 +1,76 @@
+#pragma once
+
+#include <list>
+#include <memory>
+#include <vector>
+
+#include "kv/persistence/checkpointer.h"
+#include "kv/persistence/retired_store.h"
+#include "kv/rebalancing/shard_lineage.h"
+#include "kv/replica/forced_recovery.h"
+#include "kv/replica/replica_protocol.h"
+
+namespace hivegraph::kv {
+
+// Creates and destroys replicas, and replaces them by snapshots. These are the only changes of the
+// engine that bypass the cache. Each is one atomic batch, and the old replicas stay suspended until
+// it commits.
+class ReplicaReplacer {
+ public:
+  ReplicaReplacer(StoreContext& context, ReplicaHost& host, ReplicaSet& replicas,
+                  Checkpointer& checkpointer, ShardLineage& lineage)
+      : context_(context),
+        host_(host),
+        replicas_(replicas),
+        checkpointer_(checkpointer),
+        lineage_(lineage) {}
+
+  // Creates a replica whose keys, if it has any, are all in the engine.
+  Replica& add_replica(ReplicaRecord record, std::string_view machine_state = "");
+
+  // Does nothing if the replica is suspended or has an unapplied split, or if that needs a
+  // checkpoint during the replay. The collector repeats it.
+  void destroy_replica(Replica& replica, ReplicaId tombstone);
+  // Deletes keys that no replica owns.
+  void discard_range(const KeyRange& range);
+
+  // `batch` holds the snapshot's keys. `merged_replicas` overlap it and have been merged away. None
+  // of the replicas may be suspended.
+  Task<> install_snapshot(Replica& replica, std::vector<Replica*> merged_replicas,
+                          SnapshotHeader header, std::string machine_state,
+                          std::shared_ptr<storage::BatchWriter> batch);
+
+  // See Store::create_initial_replicas. `descriptors` are those with a replica on this reactor.
+  Task<> install_initial_replicas(std::vector<ShardDescriptor> descriptors);
+  // See Store::recover_replica.
+  Task<absl::Status> recover_local_replica(ForcedRecovery recovery);
+  Task<absl::Status> recover_retired_replica(ForcedRecovery recovery,
+                                             const RetiredReplica& retired);
+
+  // Whether a change in progress affects keys of `range`.
+  bool is_range_reserved(const KeyRange& range) const;
+
+ private:
+  struct Replacement {
+    std::vector<ShardId> old_shards;
+    std::vector<KeyRange> deleted_ranges;
+    bool may_have_dirty_keys = false;
+    LocalWrites writes;
+    std::shared_ptr<storage::BatchWriter> batch;
+  };
+
+  void retire_replica(Replica& replica, Replacement& replacement);
+  void remove_replica(Replica& replica, ReplicaId tombstone, Replacement& replacement);
+  Task<> install_recovered_replica(ReplicaRecord source, std::string machine_state,
+                                   const ForcedRecovery& recovery, Replacement replacement);
+  Task<> commit_replacement(Replacement replacement);
+
+  StoreContext& context_;
+  ReplicaHost& host_;
+  ReplicaSet& replicas_;
+  Checkpointer& checkpointer_;
+  ShardLineage& lineage_;
+  std::list<std::vector<KeyRange>> reserved_ranges_;
+};
+
+}  // namespace hivegraph::kv

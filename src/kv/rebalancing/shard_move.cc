@@ -1,0 +1,133 @@
+#include "kv/rebalancing/shard_move.h"
+
+#include "base/containers.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// Covers the wait for a turn among the node's rate-limited snapshots.
+constexpr Duration catch_up_timeout = 2min;
+constexpr Duration transfer_catch_up_timeout = 1s;
+constexpr raft::Index max_transfer_lag_entry_count = 16;
+
+Task<bool> wait_for_configuration(OperationRunner& runner) {
+  return runner.wait_until([&replica = runner.get_replica()] {
+    return !replica.get_raft().is_configuration_changing() &&
+           replica.get_raft().get_configuration() == replica.get_descriptor().configuration;
+  });
+}
+
+Task<absl::Status> wait_for_learners(OperationRunner& runner) {
+  const raft::Raft& raft = runner.get_replica().get_raft();
+  const raft::Index start_index = raft.get_commit_index();
+  absl::Status status;
+  co_await runner.wait_until(
+      [&] {
+        status = absl::OkStatus();
+        for (const auto& [peer, role] : raft.get_configuration().members) {
+          if (role != raft::MemberRole::Learner) continue;
+          if (runner.get_context().endpoint.is_peer_down(peer.node)) {
+            status = absl::FailedPreconditionError(fmt::format("node {} is down", peer.node));
+            return true;
+          }
+          // A quarantined voter could not take part in the joint quorum.
+          if (raft.get_counted_index(peer.replica) < start_index ||
+              contains(runner.list_lagging_nodes(), peer.node)) {
+            status = absl::FailedPreconditionError("a new replica did not catch up");
+          }
+        }
+        return status.ok();
+      },
+      catch_up_timeout);
+  co_return status;
+}
+
+}  // namespace
+
+bool has_learner(const raft::Configuration& configuration) {
+  return std::ranges::count(configuration.members, raft::MemberRole::Learner, &raft::Member::role) >
+         0;
+}
+
+Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes) {
+  std::ranges::sort(nodes);
+  if (nodes.empty() || std::ranges::adjacent_find(nodes) != nodes.end()) {
+    co_return absl::InvalidArgumentError("nodes must be a non-empty list without duplicates");
+  }
+  raft::Raft& raft = runner.get_replica().get_raft();
+  CO_RETURN_IF_ERROR(co_await remove_learners(runner, nodes));
+  for (const NodeId node : nodes) {
+    if (raft.get_configuration().find_member(node)) continue;
+    CO_RETURN_IF_ERROR(raft.add_learner(node));
+    co_await wait_for_configuration(runner);
+  }
+  if (raft.get_configuration().members.size() == nodes.size() &&
+      !has_learner(raft.get_configuration())) {
+    co_return absl::OkStatus();
+  }
+  CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
+
+  const auto lagging_count = std::ranges::count_if(
+      runner.list_lagging_nodes(), [&](NodeId node) { return contains(nodes, node); });
+  if (2 * lagging_count >= std::ssize(nodes)) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("{} of the {} nodes are down or lagging", lagging_count, nodes.size()));
+  }
+  CO_RETURN_IF_ERROR(raft.change_voters(nodes));
+  co_await wait_for_configuration(runner);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes) {
+  raft::Raft& raft = runner.get_replica().get_raft();
+  const std::vector<raft::Member> members = raft.get_configuration().members;
+  for (const auto& [peer, role] : members) {
+    if (role != raft::MemberRole::Learner || contains(retained_nodes, peer.node)) continue;
+    CO_RETURN_IF_ERROR(raft.remove_learner(peer.node));
+    co_await wait_for_configuration(runner);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node) {
+  if (node == runner.get_context().get_node()) co_return absl::OkStatus();
+  if (contains(runner.list_lagging_nodes(), node)) {
+    co_return absl::FailedPreconditionError(fmt::format("node {} is down or lagging", node));
+  }
+  raft::Raft& raft = runner.get_replica().get_raft();
+  // The shard pauses until the target holds the whole log, so it serves while that catches up.
+  co_await runner.wait_until(
+      [&] {
+        const raft::Member* target = raft.get_configuration().find_member(node);
+        return !target ||
+               raft.get_match_index(target->peer.replica) + max_transfer_lag_entry_count >=
+                   raft.get_commit_index();
+      },
+      transfer_catch_up_timeout);
+  CO_RETURN_IF_ERROR(raft.transfer_leadership(node));
+  co_await runner.wait_until([&] { return !raft.is_transferring_leadership(); });
+  co_return absl::FailedPreconditionError(fmt::format("node {} did not take over", node));
+}
+
+NodeId choose_successor(OperationRunner& runner) {
+  const raft::Raft& raft = runner.get_replica().get_raft();
+  const std::vector<NodeId> lagging_nodes = runner.list_lagging_nodes();
+  std::vector<NodeId> candidates;
+  for (const auto& [peer, role] : raft.get_configuration().members) {
+    if ((role == raft::MemberRole::Voter || role == raft::MemberRole::IncomingVoter) &&
+        peer.node != runner.get_context().get_node() && !contains(lagging_nodes, peer.node)) {
+      candidates.push_back(peer.node);
+    }
+  }
+  if (candidates.empty()) return NodeId{};
+  return candidates[runner.get_context().reactor.generate_random() % candidates.size()];
+}
+
+void hand_over_leadership(OperationRunner& runner) {
+  raft::Raft& raft = runner.get_replica().get_raft();
+  if (raft.is_transferring_leadership()) return;
+  const NodeId successor = choose_successor(runner);
+  if (successor != NodeId{}) raft.transfer_leadership(successor).IgnoreError();
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,26 @@
+// The operations that change which nodes hold or lead a shard.
+#pragma once
+
+#include <vector>
+
+#include "kv/rebalancing/operation_runner.h"
+
+namespace hivegraph::kv {
+
+bool has_learner(const raft::Configuration& configuration);
+
+// Makes `nodes` the voters. New ones catch up as learners first.
+Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes);
+
+Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes);
+
+// Returns only if `node` leads already or the transfer has failed.
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node);
+
+// Returns a random other voter that is neither down nor lagging, or zero.
+NodeId choose_successor(OperationRunner& runner);
+
+// Starts a transfer to the successor, whatever other operation is in progress.
+void hand_over_leadership(OperationRunner& runner);
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "kv/persistence/cache_warmer.h"
+#include "kv/rebalancing/replica_collector.h"
+
+namespace hivegraph::kv {
+
+// Stages incoming snapshots in engine batches, and installs each after its last chunk.
+class SnapshotReceiver {
+ public:
+  SnapshotReceiver(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer,
+                   ReplicaReplacer& replacer, ReplicaCollector& collector, CacheWarmer& warmer);
+
+ private:
+  struct Transfer {
+    SnapshotHeader header;
+    MonotonicTime last_chunk_time;
+    std::shared_ptr<storage::BatchWriter> batch;
+    std::string machine_state;
+  };
+
+  Task<absl::Status> receive_chunk(std::string request);
+  absl::Status begin_transfer(uint64_t transfer_id, const SnapshotHeader& header);
+  Task<absl::Status> finish_transfer(Transfer transfer);
+  // Returns the other replicas that the snapshot supersedes, or why it cannot be installed now.
+  absl::StatusOr<std::vector<Replica*>> check_installation(const SnapshotHeader& header);
+  void discard_batch(std::shared_ptr<storage::BatchWriter> batch);
+  // Discards the transfers that have timed out, and those of `shard`.
+  void discard_transfers(ShardId shard);
+
+  StoreContext& context_;
+  ReplicaSet& replicas_;
+  Checkpointer& checkpointer_;
+  ReplicaReplacer& replacer_;
+  ReplicaCollector& collector_;
+  CacheWarmer& warmer_;
+  absl::btree_map<uint64_t, Transfer> transfers_;
+  std::unique_ptr<Timer> expiry_timer_;
+};
+
+}  // namespace hivegraph::kv

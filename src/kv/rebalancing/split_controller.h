@@ -1,0 +1,65 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/rebalancing/operation_runner.h"
+
+namespace hivegraph::kv {
+
+// Decides when and where a leader splits its shard: at the state machine's request, by size, or by
+// sustained load that a key divides.
+class SplitController {
+ public:
+  SplitController(ReplicaHost& host, OperationRunner& runner);
+
+  void record_request(std::string_view key) {
+    if (++request_count_ % sample_interval == 0 && is_overloaded_) sample_key(key);
+  }
+  // Ends the current measurement window of the request rate if it is complete.
+  void update_load();
+  double get_request_rate();
+
+  void request_split(std::string_view key) { requested_key_ = key; }
+  // The runner must not be busy.
+  void start_due_operation();
+
+  // Splits near `key`, or near the median if `key` is empty.
+  Task<absl::Status> split_shard(std::string key);
+
+  uint64_t get_merge_limit_bytes();
+
+ private:
+  static constexpr uint64_t sample_interval = 7;
+
+  void sample_key(std::string_view key);
+  std::string choose_load_split_key();
+  bool can_split();
+  Task<absl::Status> split_at(std::string key);
+  Task<absl::Status> split_if_oversized();
+  // Corrects the size estimate and returns the median key.
+  Task<std::string> measure_size(Duration max_delay);
+  Task<void> refresh_size();
+
+  ReplicaHost& host_;
+  OperationRunner& runner_;
+  const StoreOptions& options_;
+  Replica& replica_;
+
+  std::string requested_key_;
+  bool is_refreshing_size_ = false;
+  uint64_t last_measurement_id_ = 0;
+  // Rises above the configured size while the shard has no permitted split key.
+  int64_t split_size_bytes_;
+
+  MonotonicTime window_start_time_;
+  uint64_t request_count_ = 0;
+  double request_rate_ = 0;
+  bool is_overloaded_ = false;
+  MonotonicTime overload_start_time_;
+  uint64_t sampled_key_count_ = 0;
+  std::vector<std::string> sampled_keys_;  // A uniform sample since `overload_start_time_`.
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,86 @@
+#include "kv/replica/forced_recovery.h"
+
+#include "base/codec.h"
+#include "kv/replica/entry_format.h"
+
+namespace hivegraph::kv {
+namespace {
+
+bool is_range_change(const raft::Entry& entry) {
+  if (!is_control_entry(entry)) return false;
+  const ControlKind kind =
+      decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body).kind;
+  return kind == ControlKind::Split || kind == ControlKind::CommitMerge;
+}
+
+// Returns the recovered shards, with a shard of `unassigned_epoch` in each gap.
+std::vector<ShardDescriptor> cover_source_range(const ForcedRecovery& recovery, Reactor& reactor) {
+  std::vector<ShardDescriptor> parts;
+  const auto fill_gap = [&](const std::string& end) {
+    const std::string start = parts.empty() ? recovery.source.range.start : parts.back().range.end;
+    if (start == end) return;
+    parts.push_back({make_shard_id(reactor.generate_random()), {start, end}, unassigned_epoch});
+  };
+  for (const ShardDescriptor& shard : recovery.shards) {
+    fill_gap(shard.range.start);
+    parts.push_back(shard);
+  }
+  fill_gap(recovery.source.range.end);
+  return parts;
+}
+
+void append_committed_control(ReplicaRecord& record, const ControlCommand& command) {
+  raft::PersistentState& raft = record.raft;
+  raft.commit_index = raft.base.index + raft.entries.size() + 1;
+  raft.entries.push_back({.position = {raft.hard_state.term, raft.commit_index},
+                          .kind = raft::EntryKind::Command,
+                          .payload = std::make_shared<const std::string>(format_entry_payload(
+                              {ClusterTime(), PayloadKind::Control, encode(command)}))});
+}
+
+}  // namespace
+
+void truncate_before_range_change(ReplicaRecord& record) {
+  std::vector<raft::Entry>& entries = record.raft.entries;
+  entries.erase(std::ranges::find_if(entries, is_range_change), entries.end());
+}
+
+ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery& recovery,
+                                      Reactor& reactor) {
+  HIVEGRAPH_CHECK(source.state.has_value(), "shard {} is uninitialized", source.name.shard);
+  const std::vector<ShardDescriptor> parts = cover_source_range(recovery, reactor);
+  const raft::Configuration& configuration = recovery.shards.front().configuration;
+  truncate_before_range_change(source);
+  const raft::Term term = get_last_position(source).term + 1;
+  ReplicaRecord record{
+      .name = {parts.front().id, configuration.members.front().peer.replica, source.name.lane},
+      .raft = {.hard_state = {.term = term}, .entries = std::move(source.raft.entries)}};
+  ShardState state = *std::move(source.state);
+  state.descriptor.id = record.name.shard;
+  state.descriptor.epoch = unassigned_epoch;
+  state.descriptor.configuration = configuration;
+  state.merge_phase = MergePhase::None;
+  state.recent_split_positions.clear();
+  record.set_state(std::move(state), source.raft.base);
+
+  for (raft::Entry& entry : record.raft.entries) {
+    if (entry.kind == raft::EntryKind::Configuration || is_control_entry(entry)) {
+      entry = {.position = entry.position};
+    }
+  }
+  for (size_t index = parts.size() - 1; index > 0; --index) {
+    append_committed_control(record, {.kind = ControlKind::Split,
+                                      .split_key = parts[index].range.start,
+                                      .right_shard = parts[index].id,
+                                      .assigned_epoch = parts[index].epoch});
+  }
+  append_committed_control(
+      record, {.kind = ControlKind::AssignEpoch, .assigned_epoch = parts.front().epoch});
+  return record;
+}
+
+raft::Position get_last_position(const ReplicaRecord& record) {
+  return record.raft.entries.empty() ? record.raft.base : record.raft.entries.back().position;
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,96 @@
+#include "kv/replica/read_pipeline.h"
+
+#include <absl/container/inlined_vector.h>
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr size_t prefetch_group_size = 32;
+constexpr Duration stalled_read_age = 50ms;
+constexpr Duration stalled_read_interval = 10ms;
+
+}  // namespace
+
+void ReadPipeline::start_round(raft::Index read_index) {
+  batch_size_bytes_ += new_reads_.get_size_bytes();
+  batches_.push_back(
+      {raft_.start_read_round(), read_index, std::exchange(new_reads_, std::move(spare_queue_))});
+}
+
+bool ReadPipeline::has_executable_batch(raft::Index applied_index) const {
+  return !batches_.empty() && batches_.front().round <= raft_.get_confirmed_read_round() &&
+         batches_.front().read_index <= applied_index;
+}
+
+void ReadPipeline::execute_reads(raft::Index applied_index) {
+  const MonotonicTime now = context_.reactor.get_time();
+  if (now >= next_repeat_time_) {
+    next_repeat_time_ = now + stalled_read_interval;
+    repeat_reads(stalled_reads_);
+    is_woken_ = true;
+  }
+  if (std::exchange(is_woken_, false)) repeat_reads(blocked_reads_);
+
+  for (; has_executable_batch(applied_index); batches_.pop_front()) {
+    Batch& batch = batches_.front();
+    execute_batch(batch);
+    batch_size_bytes_ -= batch.reads.get_size_bytes();
+    batch.reads.clear();
+    spare_queue_ = std::move(batch.reads);
+  }
+}
+
+void ReadPipeline::execute_batch(const Batch& batch) {
+  absl::InlinedVector<ReceivedRequest, prefetch_group_size> group;
+  absl::InlinedVector<std::string_view, prefetch_group_size> keys;
+  const auto execute_group = [&] {
+    context_.cache.prefetch(keys);
+    for (ReceivedRequest& received : group) execute_read(received, batch.read_index);
+    group.clear();
+    keys.clear();
+  };
+  batch.reads.visit_requests([&](const ReceivedRequest& received) {
+    group.push_back(received);
+    keys.push_back(received.request.key);
+    if (group.size() == prefetch_group_size) execute_group();
+  });
+  execute_group();
+}
+
+void ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_index) {
+  received.request.read_index = read_index;
+  if (machine_.execute_read(received.request) == Progress::Done) [[likely]]
+    return;
+
+  const MonotonicTime now = context_.reactor.get_time();
+  if (now >= received.deadline) return;  // The router has failed the request.
+  BlockedReads& reads =
+      now - received.arrival_time < stalled_read_age ? blocked_reads_ : stalled_reads_;
+  if (reads.get_size_bytes() > context_.get_request_limit_bytes()) {
+    send_error(context_.endpoint, received.request.responder,
+               absl::ResourceExhaustedError("the shard has too many blocked reads"));
+    return;
+  }
+  reads.push_request(received);
+  reads.read_indexes.push_back(read_index);
+}
+
+void ReadPipeline::repeat_reads(BlockedReads& reads) {
+  if (reads.empty()) return;
+  const std::vector<raft::Index> read_indexes = std::exchange(reads.read_indexes, {});
+  size_t index = 0;
+  reads.drain_requests(
+      [&](ReceivedRequest received) { execute_read(received, read_indexes[index++]); });
+}
+
+bool ReadPipeline::wake_reads() {
+  is_woken_ = true;
+  return !blocked_reads_.empty();
+}
+
+MonotonicTime ReadPipeline::get_deadline() const {
+  return blocked_reads_.empty() && stalled_reads_.empty() ? MonotonicTime::max()
+                                                          : next_repeat_time_;
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <vector>
+
+#include "kv/replica/request_queue.h"
+#include "kv/replica/store_context.h"
+
+namespace hivegraph::kv {
+
+// A serving leader's linearizable reads. Those of one reactor iteration share a ReadIndex round.
+class ReadPipeline {
+ public:
+  ReadPipeline(StoreContext& context, raft::Raft& raft, StateMachine& machine)
+      : context_(context), raft_(raft), machine_(machine) {}
+
+  void add_read(const ReceivedRequest& received) { new_reads_.push_request(received); }
+  size_t get_size_bytes() const {
+    return new_reads_.get_size_bytes() + batch_size_bytes_ + blocked_reads_.get_size_bytes();
+  }
+
+  bool has_new_reads() const { return !new_reads_.empty(); }
+  // Starts a round for the new reads. `read_index` is at least the commit index.
+  void start_round(raft::Index read_index);
+  bool has_executable_batch(raft::Index applied_index) const;
+  void execute_reads(raft::Index applied_index);
+
+  // Returns whether there are blocked reads for execute_reads() to repeat.
+  bool wake_reads();
+  // When execute_reads() must run even if nothing else happens.
+  MonotonicTime get_deadline() const;
+
+ private:
+  struct Batch {
+    uint64_t round;
+    raft::Index read_index;
+    RequestQueue reads;
+  };
+  // Blocked reads keep their read index, which bounds the writes that they can wait for.
+  struct BlockedReads : RequestQueue {
+    std::vector<raft::Index> read_indexes;
+  };
+
+  void execute_batch(const Batch& batch);
+  void execute_read(ReceivedRequest& received, raft::Index read_index);
+  void repeat_reads(BlockedReads& reads);
+
+  StoreContext& context_;
+  raft::Raft& raft_;
+  StateMachine& machine_;
+
+  RequestQueue new_reads_;
+  std::deque<Batch> batches_;
+  size_t batch_size_bytes_ = 0;
+  RequestQueue spare_queue_;  // Keeps an executed batch's buffer for reuse.
+
+  BlockedReads blocked_reads_;  // Repeated whenever they are woken.
+  BlockedReads stalled_reads_;  // Blocked for long, and repeated only periodically.
+  bool is_woken_ = false;
+  MonotonicTime next_repeat_time_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,300 @@
+#include "kv/replica/replica.h"
+
+#include "base/codec.h"
+#include "base/logging.h"
+#include "kv/rebalancing/leader.h"
+#include "kv/replica/forced_recovery.h"
+#include "kv/replica/replica_protocol.h"
+
+namespace hivegraph::kv {
+
+Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
+                 std::string_view machine_state, storage::CacheGeneration generation)
+    : context_(context),
+      host_(host),
+      name_(record.name),
+      state_(record.state.value_or(ShardState{})),
+      applied_index_(record.raft.base.index),
+      descriptor_index_(applied_index_),
+      initial_log_sequence_(record.log_sequence),
+      log_sequence_(record.log_sequence),
+      detached_log_(detach_log(record)),
+      raft_(context.raft_environment, {name_.replica, context.get_node()}, std::move(record.raft)),
+      data_(context.cache),
+      backlog_end_index_(applied_index_),
+      replay_end_index_(context.is_running ? 0 : raft_.get_commit_index()),
+      replay_control_index_(find_last_control_index()),
+      timer_(context.reactor.create_timer([this] {
+        timer_deadline_ = MonotonicTime::max();
+        if (context_.is_running) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
+        schedule_processing();
+      })) {
+  data_.set_generation(generation);
+  if (!record.state) return;
+  machine_ = context.options.key_spaces.at(state_.descriptor.range.start.front())(*this);
+  if (!machine_state.empty()) machine_->load_state(machine_state);
+  watch_nodes(state_.descriptor.configuration);
+}
+
+Replica::~Replica() = default;
+
+Replica::DetachedLog Replica::detach_log(ReplicaRecord& record) {
+  if (record.state) return {};
+  raft::PersistentState& state = record.raft;
+  if (!state.entries.empty()) {
+    state.hard_state.vote_floor =
+        std::max(state.hard_state.vote_floor, state.entries.back().position);
+  }
+  return {std::exchange(state.entries, {}), state.commit_index};
+}
+
+Route Replica::get_route() const {
+  const NodeId leader = raft_.get_leader_node();
+  return {state_.descriptor, leader, leader == NodeId{} ? 0 : raft_.get_hard_state().term};
+}
+
+void Replica::correct_size(int64_t correction_bytes) {
+  state_.size_bytes += correction_bytes;
+  state_.is_size_measured = true;
+  has_changed_ = true;
+}
+
+void Replica::discard_replicated_entries(raft::Index replicated_index) {
+  // Freeing at once what was retained for a failed member would stall the reactor for 25 ms.
+  constexpr raft::Index max_entry_count = 128;
+  const raft::Index index =
+      std::min({replicated_index, applied_index_, raft_.get_base_index() + max_entry_count});
+  if (index > raft_.get_base_index()) raft_.compact_log(index);
+}
+
+raft::Index Replica::get_replicated_index() const {
+  raft::Index index = raft_.get_commit_index();
+  for (const raft::Member& member : raft_.get_configuration().members) {
+    index = std::min(index, raft_.get_match_index(member.peer.replica));
+  }
+  return index;
+}
+
+void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
+  if (log_sequence <= initial_log_sequence_ || write_sequence == 0) return;
+  withheld_write_sequence_ = write_sequence;
+  release_persisted_write();
+}
+
+// A replica that cannot apply as fast as it appends withholds its acknowledgments, which stops the
+// leader's pipeline and so bounds the memory of the unapplied entries.
+void Replica::release_persisted_write() {
+  if (withheld_write_sequence_ == 0 ||
+      get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes()) {
+    return;
+  }
+  deliver_to_raft(
+      [this](raft::Raft& raft) { raft.on_persisted(std::exchange(withheld_write_sequence_, 0)); });
+}
+
+void Replica::add_effect_subscriber(NodeId node) {
+  if (raft_.is_leader()) effect_sender_.add_subscriber(node, context_.reactor.get_time());
+}
+
+void Replica::receive_effects(EffectsMessage message) {
+  effect_receiver_.add_effects(std::move(message), context_.reactor.get_time(),
+                               context_.get_queue_limit_bytes());
+  if (has_unapplied_commits()) schedule_processing();
+}
+
+void Replica::resume_blocked_work() {
+  if (has_unapplied_commits()) schedule_processing();
+  wake_reads();
+}
+
+void Replica::process_events() {
+  if (is_suspended_) return;
+  apply_entries();
+  if (!context_.is_running || is_fenced_) {
+    prefetch_entries();
+    is_scheduled_ = false;
+    return;
+  }
+  release_persisted_write();
+  update_leadership();
+  if (leader_) leader_->process_events();
+  // Whatever was scheduled up to here is covered by this output, except for further commits.
+  is_scheduled_ = false;
+  flush_raft_output();
+  prefetch_entries();
+  update_leadership();
+  if (backlog_end_index_ < raft_.get_commit_index() || (leader_ && leader_->has_ready_work())) {
+    schedule_processing();
+  }
+  if (leader_) discard_replicated_entries(get_replicated_index());
+  schedule_timer(raft_.get_deadline());
+  if (leader_) schedule_timer(leader_->get_deadline());
+}
+
+// Deadlines usually move later, so the timer is left to expire early instead of being rescheduled.
+void Replica::schedule_timer(MonotonicTime deadline) {
+  if (deadline >= timer_deadline_) return;
+  timer_deadline_ = deadline;
+  timer_->schedule_at(deadline);
+}
+
+void Replica::update_leadership() {
+  if (leader_ && (!raft_.is_leader() || raft_.get_hard_state().term != leader_->get_term())) {
+    resign_leadership();
+  }
+  if (!leader_ && raft_.is_leader() && applied_index_ >= raft_.get_term_start_index() &&
+      !fence_if_superseded()) {
+    log_debug("shard {}: leading in term {}", name_.shard, raft_.get_hard_state().term);
+    ++context_.statistics.election_count;
+    leader_ = std::make_unique<Leader>(context_, host_, *this);
+    publish_route();
+    schedule_processing();
+  }
+  if (leader_) leader_->update_serving();
+}
+
+bool Replica::fence_if_superseded() {
+  const ShardDescriptor& local = state_.descriptor;
+  const Route* route = context_.router.get_routes().find_route(local.range.start);
+  const bool is_superseded =
+      local.epoch == unassigned_epoch
+          ? !has_unapplied_commits()
+          : route && route->descriptor.id != local.id && route->descriptor.epoch > local.epoch;
+  if (!is_superseded) return false;
+  is_fenced_ = true;
+  if (leader_) resign_leadership();
+  mark_obsolete();
+  return true;
+}
+
+void Replica::resign_leadership() {
+  context_.router.update_route(get_route());
+  leader_->resign();
+  leader_.reset();
+}
+
+void Replica::flush_raft_output(bool force_log_record) {
+  raft::Output output = raft_.take_output();
+  const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
+  for (raft::Message& message : output.messages) {
+    RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
+    if (envelope.message.kind == raft::MessageKind::PreVote)
+      envelope.descriptor = state_.descriptor;
+    envelope.requests_effects =
+        !raft_.is_leader() && context_.cache.is_full() && machine_ && machine_->supports_effects();
+    send_raft_message(context_.endpoint, envelope);
+  }
+  if (output.write_sequence != 0 || force_log_record) {
+    if (!output.entries.empty()) {
+      prefetched_index_ = std::min(prefetched_index_, output.entries.front().position.index - 1);
+    }
+    has_changed_ = true;
+    host_.append_log_record({name_, ++log_sequence_, raft_.get_hard_state(),
+                             raft_.get_commit_index(), std::move(output.entries)},
+                            output.write_sequence);
+  }
+  for (const raft::Peer& peer : output.snapshot_requests) host_.send_snapshot(*this, peer);
+}
+
+raft::Index Replica::propose_entry(PayloadKind kind, std::string_view body) {
+  schedule_processing();
+  return raft_.propose(std::make_shared<const std::string>(
+      format_entry_payload({context_.endpoint.get_cluster_time(), kind, body})));
+}
+
+void Replica::watch_nodes(const raft::Configuration& configuration) {
+  const std::vector<NodeId> old_nodes = std::exchange(watched_nodes_, {});
+  for (const raft::Member& member : configuration.members) {
+    if (member.peer.node == context_.get_node()) continue;
+    watched_nodes_.push_back(member.peer.node);
+    context_.endpoint.watch_peer(member.peer.node);
+  }
+  for (const NodeId node : old_nodes) context_.endpoint.unwatch_peer(node);
+}
+
+void Replica::on_descriptor_changed() {
+  descriptor_index_ = get_applying_index();
+  publish_route();
+}
+
+void Replica::publish_route() {
+  const Route route = get_route();
+  context_.router.update_route(route);
+  if (leader_) host_.publish_route(route);
+}
+
+void Replica::suspend() {
+  if (leader_) resign_leadership();
+  watch_nodes({});
+  timer_->cancel();
+  is_suspended_ = true;
+}
+
+void Replica::mark_damaged(std::string_view cause) {
+  if (is_suspended_ || std::exchange(has_stopped_applying_, true)) return;
+  log_error("shard {}: the replica is damaged and awaits a snapshot: {}", name_.shard, cause);
+  ++context_.statistics.detected_damage_count;
+  backlog_size_bytes_ = replay_size_bytes_ = 0;
+  replay_end_index_ = replay_control_index_ = 0;
+  deliver_to_raft([](raft::Raft& raft) { raft.mark_damaged(); });
+}
+
+ReplicaRecord Replica::export_record() {
+  if (is_initialized()) return {name_, log_sequence_, raft_.export_state(applied_index_), state_};
+  return {name_,
+          log_sequence_,
+          {.hard_state = raft_.get_hard_state(),
+           .entries = detached_log_.entries,
+           .commit_index = detached_log_.commit_index}};
+}
+
+void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
+  if (!has_changed_) return;
+  has_changed_ = dirty_set.is_partial();
+  // A partial checkpoint writes back the oldest partitions, which hold twice the mean share.
+  constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
+  const auto written_count = static_cast<int64_t>(dirty_set.count_written_partitions());
+  state_.unwritten_growth_bytes -=
+      state_.unwritten_growth_bytes * std::min(written_count, divisor) / divisor;
+  writes.put_replica(export_record(), machine_ ? machine_->save_state() : absl::Cord());
+}
+
+ShardServer* Replica::find_server() { return leader_ ? leader_->get_server() : nullptr; }
+
+ShardServer& Replica::get_server() {
+  ShardServer* server = find_server();
+  HIVEGRAPH_CHECK(server != nullptr, "shard {} is not serving", name_.shard);
+  return *server;
+}
+
+void Replica::propose_command(std::string_view command, const Responder* responder) {
+  get_server().propose_command(command, responder);
+  schedule_processing();
+}
+
+char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {
+  return kv::allocate_reply(context_.endpoint, responder, size_bytes);
+}
+
+void Replica::send_error(const Responder& responder, const absl::Status& error) {
+  kv::send_error(context_.endpoint, responder, error);
+}
+
+void Replica::wake_reads() {
+  if (ShardServer* server = find_server(); server && server->wake_reads()) schedule_processing();
+}
+
+void Replica::scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) {
+  options.range.start = std::max(options.range.start, state_.descriptor.range.start);
+  options.range.end = std::min(options.range.end, state_.descriptor.range.end);
+  host_.scan_keys(name_.shard, std::move(options),
+                  get_server().get_lifetime().guard_callback(std::move(on_scanned)));
+}
+
+void Replica::request_split(std::string_view key) {
+  if (!leader_) return;
+  leader_->request_split(key);
+  schedule_processing();
+}
+
+}  // namespace hivegraph::kv

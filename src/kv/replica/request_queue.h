@@ -1,0 +1,48 @@
+#pragma once
+
+#include "base/bytes.h"
+#include "kv/routing/protocol.h"
+
+namespace hivegraph::kv {
+
+// Copies of received requests in one buffer, in arrival order.
+class RequestQueue {
+ public:
+  bool empty() const { return buffer_.empty(); }
+  size_t get_size_bytes() const { return buffer_.size(); }
+  void clear() { buffer_.clear(); }
+
+  void push_request(const ReceivedRequest& received) {
+    const rpc::Address& source = received.request.responder.address;
+    char* output = buffer_.extend(sizeof(Envelope) + received.message.size());
+    output =
+        store_value(output, Envelope{source.node, received.arrival_time.time_since_epoch().count(),
+                                     static_cast<uint32_t>(received.message.size()), source.lane});
+    store_bytes(output, received.message);
+  }
+
+  // `visit` must not change this queue.
+  void visit_requests(const auto& visit) const {
+    for (ByteReader reader(buffer_.view()); !reader.empty();) {
+      const auto envelope = reader.read_value<Envelope>();
+      visit(parse_request({envelope.node, envelope.lane}, reader.read_bytes(envelope.size_bytes),
+                          MonotonicTime(Duration(envelope.arrival_time_ns))));
+    }
+  }
+
+  // Empties the queue first, so `visit` may push requests again.
+  void drain_requests(const auto& visit) { std::exchange(*this, {}).visit_requests(visit); }
+
+ private:
+  struct Envelope {
+    NodeId node;
+    int64_t arrival_time_ns;
+    uint32_t size_bytes;
+    Lane lane;
+    uint16_t reserved;
+  };
+
+  ByteBuffer buffer_;
+};
+
+}  // namespace hivegraph::kv

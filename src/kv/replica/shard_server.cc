@@ -1,0 +1,164 @@
+#include "kv/replica/shard_server.h"
+
+#include "base/codec.h"
+#include "kv/replica/replica.h"
+#include "runtime/interactive_load.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr size_t max_entry_size_bytes = 256 * kibibyte;
+// An entry's headers take as many log bytes as two edge writes, so a busy shard spaces its small
+// entries. See journal/reactor-stalls.md.
+constexpr Duration min_entry_interval = 700us;
+constexpr size_t max_paced_entry_size_bytes = 2 * kibibyte;
+// Bulk writes keep the log this short, so that interactive writes do not queue behind them.
+constexpr size_t bulk_window_bytes = 64 * kibibyte;
+// A delayed bulk write is refused early enough for the refusal to arrive before its deadline.
+constexpr Duration bulk_refusal_margin = 1s;
+
+}  // namespace
+
+ShardServer::ShardServer(StoreContext& context, Replica& replica)
+    : context_(context),
+      replica_(replica),
+      queue_limit_bytes_(context.get_request_limit_bytes()),
+      min_read_index_(replica.get_raft().get_last_index()),
+      reads_(context, replica.get_raft(), replica.get_state_machine()) {}
+
+void ShardServer::receive_request(const ReceivedRequest& received) {
+  record_sender(received);
+  const bool is_read = received.kind == RequestKind::Read;
+  const Priority priority = received.request.priority;
+  routed_interactive_request_count += priority == Priority::Interactive ? 1 : 0;
+  if (!is_read && priority == Priority::Bulk && !(bulk_writes_.empty() && can_admit_bulk_write())) {
+    if (bulk_size_bytes_ > 2 * queue_limit_bytes_) return refuse_request(received);
+    BulkWrite& write = bulk_writes_.emplace_back(received.deadline - bulk_refusal_margin);
+    write.request.push_request(received);
+    bulk_size_bytes_ += write.request.get_size_bytes();
+  } else if (priority != Priority::Critical &&
+             (is_read ? reads_.get_size_bytes() : interactive_size_bytes_) > queue_limit_bytes_) {
+    refuse_request(received);
+  } else if (is_read) {
+    reads_.add_read(received);
+  } else {
+    const size_t old_size_bytes = unapplied_size_bytes_;
+    replica_.get_state_machine().receive_write(received.request);
+    if (priority != Priority::Interactive) return;
+    interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
+    new_interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
+  }
+}
+
+void ShardServer::record_sender(const ReceivedRequest& received) {
+  const rpc::Address& sender = received.request.responder.address;
+  const auto [entry, is_new] = sender_deadlines_.try_emplace({sender.node, sender.lane});
+  entry->second = std::max(entry->second, received.deadline);
+  if (is_new && std::has_single_bit(sender_deadlines_.size())) {
+    absl::erase_if(sender_deadlines_,
+                   [&](const auto& other) { return other.second < received.arrival_time; });
+  }
+}
+
+void ShardServer::refuse_request(const ReceivedRequest& received) {
+  ++context_.statistics.refused_request_count;
+  send_error(
+      context_.endpoint, received.request.responder,
+      absl::ResourceExhaustedError(fmt::format("shard {} has a full queue", received.shard)));
+}
+
+bool ShardServer::can_admit_bulk_write() const { return unapplied_size_bytes_ < bulk_window_bytes; }
+
+void ShardServer::admit_bulk_writes() {
+  for (; !bulk_writes_.empty(); bulk_writes_.pop_front()) {
+    const BulkWrite& write = bulk_writes_.front();
+    const bool is_late = context_.reactor.get_time() >= write.refusal_time;
+    if (!is_late && !can_admit_bulk_write()) return;
+    bulk_size_bytes_ -= write.request.get_size_bytes();
+    write.request.visit_requests([&](const ReceivedRequest& received) {
+      if (is_late) return refuse_request(received);
+      replica_.get_state_machine().receive_write(received.request);
+    });
+  }
+}
+
+void ShardServer::process_requests() {
+  reads_.execute_reads(replica_.get_applied_index());
+  admit_bulk_writes();
+  if (context_.reactor.get_time() >= get_proposal_time()) propose_entry();
+  if (reads_.has_new_reads()) reads_.start_round(get_read_index());
+}
+
+// A write that was stamped in time can commit after its expiry. A client that reads from then on
+// takes the answer as final, so the read must include that write.
+raft::Index ShardServer::get_read_index() const {
+  const ClusterTime now = context_.endpoint.get_cluster_time();
+  raft::Index read_index = std::max(min_read_index_, replica_.get_raft().get_commit_index());
+  for (const Proposal& proposal : proposals_) {
+    if (proposal.expiry <= now) read_index = std::max(read_index, proposal.index);
+  }
+  return read_index;
+}
+
+bool ShardServer::has_ready_work() const {
+  return reads_.has_executable_batch(replica_.get_applied_index());
+}
+
+MonotonicTime ShardServer::get_proposal_time() const {
+  if (new_commands_.empty()) return MonotonicTime::max();
+  const bool is_paced = proposals_.size() > 1 && new_commands_.size() < max_paced_entry_size_bytes;
+  return is_paced ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
+}
+
+MonotonicTime ShardServer::get_deadline() const {
+  return std::min(
+      {reads_.get_deadline(), get_proposal_time(),
+       bulk_writes_.empty() ? MonotonicTime::max() : bulk_writes_.front().refusal_time});
+}
+
+void ShardServer::announce_stop() {
+  std::vector<rpc::Address> senders;
+  for (const auto& [sender, deadline] : sender_deadlines_) {
+    if (deadline >= context_.reactor.get_time()) senders.push_back({sender.first, sender.second});
+  }
+  std::ranges::sort(senders);
+  for (const rpc::Address& sender : senders) {
+    context_.endpoint.send_message(sender, message_types::serving_stopped,
+                                   encode(replica_.get_name().shard));
+  }
+}
+
+void ShardServer::propose_command(std::string_view command, const Responder* responder) {
+  if (new_commands_.size() + command.size() > max_entry_size_bytes) propose_entry();
+  new_commands_.append_string(command);
+  new_responders_.push_back(responder ? *responder : Responder{});
+  const ClusterTime expiry = replica_.get_state_machine().get_expiry(command);
+  if (expiry < new_expiry_ && expiry >= context_.endpoint.get_cluster_time()) new_expiry_ = expiry;
+  unapplied_size_bytes_ += sizeof(uint32_t) + command.size();
+}
+
+void ShardServer::propose_entry() {
+  if (new_commands_.empty()) return;
+  last_proposal_time_ = context_.reactor.get_time();
+  proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
+                        new_commands_.size(), std::exchange(new_interactive_size_bytes_, 0),
+                        std::exchange(new_expiry_, ClusterTime::max()), new_responders_});
+  new_responders_.clear();
+  new_commands_.clear();
+  if (new_commands_.capacity() > bulk_window_bytes / 4) new_commands_ = {};
+}
+
+std::span<const Responder> ShardServer::get_responders(raft::Index index) const {
+  if (proposals_.empty() || proposals_.front().index != index) return {};
+  return proposals_.front().responders;
+}
+
+void ShardServer::on_entry_applied(raft::Index index) {
+  reads_.wake_reads();
+  if (proposals_.empty() || proposals_.front().index != index) return;
+  unapplied_size_bytes_ -= proposals_.front().size_bytes;
+  interactive_size_bytes_ -= proposals_.front().interactive_size_bytes;
+  proposals_.pop_front();
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <vector>
+
+#include "base/lifetime.h"
+#include "kv/replica/read_pipeline.h"
+
+namespace hivegraph::kv {
+
+class Replica;
+
+// The request path of a leader. It exists exactly while the replica serves (see StateMachine).
+class ShardServer {
+ public:
+  ShardServer(StoreContext& context, Replica& replica);
+
+  void receive_request(const ReceivedRequest& received);
+
+  // Executes the reads that are ready, then starts this iteration's entry and read round.
+  void process_requests();
+  // Whether process_requests() has work although nothing else has happened.
+  bool has_ready_work() const;
+  MonotonicTime get_deadline() const;
+
+  // Tells the routers to resend their requests. The caller then destroys this object.
+  void announce_stop();
+
+  void propose_command(std::string_view command, const Responder* responder);
+  // Returns the responders of the entry's commands, with attempt ID zero for those that have none.
+  // Empty if this object did not propose the entry.
+  std::span<const Responder> get_responders(raft::Index index) const;
+  void on_entry_applied(raft::Index index);
+
+  bool wake_reads() { return reads_.wake_reads(); }
+  const Lifetime& get_lifetime() const { return lifetime_; }
+
+ private:
+  struct Proposal {
+    raft::Index index;
+    size_t size_bytes;
+    size_t interactive_size_bytes;
+    ClusterTime expiry;  // The earliest of its commands.
+    std::vector<Responder> responders;
+  };
+  struct BulkWrite {
+    MonotonicTime refusal_time;
+    RequestQueue request;
+  };
+
+  void record_sender(const ReceivedRequest& received);
+  void refuse_request(const ReceivedRequest& received);
+  bool can_admit_bulk_write() const;
+  void admit_bulk_writes();
+  MonotonicTime get_proposal_time() const;  // When `new_commands_` become an entry.
+  void propose_entry();
+  raft::Index get_read_index() const;
+
+  StoreContext& context_;
+  Replica& replica_;
+  const size_t queue_limit_bytes_;
+  const raft::Index min_read_index_;  // The expiries of the entries up to it are unknown.
+  ReadPipeline reads_;
+
+  ByteBuffer new_commands_;
+  std::vector<Responder> new_responders_;
+  ClusterTime new_expiry_ = ClusterTime::max();
+  std::deque<Proposal> proposals_;
+  MonotonicTime last_proposal_time_;
+  size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.
+  // The part of that which interactive requests proposed. Only it counts toward refusing them,
+  // because the critical steps of bulk writes from many shards can exceed the limit by themselves.
+  size_t interactive_size_bytes_ = 0;
+  size_t new_interactive_size_bytes_ = 0;
+
+  std::deque<BulkWrite> bulk_writes_;
+  size_t bulk_size_bytes_ = 0;
+
+  // The latest deadline among each router's requests.
+  absl::flat_hash_map<std::pair<NodeId, Lane>, MonotonicTime> sender_deadlines_;
+  Lifetime lifetime_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,66 @@
+#include "kv/replica/store_context.h"
+
+#include "base/codec.h"
+#include "runtime/thread_scheduling.h"
+
+namespace hivegraph::kv {
+
+// A replay cannot wait, and can add the three quarters that were dirty before the restart.
+bool StoreContext::is_cache_too_dirty() const {
+  const storage::CacheStatistics& usage = cache.get_statistics();
+  return usage.dirty_bytes + usage.checkpoint_bytes >
+         get_reactor_share(options.cache_size_bytes) / 4 * (is_replaying ? 1 : 3);
+}
+
+Task<> StoreContext::run_storage_job(Executor& executor,
+                                     absl::AnyInvocable<absl::Status()> job) const {
+  co_await await_callback([&](auto on_success) {
+    executor.submit(std::move(job), reactor,
+                    [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
+                      if (status.ok()) return on_success();
+                      runtime.request_stop(status);
+                    });
+  });
+}
+
+Task<> StoreContext::run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
+  // The log grows until the replay ends, so warming is then not slowed further.
+  const std::atomic<double> urgency = is_replaying ? 1 : transfer_pacer.get_urgency();
+  co_await run_job_at_urgency(executor, urgency, std::move(job));
+}
+
+Task<absl::Status> StoreContext::run_read_job(Executor& executor, bool is_paced,
+                                              absl::AnyInvocable<absl::Status()> job) {
+  absl::Status status;
+  const auto read_keys = [&] {
+    status = std::exchange(job, nullptr)();
+    return absl::IsDataLoss(status) ? absl::OkStatus() : status;
+  };
+  Task<> task =
+      is_paced ? run_paced_job(executor, read_keys) : run_storage_job(executor, read_keys);
+  co_await std::move(task);
+  if (!status.ok()) on_damaged_read();
+  co_return status;
+}
+
+Task<> StoreContext::run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
+                                        absl::AnyInvocable<absl::Status()> job) const {
+  return run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {
+    set_urgency_source(&urgency);
+    absl::Status status = job();
+    set_urgency_source(nullptr);
+    return status;
+  });
+}
+
+std::optional<Route> StoreContext::find_route(std::string_view key) const {
+  const Route* route = router.get_routes().find_route(key);
+  return route ? std::optional(*route) : std::nullopt;
+}
+
+void StoreContext::send_redirect(const Responder& responder, std::string_view key) const {
+  endpoint.send_message(responder.address, message_types::redirect,
+                        encode(Redirect{responder.attempt_id, find_route(key)}));
+}
+
+}  // namespace hivegraph::kv

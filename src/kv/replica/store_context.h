@@ -1,0 +1,82 @@
+#pragma once
+
+#include <algorithm>
+
+#include "kv/node_store.h"
+#include "kv/replica/transfer_pacer.h"
+#include "kv/routing/protocol.h"
+#include "raft/raft.h"
+#include "runtime/task.h"
+
+namespace hivegraph::kv {
+
+// What the reactors of a node share.
+struct NodeResources {
+  Runtime& runtime;
+  storage::Engine& engine;
+  storage::Log& log;
+  const std::string& change_directory;
+  const StoreOptions& options;
+  Executor& load_executor;  // Cache misses.
+  Executor& scan_executor;  // Scans that a client waits for.
+  Executor& bulk_executor;  // Snapshots, checksums and size measurements.
+};
+
+// What the parts of one reactor's store share.
+struct StoreContext : NodeResources {
+  Reactor& reactor;
+  rpc::Endpoint& endpoint;
+  Router& router;
+  storage::Cache& cache;
+  raft::Environment& raft_environment;
+  // Has one thread, so that this reactor's engine batches commit in the order of submission.
+  Executor& commit_executor;
+
+  TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
+  StoreStatistics statistics;
+  Callback<> on_damaged_read;
+  bool is_copy = false;  // New replicas are quarantined.
+  // The logged splits, merges and configurations are replayed, and replicas exchange messages.
+  bool is_running = false;
+  bool is_replaying = true;         // The ReplayScheduler has not finished.
+  size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() meanwhile.
+  bool is_draining = false;         // Leaders hand over.
+
+  NodeId get_node() const { return endpoint.get_local_address().node; }
+  size_t get_reactor_share(size_t node_total) const {
+    return node_total / runtime.get_reactor_count();
+  }
+  // The bound of each queue of requests of one leader. The maximum holds one request from each of
+  // tens of thousands of connections.
+  size_t get_request_limit_bytes() const {
+    return std::clamp(get_reactor_share(options.raft_log_size_bytes) / 8, 128 * kibibyte,
+                      8 * mebibyte);
+  }
+  // The bound of each other queue of one replica.
+  size_t get_queue_limit_bytes() const { return std::min(get_request_limit_bytes(), 2 * mebibyte); }
+  // A follower withholds its acknowledgments while it has received more than it has applied by
+  // this.
+  size_t get_unapplied_limit_bytes() const {
+    return std::max(get_queue_limit_bytes(), catch_up_limit_bytes);
+  }
+  // Dirty values cannot be evicted, so applying waits for a checkpoint before they fill the cache.
+  bool is_cache_too_dirty() const;
+
+  // Runs `job` on `executor`. If it fails, stops the node and never returns.
+  Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
+  // The same at `urgency`, which may change meanwhile. See set_urgency_source().
+  Task<> run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
+                            absl::AnyInvocable<absl::Status()> job) const;
+  // The same for a snapshot, cache warming or a size measurement, at the urgency of
+  // `transfer_pacer`.
+  Task<> run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
+  // The same for a job that reads a replica's keys, but DataLoss does not stop the node. It is
+  // returned after the damaged replicas have been marked.
+  Task<absl::Status> run_read_job(Executor& executor, bool is_paced,
+                                  absl::AnyInvocable<absl::Status()> job);
+
+  std::optional<Route> find_route(std::string_view key) const;
+  void send_redirect(const Responder& responder, std::string_view key) const;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "kv/routing/protocol.h"
+#include "kv/routing/route_table.h"
+#include "rpc/endpoint.h"
+#include "runtime/reactor.h"
+
+namespace hivegraph::kv {
+
+// Holds a router's requests for shards without a known leader, and queries each such shard's
+// replicas until one leads. The cost of an outage therefore does not grow with the request rate.
+// If only the link to the leader is broken, it finds a replica that can act as a proxy.
+class LeaderFinder {
+ public:
+  // `on_found` receives the ID of each waiting attempt whose key has a usable route or proxy.
+  LeaderFinder(Reactor& reactor, rpc::Endpoint& endpoint, RouteTable& routes,
+               Callback<uint64_t> on_found);
+
+  bool is_searching(ShardId shard) const { return !searches_.empty() && searches_.contains(shard); }
+
+  // `shard` is zero if `key` has no route. The request has been unanswered since `start_time`.
+  // Returns false, and does not hold the attempt, if the shard has been unreachable for 5 s.
+  bool wait_for_leader(ShardId shard, std::string_view key, uint64_t attempt_id,
+                       MonotonicTime start_time);
+
+  // Returns the node through which a request reaches the leader of `shard` until its search ends,
+  // or zero.
+  NodeId find_proxy(ShardId shard);
+
+ private:
+  struct Search {
+    std::string key;
+    MonotonicTime start_time;
+    MonotonicTime last_request_time;
+    MonotonicTime next_query_time;
+    Duration query_interval{};
+    std::vector<uint64_t> attempt_ids;
+    MonotonicTime earliest_proxy_time;
+    NodeId proxy{};
+  };
+
+  void send_queries();
+  void receive_report(rpc::Address source, std::string_view message);
+  void update_proxy(Search& search, NodeId reporter, const LeaderReport& report);
+  void clear_proxy(Search& search);
+  void finish_search(ShardId shard);
+  bool has_moved(ShardId shard, const Search& search) const;
+
+  Reactor& reactor_;
+  rpc::Endpoint& endpoint_;
+  RouteTable& routes_;
+  Callback<uint64_t> on_found_;
+  absl::btree_map<ShardId, Search> searches_;
+  std::unique_ptr<Timer> query_timer_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,103 @@
+#include "kv/routing/route_table.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <bit>
+
+#include "base/bytes.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr int hash_bit_count = 56;  // Of a prefix, after the byte that names the key space.
+constexpr size_t buckets_per_interval = 8;
+constexpr size_t max_bucket_count = 65'536;
+
+}  // namespace
+
+template <typename String>
+RouteTable::Bound<String> RouteTable::make_bound(std::string_view key) {
+  uint64_t prefix = 0;
+  if (key.size() >= sizeof(prefix)) {
+    prefix = load_value<uint64_t>(key.data());
+  } else {
+    store_bytes(reinterpret_cast<char*>(&prefix), key);
+  }
+  return {__builtin_bswap64(prefix), String(key)};
+}
+
+void RouteTable::insert_boundary(std::string_view key) {
+  const auto covering = intervals_.lower_bound(make_bound<std::string_view>(key));
+  auto route = covering == intervals_.end() ? nullptr : covering->second;
+  intervals_.emplace(make_bound<std::string>(key), std::move(route));
+}
+
+bool RouteTable::update_route(const SharedRoute& route) {
+  const KeyRange& range = route->descriptor.range;
+  insert_boundary(range.start);
+  insert_boundary(range.end);
+  bool is_newer = false;
+  auto previous = intervals_.find(make_bound<std::string_view>(range.start));
+  while (previous->first.key <= range.end) {
+    const auto interval = std::next(previous);
+    if (interval == intervals_.end()) break;
+    if (interval->first.key <= range.end &&
+        (!interval->second || route->is_newer_than(*interval->second))) {
+      interval->second = route;
+      is_newer = true;
+    }
+    // Joins the intervals of one route, so that obsolete boundaries do not accumulate.
+    previous = previous->second == interval->second ? intervals_.erase(previous) : interval;
+  }
+  if (is_newer) invalidate_buckets(range);
+  return is_newer;
+}
+
+void RouteTable::invalidate_buckets(const KeyRange& range) {
+  const size_t bucket_count =
+      std::min(std::bit_ceil(intervals_.size() * buckets_per_interval), max_bucket_count);
+  if (bucket_count > buckets_.size()) {
+    buckets_.assign(bucket_count, {});
+    bucket_shift_ = hash_bit_count - std::countr_zero(bucket_count);
+    return;
+  }
+  const uint64_t first = make_bound<std::string_view>(range.start).prefix >> bucket_shift_;
+  const uint64_t last = make_bound<std::string_view>(range.end).prefix >> bucket_shift_;
+  for (uint64_t number = first; number <= std::min(last, first + buckets_.size()); ++number) {
+    buckets_[number & (buckets_.size() - 1)] = {};
+  }
+}
+
+const Route* RouteTable::find_route(std::string_view key) const {
+  const auto bound = make_bound<std::string_view>(key);
+  const uint64_t number = bound.prefix >> bucket_shift_;
+  Bucket& bucket = buckets_[number & (buckets_.size() - 1)];
+  if (bucket.number == number && bucket.route) return bucket.route;
+
+  const auto interval = intervals_.upper_bound(bound);
+  if (interval == intervals_.end() || !interval->second) return nullptr;
+  // The first interval has no route, so this one has a predecessor.
+  if (std::prev(interval)->first.prefix >> bucket_shift_ < number &&
+      number < interval->first.prefix >> bucket_shift_) {
+    bucket = {number, interval->second.get()};
+  }
+  return interval->second.get();
+}
+
+std::vector<SharedRoute> RouteTable::list_shared_routes(size_t max_count) const {
+  std::vector<SharedRoute> routes;
+  absl::flat_hash_set<const Route*> listed_routes;
+  for (const auto& [end, route] : intervals_) {
+    if (routes.size() == max_count) break;
+    if (route && listed_routes.insert(route.get()).second) routes.push_back(route);
+  }
+  return routes;
+}
+
+std::vector<Route> RouteTable::list_routes() const {
+  std::vector<Route> routes;
+  for (const SharedRoute& route : list_shared_routes()) routes.push_back(*route);
+  return routes;
+}
+
+}  // namespace hivegraph::kv

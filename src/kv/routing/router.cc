@@ -1,0 +1,297 @@
+#include "kv/routing/router.h"
+
+#include <limits>
+
+#include "base/codec.h"
+#include "kv/routing/protocol.h"
+#include "runtime/interactive_load.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr uint64_t attempt_increment = uint64_t{1} << 24;
+constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
+constexpr size_t callback_prefetch_distance = 4;
+constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
+constexpr Duration min_expiry_interval = 10ms;
+constexpr Duration retry_interval = 50ms;
+// A proxy gives up first, so that the sender learns whether a write may have been applied.
+// The margins of two proxies together must not exceed 1% of the request's timeout.
+constexpr int timeout_to_proxy_margin_ratio = 200;
+// A router with more pending requests refuses to act as a proxy.
+constexpr size_t max_proxy_request_count = 65'536;
+// One proxy of the grid, and one that bypasses a broken link.
+constexpr uint8_t max_proxy_count = 2;
+
+uint16_t get_timeout_ms(Duration timeout) {
+  return static_cast<uint16_t>(
+      std::clamp<int64_t>(timeout / 1ms + 1, 0, std::numeric_limits<uint16_t>::max()));
+}
+
+}  // namespace
+
+Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
+    : reactor_(reactor),
+      endpoint_(endpoint),
+      leader_finder_(reactor, endpoint, routes_, std::bind_front(&Router::resume_request, this)),
+      retry_timer_(reactor.create_timer([this] {
+        for (const uint64_t id : std::exchange(retry_attempt_ids_, {})) resume_request(id);
+      })),
+      expiry_timer_(reactor.create_timer([this] { expire_requests(); })) {
+  endpoint.set_message_handler(
+      message_types::reply, [this](rpc::Address, std::string_view bytes) { receive_reply(bytes); });
+  endpoint.set_message_handler(
+      message_types::error, [this](rpc::Address, std::string_view bytes) { receive_error(bytes); });
+  endpoint.set_message_handler(
+      message_types::redirect,
+      [this](rpc::Address, std::string_view bytes) { receive_redirect(bytes); });
+  endpoint.set_message_handler(message_types::serving_stopped,
+                               [this](rpc::Address source, std::string_view bytes) {
+                                 resend_requests(source.node, decode_trusted<ShardId>(bytes));
+                               });
+  endpoint.set_message_handler(message_types::proxy_request,
+                               std::bind_front(&Router::receive_proxy_request, this));
+  endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
+    if (event == rpc::PeerEvent::Down) resend_requests(node, ShardId{});
+  });
+}
+
+void Router::send_request(std::string_view key, std::string_view payload,
+                          const RequestOptions& options, ResponseCallback on_response) {
+  routed_interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
+  // Reading the copy of the key instead would wait until its cache line has been loaded.
+  start_attempt(add_request(key, payload, options, std::move(on_response)), routes_.find_route(key),
+                /*was_redirected=*/false);
+}
+
+Router::PendingRequest& Router::add_request(std::string_view key, std::string_view payload,
+                                            const RequestOptions& options,
+                                            ResponseCallback on_response) {
+  if (free_indexes_.empty()) {
+    free_indexes_.push_back(static_cast<uint32_t>(requests_.size()));
+    // The random start keeps a reply to this node's previous process from matching.
+    requests_.push_back(
+        {.attempt_id = reactor_.generate_random() * attempt_increment + requests_.size()});
+    HIVEGRAPH_CHECK(requests_.size() <= attempt_increment, "too many pending requests");
+  }
+  PendingRequest& request = requests_[free_indexes_.back()];
+  free_indexes_.pop_back();
+  prefetch_free_object(free_indexes_, [this](uint32_t index) { return &requests_[index]; });
+  request.on_response = std::move(on_response);
+  request.key_and_payload.resize(key.size() + payload.size());
+  store_bytes(store_bytes(request.key_and_payload.data(), key), payload);
+  request.options = options;
+  request.start_time = reactor_.get_time();
+  request.key_size_bytes = static_cast<uint16_t>(key.size());
+  request.has_unanswered_attempt = false;
+  request.proxy_count = 0;
+  schedule_expiry(options.deadline);
+  return request;
+}
+
+Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
+  const size_t index = attempt_id % attempt_increment;
+  if (index >= requests_.size() || requests_[index].attempt_id != attempt_id) return nullptr;
+  return &requests_[index];
+}
+
+void Router::start_attempt(PendingRequest& request, bool was_redirected) {
+  start_attempt(request, routes_.find_route(request.get_key()), was_redirected);
+}
+
+void Router::start_attempt(PendingRequest& request, const Route* route, bool was_redirected) {
+  const ShardId shard = route ? route->descriptor.id : ShardId{};
+  const NodeId leader = route ? route->leader : NodeId{};
+  const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
+  request.attempt_id += attempt_increment;
+  request.shard = shard;
+  if (route && request.options.kind != RequestKind::Admin) {
+    if (const NodeId proxy = select_proxy(*route, request.proxy_count); proxy != NodeId{}) {
+      return send_attempt(request, {proxy, route->descriptor.lane}, message_types::proxy_request);
+    }
+  }
+  if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
+      endpoint_.is_peer_down(leader)) [[unlikely]] {
+    request.node = NodeId{};
+    if (leader_finder_.wait_for_leader(shard, request.get_key(), request.attempt_id,
+                                       request.start_time)) {
+      return;
+    }
+    if (request.has_unknown_outcome()) return schedule_retry(request);
+    request.options.deadline = reactor_.get_time();
+    return schedule_expiry(request.options.deadline + 1ms);
+  }
+  send_attempt(request, {leader, route->descriptor.lane}, message_types::request);
+}
+
+void Router::resume_request(uint64_t attempt_id) {
+  if (PendingRequest* request = find_request(attempt_id)) start_attempt(*request);
+}
+
+NodeId Router::select_proxy(const Route& route, uint8_t proxy_count) {
+  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(route.get_probable_leader());
+      proxies && proxy_count == 0) {
+    for (const NodeId proxy : *proxies) {
+      if (!endpoint_.is_peer_down(proxy)) return proxy;
+    }
+  }
+  const ShardId shard = route.descriptor.id;
+  if (leader_finder_.is_searching(shard) && proxy_count < max_proxy_count) [[unlikely]] {
+    return leader_finder_.find_proxy(shard);
+  }
+  return NodeId{};
+}
+
+void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type) {
+  request.node = receiver.node;
+  const RequestHeader header{
+      .attempt_id = request.attempt_id,
+      .shard = request.shard,
+      .key_size_bytes = request.key_size_bytes,
+      .timeout_ms = get_timeout_ms(request.options.deadline - reactor_.get_time()),
+      .kind = request.options.kind,
+      .priority = request.options.priority,
+      .is_retry = request.has_unanswered_attempt,
+      .proxy_count = request.proxy_count};
+  char* message =
+      endpoint_.allocate_message(receiver, type, sizeof(header) + request.key_and_payload.size());
+  std::ranges::copy(request.key_and_payload, store_value(message, header));
+}
+
+void Router::receive_proxy_request(rpc::Address source, std::string_view message) {
+  const ReceivedRequest received = parse_request(source, message, reactor_.get_time());
+  const Request& original = received.request;
+  auto respond = [this, responder =
+                            original.responder](const absl::StatusOr<std::string_view>& response) {
+    if (!response.ok()) return send_error(endpoint_, responder, response.status());
+    store_bytes(allocate_reply(endpoint_, responder, response->size()), *response);
+  };
+  if (original.priority != Priority::Critical &&
+      get_pending_request_count() >= max_proxy_request_count) {
+    return respond(absl::ResourceExhaustedError("a proxy has too many pending requests"));
+  }
+  const Duration margin =
+      (received.deadline - received.arrival_time) / timeout_to_proxy_margin_ratio;
+  PendingRequest& request =
+      add_request(original.key, original.payload,
+                  {received.kind, original.priority, received.deadline - margin}, respond);
+  request.has_unanswered_attempt = original.is_retry;
+  request.proxy_count = received.proxy_count + 1;
+  start_attempt(request);
+}
+
+void Router::complete_request(PendingRequest& request,
+                              const absl::StatusOr<std::string_view>& response) {
+  // The callback can send requests, which reuse this element or reallocate `requests_`.
+  ResponseCallback on_response = std::exchange(request.on_response, nullptr);
+  request.attempt_id += attempt_increment;
+  request.node = NodeId{};
+  request.key_and_payload.clear();
+  free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id % attempt_increment));
+  on_response(response);
+}
+
+void Router::receive_error(std::string_view message) {
+  const auto reply = decode_trusted<ErrorReply>(message);
+  PendingRequest* request = find_request(reply.attempt_id);
+  if (request == nullptr) return;
+  const absl::Status error(reply.code, reply.message);
+  request->has_unanswered_attempt |= absl::IsUnknown(error);  // An attempt of a proxy.
+  if (request->has_unknown_outcome() &&
+      (absl::IsUnknown(error) || absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
+    return schedule_retry(*request);
+  }
+  complete_request(*request, error);
+}
+
+void Router::schedule_retry(PendingRequest& request) {
+  request.attempt_id += attempt_increment;
+  request.node = NodeId{};
+  retry_attempt_ids_.push_back(request.attempt_id);
+  if (!retry_timer_->is_scheduled()) retry_timer_->schedule_after(retry_interval);
+}
+
+// A request's state has left the processor's cache by the time of its reply. Delivering the replies
+// of a reactor iteration together lets the misses of one overlap with the work on others.
+void Router::receive_reply(std::string_view message) {
+  if (received_replies_.empty()) reactor_.defer(Phase::Process, [this] { deliver_replies(); });
+  received_replies_.append_string(message);
+  const size_t index = ByteReader(message).read_value<uint64_t>() % attempt_increment;
+  if (index < requests_.size()) prefetch_bytes(&requests_[index], 2 * cache_line_size_bytes);
+  if (received_replies_.size() > max_undelivered_size_bytes) deliver_replies();
+}
+
+void Router::deliver_replies() {
+  ByteReader upcoming(received_replies_.view());
+  const auto prefetch_next_callback = [&] {
+    if (upcoming.empty()) return;
+    const PendingRequest* request =
+        find_request(ByteReader(upcoming.read_string()).read_value<uint64_t>());
+    if (!request) return;
+    for (const void* object : request->options.callback_objects) {
+      if (object) prefetch_bytes(object, callback_prefetch_size_bytes);
+    }
+  };
+  for (size_t count = 0; count < callback_prefetch_distance; ++count) prefetch_next_callback();
+  for (ByteReader replies(received_replies_.view()); !replies.empty(); prefetch_next_callback()) {
+    ByteReader reply(replies.read_string());
+    if (PendingRequest* request = find_request(reply.read_value<uint64_t>())) {
+      complete_request(*request, reply.get_remaining());
+    }
+  }
+  received_replies_.clear();
+  if (received_replies_.capacity() > 4 * max_undelivered_size_bytes) received_replies_ = {};
+}
+
+void Router::receive_redirect(std::string_view message) {
+  const auto redirect = decode_trusted<Redirect>(message);
+  if (redirect.route) routes_.update_route(*redirect.route);
+  if (PendingRequest* request = find_request(redirect.attempt_id)) {
+    start_attempt(*request, /*was_redirected=*/true);
+  }
+}
+
+void Router::resend_requests(NodeId node, ShardId shard) {
+  deliver_replies();
+  for (PendingRequest& request : requests_) {
+    if (request.node != node) continue;
+    // A leader answers its administrative requests even after it has stopped serving.
+    if (shard != ShardId{} &&
+        (request.shard != shard || request.options.kind == RequestKind::Admin)) {
+      continue;
+    }
+    request.has_unanswered_attempt = true;
+    start_attempt(request);
+  }
+}
+
+void Router::schedule_expiry(MonotonicTime deadline) {
+  if (deadline >= next_expiry_time_) [[likely]]
+    return;
+  next_expiry_time_ = deadline;
+  expiry_timer_->schedule_at(deadline);
+}
+
+void Router::expire_requests() {
+  const MonotonicTime now = reactor_.get_time();
+  next_expiry_time_ = MonotonicTime::max();
+  const size_t request_count = requests_.size();
+  for (size_t index = 0; index < request_count; ++index) {
+    PendingRequest& request = requests_[index];
+    if (!request.on_response) continue;
+    if (request.options.deadline > now) {
+      schedule_expiry(std::max(request.options.deadline, now + min_expiry_interval));
+      continue;
+    }
+    const bool is_sent = request.node != NodeId{};
+    request.has_unanswered_attempt |= is_sent;
+    const bool has_no_leader = !is_sent && leader_finder_.is_searching(request.shard);
+    const std::string message = fmt::format(
+        "shard {} {}", request.shard,
+        has_no_leader ? "has no reachable leader" : "did not answer before the deadline");
+    complete_request(request, request.has_unknown_outcome() ? absl::UnknownError(message)
+                                                            : absl::UnavailableError(message));
+  }
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,124 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "base/prefetch.h"
+#include "kv/request.h"
+#include "kv/routing/leader_finder.h"
+#include "kv/routing/node_grid.h"
+#include "kv/routing/route_table.h"
+#include "rpc/endpoint.h"
+#include "runtime/reactor.h"
+
+namespace hivegraph::kv {
+
+// Objects that a response callback uses, or null. Their first cache lines are prefetched for it.
+using CallbackObjects = std::array<const void*, 2>;
+
+struct RequestOptions {
+  RequestKind kind = RequestKind::Read;
+  Priority priority = Priority::Interactive;
+  MonotonicTime deadline;
+  CallbackObjects callback_objects{};
+};
+
+// The payload is valid during the call. An error is the state machine's own, or Unavailable or
+// ResourceExhausted. A write with an unanswered attempt is resent instead, and fails with Unknown
+// only at its deadline, so that the attempt cannot apply after the caller's next write.
+using ResponseCallback = Callback<const absl::StatusOr<std::string_view>&>;
+
+// Delivers requests from one reactor to the leaders of the shards that own their keys. It follows
+// redirects and resends after leader changes, splits, merges and lost connections, so a request can
+// be delivered more than once. Once a shard has been unreachable for 5 s, its requests fail at once
+// until a background probe succeeds. A broken link to a leader is bypassed through another replica.
+// Not thread-safe.
+class Router {
+ public:
+  Router(Reactor& reactor, rpc::Endpoint& endpoint);
+
+  // Copies `key` and `payload`. `on_response` runs exactly once, never inside this call, and at
+  // most 20 ms after the deadline.
+  void send_request(std::string_view key, std::string_view payload, const RequestOptions& options,
+                    ResponseCallback on_response);
+
+  // Adds a hint. Redirects and local replicas add theirs unprompted.
+  void update_route(const Route& route) { routes_.update_route(route); }
+  void update_route(const SharedRoute& route) { routes_.update_route(route); }
+  const RouteTable& get_routes() const { return routes_; }
+
+  // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.
+  void set_grid(NodeGrid grid) { grid_ = std::move(grid); }
+
+  // The number of routers in the cluster, this one included.
+  size_t get_router_count() const { return router_count_; }
+  void set_router_count(size_t count) { router_count_ = std::max<size_t>(count, 1); }
+
+  size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
+
+ private:
+  static constexpr size_t inline_request_size_bytes = 80;
+
+  struct alignas(cache_line_size_bytes) PendingRequest {
+    ResponseCallback on_response;  // Null if the element is free.
+    // The index in `requests_` in the low bits; the high bits rise with each attempt.
+    uint64_t attempt_id = 0;
+    RequestOptions options;
+    MonotonicTime start_time;
+    NodeId node{};  // The receiver of the current attempt, or zero if it has not been sent.
+    ShardId shard{};
+    uint16_t key_size_bytes = 0;
+    bool has_unanswered_attempt = false;
+    uint8_t proxy_count = 0;  // The proxies that it has passed, this router included.
+    // Last, because a reply does not need it.
+    absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
+
+    std::string_view get_key() const { return {key_and_payload.data(), key_size_bytes}; }
+    bool has_unknown_outcome() const {
+      return options.kind == RequestKind::Write && has_unanswered_attempt;
+    }
+  };
+  static_assert(sizeof(PendingRequest) == 3 * cache_line_size_bytes);
+
+  PendingRequest& add_request(std::string_view key, std::string_view payload,
+                              const RequestOptions& options, ResponseCallback on_response);
+  PendingRequest* find_request(uint64_t attempt_id);
+  // `was_redirected` keeps the request from returning to its last receiver without a search.
+  void start_attempt(PendingRequest& request, bool was_redirected = false);
+  void start_attempt(PendingRequest& request, const Route* route, bool was_redirected);
+  void resume_request(uint64_t attempt_id);
+  // Returns zero if the request should go directly to the leader of `route`.
+  NodeId select_proxy(const Route& route, uint8_t proxy_count);
+  void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
+  void receive_proxy_request(rpc::Address source, std::string_view message);
+  void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
+  void receive_error(std::string_view message);
+  void schedule_retry(PendingRequest& request);
+  void receive_reply(std::string_view message);
+  void deliver_replies();
+  void receive_redirect(std::string_view message);
+  // Resends the requests whose current attempt went to `node`, for any shard if `shard` is zero.
+  void resend_requests(NodeId node, ShardId shard);
+  void schedule_expiry(MonotonicTime deadline);
+  void expire_requests();
+
+  Reactor& reactor_;
+  rpc::Endpoint& endpoint_;
+  RouteTable routes_;
+  NodeGrid grid_;
+  size_t router_count_ = 1;
+  LeaderFinder leader_finder_;
+  std::vector<PendingRequest> requests_;
+  std::vector<uint32_t> free_indexes_;
+  ByteBuffer received_replies_;  // Length-prefixed messages.
+  std::vector<uint64_t> retry_attempt_ids_;
+  std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> expiry_timer_;
+  MonotonicTime next_expiry_time_ = MonotonicTime::max();
+};
+
+}  // namespace hivegraph::kv
