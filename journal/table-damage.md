@@ -46,6 +46,9 @@ Wrong guesses:
   preloads the partitions with one read, so the first version took intact tables for damaged.
 - An empty block suits every reader. By the source, a point lookup in a block without restart points
   follows an uninitialized pointer, so lookups get an error instead.
+- A range deletion keeps lookups from the older tables. `MultiGet` reads them anyway, so after a repair
+  a key that the snapshot lacked stopped the node. The tests had written every key again. Such a lookup
+  is now repeated with an iterator.
 
 ## Manifest
 

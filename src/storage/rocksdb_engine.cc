@@ -265,6 +265,10 @@ class IngestingEngine final : public RocksDbEngine {
       if (database_.error_latch.has_error()) return database_.error_latch.get_status();
       database_.damage.update_view(damage);
       if (contains_key(damage.ranges, keys[index])) return make_damage_error(keys[index]);
+      if (statuses[index].IsCorruption()) [[unlikely]] {
+        RETURN_IF_ERROR(scan_value(keys[index], values[index]));
+        statuses[index] = rocksdb::Status::OK();
+      }
       if (!statuses[index].IsNotFound()) RETURN_IF_ERROR(convert_status(statuses[index]));
       const rocksdb::PinnableSlice value = std::move(values[index]);
       if (!visit(keys[index], statuses[index].ok() ? value.ToStringView() : "")) break;
@@ -304,6 +308,18 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
  private:
+  // A lookup reads a lost block even below the range deletion that has replaced its keys, and
+  // fails. An iterator reads that block as empty.
+  absl::Status scan_value(std::string_view key, rocksdb::PinnableSlice& result) {
+    const ReadScope scope(ReadMode::Default);
+    result.Reset();
+    const auto copy_value = [&](std::string_view /*key*/, std::string_view value) {
+      result.PinSelf(value);
+      return false;
+    };
+    return Snapshot(database_).scan({std::string(key), std::string(key) + '\0'}, copy_value);
+  }
+
   Database database_;
   std::atomic<uint64_t> read_count_ = 0;
   std::optional<SpaceReclaimer> space_reclaimer_;

@@ -391,6 +391,25 @@ TEST_F(EngineDamageTest, ConfinesDamagedFirstBlockOfTableToItsKeysUntilReplaced)
   EXPECT_EQ(count_damaged_keys(), 0);
 }
 
+TEST_F(EngineDamageTest, ReadsKeysThatTheReplacementOfADamagedBlockLacks) {
+  ASSERT_NO_FATAL_FAILURE(write_compacted_run());
+  flip_bit(list_files(".sst").at(1), 100, 0);
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  ASSERT_GT(count_damaged_keys(), 0);
+  const std::vector<KeyRange> ranges = engine_->get_damaged_ranges();
+  std::vector<std::string> keys;
+  std::vector<std::string> expected_values;
+  for (const auto& [key, value] : model_) {
+    keys.push_back(key);
+    expected_values.push_back(contains_key(ranges, key) ? "" : value);
+  }
+  std::erase_if(model_, [&](const auto& row) { return contains_key(ranges, row.first); });
+  replace_damaged_ranges();
+  const auto values = read_values(*engine_, keys);
+  ASSERT_EQ(values.status(), absl::OkStatus());
+  EXPECT_TRUE(*values == expected_values);
+}
+
 TEST_F(EngineDamageTest, CompactsDamagedAndMissingTablesUnderPatches) {
   ASSERT_NO_FATAL_FAILURE(write_compacted_run());
   const std::vector<std::string> tables = list_files(".sst");
@@ -438,6 +457,10 @@ TEST_F(EngineDamageTest, ReadsNoWrongRowAfterBitFlipInAnyPartOfTable) {
   options_.memory_bytes = 4 * mebibyte;
   save_files();
 
+  std::vector<std::string> deleted_keys;
+  for (size_t index = 0; index < 6000; ++index) {
+    if (!model_.contains(make_key(index))) deleted_keys.push_back(make_key(index));
+  }
   std::set<size_t> damaged_counts;
   for (const std::string& path : list_files(".sst")) {
     // The parts of a table shrink toward its end.
@@ -448,9 +471,18 @@ TEST_F(EngineDamageTest, ReadsNoWrongRowAfterBitFlipInAnyPartOfTable) {
       flip_bit(path, size_bytes - distance, distance % 8);
       fs::remove(options_.sequence_path);
       ASSERT_EQ(open_engine(), absl::OkStatus());
+      // Scans skip the blocks below the range deletion, so only these lookups find their damage.
+      for (const std::string& key : deleted_keys) {
+        const auto values = read_values(*engine_, {key});
+        ASSERT_TRUE(values.ok() ? values->front().empty() : absl::IsDataLoss(values.status()))
+            << key;
+      }
       damaged_counts.insert(count_damaged_keys());
       replace_damaged_ranges();
       ASSERT_EQ(count_damaged_keys(), 0);
+      const auto deleted_values = read_values(*engine_, deleted_keys);
+      ASSERT_EQ(deleted_values.status(), absl::OkStatus());
+      EXPECT_THAT(*deleted_values, testing::Each(""));
       ASSERT_FALSE(HasFailure());
     }
   }
