@@ -16,8 +16,9 @@ more run with `--columns`.
 | Always require `--columns` | Not built: it breaks every documented command, also for `source,target`. |
 | Assign a role only on evidence, else refuse and propose `--columns` | Chosen. Of 21 files that 0.1 misread or refused, each is now imported exactly or refused with its cause. The six public data sets of the tests still need no option. |
 
-Evidence is a name, a format's banner, or the absence of another candidate. Three inputs of the old
-unit tests are now refused: `voter,candidate`, `id,friend_id` and `von;nach;Zeit`.
+Evidence is a name, a format's banner, or the absence of another candidate. The last does not count beside
+a header, because `follower_id,tenant_id` has no target. Four inputs of the old unit tests are now
+refused: `voter,candidate`, `fan,star`, `id,friend_id` and `von;nach;Zeit`.
 
 ## What did not suffice
 

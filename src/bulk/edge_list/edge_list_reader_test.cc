@@ -88,6 +88,8 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
            "\xEF\xBB\xBF\"Target\",\"Source\"\n\"2\",\"1\"\n\"4\",\"3\"\n",
            "# Nodes: 4 Edges: 2\n# FromNodeId\tToNodeId\n1\t2\n3\t4\n",
            "# dst,src\n2,1\n4,3\n",
+           "# dst src\n# Unsorted rows\n2 1\n4 3\n",
+           "# Directed graph\n# Nodes: 4\n1 2\n3 4\n",
            "%%MatrixMarket matrix coordinate pattern general\n4 4 2\n1 2\n3 4\n",
            ":END_ID(Person)|:START_ID(Forum)|:TYPE\n2|1|FOLLOWS\n4|3|FOLLOWS\n",
            "Followers, all regions\nGenerated;2024-01-15\n\nfrom;to\n1;2\n3;4\n",
@@ -139,7 +141,7 @@ TEST_F(EdgeListReaderTest, FindsTimeColumn) {
            "userId,movieId,rating,timestamp\n1,2,4,1705314600\n",
            "1 2 1/15/2024 10:30 AM\n",
            "1,2,1705314600\n",
-           "fan,star,followed_at\n1,2,1705314600000\n",
+           "fan,account,followed_at\n1,2,1705314600000\n",
        }) {
     EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2, sample_time_ms})) << text;
   }
@@ -231,6 +233,10 @@ TEST_F(EdgeListReaderTest, RefusesRolesWithoutEvidence) {
       {"1,2,2024-01-15,\\N\n3,4,2024-01-15,2024-02-15\n", "could be the time"},
       {"id,user_id,follow_id,status\n1,41,72,1\n", "pass --columns source=2,target=3"},
       {"id,friend_id\n1,2\n", "names no source"},
+      {"follower_id,tenant_id\n1,2\n", "names no target"},
+      {"region,followee_id\n1,2\n", "names no source"},
+      {"# leader supporter\n1 2\n", "names no source"},
+      {"# Exported in 2024\n% Columns: leader supporter\n1\t2\n", "names no source"},
       {"leader,supporter\n1,2\n", "names no source"},
       {"# leader,supporter\n1,2\n", "names no source"},
       {"leader\tsupporter\n1\t2\t2024-01-15\n", "names no source"},

@@ -268,8 +268,7 @@ class LayoutDetector {
   // `indexes` has one column for each of the source and the target that is still missing.
   bool are_remaining_vertices(const ColumnIndexes& indexes) const {
     const ColumnRole role = columns_[indexes.front()].role;
-    if (indexes.size() == 1)
-      return role != Unknown || find_role({Actor, Object, Unknown, RowId}).size() == 1;
+    if (indexes.size() == 1) return role != Unknown;
     return (role == Actor && columns_[indexes[1]].role == Object) ||
            are_ordered_names(sample_.header[indexes[0]], sample_.header[indexes[1]]);
   }

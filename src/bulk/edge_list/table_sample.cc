@@ -179,6 +179,7 @@ std::vector<std::string> find_header(std::span<const SampleRow> preamble,
                                      const TableSample& sample) {
   const size_t data_column_count = sample.column_count;
   const bool has_banner = sample.format != FileFormat::Unknown;
+  std::vector<std::string> unknown_names;
   for (size_t index = preamble.size(); index-- > 0;) {
     const SampleRow& row = preamble[index];
     const size_t name_count = count_used_fields(row.fields);
@@ -201,8 +202,13 @@ std::vector<std::string> find_header(std::span<const SampleRow> preamble,
     for (const std::vector<std::string>& names : {words, row.fields}) {
       if (count_used_fields(names) == data_column_count && names_two_vertices(names)) return names;
     }
+    // The comment directly above the rows can be a header if it has one word for each column.
+    if (!has_banner && row.is_comment && index + 1 == preamble.size() &&
+        words.size() == data_column_count && std::ranges::all_of(words, is_word)) {
+      unknown_names = std::move(words);
+    }
   }
-  return {};
+  return unknown_names;
 }
 
 size_t get_median_column_count(const Rows& rows) {
