@@ -135,18 +135,36 @@ TEST_F(LogTest, DetectsZeroedBlockBeforeLastFrame) {
   }
 }
 
-TEST_F(LogTest, DetectsMissingAndTruncatedFiles) {
+TEST_F(LogTest, DetectsMissingAndTruncatedSegments) {
   append_blocks(0, 10);
   DiskImage original = machine_.disk.copy_image();
   ASSERT_EQ(original.erase("/log/0000000004.segment"), 1);
   ASSERT_EQ(reopen_log_from(original), absl::OkStatus());
   for (const auto& [path, inode] : original) {
-    if (inode.is_directory) continue;
-    DiskImage image = original;
-    image[path].content.resize(inode.content.size() / 4);
-    EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
-    image.erase(path);
-    EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
+    if (!path.ends_with(".segment")) continue;
+    for (const bool has_format_file : {true, false}) {
+      DiskImage image = original;
+      if (!has_format_file) image.erase("/log/FORMAT");
+      image[path].content.resize(inode.content.size() / 4);
+      EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
+      image.erase(path);
+      EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(image))) << path;
+    }
+  }
+}
+
+TEST_F(LogTest, RebuildsDamagedOrMissingFormatFile) {
+  append_blocks(0, 10);
+  const std::string path = "/log/FORMAT";
+  const std::string expected_content = machine_.disk.read_file(path).value();
+  std::vector<DiskImage> images(3, machine_.disk.copy_image());
+  images[0][path].content[0] ^= 2;
+  images[1][path].content.resize(4);
+  images[2].erase(path);
+  for (const DiskImage& image : images) {
+    ASSERT_EQ(reopen_log_from(image), absl::OkStatus());
+    EXPECT_EQ(replayed_records_.size(), 10);
+    EXPECT_EQ(machine_.disk.read_file(path).value(), expected_content);
   }
 }
 

@@ -117,7 +117,7 @@ TEST_F(DiskTest, StatusReportsAQuarantinedVoterAsLagging) {
 TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
   for (const size_t index : {0, 1, 2}) {
     crash_node(index);
-    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/log/FORMAT"));
+    ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/engine"));
   }
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_EQ(initialize_cluster(0), absl::OkStatus());
@@ -129,7 +129,7 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
 
   // A later repair removes only the store that it retired.
   crash_node(2);
-  ASSERT_TRUE(get_disk().corrupt_file("/data/store/log/FORMAT"));
+  ASSERT_TRUE(get_disk().corrupt_file("/data/store/engine"));
   start_node(2);
   simulation_.run_for(15s);
   EXPECT_THAT(get_disk().list_directory("/data").value(), ElementsAre("retired-1", "store"));
@@ -318,10 +318,15 @@ TEST_F(DiskTest, CopyThatProvesDamagedAfterOpeningReplacesThePreviousIdentity) {
 
 TEST_F(DiskTest, CorruptStoreOnAFullDiskReportsBothCauses) {
   crash_node(2);
-  get_disk().set_full(true);
-  const DataDirectory directory(get_disk(), "/data");
-  EXPECT_THAT(directory.invalidate_on_data_loss(absl::DataLossError("damaged block")).ToString(),
-              testing::ContainsRegex("damaged block.*cannot be replaced: no space"));
+  get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
+  nodes_[2].options.open_engine = [&](const std::string& directory) {
+    auto engine = simulation::open_memory_engine(get_disk(), directory).value();
+    get_disk().set_full(true);
+    engine = std::make_unique<UnwritableEngine>(std::move(engine));
+    return engine;
+  };
+  EXPECT_THAT(try_start_node(2).ToString(),
+              testing::ContainsRegex("checksum mismatch.*cannot be replaced: no space"));
 }
 
 TEST_F(DiskTest, RepairKeepsCopiesOfTheRetiredStore) {
@@ -385,7 +390,16 @@ TEST_P(DamagedFileTest, CorruptStoreReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
-INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest, testing::Values("log/FORMAT", "engine"));
+INSTANTIATE_TEST_SUITE_P(Files, DamagedFileTest, testing::Values("engine"));
+
+TEST_F(DiskTest, StoreWithTruncatedLogReplacesThePreviousIdentity) {
+  crash_node(2);
+  for (const auto& [path, inode] : get_disk().copy_image()) {
+    if (path.ends_with(".segment")) ASSERT_EQ(get_disk().write_file(path, ""), absl::OkStatus());
+  }
+  start_node(2);
+  expect_replacement("old");
+}
 
 class MissingFileTest : public DamagedFileTest {};
 
@@ -428,7 +442,8 @@ TEST_P(SmallFileTest, RemovalOnEveryNodeLosesNoStore) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Files, SmallFileTest,
-                         testing::Values("identity", "identity-2", "progress", "progress-2"));
+                         testing::Values("identity", "identity-2", "progress", "progress-2",
+                                         "log/FORMAT"));
 
 TEST_F(DiskTest, CopyWithDamagedMetadataKeepsItsStore) {
   crash_node(2);

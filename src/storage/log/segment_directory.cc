@@ -3,6 +3,10 @@
 #include <xxhash.h>
 
 #include <charconv>
+#include <set>
+
+#include "base/logging.h"
+#include "storage/repeated_read.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -19,28 +23,35 @@ uint64_t compute_format_checksum(std::string_view body) {
   return XXH3_64bits(body.data(), body.size());
 }
 
+bool is_valid_segment_size(uint64_t size_bytes) {
+  return size_bytes > 0 && size_bytes <= max_segment_size_bytes &&
+         size_bytes % File::alignment_bytes == 0;
+}
+
 }  // namespace
 
 absl::StatusOr<SegmentDirectory> SegmentDirectory::open_directory(FileSystem& file_system,
                                                                   const LogOptions& options) {
   const size_t size_bytes = options.segment_size_bytes;
-  if (size_bytes == 0 || size_bytes > max_segment_size_bytes ||
-      size_bytes % File::alignment_bytes != 0) {
+  if (!is_valid_segment_size(size_bytes)) {
     return absl::InvalidArgumentError(
         fmt::format("segment_size_bytes must be a positive multiple of {} up to {}, got {}",
                     File::alignment_bytes, max_segment_size_bytes, size_bytes));
   }
   SegmentDirectory directory(file_system, options);
-  const auto format = file_system.read_file(options.directory + format_file_name);
-  if (absl::IsNotFound(format.status())) {
-    RETURN_IF_ERROR(directory.create_log());
-    return directory;
-  }
-  RETURN_IF_ERROR(format.status());
-  if (!directory.read_format(*format).ok()) {
-    ASSIGN_OR_RETURN(const auto second_read,
-                     file_system.read_file(options.directory + format_file_name));
-    RETURN_IF_ERROR(directory.read_format(second_read));
+  const auto stored_size_bytes = repeat_on_data_loss([&] { return directory.read_format(); });
+  if (stored_size_bytes.ok()) {
+    directory.options_.segment_size_bytes = *stored_size_bytes;
+  } else if (absl::IsDataLoss(stored_size_bytes.status())) {
+    RETURN_IF_ERROR(directory.rebuild_format());
+  } else if (absl::IsNotFound(stored_size_bytes.status())) {
+    RETURN_IF_ERROR(file_system.create_directories(options.directory));
+    ASSIGN_OR_RETURN(const auto numbers, directory.list_segments());
+    // A log has a second segment before its first record, so one is an interrupted creation.
+    const bool is_new = numbers.empty() || numbers.back() <= 1;
+    RETURN_IF_ERROR(is_new ? directory.create_log() : directory.rebuild_format());
+  } else {
+    return stored_size_bytes.status();
   }
   RETURN_IF_ERROR(file_system.remove_path(options.directory + staging_file_name));
   return directory;
@@ -88,15 +99,31 @@ absl::Status SegmentDirectory::remove_segment(uint32_t number) const {
 }
 
 absl::Status SegmentDirectory::create_log() const {
-  RETURN_IF_ERROR(file_system_->create_directories(options_.directory));
-  // A log has a second segment before its first record, so one segment is an interrupted creation.
-  ASSIGN_OR_RETURN(const auto numbers, list_segments());
-  if (!numbers.empty() && numbers.back() > 1) {
-    return absl::DataLossError(
-        fmt::format("{}{} is missing", options_.directory, format_file_name));
-  }
   RETURN_IF_ERROR(file_system_->remove_path(options_.directory + staging_file_name));
   RETURN_IF_ERROR(create_segment(1));
+  return write_format();
+}
+
+// The version of the store, which is checked first, excludes a log of a later release.
+absl::Status SegmentDirectory::rebuild_format() {
+  ASSIGN_OR_RETURN(const auto numbers, list_segments());
+  std::set<uint64_t> sizes_bytes;
+  for (const uint32_t number : numbers) {
+    ASSIGN_OR_RETURN(const auto file, file_system_->open_file(get_segment_path(number)));
+    ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
+    sizes_bytes.insert(size_bytes);
+  }
+  const std::string path = options_.directory + format_file_name;
+  if (sizes_bytes.size() != 1 || !is_valid_segment_size(*sizes_bytes.begin())) {
+    return absl::DataLossError(
+        fmt::format("{} is missing or damaged, and the segments have no common size", path));
+  }
+  log_warning("rewriting {}, which is missing or damaged", path);
+  options_.segment_size_bytes = *sizes_bytes.begin();
+  return write_format();
+}
+
+absl::Status SegmentDirectory::write_format() const {
   ByteBuffer content;
   content.append_value(log_format_version);
   content.append_value(static_cast<uint32_t>(get_segment_size()));
@@ -104,7 +131,9 @@ absl::Status SegmentDirectory::create_log() const {
   return file_system_->write_file(options_.directory + format_file_name, content.view());
 }
 
-absl::Status SegmentDirectory::read_format(std::string_view content) {
+absl::StatusOr<size_t> SegmentDirectory::read_format() const {
+  ASSIGN_OR_RETURN(const std::string content,
+                   file_system_->read_file(options_.directory + format_file_name));
   ByteReader file(content);
   ByteReader body(file.read_bytes(content.size() - sizeof(uint64_t)));
   if (!file.ok() || file.read_value<uint64_t>() != compute_format_checksum(body.get_remaining())) {
@@ -116,8 +145,7 @@ absl::Status SegmentDirectory::read_format(std::string_view content) {
                                                      options_.directory, version,
                                                      log_format_version));
   }
-  options_.segment_size_bytes = body.read_value<uint32_t>();
-  return absl::OkStatus();
+  return body.read_value<uint32_t>();
 }
 
 absl::Status clear_file_range(File& file, size_t start_offset, size_t end_offset) {

@@ -15,7 +15,7 @@ namespace hivegraph::storage {
 class SegmentDirectory {
  public:
   // Creates the directory and the first segment if the log is new. An existing log keeps its
-  // segment size.
+  // segment size, from which a missing or damaged FORMAT is rebuilt.
   static absl::StatusOr<SegmentDirectory> open_directory(FileSystem& file_system,
                                                          const LogOptions& options);
 
@@ -36,7 +36,10 @@ class SegmentDirectory {
       : file_system_(&file_system), options_(std::move(options)) {}
 
   absl::Status create_log() const;
-  absl::Status read_format(std::string_view content);
+  // Returns the segment size.
+  absl::StatusOr<size_t> read_format() const;
+  absl::Status write_format() const;
+  absl::Status rebuild_format();
 
   FileSystem* file_system_;
   LogOptions options_;
