@@ -62,10 +62,12 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
   graph::GraphOptions& graph = options.graph;
   add_quantity("--dead-node-timeout-ms", options.node.dead_node_timeout, 1ms,
                "Rebuild the replicas of a node that is unreachable for this long");
-  add_quantity("--split-size-mib", store.split_size_bytes, mebibyte, "Split a larger shard");
+  add_quantity("--split-size-mib", store.split_size_bytes, mebibyte,
+               "Split a larger shard (the default rises with the shard count)");
   add_quantity("--split-requests-per-second", store.split_requests_per_second, 1,
                "Split a busier shard");
-  add_quantity("--split-link-count", graph.split_link_count, 1, "Split a longer sub-partition");
+  add_quantity("--split-link-count", graph.split_link_count, 1,
+               "Split a longer sub-partition (the default rises with the shard count)");
   add_quantity("--merge-link-count", graph.merge_link_count, 1,
                "Merge sub-partitions that are together shorter (a quarter of --split-link-count)");
   add_quantity("--merge-delay-ms", options.node.merge_delay, 1ms,
@@ -98,6 +100,8 @@ void add_server_command(CLI::App& app) {
   CLI::App& command = add_command(app, "server", "Run one node in the foreground", [=, &app] {
     CLI::App& parsed = *app.get_subcommand("server");
     if (!config_path->empty()) RETURN_IF_ERROR(apply_config_file(*config_path, parsed));
+    if (parsed.count("--split-size-mib") > 0) options->node.store.max_split_multiple = 1;
+    if (parsed.count("--split-link-count") > 0) options->graph.max_split_multiple = 1;
     if (parsed.count("--merge-link-count") == 0) {
       options->graph.merge_link_count = options->graph.split_link_count / 4;
     }

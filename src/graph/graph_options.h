@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/types.h"
+#include "kv/routing/split_multiple.h"
 
 namespace hivegraph::graph {
 
@@ -23,9 +24,9 @@ struct GraphOptions {
   // The queueing delay that bulk writes may cause while there are interactive requests.
   Duration bulk_queue_delay = 12ms;
 
-  // A sub-partition is cut when it exceeds this many links, or up to 8 times as many in a cluster
-  // of thousands of shards.
+  // A sub-partition is cut when it exceeds this many links, times kv::compute_split_multiple().
   uint32_t split_link_count = 256 * 1024;
+  size_t max_split_multiple = kv::default_max_split_multiple;
   // Adjacent sub-partitions can merge when each holds under half this many links.
   uint32_t merge_link_count = 64 * 1024;
   // While pages continue past a sub-partition, its leader checks at this interval whether the

@@ -324,11 +324,22 @@ TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
 
 TEST_F(NodeStoreTest, SplitsOversizedShard) {
   options_.split_size_bytes = 8 * kibibyte;
+  options_.max_split_multiple = 1;
   start_cluster();
   put_rows(300);
   simulation_.run_for(20s);
   EXPECT_GE(get_statistics(0).replica_count, 4U);
   EXPECT_LE(get_statistics(0).replica_count, 10U);
+  expect_all_rows();
+}
+
+TEST_F(NodeStoreTest, SplitSizeRisesWithTheShardCount) {
+  options_.split_size_bytes = kibibyte;
+  start_cluster();
+  put_rows(300);
+  simulation_.run_for(30s);
+  EXPECT_GE(get_statistics(0).replica_count, 5U);
+  EXPECT_LE(get_statistics(0).replica_count, 18U);  // A constant limit gives over 30.
   expect_all_rows();
 }
 

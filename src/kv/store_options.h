@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <map>
 
+#include "kv/routing/split_multiple.h"
 #include "kv/state_machine.h"
 
 namespace hivegraph::kv {
@@ -21,6 +22,7 @@ struct StoreOptions {
   Duration checkpoint_interval = 30s;
 
   size_t split_size_bytes = 64 * mebibyte;
+  size_t max_split_multiple = default_max_split_multiple;  // See compute_split_multiple().
   // A shard splits if it exceeds this rate for `split_load_duration` and a key divides the load.
   double split_requests_per_second = 250'000;
   Duration split_load_duration = 10s;

@@ -10,6 +10,7 @@ kv::StoreOptions draw_store_options(Scheduler& scheduler) {
   options.checkpoint_log_size_bytes = draw_choice<size_t>(scheduler, {8, 64, 1024}) * kibibyte;
   options.checkpoint_interval = draw_choice<Duration>(scheduler, {200ms, 2s, 30s});
   options.split_size_bytes = draw_choice<size_t>(scheduler, {8, 32, 1024}) * kibibyte;
+  options.max_split_multiple = 1;
   options.snapshot_chunk_size_bytes = draw_choice<size_t>(scheduler, {256, 4096, 65536});
   options.snapshot_bytes_per_second = draw_choice<size_t>(scheduler, {256, 65536}) * kibibyte;
   return options;
@@ -19,6 +20,7 @@ graph::GraphOptions draw_graph_options(Scheduler& scheduler) {
   graph::GraphOptions options;
   options.max_block_link_count = draw_choice(scheduler, {4U, 8U, 16U});
   options.split_link_count = draw_choice(scheduler, {32U, 64U, 1024U});
+  options.max_split_multiple = 1;
   options.merge_link_count = options.split_link_count / 4;
   options.gap_probe_interval = 10ms;
   options.hot_reads_per_second = draw_choice(scheduler, {1U, 10U, 1000U});

@@ -22,6 +22,7 @@ GroupLoad& NodeLoad::get_group(const ShardWeight& shard) {
 }
 
 void NodeLoad::add_role(const ShardWeight& shard, const ReplicaRole& role, int sign) {
+  if (!shard.adjacent_group.empty()) add_role({.group = shard.adjacent_group}, role, sign);
   GroupLoad& group = get_group(shard);
   const size_t index = get_reactor_index(shard.lane, group.replicas.size());
   if (role.is_voter) group.replicas[index] += sign * shard.replica_weight;

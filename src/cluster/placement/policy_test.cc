@@ -141,6 +141,16 @@ TEST_F(PolicyTest, MovesNoReplicaWhileAVoterIsSuspectOrTheShardIsUnpublished) {
   EXPECT_THAT(measure_nodes()[NodeId{4}].load.groups, IsEmpty());
 }
 
+TEST_F(PolicyTest, MovesTheOnlyInnerSubPartitionAwayFromTheLast) {
+  add_nodes({"a", "b", "c", "a", "b", "c"});
+  add_shard({.group = "hub"});
+  add_shard({.adjacent_group = "hub"});
+  ASSERT_TRUE(run_until_converged());
+  for (auto& [id, node] : measure_nodes()) {
+    EXPECT_THAT(node.load.groups["hub"].replicas, ElementsAre(1));
+  }
+}
+
 TEST_F(PolicyTest, LeaderOfAHotShardLeadsNoOther) {
   add_nodes({"a", "b", "c"});
   add_shard({.load_factor = 4});

@@ -30,8 +30,12 @@ ShardWeight compute_shard_weight(const kv::ShardDescriptor& shard,
   // The shards at both ends of a spread group extend over other hashes, and weigh by those.
   const uint64_t width = get_key_position(range.end) - get_key_position(range.start);
   const bool is_hashed_space = policy->second.get_initial_split_keys != nullptr;
-  if (policy->second.get_spread_group && (!is_hashed_space || width == 0)) {
-    weight.group += policy->second.get_spread_group(range);
+  const auto& get_spread_group = policy->second.get_spread_group;
+  const std::string spread_group = get_spread_group ? get_spread_group(range) : "";
+  if (!is_hashed_space || width == 0) {
+    weight.group += spread_group;
+  } else if (!spread_group.empty()) {
+    weight.adjacent_group = weight.group + spread_group;
   }
   weight.is_hashed = is_hashed_space && weight.group.size() == 1;
   if (weight.is_hashed) weight.replica_weight = static_cast<double>(width) / position_count;

@@ -17,6 +17,9 @@ struct ShardWeight {
   bool is_hashed = false;
   double replica_weight = 1;
   int load_factor = 1;  // See LoadFactorFilter.
+  // The spread group that ends in this hashed shard, if any. The shard counts as a load of that
+  // group, so that even the group's only other shard moves to other nodes.
+  std::string adjacent_group;
 
   double get_leader_weight() const { return replica_weight * load_factor; }
 };

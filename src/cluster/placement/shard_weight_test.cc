@@ -21,7 +21,9 @@ TEST(ShardWeightTest, RangeThatExtendsBeyondOneHashIsInNoSpreadGroup) {
       {'g',
        {[](size_t) { return std::vector<std::string>(); }, [](const KeyRange&) { return "hub"; }}}};
   EXPECT_EQ(compute_shard_weight({.range = {"g12345678a", "g12345678b"}}, policies).group, "ghub");
-  EXPECT_TRUE(compute_shard_weight({.range = {"g12345678b", "g2"}}, policies).is_hashed);
+  const ShardWeight last = compute_shard_weight({.range = {"g12345678b", "g2"}}, policies);
+  EXPECT_TRUE(last.is_hashed);
+  EXPECT_EQ(last.adjacent_group, "ghub");
 }
 
 TEST(LoadFactorFilterTest, FollowsOnlySustainedChanges) {

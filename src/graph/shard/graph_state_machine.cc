@@ -118,7 +118,7 @@ void GraphStateMachine::start_serving() {
   sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
   gap_tracker_ = std::make_unique<GapTracker>(context_->common);
   vertex_scanner_ = std::make_unique<VertexScanner>(state_);
-  split_policy_.start_serving(context_->common.router.get_routes());
+  split_policy_.start_serving(context_->common.router);
 }
 
 void GraphStateMachine::stop_serving() {

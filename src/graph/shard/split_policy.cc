@@ -5,15 +5,15 @@ namespace {
 
 constexpr Duration split_delay = 10ms;
 constexpr Duration split_retry_interval = 200ms;
-constexpr size_t shard_count_per_size_step = 1024;
-// A header lists its sub-partition's blocks, and reaches 256 KiB at this multiple.
-constexpr size_t max_size_multiple = 8;
+constexpr size_t max_unspread_split_multiple = 8;
 
 }  // namespace
 
-size_t compute_max_link_count(const GraphOptions& options, size_t shard_count) {
+size_t compute_max_link_count(const GraphOptions& options, size_t split_multiple,
+                              size_t sub_partition_count) {
+  const bool is_spread = sub_partition_count >= min_spread_sub_partition_count;
   return options.split_link_count *
-         std::min(1 + shard_count / shard_count_per_size_step, max_size_multiple);
+         (is_spread ? split_multiple : std::min(split_multiple, max_unspread_split_multiple));
 }
 
 void SplitPolicy::add_candidate(const Section& section) {
@@ -27,14 +27,18 @@ void SplitPolicy::add_candidates(const SplitPolicy& other, const KeyRange& range
   }
 }
 
-void SplitPolicy::start_serving(const kv::RouteTable& routes) {
-  routes_ = &routes;
+void SplitPolicy::start_serving(const kv::Router& router) {
+  router_ = &router;
   timer_ = state_.shard.get_reactor().create_timer([this] { request_split(); });
   if (!candidates_.empty()) timer_->schedule_after(split_delay);
 }
 
 void SplitPolicy::request_split() {
-  max_link_count_ = compute_max_link_count(state_.options, routes_->get_interval_count());
+  const GraphOptions& options = state_.options;
+  const size_t multiple =
+      kv::compute_split_multiple(router_->get_routes().get_interval_count(),
+                                 router_->get_router_count(), options.max_split_multiple);
+  max_link_count_ = compute_max_link_count(options, multiple, /*sub_partition_count=*/1);
   const ListStorage storage = state_.get_storage();
   for (; !candidates_.empty(); candidates_.erase(candidates_.begin())) {
     const Section section = *candidates_.begin();
@@ -44,13 +48,26 @@ void SplitPolicy::request_split() {
       timer_->schedule_after(split_delay);
       return;
     }
-    if (list.get_link_count() > max_link_count_ && list.get_directory_size() > 0) {
+    if (list.get_link_count() <= max_link_count_) continue;
+    timer_->schedule_after(split_retry_interval);
+    const size_t limit = compute_max_link_count(options, multiple, count_sub_partitions(section));
+    if (list.get_link_count() > limit && list.get_directory_size() > 0) {
       const Link bound = list.get_block_bound((list.get_directory_size() - 1) / 2);
-      timer_->schedule_after(split_retry_interval);
       state_.shard.request_split(section.get_position_key(bound).view());
       return;
     }
   }
+}
+
+size_t SplitPolicy::count_sub_partitions(const Section& section) const {
+  std::string_view key = section.get_start_key();
+  size_t count = 1;
+  for (; count < min_spread_sub_partition_count; ++count) {
+    const kv::Route* route = router_->get_routes().find_route(key);
+    if (!route || !section.parse_position_key(route->descriptor.range.end)) break;
+    key = route->descriptor.range.end;
+  }
+  return count;
 }
 
 std::optional<size_t> SplitPolicy::find_link_count(const Section& section) const {

@@ -8,13 +8,17 @@
 #include <string_view>
 
 #include "graph/shard/shard_state.h"
-#include "kv/routing/route_table.h"
+#include "kv/routing/router.h"
 
 namespace hivegraph::graph {
 
-// Returns the link count above which a sub-partition is cut. Every node holds the route of every
-// shard, so sub-partitions are larger in a cluster with many shards. See journal/shard-count.md.
-size_t compute_max_link_count(const GraphOptions& options, size_t shard_count);
+// A list of this many sub-partitions has one that placement moves away from the last.
+inline constexpr size_t min_spread_sub_partition_count = 3;
+
+// Returns the link count above which a sub-partition is cut, for a result of
+// kv::compute_split_multiple(). A list of 5M links is spread at every `split_multiple`.
+size_t compute_max_link_count(const GraphOptions& options, size_t split_multiple,
+                              size_t sub_partition_count);
 
 // Decides where a shard may split and whether it may merge, and cuts sub-partitions that have grown
 // too large. Its state is a hint and is not replicated.
@@ -29,8 +33,8 @@ class SplitPolicy {
   // Adopts those oversized lists of `other` that overlap `range`.
   void add_candidates(const SplitPolicy& other, const KeyRange& range);
 
-  // `routes` must stay valid until stop_serving().
-  void start_serving(const kv::RouteTable& routes);
+  // `router` must stay valid until stop_serving().
+  void start_serving(const kv::Router& router);
   void stop_serving() { timer_.reset(); }
 
   // See kv::StateMachine.
@@ -40,12 +44,14 @@ class SplitPolicy {
  private:
   void add_candidate(const Section& section);
   void request_split();
+  // Counts up to `min_spread_sub_partition_count`.
+  size_t count_sub_partitions(const Section& section) const;
   // Returns nullopt while the header loads.
   std::optional<size_t> find_link_count(const Section& section) const;
 
   ShardState& state_;
-  const kv::RouteTable* routes_ = nullptr;
-  size_t max_link_count_ = state_.options.split_link_count;
+  const kv::Router* router_ = nullptr;
+  size_t max_link_count_ = state_.options.split_link_count;  // Of a list that is not spread.
   absl::btree_set<Section> candidates_;
   std::unique_ptr<Timer> timer_;  // Null unless the replica serves.
 };

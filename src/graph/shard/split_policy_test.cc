@@ -5,11 +5,21 @@
 namespace hivegraph::graph {
 namespace {
 
-TEST(SplitPolicyTest, SubPartitionsGrowWithTheShardCountUpToALimit) {
-  const GraphOptions options{.split_link_count = 100};
-  EXPECT_EQ(compute_max_link_count(options, /*shard_count=*/1000), 100);
-  EXPECT_EQ(compute_max_link_count(options, /*shard_count=*/3000), 300);
-  EXPECT_EQ(compute_max_link_count(options, /*shard_count=*/1'000'000), 800);
+TEST(SplitPolicyTest, LimitsRiseWithTheShardsOfEachReactorUpToAMaximum) {
+  EXPECT_EQ(kv::compute_split_multiple(/*shard_count=*/400, /*reactor_count=*/192, 16), 1);
+  EXPECT_EQ(kv::compute_split_multiple(/*shard_count=*/1920, /*reactor_count=*/192, 16), 7);
+  EXPECT_EQ(kv::compute_split_multiple(/*shard_count=*/1920, /*reactor_count=*/8, 16), 16);
+}
+
+TEST(SplitPolicyTest, ListOfFiveMillionLinksIsSpreadAtTheGreatestLimit) {
+  const GraphOptions options;
+  const auto get_limit = [&](size_t sub_partition_count) {
+    return compute_max_link_count(options, options.max_split_multiple, sub_partition_count);
+  };
+  for (size_t count = 1; count < min_spread_sub_partition_count; ++count) {
+    EXPECT_LT(count * get_limit(count), 5'000'000);
+  }
+  EXPECT_EQ(get_limit(min_spread_sub_partition_count), 4'194'304);
 }
 
 }  // namespace

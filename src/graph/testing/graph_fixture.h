@@ -10,8 +10,10 @@
 namespace hivegraph::graph {
 
 inline constexpr EdgeType test_type{7};
-inline constexpr GraphOptions small_options{
-    .max_block_link_count = 4, .split_link_count = 20, .merge_link_count = 8};
+inline constexpr GraphOptions small_options{.max_block_link_count = 4,
+                                            .split_link_count = 20,
+                                            .max_split_multiple = 1,
+                                            .merge_link_count = 8};
 
 inline EdgeId make_edge(uint64_t source, uint64_t target) {
   return {test_type, VertexId{source}, VertexId{target}};

@@ -17,8 +17,16 @@ SplitController::SplitController(ReplicaHost& host, OperationRunner& runner)
       runner_(runner),
       options_(runner.get_context().options),
       replica_(runner.get_replica()),
-      split_size_bytes_(static_cast<int64_t>(options_.split_size_bytes)),
+      size_limit_bytes_(compute_size_limit_bytes()),
       window_start_time_(replica_.get_reactor().get_time()) {}
+
+int64_t SplitController::compute_size_limit_bytes() const {
+  const Router& router = runner_.get_context().router;
+  const size_t multiple =
+      compute_split_multiple(router.get_routes().get_interval_count(), router.get_router_count(),
+                             options_.max_split_multiple);
+  return static_cast<int64_t>(options_.split_size_bytes * multiple);
+}
 
 void SplitController::update_load() {
   const MonotonicTime now = replica_.get_reactor().get_time();
@@ -26,6 +34,7 @@ void SplitController::update_load() {
   request_rate_ = static_cast<double>(std::exchange(request_count_, 0)) /
                   std::chrono::duration<double>(now - window_start_time_).count();
   window_start_time_ = now;
+  size_limit_bytes_ = compute_size_limit_bytes();
 
   const bool was_overloaded = is_overloaded_;
   is_overloaded_ = request_rate_ > options_.split_requests_per_second;
@@ -66,7 +75,7 @@ std::string SplitController::choose_load_split_key() {
 // limits.
 bool SplitController::can_split() {
   return runner_.list_lagging_nodes().empty() ||
-         replica_.get_state().size_bytes > 2 * split_size_bytes_;
+         replica_.get_state().size_bytes > 2 * get_split_size_bytes();
 }
 
 void SplitController::start_due_operation() {
@@ -75,7 +84,7 @@ void SplitController::start_due_operation() {
   if (!requested_key_.empty()) {
     std::string key = std::exchange(requested_key_, "");
     if (can_split()) runner_.start_operation(split_at(std::move(key)));
-  } else if (state.size_bytes > split_size_bytes_ && !is_refreshing_size_ && can_split()) {
+  } else if (state.size_bytes > get_split_size_bytes() && !is_refreshing_size_ && can_split()) {
     runner_.start_operation(split_if_oversized());
   }
 }
@@ -97,7 +106,8 @@ Task<absl::Status> SplitController::split_at(std::string key) {
        .split_key = std::move(key),
        .right_shard = make_shard_id(replica_.get_reactor().generate_random())});
   requested_key_.clear();
-  split_size_bytes_ = static_cast<int64_t>(options_.split_size_bytes);
+  retry_size_bytes_ = 0;
+  size_limit_bytes_ = compute_size_limit_bytes();
   co_return absl::OkStatus();
 }
 
@@ -105,8 +115,8 @@ Task<absl::Status> SplitController::split_if_oversized() {
   const std::string median_key = co_await measure_size(0s);
   const int64_t size_bytes = replica_.get_state().size_bytes;
   // The margin keeps an estimate that is slightly too high from causing repeated measurements.
-  if (median_key.empty() || size_bytes < split_size_bytes_ / 8 * 7) co_return absl::OkStatus();
-  split_size_bytes_ = size_bytes * 3 / 2;
+  if (median_key.empty() || size_bytes < get_split_size_bytes() / 8 * 7) co_return absl::OkStatus();
+  retry_size_bytes_ = size_bytes * 3 / 2;
   co_return co_await split_shard(median_key);
 }
 
@@ -132,7 +142,7 @@ uint64_t SplitController::get_merge_limit_bytes() {
       get_request_rate() > options_.split_requests_per_second / (2 * merge_threshold_divisor)) {
     return 0;
   }
-  return replica_.get_state_machine().get_merge_limit_bytes(options_.split_size_bytes /
+  return replica_.get_state_machine().get_merge_limit_bytes(size_limit_bytes_ /
                                                             merge_threshold_divisor);
 }
 

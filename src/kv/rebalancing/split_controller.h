@@ -33,6 +33,8 @@ class SplitController {
  private:
   static constexpr uint64_t sample_interval = 7;
 
+  int64_t compute_size_limit_bytes() const;
+  int64_t get_split_size_bytes() const { return std::max(size_limit_bytes_, retry_size_bytes_); }
   void sample_key(std::string_view key);
   std::string choose_load_split_key();
   bool can_split();
@@ -50,8 +52,8 @@ class SplitController {
   std::string requested_key_;
   bool is_refreshing_size_ = false;
   uint64_t last_measurement_id_ = 0;
-  // Rises above the configured size while the shard has no permitted split key.
-  int64_t split_size_bytes_;
+  int64_t size_limit_bytes_;
+  int64_t retry_size_bytes_ = 0;  // Nonzero while the shard has no permitted split key.
 
   MonotonicTime window_start_time_;
   uint64_t request_count_ = 0;
