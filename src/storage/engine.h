@@ -23,6 +23,10 @@ class EngineSnapshot {
 
   // Visits the keys of `range` in ascending order.
   virtual absl::Status scan(const KeyRange& range, ScanVisitor visit) const = 0;
+
+  // Returns a counter that rises by about one for each deleted key that scan() steps over on the
+  // calling thread. A visitor may call it.
+  virtual uint64_t get_skipped_key_count() const { return 0; }
 };
 
 // Stages one atomic batch of any size in bounded memory. Destroying it before commit() discards

@@ -1,6 +1,7 @@
 #include "storage/rocksdb_engine.h"
 
 #include <rocksdb/db.h>
+#include <rocksdb/perf_context.h>
 #include <rocksdb/snapshot.h>
 #include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
@@ -99,6 +100,10 @@ class Snapshot final : public EngineSnapshot {
     }
     RETURN_IF_ERROR(convert_status(row->status()));
     return intact_end == range.end ? absl::OkStatus() : make_damage_error(intact_end);
+  }
+
+  uint64_t get_skipped_key_count() const override {
+    return rocksdb::get_perf_context()->internal_delete_skipped_count;
   }
 
  private:
