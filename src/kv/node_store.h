@@ -22,7 +22,9 @@ struct StoreStatistics {
   size_t damaged_replica_count = 0;  // Those that await a snapshot.
   uint64_t detected_damage_count = 0;
   size_t raft_log_size_bytes = 0;
-  uint64_t election_count = 0;  // Elections won.
+  uint64_t retained_log_size_bytes = 0;  // On disk.
+  uint64_t received_log_bytes = 0;       // From the retained logs of leaders.
+  uint64_t election_count = 0;           // Elections won.
   uint64_t split_count = 0;
   uint64_t merge_count = 0;
   uint64_t installed_snapshot_count = 0;

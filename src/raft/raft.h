@@ -122,6 +122,7 @@ class Raft {
   // `index` must be in (get_base_index(), get_last_index()].
   const Entry& get_entry(Index index) const { return log_.get_entry(index); }
   Index get_base_index() const { return log_.get_base().index; }
+  Position get_base_position() const { return log_.get_base(); }
   Index get_last_index() const { return log_.get_last_index(); }
   Position get_last_position() const { return log_.get_last_position(); }
   Index get_commit_index() const { return commit_index_; }

@@ -40,6 +40,9 @@ class Log {
   // Declares that `reactor` needs no record before `position`. A segment is recycled when no
   // reactor needs a record that it appended there. Recovered records count for every reactor.
   virtual void release(Reactor& reactor, LogPosition position) = 0;
+
+  // The log ignores the files of a Spool in it.
+  virtual const std::string& get_directory() const = 0;
 };
 
 using ReplayFunction = absl::FunctionRef<absl::Status(std::string_view record)>;

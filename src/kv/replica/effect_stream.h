@@ -19,6 +19,8 @@ class EffectSender {
 
   // Call it before any part of an entry is applied.
   void begin_entry(MonotonicTime now);
+  // Records that entry even without a subscriber.
+  void force_recording() { effects_.emplace(); }
   // Null unless the current entry is recorded.
   EntryEffects* get_effects() { return effects_ ? &*effects_ : nullptr; }
   void finish_entry(rpc::Endpoint& endpoint, const ReplicaName& name, raft::Position position);

@@ -59,12 +59,30 @@ void Replica::correct_size(int64_t correction_bytes) {
   has_changed_ = true;
 }
 
+void Replica::receive_raft_message(raft::Message message) {
+  const bool was_damaged = is_damaged();
+  deliver_to_raft([&](raft::Raft& raft) { raft.receive_message(std::move(message)); });
+  if (is_damaged() && !was_damaged) [[unlikely]] {
+    mark_damaged("its committed entries conflict with the leader's log");
+  }
+}
+
 void Replica::discard_replicated_entries(raft::Index replicated_index) {
   // Freeing at once what was retained for a failed member would stall the reactor for 25 ms.
   constexpr raft::Index max_entry_count = 128;
   const raft::Index index =
       std::min({replicated_index, applied_index_, raft_.get_base_index() + max_entry_count});
-  if (index > raft_.get_base_index()) raft_.compact_log(index);
+  compact_log(index);
+  if (retained_log_) [[unlikely]] {
+    retained_log_->replicated_index = std::max(retained_log_->replicated_index, replicated_index);
+  }
+}
+
+void Replica::compact_log(raft::Index index) {
+  if (index <= raft_.get_base_index()) return;
+  if (retained_log_) [[unlikely]]
+    retained_log_->append_entries(raft_, index);
+  raft_.compact_log(index);
 }
 
 raft::Index Replica::get_replicated_index() const {
@@ -93,13 +111,25 @@ void Replica::release_persisted_write() {
 }
 
 void Replica::add_effect_subscriber(NodeId node) {
-  if (raft_.is_leader()) effect_sender_.add_subscriber(node, context_.reactor.get_time());
+  if (!raft_.is_leader()) return;
+  // The effects of current entries would displace those that a transfer sends.
+  if (retained_log_) [[unlikely]] {
+    const raft::Member* member = raft_.get_configuration().find_member(node);
+    if (!member || raft_.get_match_index(member->peer.replica) < raft_.get_base_index()) return;
+  }
+  effect_sender_.add_subscriber(node, context_.reactor.get_time());
 }
 
 void Replica::receive_effects(EffectsMessage message) {
   effect_receiver_.add_effects(std::move(message), context_.reactor.get_time(),
                                context_.get_queue_limit_bytes());
   if (has_unapplied_commits()) schedule_processing();
+}
+
+void Replica::receive_retained_effects(raft::Position position, EffectsView effects) {
+  effect_receiver_.add_effects(
+      {name_.shard, position, std::string(effects.observations), std::string(effects.changes)},
+      context_.reactor.get_time(), /*max_size_bytes=*/SIZE_MAX);
 }
 
 void Replica::resume_blocked_work() {

@@ -7,6 +7,7 @@
 #include "kv/replica/effect_stream.h"
 #include "kv/replica/entry_format.h"
 #include "kv/replica/records.h"
+#include "kv/replica/retained_log.h"
 #include "kv/replica/store_context.h"
 
 namespace hivegraph::kv {
@@ -78,13 +79,20 @@ class Replica final : public Shard {
     update_leadership();
     schedule_processing();
   }
+  void receive_raft_message(raft::Message message);
   // Frees the applied entries up to `replicated_index`, which no member will ask for again.
   void discard_replicated_entries(raft::Index replicated_index);
+  // Frees the entries up to `index`, which must be applied, after the retained log has copied them.
+  void compact_log(raft::Index index);
+  // Null unless the LogRetainer has set it. It receives each applied entry.
+  std::shared_ptr<RetainedLog>& get_retained_log() { return retained_log_; }
   // For a leader: the last index that every member holds durably.
   raft::Index get_replicated_index() const;
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence);
   void add_effect_subscriber(NodeId node);
   void receive_effects(EffectsMessage message);
+  // Unlike the effects of current entries, these are never dropped. The caller bounds their memory.
+  void receive_retained_effects(raft::Position position, EffectsView effects);
   // A load or a checkpoint has finished.
   void resume_blocked_work();
 
@@ -205,6 +213,7 @@ class Replica final : public Shard {
   raft::Index prefetched_index_ = 0;
   raft::Index prefetch_end_index_ = 0;  // Prefetching stops once this index is applied.
 
+  std::shared_ptr<RetainedLog> retained_log_;
   EffectSender effect_sender_;
   EffectReceiver effect_receiver_;
   // No later entry is partly applied. A checkpoint can hold a part of the first one.

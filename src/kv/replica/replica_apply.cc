@@ -155,11 +155,19 @@ Progress Replica::apply_command_entry(raft::Position position, std::string_view 
     }
     started_index_ = position.index;
     if (raft_.is_leader()) effect_sender_.begin_entry(now);
+    if (retained_log_ && !retained_log_->is_abandoned() && machine_->supports_effects()) {
+      effect_sender_.force_recording();
+    }
   }
   data_.record_effects(effect_sender_.get_effects());
   const Progress progress = apply_commands(body);
   data_.record_effects(nullptr);
-  if (progress == Progress::Done) effect_sender_.finish_entry(context_.endpoint, name_, position);
+  if (progress == Progress::Blocked) return progress;
+  if (const EntryEffects* effects = effect_sender_.get_effects(); effects && retained_log_) {
+    retained_log_->append_entries(raft_, position.index,
+                                  {{effects->observations.view(), effects->changes.view()}});
+  }
+  effect_sender_.finish_entry(context_.endpoint, name_, position);
   return progress;
 }
 
@@ -172,6 +180,10 @@ void Replica::replay_effects(const EffectsMessage& effects, std::string_view bod
                   "the effects of entry {} of shard {} do not match it", effects.position.index,
                   name_.shard);
   data_.apply_changes(effects.changes);
+  if (retained_log_) {
+    retained_log_->append_entries(raft_, effects.position.index,
+                                  {{effects.observations, effects.changes}});
+  }
 }
 
 Progress Replica::apply_commands(std::string_view body) {

@@ -19,6 +19,7 @@ class SegmentDirectory {
   static absl::StatusOr<SegmentDirectory> open_directory(FileSystem& file_system,
                                                          const LogOptions& options);
 
+  const std::string& get_path() const { return options_.directory; }
   size_t get_segment_size() const { return options_.segment_size_bytes; }
   std::string get_segment_path(uint32_t number) const;
 

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "raft/raft.h"
+#include "storage/log/spool.h"
+
+namespace hivegraph::kv {
+
+// The contents of an EntryEffects.
+struct EffectsView {
+  std::string_view observations;
+  std::string_view changes;
+};
+
+// Consecutive entries of a RetainedLog.
+struct RetainedBlock {
+  raft::Position previous_position;
+  std::vector<raft::Entry> entries;
+  std::vector<std::pair<raft::Position, EffectsView>> effects;  // Of some of the entries.
+};
+
+// The effects of the result point into `bytes`.
+RetainedBlock decode_retained_block(std::string_view bytes);
+
+// The applied entries of one replica that another member still lacks, with their effects. They are
+// stored in blocks of a spool, so reading them does not read other shards' entries. Losing them
+// costs a snapshot. See journal/catch-up.md.
+class RetainedLog {
+ public:
+  struct Excerpt {
+    std::vector<storage::Spool::Block> blocks;
+    raft::Index last_index = 0;
+  };
+
+  // The first entry will follow the base of `raft`.
+  RetainedLog(storage::Spool& spool, const raft::Raft& raft, MonotonicTime now);
+
+  // Appends the missing entries of `raft` up to `index`, which must be applied or being applied.
+  // `effects` are those of entry `index`.
+  void append_entries(const raft::Raft& raft, raft::Index index,
+                      std::optional<EffectsView> effects = std::nullopt);
+  // Moves the newest entries from memory to the spool.
+  void close_block();
+  // Returns about `size_bytes` of blocks, of which the first holds entry `previous_index` + 1.
+  // `previous_index` must be in [get_base().index, get_last_index()).
+  Excerpt get_excerpt(raft::Index previous_index, size_t size_bytes);
+  Task<absl::StatusOr<std::vector<std::string>>> read_excerpt(const Excerpt& excerpt) {
+    return spool_.read_blocks(excerpt.blocks);
+  }
+
+  // Discards the blocks that end at or before `index`.
+  void discard_blocks(raft::Index index);
+  // Discards every entry, and ignores later ones.
+  void abandon_entries();
+  bool is_abandoned() const { return is_abandoned_; }
+
+  raft::Position get_base() const { return base_; }
+  raft::Index get_last_index() const { return last_position_.index; }
+  MonotonicTime get_start_time() const { return start_time_; }
+  uint64_t get_spooled_bytes() const { return spooled_bytes_; }
+  size_t get_open_block_bytes() const { return open_block_.capacity(); }
+  size_t get_index_bytes() const { return blocks_.capacity() * sizeof(IndexedBlock); }
+
+  int transfer_count = 0;            // The queued and running transfers that read this log.
+  bool has_absent_member = false;    // At any time since the start.
+  raft::Index replicated_index = 0;  // Every member holds the entries up to here.
+
+ private:
+  struct IndexedBlock {
+    raft::Position last_position;
+    storage::Spool::Block block;
+  };
+
+  storage::Spool& spool_;
+  const MonotonicTime start_time_;
+  raft::Position base_;
+  raft::Position last_position_;
+  std::vector<IndexedBlock> blocks_;
+  ByteBuffer open_block_;
+  uint64_t spooled_bytes_ = 0;
+  bool is_abandoned_ = false;
+};
+
+}  // namespace hivegraph::kv
