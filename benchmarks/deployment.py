@@ -1,5 +1,6 @@
 """Divides a machine's CPUs between the servers and the driver, and starts a Hivegraph cluster."""
 
+import socket
 import subprocess
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -9,6 +10,7 @@ from pathlib import Path
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
 HOST = "127.0.0.1"
 REPLICA_COUNT = 3
+REPLY_TIMEOUT_SECONDS = 10
 
 
 @dataclass(frozen=True)
@@ -73,6 +75,23 @@ def run_pinned(cpus: Sequence[int], *arguments: object) -> str:
     if result.returncode != 0:
         raise SystemExit(f"{result.stdout}{' '.join(command)} exited with {result.returncode}")
     return result.stdout
+
+
+def fetch_text(port: int, command: str) -> str:
+    """Returns a string reply. Raises OSError if there is another reply, or none."""
+    with socket.create_connection((HOST, port), REPLY_TIMEOUT_SECONDS) as connection:
+        connection.sendall(f"{command}\r\n".encode())
+        with connection.makefile("rb") as reply:
+            header = reply.readline()
+            if header.startswith(b"+"):
+                return header[1:].decode().strip()
+            if not header.startswith(b"$"):
+                raise ConnectionError(f"{command} on port {port} returned {header!r}")
+            return reply.read(int(header[1:])).decode()
+
+
+def fetch_info(port: int) -> dict[str, str]:
+    return dict(line.split(":", 1) for line in fetch_text(port, "INFO").splitlines() if ":" in line)
 
 
 def start_nodes(

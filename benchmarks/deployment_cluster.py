@@ -1,7 +1,9 @@
 """Controls the Hivegraph cluster of the deployment benchmark."""
 
 import json
-import socket
+import os
+import select
+import signal
 import subprocess
 import time
 from collections.abc import Sequence
@@ -10,23 +12,19 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from deployment import HOST, Layout, build_pinned_command, run_pinned, start_nodes
+from deployment import (
+    HOST,
+    Layout,
+    build_pinned_command,
+    fetch_info,
+    fetch_text,
+    run_pinned,
+    start_nodes,
+)
 
 EDGE_TYPES = ("follow", "like", "member")
-REPLY_TIMEOUT_SECONDS = 10
 # The shards have settled once their placement has been unchanged for this long.
 SETTLED_SECONDS = 5
-
-
-def fetch_text(port: int, command: str) -> str:
-    """Returns a bulk string reply. Raises OSError if there is another reply, or none."""
-    with socket.create_connection((HOST, port), REPLY_TIMEOUT_SECONDS) as connection:
-        connection.sendall(f"{command}\r\n".encode())
-        with connection.makefile("rb") as reply:
-            header = reply.readline()
-            if not header.startswith(b"$"):
-                raise ConnectionError(f"{command} on port {port} returned {header!r}")
-            return reply.read(int(header[1:])).decode()
 
 
 @dataclass(frozen=True)
@@ -53,12 +51,17 @@ class Cluster:
             self.layout.driver_cpus, self.binary, "cluster", "down", f"--dir={self.directory}"
         )
 
+    def kill_nodes(self, indexes: Sequence[int]) -> None:
+        """Sends SIGKILL to the nodes, and waits until they have exited."""
+        descriptors = [os.pidfd_open(self.read_process_id(index)) for index in indexes]
+        for descriptor in descriptors:
+            signal.pidfd_send_signal(descriptor, signal.SIGKILL)
+        for descriptor in descriptors:
+            select.select([descriptor], [], [])
+            os.close(descriptor)
+
     def read_process_id(self, index: int) -> int:
         return int((self.directory / f"node{index}.pid").read_text())
-
-    def read_info(self, index: int) -> dict[str, str]:
-        lines = fetch_text(self.ports[index], "INFO").splitlines()
-        return dict(line.split(":", 1) for line in lines if ":" in line)
 
     def read_counters(self) -> dict[int, dict[str, float]]:
         """A node that does not answer has no counters."""
@@ -67,13 +70,22 @@ class Cluster:
             with suppress(OSError, ValueError):
                 process_id = self.read_process_id(index)
                 counters[process_id] = {}
-                for name, value in self.read_info(index).items():
+                for name, value in fetch_info(self.ports[index]).items():
                     if name.endswith("_total"):
                         counters[process_id][name] = float(value)
         return counters
 
     def read_status(self) -> Any:
         return json.loads(fetch_text(self.base_port, "ADMIN.STATUS"))
+
+    def sum_info_field(self, name: str) -> int:
+        return sum(int(fetch_info(port)[name]) for port in self.ports)
+
+    def is_fully_replicated(self) -> bool:
+        """Returns whether every shard has all of its replicas, and none is down or far behind."""
+        with suppress(OSError):
+            return self.sum_info_field("degraded_shards") == 0 and self.read_status()["healthy"]
+        return False
 
     def wait_until_settled(self, timeout_seconds: float) -> None:
         """Waits until no shard splits, merges or moves, and prints a warning on timeout."""
@@ -93,12 +105,13 @@ class Cluster:
         """Pipes each edge type from `generate_command` into the `import` of the server's binary."""
         cpus = self.layout.driver_cpus
         addresses = ",".join(f"{HOST}:{port}" for port in self.ports)
+        columns = "source,target,time" + (",text" if "--properties" in generate_command else "")
         for edge_type in EDGE_TYPES:
             arguments = ["-", f"--type={edge_type}"]
             with subprocess.Popen(
                 build_pinned_command(cpus, *generate_command, *arguments), stdout=subprocess.PIPE
             ) as generator:
-                arguments += [f"--address={addresses}", "--time-unit=ms"]
+                arguments += [f"--address={addresses}", f"--columns={columns}", "--time-unit=ms"]
                 command = build_pinned_command(cpus, self.binary, "import", *arguments)
                 importer = subprocess.run(command, stdin=generator.stdout, check=False)
             if importer.returncode != 0 or generator.returncode != 0:

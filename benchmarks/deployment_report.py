@@ -7,7 +7,6 @@ from deployment import REPLICA_COUNT
 from resource_monitor import ResourceMonitor
 
 MEBIBYTE = 1 << 20
-REFERENCE_BYTES_PER_EDGE = 32
 Figures = dict[str, float]
 
 
@@ -19,12 +18,8 @@ def decode_latency(latency_ms: float | None) -> float:
     return math.inf if latency_ms is None else latency_ms
 
 
-def compute_disk_ratio(disk_bytes: float, edge_count: float) -> float:
-    return disk_bytes / (REFERENCE_BYTES_PER_EDGE * REPLICA_COUNT * edge_count)
-
-
-def compute_run_figures(run: Any, monitor: ResourceMonitor, edge_count: float) -> Figures:
-    """`run` is an element of `runs` in the driver's JSON report."""
+def compute_run_figures(run: Any, monitor: ResourceMonitor, data_bytes: float) -> Figures:
+    """`run` is from the driver's JSON report. Disk ratios are to `data_bytes`."""
     seconds = run["duration_seconds"]
     interval = (run["start_unix_seconds"], run["start_unix_seconds"] + seconds)
     operation_count = run["throughput"] * seconds
@@ -61,15 +56,13 @@ def compute_run_figures(run: Any, monitor: ResourceMonitor, edge_count: float) -
         "written_bytes_per_write_and_replica": divide_counts(
             get_per_operation("write_bytes"), write_share * REPLICA_COUNT
         ),
-        "compacted_disk_ratio": compute_disk_ratio(
-            get_increase("engine_compacted_bytes_total"), edge_count
-        ),
-        "election_count": round(get_increase("elections_total")),
-        "snapshot_count": round(get_increase("installed_snapshots_total")),
+        "compacted_disk_ratio": get_increase("engine_compacted_bytes_total") / data_bytes,
+        "election_count": round(get_increase("elections_total"), 0),
+        "snapshot_count": round(get_increase("installed_snapshots_total"), 0),
         "resident_mib": peak.resident_bytes / MEBIBYTE,
         "page_cache_mib": peak.page_cache_bytes / MEBIBYTE,
         "peak_memory_mib": (peak.resident_bytes + peak.page_cache_bytes) / MEBIBYTE,
-        "run_disk_ratio": compute_disk_ratio(max(size.disk_bytes for size in sizes), edge_count),
+        "run_disk_ratio": max(size.disk_bytes for size in sizes) / data_bytes,
     }
 
 

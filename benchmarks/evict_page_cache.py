@@ -2,6 +2,7 @@
 """Evicts a cluster's table files from the page cache repeatedly, until it is interrupted."""
 
 import argparse
+import fnmatch
 import os
 import time
 from contextlib import suppress
@@ -10,11 +11,12 @@ from pathlib import Path
 INTERVAL_SECONDS = 0.2
 
 
-def evict_table_files(directory: Path) -> None:
-    for path in directory.rglob("*.sst"):
-        # A compaction can remove the file at any time.
-        with suppress(FileNotFoundError), path.open("rb") as file:
-            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+def evict_files(directory: Path, pattern: str) -> None:
+    for parent, _, names in os.walk(directory):
+        for name in fnmatch.filter(names, pattern):
+            # A compaction can remove the file at any time, and a socket cannot be opened.
+            with suppress(OSError), Path(parent, name).open("rb") as file:
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def main() -> None:
@@ -25,7 +27,7 @@ def main() -> None:
         parser.error(f"directory {directory} does not exist")
     with suppress(KeyboardInterrupt):
         while True:
-            evict_table_files(directory)
+            evict_files(directory, "*.sst")
             time.sleep(INTERVAL_SECONDS)
 
 

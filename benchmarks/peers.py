@@ -9,11 +9,9 @@ import subprocess
 import time
 from collections.abc import Callable, Mapping
 from contextlib import ExitStack, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Any
 
-import redis
 from deployment import (
     BUILD_DIRECTORY,
     HOST,
@@ -21,14 +19,26 @@ from deployment import (
     Deployment,
     Layout,
     build_pinned_command,
+    fetch_info,
+    fetch_text,
     run_pinned,
 )
 
 PEER_PROGRAMS = BUILD_DIRECTORY / "peers/bin"
 PEER_DRIVER = BUILD_DIRECTORY / "peer_bench"
 CATCH_UP_TIMEOUT_SECONDS = 1800
+STOP_TIMEOUT_SECONDS = 120
 
 Settings = Mapping[str, object]
+
+
+def stop_process(process: subprocess.Popen[bytes]) -> None:
+    """Shuts a server down cleanly if it can, so that its next start needs no recovery."""
+    process.terminate()
+    with suppress(subprocess.TimeoutExpired):
+        process.wait(STOP_TIMEOUT_SECONDS)
+    process.kill()
+    process.wait()
 
 
 @dataclass(frozen=True)
@@ -40,29 +50,25 @@ class PeerLauncher:
     shard_count: int | None
     syncs_primary: bool  # Valkey only.
     cleanup: ExitStack  # Stops the servers.
+    process_ids: list[int] = field(default_factory=list)
 
     def start_server(self, port: int, *command: object) -> None:
         with (self.directory / f"{port}.log").open("w") as log:
             process = subprocess.Popen(
                 build_pinned_command(self.layout.server_cpus, *command), stdout=log, stderr=log
             )
-        self.cleanup.callback(process.wait)
-        self.cleanup.callback(process.kill)
+        self.process_ids.append(process.pid)
+        self.cleanup.callback(stop_process, process)
 
     def wait_until(self, condition: Callable[[], object], timeout_seconds: float = 60) -> None:
         deadline = time.monotonic() + timeout_seconds
         while time.monotonic() < deadline:
-            with suppress(redis.RedisError, subprocess.CalledProcessError):
+            with suppress(OSError, subprocess.CalledProcessError):
                 if condition():
                     return
             time.sleep(0.2)
         logs = "".join(path.read_text()[-500:] for path in sorted(self.directory.glob("*.log"))[:3])
         raise SystemExit(f"the servers were not ready after {timeout_seconds} s:\n{logs}")
-
-
-def read_replication_info(port: int) -> Any:
-    with redis.Redis(HOST, port) as client:
-        return client.info("replication")
 
 
 def start_sorted_set_shards(
@@ -72,7 +78,7 @@ def start_sorted_set_shards(
     primary_ports = {port: ports[index % shard_count] for index, port in enumerate(ports)}
     for port, primary_port in primary_ports.items():
         directory = launcher.directory / str(port)
-        directory.mkdir()
+        directory.mkdir(exist_ok=True)
         config = {"bind": HOST, "port": port, "dir": directory, **settings}
         if port != primary_port:
             config["slaveof"] = f"{HOST} {primary_port}"
@@ -81,9 +87,9 @@ def start_sorted_set_shards(
         launcher.start_server(port, *command, config_path)
 
     def is_caught_up(port: int) -> bool:
-        offset = read_replication_info(primary_ports[port])["master_repl_offset"]
-        info = read_replication_info(port)
-        return bool(info["master_link_status"] == "up" and info["slave_repl_offset"] >= offset)
+        offset = int(fetch_info(primary_ports[port])["master_repl_offset"])
+        info = fetch_info(port)
+        return info["master_link_status"] == "up" and int(info["slave_repl_offset"]) >= offset
 
     def wait_for_replicas(timeout_seconds: float = CATCH_UP_TIMEOUT_SECONDS) -> None:
         launcher.wait_until(lambda: all(map(is_caught_up, ports[shard_count:])), timeout_seconds)
@@ -114,19 +120,21 @@ def start_valkey(launcher: PeerLauncher) -> Deployment:
     else:
         # A write waits for both replicas' syncs, so no sync blocks the thread that serves reads.
         for port in deployment.ports:
-            with redis.Redis(HOST, port) as client:
-                client.config_set("appendfsync", "everysec")
+            fetch_text(port, "CONFIG SET appendfsync everysec")
     return deployment
 
 
 def start_kvrocks(launcher: PeerLauncher) -> Deployment:
     # EXEC excludes every other command of its server during the sync, so shards help here too.
     shard_count = launcher.shard_count or len(launcher.layout.server_cpus)
+    cache_mib = max(16, launcher.cache_mib // shard_count)
     settings = {
         "workers": 4,
         "rocksdb.write_options.sync": "yes",
         "replication-group-sync": "yes",
-        "rocksdb.block_cache_size": max(64, launcher.cache_mib // shard_count),
+        "rocksdb.block_cache_size": cache_mib,
+        # A sorted set writes to three column families, each with up to two full buffers.
+        "rocksdb.write_buffer_size": min(64, cache_mib // 16),
         "rocksdb.block_cache_type": "hcc",
         "rocksdb.compression": "lz4",
         "rocksdb.read_options.async_io": "no",
@@ -142,6 +150,7 @@ def start_mariadb_server(launcher: PeerLauncher, port: int) -> None:
     common_arguments = [
         "--no-defaults",
         f"--datadir={directory}",
+        f"--tmpdir={directory}",  # A starting server deletes the temporary tables of others.
         f"--user={getpass.getuser()}",
         "--skip-name-resolve",
         "--innodb-log-file-size=1G",
@@ -171,7 +180,9 @@ def start_mariadb_server(launcher: PeerLauncher, port: int) -> None:
         "slave-parallel-threads": 8,
         "slave-parallel-max-queued": "4M",
     }
-    run_pinned(launcher.layout.server_cpus, "mariadb-install-db", *common_arguments)
+    if not directory.exists():
+        directory.mkdir()
+        run_pinned(launcher.layout.server_cpus, "mariadb-install-db", *common_arguments)
     arguments = (f"--{key}={value}" for key, value in settings.items())
     launcher.start_server(port, "/usr/sbin/mariadbd", *common_arguments, *arguments)
 
@@ -194,15 +205,21 @@ def start_mariadb(launcher: PeerLauncher) -> Deployment:
             CATCH_UP_TIMEOUT_SECONDS,
         )
 
+    driver_command: list[object] = [PEER_DRIVER, "--store=mariadb"]
+    deployment = Deployment(driver_command, [primary_port], launcher.directory, wait_for_replicas)
+    is_initialized = (launcher.directory / str(primary_port)).exists()
     ports = [primary_port, *replica_ports]
     for port in ports:
         start_mariadb_server(launcher, port)
     launcher.wait_until(lambda: all(run_sql(port, "SELECT 1") for port in ports))
+    if is_initialized:
+        wait_for_replicas()
+        return deployment
     for port in replica_ports:
         run_sql(
             port,
             f"CHANGE MASTER TO master_host = '{HOST}', master_port = {primary_port},"
-            " master_user = 'replica', master_use_gtid = slave_pos",
+            " master_user = 'replica', master_use_gtid = slave_pos, master_connect_retry = 1",
         )
     run_sql(
         primary_port,
@@ -212,8 +229,7 @@ def start_mariadb(launcher: PeerLauncher) -> Deployment:
     for port in replica_ports:
         run_sql(port, "START SLAVE")
     run_sql(primary_port, Path(__file__).with_name("mariadb_schema.sql").read_text())
-    driver_command: list[object] = [PEER_DRIVER, "--store=mariadb"]
-    return Deployment(driver_command, [primary_port], launcher.directory, wait_for_replicas)
+    return deployment
 
 
 PEER_STARTERS = {"valkey": start_valkey, "kvrocks": start_kvrocks, "mariadb": start_mariadb}

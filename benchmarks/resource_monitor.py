@@ -1,5 +1,6 @@
 """Samples the CPU time, I/O, memory and disk use of a store's processes in the background."""
 
+import math
 import os
 import subprocess
 import threading
@@ -92,7 +93,9 @@ class ResourceMonitor:
         self._sizes.append(SizeSample(time.time(), disk_bytes, resident_bytes, page_cache_bytes))
 
     def get_increase(self, name: str, start_time: float, end_time: float) -> float:
-        """Interpolates linearly between the samples of the counter `name`."""
+        """Interpolates linearly between the samples of the counter `name`. NaN if it has none."""
+        if name not in self._totals[-1][1]:
+            return math.nan
         time.sleep(max(0, end_time + 2 * COUNTER_INTERVAL_SECONDS - time.time()))
         increase = 0.0
         for (first_time, first), (last_time, last) in pairwise(self._totals):

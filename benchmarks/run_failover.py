@@ -2,7 +2,6 @@
 """Fails nodes of a local cluster at 60% of its capacity, and times the recovery."""
 
 import argparse
-import math
 import os
 import random
 import signal
@@ -15,12 +14,11 @@ from typing import Any
 
 from deployment import HOST, Deployment, Layout, plan_layout, start_hivegraph, start_nodes
 from measurement import create_data_directory, create_parser, load_graph, run_workload
+from timeline import LATENCY_TARGET_MS, RECOVERY_SECONDS, compute_worst_p99_ms, sleep_until
 
 LOAD_SHARE = 0.6
-LATENCY_TARGET_MS = 20
 DRIVER_STARTUP_SECONDS = 2
 FAULT_SECOND = 3
-RECOVERY_SECONDS = 3  # The latency target applies from this long after the fault.
 PROBE_EDGE_COUNT = 200  # Enough to reach a shard of every leader.
 PROBE_TIMEOUT_SECONDS = 60
 
@@ -81,10 +79,6 @@ def wait_until_serving(port: int) -> None:
     raise SystemExit(f"port {port} does not serve after {PROBE_TIMEOUT_SECONDS} s")
 
 
-def sleep_until(unix_seconds: float) -> None:
-    time.sleep(max(0, unix_seconds - time.time()))
-
-
 def signal_nodes(deployment: Deployment, indexes: Sequence[int], signal_number: int) -> None:
     for index in indexes:
         os.kill(int((deployment.directory / f"node{index}.pid").read_text()), signal_number)
@@ -118,22 +112,6 @@ def inject_fault(
         outage_seconds = time.time() - fault_time
         restoration.result()
     return outage_seconds
-
-
-def compute_p99_ms(histograms: Sequence[Any]) -> float:
-    """Merges the driver's `histograms`. A failure has infinite latency."""
-    remaining_count = 0.99 * sum(histogram["count"] for histogram in histograms)
-    for latency_us, count in sorted(
-        bucket for histogram in histograms for bucket in histogram["buckets_us"]
-    ):
-        remaining_count -= count
-        if remaining_count <= 0:
-            return float(latency_us) / 1000
-    return math.inf
-
-
-def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
-    return max(compute_p99_ms([second[kind] for second in seconds]) for kind in ("reads", "writes"))
 
 
 def format_result(outage_seconds: float, run: Any) -> str:

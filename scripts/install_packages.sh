@@ -13,11 +13,11 @@ list_packages() {
       ;;
     demo) echo redis-tools ;;
     benchmark) echo python3 util-linux-extra ;;
-    peers) echo libmariadb-dev mariadb-client-core mariadb-server-core python3 python3-redis ;;
+    peers) echo libmariadb-dev mariadb-client-core mariadb-server-core python3 util-linux-extra ;;
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
       echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
-        redis-tools strace
+        redis-tools strace util-linux-extra
       command -v npm >/dev/null || echo nodejs npm
       ;;
     fault-test) echo iproute2 mount nftables ;;

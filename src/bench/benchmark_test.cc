@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "bench/check/write_sequences.h"
 #include "bench/generator.h"
+#include "bench/model/edge_properties.h"
 
 namespace hivegraph::bench {
 namespace {
@@ -33,6 +34,7 @@ enum class Defect : uint8_t {
   SkipsAtCursor,
   ReturnsWrongTime,
   IgnoresTypeOfPage,
+  LosesAddedProperties,
   // These two cost time, but give no wrong answer.
   FailsSomeWrites,
   StallsOnce,
@@ -40,7 +42,8 @@ enum class Defect : uint8_t {
 
 class MemoryStore final : public Store {
  public:
-  MemoryStore(const GraphOptions& graph, Defect defect) : defect_(defect) {
+  MemoryStore(const GraphOptions& graph, Defect defect)
+      : defect_(defect), has_properties_(graph.has_properties) {
     const GraphModel model(graph);
     for (const uint64_t index : {0, 1}) {
       load_edges(model.get_edge_sets(), {.index = index, .count = 2}, *this, 1);
@@ -85,10 +88,11 @@ class MemoryStore final : public Store {
                                    ? store_.read_page(operation)
                                    : store_.apply_write(operation));
     }
-    void write_edges(std::string_view /*type*/, std::span<const Edge> edges) override {
+    void write_edges(std::span<const Edge> edges) override {
       for (const Edge& edge : edges) {
         for (const auto& [list, link] : get_list_entries(edge)) store_.get_list(list).insert(link);
         store_.edges_.emplace(edge.type, edge.source, edge.target);
+        if (store_.has_properties_) store_.store_properties(edge);
       }
     }
 
@@ -100,6 +104,10 @@ class MemoryStore final : public Store {
   using List = std::set<Link, std::greater<>>;
 
   List& get_list(ListId list) { return lists_[list]; }
+
+  void store_properties(const Edge& edge) {
+    properties_[{edge.source, edge.target}] = create_properties(edge);
+  }
 
   Outcome read_page(const Operation& operation) {
     ListId list_id = operation.list;
@@ -118,9 +126,13 @@ class MemoryStore final : public Store {
       if (defect_ == Defect::SkipsAtCursor && next != list.end()) ++next;
     }
     times_ms_.clear();
+    page_properties_.clear();
     for (page_.clear(); next != list.end() && page_.size() < page_limit; last_link_ = *next++) {
       page_.push_back(next->neighbor);
       if (operation.needs_times) times_ms_.push_back(next->time_ms);
+      if (operation.has_properties) {
+        page_properties_.push_back(properties_[{operation.list.vertex, next->neighbor}]);
+      }
     }
     if (defect_ == Defect::ReturnsWrongTime && !times_ms_.empty()) ++times_ms_.back();
     if (page_.size() > 2) {
@@ -132,7 +144,8 @@ class MemoryStore final : public Store {
             .is_last_page = next == list.end(),
             .cursor = view_bytes(last_link_),
             .neighbors = page_,
-            .times_ms = times_ms_};
+            .times_ms = times_ms_,
+            .properties = page_properties_};
   }
 
   bool is_lost(const Operation& operation, Direction direction) const {
@@ -156,17 +169,23 @@ class MemoryStore final : public Store {
       get_list(list).erase(link);
       if (is_add) get_list(list).insert(link);
     }
+    if (operation.has_properties && defect_ != Defect::LosesAddedProperties) {
+      store_properties(operation.edge);
+    }
     if (fails) return {.error = "INDETERMINATE and applied"};
     return {.integer = is_add && defect_ == Defect::ReportsAddAsExisting ? 0 : 1};
   }
 
   Defect defect_;
+  bool has_properties_;
   std::mutex mutex_;
   std::map<std::string, std::string> values_;
   std::set<std::tuple<EdgeType, uint64_t, uint64_t>> edges_;
   std::map<ListId, List> lists_;
   std::vector<uint64_t> page_;
   std::vector<uint64_t> times_ms_;
+  std::map<std::pair<uint64_t, uint64_t>, std::string> properties_;
+  std::vector<std::string_view> page_properties_;
   Link last_link_;
   uint64_t write_count_ = 0;
 };
@@ -227,6 +246,16 @@ TEST(BenchmarkTest, DeploymentMixDetectsWrongTimesAndTypes) {
   for (const Defect defect : {Defect::ReturnsWrongTime, Defect::IgnoresTypeOfPage}) {
     MemoryStore store(options.graph, defect);
     EXPECT_GT(run_benchmark(store, options).get_wrong_count(), 0);
+  }
+}
+
+TEST(BenchmarkTest, ChecksPropertiesOfGeneratedAndAddedEdges) {
+  BenchmarkOptions options = create_deployment_options();
+  options.graph.has_properties = true;
+  options.graph.id_scheme = IdScheme::TimeOrdered;
+  for (const Defect defect : {Defect::None, Defect::LosesAddedProperties}) {
+    MemoryStore store(options.graph, defect);
+    EXPECT_EQ(run_benchmark(store, options).get_wrong_count() > 0, defect != Defect::None);
   }
 }
 

@@ -5,16 +5,20 @@
 
 #include <algorithm>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <vector>
 
 #include "base/progress.h"
+#include "bench/model/edge_properties.h"
 #include "bulk/file.h"
 
 namespace hivegraph::bench {
 namespace {
 
 constexpr uint64_t batch_size = 8192;
+// One thread formats about 2M edges a second, which would limit a piped import.
+constexpr size_t formatting_thread_count = 4;
 
 // Divides one client's partition into batches, which several threads may take.
 class BatchQueue {
@@ -36,11 +40,12 @@ class BatchQueue {
   uint64_t get_edge_count() const { return edge_count_; }
   void discard_batches() { next_index_ = batches_.size(); }
 
-  bool take_batch(std::string_view& type, std::vector<Edge>& edges) {
-    const size_t index = next_index_++;
+  bool take_batch(std::vector<Edge>& edges) { return read_batch(next_index_++, edges); }
+
+  // Returns false if `index` is past the last batch.
+  bool read_batch(size_t index, std::vector<Edge>& edges) const {
     if (index >= batches_.size()) return false;
     const Batch& batch = batches_[index];
-    type = get_type_name(batch.edge_set->get_type());
     edges.resize(batch.count);
     for (uint64_t offset = batch.offset; Edge & edge : edges) {
       edge = batch.edge_set->get_edge(offset++);
@@ -60,6 +65,25 @@ class BatchQueue {
   std::atomic<size_t> next_index_ = 0;
 };
 
+struct FormattedBatch {
+  size_t edge_count = 0;  // Zero past the last batch.
+  fmt::memory_buffer text;
+};
+
+FormattedBatch format_batch(const BatchQueue& queue, size_t index, bool has_properties) {
+  std::vector<Edge> edges;
+  queue.read_batch(index, edges);
+  FormattedBatch batch;
+  batch.edge_count = edges.size();
+  for (const Edge& edge : edges) {
+    fmt::format_to(fmt::appender(batch.text), FMT_COMPILE("{},{},{}"), edge.source, edge.target,
+                   edge.time_ms);
+    if (has_properties) batch.text.append(',' + create_properties(edge));
+    batch.text.push_back('\n');
+  }
+  return batch;
+}
+
 }  // namespace
 
 GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity client, Store& store,
@@ -69,9 +93,8 @@ GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity cl
   const auto write_batches = [&](const std::unique_ptr<EdgeSink>& sink) {
     // A failure stops the other threads too.
     const absl::Cleanup stop_others = [&] { queue.discard_batches(); };
-    std::vector<Edge> edges;
-    for (std::string_view type; queue.take_batch(type, edges); progress.add_count(edges.size())) {
-      sink->write_edges(type, edges);
+    for (std::vector<Edge> edges; queue.take_batch(edges); progress.add_count(edges.size())) {
+      sink->write_edges(edges);
     }
   };
   std::vector<std::future<void>> workers(connection_count);
@@ -82,20 +105,24 @@ GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity cl
   return {progress.get_count(), progress.get_elapsed_seconds()};
 }
 
-absl::StatusOr<GenerateSummary> write_edge_list(std::span<const EdgeSet> edge_sets,
-                                                ClientIdentity client, std::string_view type,
-                                                const std::string& path) {
+absl::StatusOr<GenerateSummary> write_edge_list(const GraphModel& model, ClientIdentity client,
+                                                std::string_view type, const std::string& path) {
+  const bool has_properties = model.get_options().has_properties;
   ASSIGN_OR_RETURN(const auto file, bulk::OutputFile::create(path, bulk::FileAccess::Umask));
-  RETURN_IF_ERROR(file->write("source,target,time\n"));
-  BatchQueue queue(edge_sets, client, type);
+  RETURN_IF_ERROR(
+      file->write(has_properties ? "source,target,time,text\n" : "source,target,time\n"));
+  BatchQueue queue(model.get_edge_sets(), client, type);
   ProgressReporter progress("generate", "edges", queue.get_edge_count());
-  for (std::vector<Edge> edges; queue.take_batch(type, edges); progress.add_count(edges.size())) {
-    fmt::memory_buffer text;
-    for (const Edge& edge : edges) {
-      fmt::format_to(fmt::appender(text), FMT_COMPILE("{},{},{}\n"), edge.source, edge.target,
-                     edge.time_ms);
+  std::deque<std::future<FormattedBatch>> batches;
+  for (size_t index = 0;; batches.pop_front()) {
+    while (batches.size() < formatting_thread_count) {
+      batches.push_back(
+          std::async(std::launch::async, format_batch, std::cref(queue), index++, has_properties));
     }
-    RETURN_IF_ERROR(file->write({text.data(), text.size()}));
+    const FormattedBatch batch = batches.front().get();
+    if (batch.edge_count == 0) break;
+    RETURN_IF_ERROR(file->write({batch.text.data(), batch.text.size()}));
+    progress.add_count(batch.edge_count);
   }
   RETURN_IF_ERROR(file->commit());
   return GenerateSummary{progress.get_count(), progress.get_elapsed_seconds()};

@@ -22,8 +22,7 @@ GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity cl
                            size_t connection_count);
 
 // Writes the edges of one type as CSV that `import` reads. The path "-" is standard output.
-absl::StatusOr<GenerateSummary> write_edge_list(std::span<const EdgeSet> edge_sets,
-                                                ClientIdentity client, std::string_view type,
-                                                const std::string& path);
+absl::StatusOr<GenerateSummary> write_edge_list(const GraphModel& model, ClientIdentity client,
+                                                std::string_view type, const std::string& path);
 
 }  // namespace hivegraph::bench

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <map>
 
 #include "bench/benchmark.h"
 #include "bench/foreign_data.h"
@@ -56,6 +57,18 @@ void add_graph_options(CLI::App& command, GraphOptions& graph, bench::ClientIden
                      GraphOptions::max_scale, "1 is 2M accounts and 40M edges; 0.002 to 1000");
   command.add_flag("--deployment", graph.is_deployment,
                    "The deployment benchmark's graph and mix; scale 1 is then 160M edges");
+  static const std::map<std::string, bench::IdScheme> id_schemes = {
+      {"random", bench::IdScheme::Random},
+      {"dense", bench::IdScheme::Dense},
+      {"time-ordered", bench::IdScheme::TimeOrdered}};
+  const auto set_id_scheme = [&](const std::string& name) {
+    graph.id_scheme = id_schemes.at(name);
+  };
+  command.add_option_function<std::string>("--ids", set_id_scheme, "The form of vertex IDs")
+      ->check(CLI::IsMember(id_schemes))
+      ->default_str("random");
+  command.add_flag("--properties", graph.has_properties,
+                   "A third of the edges have 50 to 500 bytes of properties");
   add_bounded_option(command, "--hub-followers", graph.hub_follower_count, 0,
                      GraphOptions::max_extra_degree, "Followers of one extra hub");
   add_bounded_option(command, "--following", graph.following_count, 0,
@@ -105,8 +118,8 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
     summary = bench::load_edges(model.get_edge_sets(), options.client, *store,
                                 options.connection_count.value_or(default_count));
   } else {
-    ASSIGN_OR_RETURN(summary, bench::write_edge_list(model.get_edge_sets(), options.client,
-                                                     options.edge_type, options.path));
+    ASSIGN_OR_RETURN(
+        summary, bench::write_edge_list(model, options.client, options.edge_type, options.path));
   }
   std::FILE* const output = options.path == "-" ? stderr : stdout;
   const uint64_t hub = model.get_main_hub_list().vertex;
@@ -169,6 +182,7 @@ void add_generate_command(CLI::App& app, const StoreFactory& open_store) {
   command.add_flag("--json", options->json, "Print the result as JSON");
   add_foreign_data_flag(command, options->allows_foreign_data);
   add_graph_options(command, options->graph, options->client);
+  load->excludes("--properties");
   add_connection_options(command, options->connection);
 }
 
@@ -228,6 +242,7 @@ void add_bench_command(CLI::App& app, const StoreFactory& open_store) {
   add_load_options(command, *options);
   add_workload_options(command, *options);
   add_graph_options(command, options->graph, options->client);
+  command.get_option("--packed")->excludes("--properties");
   add_foreign_data_flag(command, options->allows_foreign_data);
   command.add_flag("--timeline", options->prints_timeline, "Print a line for each second");
   command.add_flag("--json", options->json, "Print the report as JSON");

@@ -33,29 +33,32 @@ struct Execution {
 void read_page(MariadbConnection& connection, Execution& execution) {
   const Operation& operation = *execution.operation;
   const uint64_t vertex = operation.list.vertex;
+  // The schema's ENUM has the order of EdgeType, and numbers its values from 1.
+  const uint64_t type = static_cast<uint64_t>(operation.list.type) + 1;
   if (operation.list.direction == Direction::Out) {
     connection.execute_prepared(
         "SELECT time, id2 FROM links FORCE INDEX (out_links) WHERE id1 = ? AND "
-        "link_type = 'follow' ORDER BY time DESC, id2 DESC LIMIT ?",
-        {vertex, page_limit}, execution.rows);
+        "link_type = ? ORDER BY time DESC, id2 DESC LIMIT ?",
+        {vertex, type, page_limit}, execution.rows);
   } else if (operation.cursor.empty()) {
     connection.execute_prepared(
         "SELECT time, id1 FROM links FORCE INDEX (in_links) WHERE id2 = ? AND "
-        "link_type = 'follow' ORDER BY time DESC, id1 DESC LIMIT ?",
-        {vertex, page_limit}, execution.rows);
+        "link_type = ? ORDER BY time DESC, id1 DESC LIMIT ?",
+        {vertex, type, page_limit}, execution.rows);
   } else {
     const auto last = load_value<Link>(operation.cursor.data());
     connection.execute_prepared(
-        "SELECT time, id1 FROM links FORCE INDEX (in_links) WHERE id2 = ? AND link_type = 'follow' "
+        "SELECT time, id1 FROM links FORCE INDEX (in_links) WHERE id2 = ? AND link_type = ? "
         "AND (time < ? OR (time = ? AND id1 < ?)) ORDER BY time DESC, id1 DESC LIMIT ?",
-        {vertex, last.time_ms, last.time_ms, last.neighbor, page_limit}, execution.rows);
+        {vertex, type, last.time_ms, last.time_ms, last.neighbor, page_limit}, execution.rows);
   }
 }
 
-std::string format_insert(std::string_view type, std::span<const Edge> edges) {
+std::string format_insert(std::span<const Edge> edges) {
   std::string sql = "INSERT IGNORE INTO links VALUES ";
   for (const Edge& edge : edges) {
-    sql += fmt::format("({},'{}',{},{}),", edge.source, type, edge.target, edge.time_ms);
+    sql += fmt::format("({},'{}',{},{}),", edge.source, get_type_name(edge.type), edge.target,
+                       edge.time_ms);
   }
   sql.pop_back();
   return sql;
@@ -71,14 +74,14 @@ void commit_writes(MariadbConnection& connection, std::vector<Execution>& batch)
       adds.push_back(edge);
       continue;
     }
-    delete_sql += fmt::format("{} (id1 = {} AND link_type = 'follow' AND id2 = {})",
+    delete_sql += fmt::format("{} (id1 = {} AND link_type = '{}' AND id2 = {})",
                               delete_sql.empty() ? "DELETE FROM links WHERE" : " OR", edge.source,
-                              edge.target);
+                              get_type_name(edge.type), edge.target);
   }
   uint64_t row_count = 0;
   connection.execute_text("BEGIN");
   try {
-    if (!adds.empty()) row_count += connection.execute_update(format_insert("follow", adds));
+    if (!adds.empty()) row_count += connection.execute_update(format_insert(adds));
     if (!delete_sql.empty()) row_count += connection.execute_update(delete_sql);
   } catch (const std::runtime_error&) {
     connection.execute_text("ROLLBACK");
@@ -183,8 +186,8 @@ class MariadbSink final : public EdgeSink {
  public:
   explicit MariadbSink(const client::ClientOptions& options) : connection_(options) {}
 
-  void write_edges(std::string_view type, std::span<const Edge> edges) override {
-    connection_.execute_text(format_insert(type, edges));
+  void write_edges(std::span<const Edge> edges) override {
+    connection_.execute_text(format_insert(edges));
   }
 
  private:

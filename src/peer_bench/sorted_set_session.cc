@@ -4,7 +4,6 @@
 #include <deque>
 #include <utility>
 
-#include "bench/model/graph_model.h"
 #include "bench/stores/resp_connection.h"
 #include "peer_bench/sorted_set_layout.h"
 #include "peer_bench/sorted_set_store.h"
@@ -88,7 +87,7 @@ class SortedSetSession final : public StoreSession {
   // A cursor is the last member and then its score. Other pages do not pay for scores.
   void queue_page(Operation& operation) {
     RespConnection& connection = *get_shard(operation.list).reader;
-    const std::string key = encode_set_key(workload_edge_type, operation.list);
+    const std::string key = encode_set_key(operation.list);
     const DecimalText last_rank(page_limit - 1);
     if (!connection.is_open()) {
       context_.on_completed(operation, {.error = "DISCONNECTED"});
@@ -96,7 +95,7 @@ class SortedSetSession final : public StoreSession {
       connection.queue_command(
           &operation, {"ZRANGEBYSCORE", key, operation.cursor.substr(sizeof(uint64_t)), "+inf",
                        "WITHSCORES", "LIMIT", "0", DecimalText(page_limit + max_tie_count)});
-    } else if (operation.needs_cursor) {
+    } else if (operation.needs_cursor || operation.needs_times) {
       connection.queue_command(&operation, {"ZRANGE", key, "0", last_rank, "WITHSCORES"});
     } else {
       connection.queue_command(&operation, {"ZRANGE", key, "0", last_rank});
@@ -107,21 +106,26 @@ class SortedSetSession final : public StoreSession {
     client::RespReader reader(reply);
     client::RespToken header;
     reader.read_token(header);
-    Outcome outcome{.error = header.text, .integer = header.integer};
+    const bool has_scores = operation->needs_cursor || operation->needs_times;
+    Outcome outcome{.error = header.text, .integer = header.integer / (has_scores ? 2 : 1)};
     if (operation->needs_neighbors) {
       const std::string_view previous = operation->cursor;
       client::RespToken member;
       client::RespToken score;
+      times_ms_.clear();
       for (neighbors_.clear(); neighbors_.size() < page_limit && !reader.get_remaining().empty();) {
         reader.read_token(member);
-        if (operation->needs_cursor) reader.read_token(score);
+        if (has_scores) reader.read_token(score);
         const bool is_repeated = !previous.empty() &&
                                  score.text == previous.substr(sizeof(uint64_t)) &&
                                  member.text <= previous.substr(0, sizeof(uint64_t));
-        if (!is_repeated) neighbors_.push_back(decode_member(member.text));
+        if (is_repeated) continue;
+        neighbors_.push_back(decode_member(member.text));
+        if (operation->needs_times) times_ms_.push_back(decode_time_ms(score.text));
       }
       outcome.integer = std::ssize(neighbors_);
       outcome.neighbors = neighbors_;
+      outcome.times_ms = times_ms_;
       outcome.cursor = cursor_.assign(member.text).append(score.text);
     }
     outcome.is_last_page = std::cmp_less(outcome.integer, page_limit);
@@ -142,7 +146,7 @@ class SortedSetSession final : public StoreSession {
     }
     connection.queue_command(nullptr, {"MULTI"});
     for (const LinkWrite& write : writer->transaction) {
-      const std::string key = encode_set_key(workload_edge_type, write.list);
+      const std::string key = encode_set_key(write.list);
       const std::string member = encode_member(write.link.neighbor);
       if (write.operation->kind == OperationKind::Add) {
         const DecimalText score(encode_score(write.link));
@@ -194,6 +198,7 @@ class SortedSetSession final : public StoreSession {
   std::deque<Shard> shards_;
   absl::flat_hash_map<Operation*, int64_t> first_results_;
   std::vector<uint64_t> neighbors_;
+  std::vector<uint64_t> times_ms_;
   std::string cursor_;
   std::unique_ptr<Timer> flush_timer_ =
       context_.reactor.create_timer([this] { flush_operations(); });

@@ -25,11 +25,11 @@ class SortedSetSink final : public EdgeSink {
   }
 
   // Sends one transaction to each shard, with one ZADD for each list.
-  void write_edges(std::string_view type, std::span<const Edge> edges) override {
+  void write_edges(std::span<const Edge> edges) override {
     std::vector<std::map<std::string, client::Command>> shard_adds(clients_.size());
     for (const Edge& edge : edges) {
       for (const auto& [list, link] : get_list_entries(edge)) {
-        const std::string key = encode_set_key(type, list);
+        const std::string key = encode_set_key(list);
         client::Command& add = shard_adds[get_shard_index(list, clients_.size())][key];
         if (add.empty()) add = {"ZADD", key, "NX"};
         add.insert(add.end(), {std::to_string(encode_score(link)), encode_member(link.neighbor)});

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "bench/model/edge_properties.h"
+
 namespace hivegraph::bench {
 namespace {
 
@@ -40,6 +42,11 @@ Verdict PageChecker::check_page(const ObservedPage& page) {
 
 // Every added link is newer than every generated link, so a page has two parts.
 std::string PageChecker::find_violation(const ObservedPage& page) {
+  for (size_t index = 0; index < page.properties.size(); ++index) {
+    if (page.properties[index] != create_properties(page.list.get_edge(page.neighbors[index]))) {
+      return fmt::format("neighbor {} has wrong properties", page.neighbors[index]);
+    }
+  }
   const auto find_time = [&](uint64_t neighbor) {
     return graph_.model.find_edge_time(page.list.get_edge(neighbor));
   };

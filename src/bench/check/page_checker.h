@@ -14,7 +14,8 @@ struct ObservedPage {
   ListId list;
   std::optional<uint64_t> previous_neighbor;  // The last one of the scan's previous page.
   std::span<const uint64_t> neighbors;
-  std::span<const uint64_t> times_ms;  // One for each neighbor, or none.
+  std::span<const uint64_t> times_ms;            // One for each neighbor, or none.
+  std::span<const std::string_view> properties;  // Likewise.
   bool is_last = false;
   Clock::time_point send_time;
 };

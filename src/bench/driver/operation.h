@@ -49,9 +49,11 @@ struct OperationFields {
   bool needs_neighbors = false;  // Otherwise a page's neighbors are only counted.
   bool needs_cursor = false;     // The page's scan will be continued.
   bool needs_times = false;      // The page has WITHTIMES.
-  ListId list;                   // Of a Page.
-  Edge edge;                     // Of an Add or a Remove.
-  uint64_t tag = 0;              // For the workload's own use.
+  // An Add stores its edge's properties. A Page, which must need times too, has WITHPROPS.
+  bool has_properties = false;
+  ListId list;       // Of a Page.
+  Edge edge;         // Of an Add or a Remove.
+  uint64_t tag = 0;  // For the workload's own use.
   Clock::time_point scheduled_time;
   Clock::time_point creation_time;  // Precedes the send.
 };
@@ -67,10 +69,11 @@ struct Outcome {
   int64_t integer = 0;        // A write's 0 or 1, or a page's link count.
   bool is_malformed = false;  // A wrong answer, whatever the operation.
   bool is_last_page = false;
-  std::string_view cursor;              // If `needs_cursor` and not `is_last_page`.
-  std::span<const uint64_t> neighbors;  // If `needs_neighbors`.
-  std::span<const uint64_t> times_ms;   // If `needs_neighbors` and `needs_times`.
-  std::string_view raw_reply;           // Of a Raw operation.
+  std::string_view cursor;                       // If `needs_cursor` and not `is_last_page`.
+  std::span<const uint64_t> neighbors;           // If `needs_neighbors`.
+  std::span<const uint64_t> times_ms;            // If `needs_neighbors` and `needs_times`.
+  std::span<const std::string_view> properties;  // If `needs_neighbors` and `has_properties`.
+  std::string_view raw_reply;                    // Of a Raw operation.
 };
 
 struct Verdict {

@@ -49,7 +49,8 @@ class EdgeSink {
  public:
   virtual ~EdgeSink() = default;
 
-  virtual void write_edges(std::string_view type, std::span<const Edge> edges) = 0;
+  // `edges` is not empty, and has a single type.
+  virtual void write_edges(std::span<const Edge> edges) = 0;
 };
 
 // Functions throw on failure.

@@ -5,13 +5,13 @@
 namespace hivegraph::bench {
 
 EdgeSet::EdgeSet(EdgeType type, Endpoints sources, Endpoints targets, uint64_t first_edge_number,
-                 uint64_t seed)
+                 uint64_t seed, const IdPermutation& ids)
     : type_(type),
       sources_{std::move(sources)},
       targets_{std::move(targets)},
       first_edge_number_(first_edge_number),
       seed_(seed),
-      ids_(seed),
+      ids_(ids),
       sorted_direction_(sources_.index_count == 1 ? Direction::Out : Direction::In) {
   const uint64_t edge_count = sources_.degrees.get_stub_count();
   // The edges of a single list are numbered oldest first, as a real list grows.

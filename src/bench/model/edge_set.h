@@ -18,7 +18,6 @@ using client::Direction;
 
 // Generated edges have times in the five years before 2025-01-01.
 inline constexpr uint64_t generated_end_time_ms = 1'735'689'600'000;
-inline constexpr uint64_t generated_time_span_ms = uint64_t{5} * 365 * 86'400'000;
 
 // Lists are in descending order of this type.
 struct Link {
@@ -87,7 +86,7 @@ class EdgeSet {
  public:
   // Edges are numbered from `first_edge_number`, grouped by source.
   EdgeSet(EdgeType type, Endpoints sources, Endpoints targets, uint64_t first_edge_number,
-          uint64_t seed);
+          uint64_t seed, const IdPermutation& ids);
 
   EdgeType get_type() const { return type_; }
   uint64_t get_edge_count() const { return sources_.to_opposite.size(); }

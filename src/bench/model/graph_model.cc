@@ -25,8 +25,8 @@ Endpoints create_single_vertex(uint64_t index, uint64_t degree) {
 
 GraphModel::GraphModel(const GraphOptions& options)
     : options_(options),
-      ids_(options.seed),
-      account_count_(std::llround((options.is_deployment ? 8e6 : 2e6) * options.scale)) {
+      account_count_(std::llround((options.is_deployment ? 8e6 : 2e6) * options.scale)),
+      ids_(options.seed, options.id_scheme, account_count_) {
   double density = 1;
   if (options.is_deployment) {
     add_hub_edge_sets(0.5e6 * options.scale, 6e6 * options.scale, /*separate_hub_count=*/16);
@@ -52,7 +52,8 @@ GraphModel::GraphModel(const GraphOptions& options)
 }
 
 void GraphModel::add_edge_set(EdgeType type, Endpoints sources, Endpoints targets) {
-  edge_sets_.emplace_back(type, std::move(sources), std::move(targets), edge_count_, options_.seed);
+  edge_sets_.emplace_back(type, std::move(sources), std::move(targets), edge_count_, options_.seed,
+                          ids_);
   edge_count_ += edge_sets_.back().get_edge_count();
 }
 

@@ -27,6 +27,8 @@ struct GraphOptions {
   // Selects the graph and the operation mix of the deployment benchmark. Scale 1 then has 8M
   // accounts, 160M edges, and 125 hubs of 0.5M to 6M followers.
   bool is_deployment = false;
+  IdScheme id_scheme = IdScheme::Random;
+  bool has_properties = false;  // Those of create_properties().
 };
 
 // Immutable, and so thread-safe. Takes under 2 MB at any scale.
@@ -68,8 +70,8 @@ class GraphModel {
   Endpoints create_neighbors(uint64_t count) const;
 
   GraphOptions options_;
-  IdPermutation ids_;
   uint64_t account_count_;
+  IdPermutation ids_;
   uint64_t edge_count_ = 0;
   uint64_t removable_edge_count_ = 0;
   size_t regular_edge_set_count_ = 0;

@@ -91,5 +91,16 @@ TEST(IdPermutationTest, IdsHave63BitsAndDependOnSeed) {
   EXPECT_EQ(used_bits, INT64_MAX);
 }
 
+TEST(IdPermutationTest, DenseAndTimeOrderedIdsIncreaseAndInvert) {
+  for (const IdScheme scheme : {IdScheme::Dense, IdScheme::TimeOrdered}) {
+    const IdPermutation ids(1, scheme, /*account_count=*/1000);
+    for (uint64_t index = 0; index < 2000; ++index) {
+      ASSERT_EQ(ids.get_index(ids.get_id(index)), index);
+      ASSERT_LT(ids.get_id(index), ids.get_id(index + 1));
+      ASSERT_NE(ids.get_index(ids.get_id(index) ^ 1), index);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace hivegraph::bench

@@ -5,6 +5,8 @@
 
 namespace hivegraph::bench {
 
+inline constexpr uint64_t generated_time_span_ms = uint64_t{5} * 365 * 86'400'000;
+
 // A seeded hash that has the same value in every process.
 uint64_t hash_integer(uint64_t value, uint64_t seed);
 
@@ -39,15 +41,28 @@ class ModularPermutation {
   uint64_t inverse_ = 1;
 };
 
-// A seeded bijection between dense vertex indexes and random 63-bit IDs.
+enum class IdScheme : uint8_t {
+  Random,
+  Dense,  // Equal to the index.
+  // As a Snowflake ID: a time in milliseconds, 10 bits of machine number and 12 of sequence number.
+  TimeOrdered,
+};
+
+// A seeded, invertible map from dense vertex indexes to 63-bit IDs.
 class IdPermutation {
  public:
-  explicit IdPermutation(uint64_t seed) : key_(hash_integer(0, seed) & mask) {}
+  // Time-ordered IDs of the indexes below `account_count` span five years. Higher indexes follow.
+  explicit IdPermutation(uint64_t seed, IdScheme scheme = IdScheme::Random,
+                         uint64_t account_count = 1);
 
   uint64_t get_id(uint64_t index) const {
+    if (scheme_ == IdScheme::Dense) return index;
+    if (scheme_ == IdScheme::TimeOrdered) return get_time_ordered_id(index);
     return fold_bits(fold_bits((index ^ key_) * multiplier) * multiplier);
   }
   uint64_t get_index(uint64_t id) const {
+    if (scheme_ == IdScheme::Dense) return id;
+    if (scheme_ == IdScheme::TimeOrdered) return get_time_ordered_index(id);
     // The top bit is kept, so that an ID with that bit set has no valid index.
     return (((fold_bits(fold_bits(id) * inverse) * inverse) & mask) ^ key_) | (id & ~mask);
   }
@@ -61,7 +76,14 @@ class IdPermutation {
   // Its own inverse on 63-bit values.
   static uint64_t fold_bits(uint64_t value) { return (value & mask) ^ ((value & mask) >> 32); }
 
+  uint64_t get_time_ordered_id(uint64_t index) const;
+  // Returns UINT64_MAX if no index has `id`.
+  uint64_t get_time_ordered_index(uint64_t id) const;
+
   uint64_t key_;
+  IdScheme scheme_;
+  uint64_t account_count_;
+  uint64_t account_interval_ms_;
 };
 
 }  // namespace hivegraph::bench

@@ -8,6 +8,7 @@
 #include <map>
 #include <utility>
 
+#include "bench/model/edge_properties.h"
 #include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
 #include "bulk/client_pool.h"
@@ -57,9 +58,7 @@ class HivegraphSession final : public StoreSession {
       case OperationKind::Page:
         return queue_page(operation, *connection);
       case OperationKind::Add:
-        return connection->queue_command(
-            &operation, {"EDGE.ADD", get_type_name(edge.type), DecimalText(edge.source),
-                         DecimalText(edge.target), "TIME", DecimalText(edge.time_ms)});
+        return queue_add(operation, *connection);
       case OperationKind::Remove:
         return connection->queue_command(
             &operation, {"EDGE.REMOVE", get_type_name(edge.type), DecimalText(edge.source),
@@ -112,6 +111,17 @@ class HivegraphSession final : public StoreSession {
     return nullptr;
   }
 
+  static void queue_add(Operation& operation, RespConnection& connection) {
+    const Edge& edge = operation.edge;
+    const DecimalText source(edge.source);
+    const DecimalText target(edge.target);
+    const DecimalText time_ms(edge.time_ms);
+    const std::string properties = operation.has_properties ? create_properties(edge) : "";
+    Arguments arguments = {"EDGE.ADD", get_type_name(edge.type), source, target, "TIME", time_ms};
+    if (!properties.empty()) arguments.insert(arguments.end(), {"PROPS", properties});
+    connection.queue_command(&operation, arguments);
+  }
+
   void queue_page(Operation& operation, RespConnection& connection) const {
     const DecimalText vertex(operation.list.vertex);
     const std::string_view direction = operation.list.direction == Direction::Out ? "OUT" : "IN";
@@ -119,6 +129,7 @@ class HivegraphSession final : public StoreSession {
         "EDGE.PAGE", get_type_name(operation.list.type), direction, vertex, "LIMIT", limit_};
     if (!operation.cursor.empty()) arguments.insert(arguments.end(), {"CURSOR", operation.cursor});
     if (operation.needs_times) arguments.emplace_back("WITHTIMES");
+    if (operation.has_properties) arguments.emplace_back("WITHPROPS");
     if (is_packed_) arguments.emplace_back("PACKED");
     connection.queue_command(&operation, arguments);
   }
@@ -155,7 +166,9 @@ class HivegraphSession final : public StoreSession {
     if (!operation.needs_neighbors) return true;
     neighbors_.resize(outcome.integer);
     times_ms_.resize(operation.needs_times ? outcome.integer : 0);
+    properties_.resize(operation.has_properties ? outcome.integer : 0);
     outcome.neighbors = neighbors_;
+    outcome.properties = properties_;
     outcome.times_ms = times_ms_;
     if (!is_packed_) return decode_links(reader);
     ByteReader packed(links.text);
@@ -166,7 +179,7 @@ class HivegraphSession final : public StoreSession {
     return true;
   }
 
-  // Fills `neighbors_` and `times_ms_`, which have their final sizes.
+  // Fills `neighbors_`, `times_ms_` and `properties_`, which have their final sizes.
   bool decode_links(RespReader& reader) {
     RespToken token;
     const auto read_number = [&](uint64_t& number) {
@@ -179,10 +192,13 @@ class HivegraphSession final : public StoreSession {
     if (times_ms_.empty()) return std::ranges::all_of(neighbors_, read_number);
     for (size_t index = 0; index < neighbors_.size(); ++index) {
       reader.read_token(token);
-      if (token.type != ReplyType::Array || token.integer != 2 || !read_number(neighbors_[index]) ||
-          !read_number(times_ms_[index])) {
+      if (token.type != ReplyType::Array || token.integer != (properties_.empty() ? 2 : 3) ||
+          !read_number(neighbors_[index]) || !read_number(times_ms_[index])) {
         return false;
       }
+      if (properties_.empty()) continue;
+      reader.read_token(token);
+      properties_[index] = token.text;
     }
     return true;
   }
@@ -197,6 +213,7 @@ class HivegraphSession final : public StoreSession {
   size_t unflushed_count_ = 0;  // Of the connections that precede next_index_.
   std::vector<uint64_t> neighbors_;
   std::vector<uint64_t> times_ms_;
+  std::vector<std::string_view> properties_;
 };
 
 class HivegraphSink final : public EdgeSink {
@@ -204,16 +221,17 @@ class HivegraphSink final : public EdgeSink {
   explicit HivegraphSink(client::ClientOptions options)
       : client_(bulk::extend_retry_timeout(std::move(options))) {}
 
-  void write_edges(std::string_view type, std::span<const Edge> edges) override {
+  void write_edges(std::span<const Edge> edges) override {
+    const EdgeType type = edges.front().type;
     client::BulkWriter& writer =
-        writers_.try_emplace(std::string(type), client_, std::string(type)).first->second;
+        writers_.try_emplace(type, client_, std::string(get_type_name(type))).first->second;
     for (const Edge& edge : edges) writer.add_edge(edge.source, edge.target, edge.time_ms);
     writer.flush();
   }
 
  private:
   client::Client client_;
-  std::map<std::string, client::BulkWriter> writers_;
+  std::map<EdgeType, client::BulkWriter> writers_;
 };
 
 // Returns the reply of each address to INFO.

@@ -36,6 +36,7 @@ void GraphSource::prepare_add(Operation& operation, OperationClass operation_cla
   operation.kind = OperationKind::Add;
   operation.operation_class = operation_class;
   operation.edge = edge;
+  operation.has_properties = graph_.model.get_options().has_properties;
   graph_.history.record_event(WriteEvent::AddSent, edge);
 }
 
@@ -79,6 +80,7 @@ Verdict GraphSource::complete_page(const Operation& operation, const Outcome& ou
        .previous_neighbor = operation.cursor.empty() ? std::nullopt : std::optional(operation.tag),
        .neighbors = outcome.neighbors,
        .times_ms = outcome.times_ms,
+       .properties = outcome.properties,
        .is_last = outcome.is_last_page,
        .send_time = operation.creation_time});
   next_check_time_ = std::max(next_check_time_, start_time - check_burst_window) +

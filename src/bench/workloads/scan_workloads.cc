@@ -21,7 +21,7 @@ std::vector<ListId> get_extra_lists(const GraphModel& model) {
   return lists;
 }
 
-// Scans lists, and keeps the verdicts until the run beside it has ended.
+// Scans lists. It checks them after the run beside it, whose latencies then cover only the scans.
 class ListScanner {
  public:
   explicit ListScanner(WorkloadRunner& runner)
@@ -36,10 +36,14 @@ class ListScanner {
                                               unlimited_seconds);
     run.foreground_task = std::move(task);
     runner_.execute_run(runner_.create_sources<StandardSource>(), run);
-    for (Verdict& verdict : verdicts_) runner_.record_verdict(std::move(verdict));
+    PageChecker checker(runner_.get_graph());
+    for (const auto& [list, start_time, neighbors] : scans_) {
+      runner_.record_verdict(checker.check_page(
+          {.list = list, .neighbors = neighbors, .is_last = true, .send_time = start_time}));
+    }
   }
 
-  // Checks the links after the timed part. Returns their count.
+  // Returns the link count.
   size_t scan_list(ListId list, size_t cursor_count) {
     const Clock::time_point start_time = Clock::now();
     std::vector<std::future<std::vector<uint64_t>>> intervals;
@@ -54,12 +58,9 @@ class ListScanner {
     for (const auto& interval : intervals) interval.wait();
     const double seconds = Seconds(Clock::now() - start_time).count();
 
-    std::vector<uint64_t> neighbors;
+    scans_.push_back({.list = list, .start_time = start_time});
+    std::vector<uint64_t>& neighbors = scans_.back().neighbors;
     for (auto& interval : intervals) std::ranges::copy(interval.get(), back_inserter(neighbors));
-    verdicts_.push_back(
-        PageChecker(runner_.get_graph())
-            .check_page(
-                {.list = list, .neighbors = neighbors, .is_last = true, .send_time = start_time}));
     const std::string name = fmt::format(
         "scan_{}_{}_cursors", list.direction == Direction::In ? "in" : "out", cursor_count);
     runner_.get_report().metrics[name + "_seconds"] = seconds;
@@ -68,10 +69,16 @@ class ListScanner {
   }
 
  private:
+  struct CompletedScan {
+    ListId list;
+    Clock::time_point start_time;
+    std::vector<uint64_t> neighbors;
+  };
+
   WorkloadRunner& runner_;
   client::Client client_;
   client::Graph graph_;
-  std::vector<Verdict> verdicts_;
+  std::vector<CompletedScan> scans_;
 };
 
 }  // namespace

@@ -20,6 +20,7 @@ constexpr uint64_t absent_list_interval = 5;
 // No workload writes an edge of the vertices from this index on, up to twice this index.
 constexpr uint64_t first_absent_index = GraphModel::first_unused_index / 4;
 
+constexpr uint64_t properties_page_interval = 10;
 constexpr uint64_t continuation_interval = 10;
 constexpr size_t open_scan_count = 16;
 constexpr size_t max_added_edge_count = 65536;
@@ -54,7 +55,9 @@ bool StandardSource::create_operation(Operation& operation) {
   const uint64_t choice = get_random()() % total_share;
   if (choice < page_out_end) {
     create_page(operation, OperationClass::PageOut, draw_account_list_to_read(Direction::Out));
-    operation.needs_times = is_deployment_ && choice % 2 == 0;
+    operation.has_properties =
+        get_graph().model.get_options().has_properties && choice % properties_page_interval == 0;
+    operation.needs_times = operation.has_properties || (is_deployment_ && choice % 2 == 0);
   } else if (choice < page_in_end) {
     create_page(operation, OperationClass::PageIn, draw_account_list_to_read(Direction::In));
   } else if (choice < hub_page_end) {

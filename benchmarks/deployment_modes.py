@@ -1,0 +1,178 @@
+"""The measurements of the deployment benchmark: steady load, faults, scans and shard count."""
+
+import json
+import math
+import shutil
+import time
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any, NamedTuple
+
+from deployment import REPLICA_COUNT, fetch_text
+from deployment_cluster import Cluster
+from deployment_driver import SATURATE_FLAG, Driver
+from deployment_report import Figures, decode_latency
+from evict_page_cache import evict_files
+from timeline import LATENCY_TARGET_MS, RECOVERY_SECONDS, compute_worst_p99_ms, sleep_until
+
+DRIVER_STARTUP_SECONDS = 3
+FAULT_SECOND = 5
+POLL_INTERVAL_SECONDS = 0.5
+COLD_WINDOW_SECONDS = 5
+COLD_TARGET_SECONDS = 30
+FEW_REPLICAS_PER_REACTOR = 8
+MANY_REPLICAS_PER_REACTOR = 500
+SPLIT_THREAD_COUNT = 32
+GRAPH_KEY_PREFIX_HEX = "67"
+
+
+class Measurement(NamedTuple):
+    report: Any  # The driver's.
+    figures: Figures  # The main figure is the last.
+
+
+def measure_max_rate(driver: Driver) -> Measurement:
+    report = driver.run_workload(driver.options.duration, "--search")
+    rate = report["metrics"]["max_rate"]
+    return Measurement(report, {"deployment_number": rate / driver.core_count})
+
+
+def measure_fixed_rate(driver: Driver) -> Measurement:
+    report = driver.run_workload(driver.options.duration)
+    return Measurement(report, {"worst_p99_ms": decode_latency(report["runs"][-1]["worst_p99_ms"])})
+
+
+def measure_saturation(driver: Driver) -> Measurement:
+    report = driver.run_workload(driver.options.duration, SATURATE_FLAG)
+    rate = report["runs"][-1]["throughput"]
+    return Measurement(report, {"saturation_per_core": rate / driver.core_count})
+
+
+def print_timeline(seconds: Sequence[Any]) -> None:
+    print("p99 ms of each second:", *(f"{compute_worst_p99_ms([item]):.0f}" for item in seconds))
+
+
+def measure_cold_start(driver: Driver, cluster: Cluster) -> Measurement:
+    """Times count from the start of the processes."""
+    cluster.kill_nodes(range(cluster.layout.node_count))
+    evict_files(cluster.directory, "*")
+    start_time = time.time()
+    cluster.start_nodes(driver.options.memory_mib)
+    serving_seconds = time.time() - start_time
+    report = driver.run_workload(driver.options.duration, "--warmup=0")
+    run = report["runs"][-1]
+    seconds = run["timeline"]
+    print_timeline(seconds)
+    delay_seconds = run["start_unix_seconds"] - start_time
+    warm_seconds = delay_seconds
+    for index in range(0, len(seconds), COLD_WINDOW_SECONDS):
+        end_index = index + COLD_WINDOW_SECONDS
+        if compute_worst_p99_ms(seconds[index:end_index]) >= LATENCY_TARGET_MS:
+            warm_seconds = delay_seconds + end_index if end_index < len(seconds) else math.inf
+    target_index = max(0, int(COLD_TARGET_SECONDS - delay_seconds))
+    figures = {
+        "serving_seconds": serving_seconds,
+        f"p99_ms_after_{COLD_TARGET_SECONDS}_seconds": compute_worst_p99_ms(seconds[target_index:]),
+        "seconds_until_latency_target": warm_seconds,
+    }
+    return Measurement(report, figures)
+
+
+def measure_recovery(
+    driver: Driver, cluster: Cluster, down_seconds: int, erases_disk: bool = False
+) -> Measurement:
+    """Kills the last node under load, and starts it again after `down_seconds`."""
+    index = cluster.layout.node_count - 1
+    start_time = time.time() + DRIVER_STARTUP_SECONDS
+    duration = FAULT_SECOND + down_seconds + driver.options.duration
+    recovery_seconds = math.inf
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(
+            driver.run_workload, duration, f"--start-time={start_time}", "--warmup=0"
+        )
+        sleep_until(start_time + FAULT_SECOND)
+        cluster.kill_nodes([index])
+        if erases_disk:
+            shutil.rmtree(cluster.directory / f"node{index}")
+        sleep_until(start_time + FAULT_SECOND + down_seconds)
+        restart_time = time.time()
+        cluster.start_nodes(driver.options.memory_mib)
+        while not future.done() and math.isinf(recovery_seconds):
+            if cluster.is_fully_replicated():
+                recovery_seconds = time.time() - restart_time
+            time.sleep(POLL_INTERVAL_SECONDS)
+        report = future.result()
+    seconds = report["runs"][-1]["timeline"]
+    print_timeline(seconds)
+    restart_second = restart_time - start_time
+    end_index = math.ceil(min(len(seconds), restart_second + recovery_seconds))
+    figures = {
+        "p99_ms_after_failover": compute_worst_p99_ms(seconds[FAULT_SECOND + RECOVERY_SECONDS :]),
+        "p99_ms_during_recovery": compute_worst_p99_ms(seconds[int(restart_second) : end_index]),
+        "recovery_seconds": recovery_seconds,
+    }
+    return Measurement(report, figures)
+
+
+def measure_rebuild(driver: Driver, cluster: Cluster) -> Measurement:
+    nodes = cluster.read_status()["nodes"]
+    size_bytes = max(
+        node["size_bytes"] for node in nodes if node["address"].endswith(f":{cluster.ports[-1]}")
+    )
+    report, figures = measure_recovery(driver, cluster, down_seconds=5, erases_disk=True)
+    figures["rebuild_megabytes_per_second"] = size_bytes / 1e6 / figures["recovery_seconds"]
+    return Measurement(report, figures)
+
+
+def measure_hub_scan(driver: Driver, _cluster: Cluster) -> Measurement:
+    report = driver.run_workload(driver.options.duration, "scan", "--warmup=3", "--cursors=16")
+    figures = {
+        "parallel_scan_links_per_second": report["metrics"]["scan_in_16_cursors_links_per_second"],
+        "scan_links_per_second": report["metrics"]["scan_in_1_cursors_links_per_second"],
+    }
+    return Measurement(report, figures)
+
+
+def split_largest_shards(cluster: Cluster, shard_count: int, timeout_seconds: float) -> None:
+    """Splits shards at their medians until there are `shard_count`. A failed split is retried."""
+    deadline = time.time() + timeout_seconds
+    while len(shards := json.loads(fetch_text(cluster.base_port, "ADMIN.SHARDS"))) < shard_count:
+        if time.time() > deadline:
+            raise SystemExit(f"expected {shard_count} shards after splitting, got {len(shards)}")
+        candidates = [shard for shard in shards if shard["start"].startswith(GRAPH_KEY_PREFIX_HEX)]
+        candidates.sort(key=lambda shard: -int(shard["size_bytes"]))
+        with ThreadPoolExecutor(SPLIT_THREAD_COUNT) as executor:
+            for shard in candidates[: shard_count - len(shards)]:
+                executor.submit(fetch_text, cluster.base_port, f"ADMIN.SPLIT {shard['id']}")
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def measure_many_shards(driver: Driver, cluster: Cluster) -> Measurement:
+    figures = {}
+    for replica_count in (FEW_REPLICAS_PER_REACTOR, MANY_REPLICAS_PER_REACTOR):
+        shard_count = replica_count * driver.core_count // REPLICA_COUNT
+        split_largest_shards(cluster, shard_count, timeout_seconds=300)
+        cluster.wait_until_settled(driver.options.settle_timeout)
+        driver.warm_caches()
+        report, result = measure_saturation(driver)
+        figures[f"saturation_per_core_at_{replica_count}"] = result["saturation_per_core"]
+    few_shards_rate, many_shards_rate = figures.values()
+    figures["many_shards_percent"] = 100 * many_shards_rate / few_shards_rate
+    return Measurement(report, figures)
+
+
+# These apply to the peers too.
+STEADY_MODES = {
+    "search": measure_max_rate,
+    "rate": measure_fixed_rate,
+    "saturation": measure_saturation,
+}
+SCENARIO_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
+    "cold-start": measure_cold_start,
+    "absent-node": partial(measure_recovery, down_seconds=50),
+    "absent-domain": partial(measure_recovery, down_seconds=300),
+    "rebuild": measure_rebuild,
+    "hub-scan": measure_hub_scan,
+    "many-shards": measure_many_shards,
+}

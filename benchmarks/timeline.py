@@ -1,0 +1,29 @@
+"""Schedules faults in a run, and computes latencies over the seconds of its reported timeline."""
+
+import math
+import time
+from collections.abc import Sequence
+from typing import Any
+
+LATENCY_TARGET_MS = 20
+RECOVERY_SECONDS = 3  # The latency target applies from this long after a fault.
+
+
+def sleep_until(unix_seconds: float) -> None:
+    time.sleep(max(0, unix_seconds - time.time()))
+
+
+def compute_p99_ms(histograms: Sequence[Any]) -> float:
+    """Merges the driver's `histograms`. A failure has infinite latency."""
+    remaining_count = 0.99 * sum(histogram["count"] for histogram in histograms)
+    for latency_us, count in sorted(
+        bucket for histogram in histograms for bucket in histogram["buckets_us"]
+    ):
+        remaining_count -= count
+        if remaining_count <= 0:
+            return float(latency_us) / 1000
+    return math.inf
+
+
+def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
+    return max(compute_p99_ms([second[kind] for second in seconds]) for kind in ("reads", "writes"))

@@ -1,0 +1,50 @@
+"""benchmarks/run_deployment.py on its smallest graph."""
+
+import json
+import os
+import sys
+
+import pytest
+from harness import BINARY_PATH, REPOSITORY_ROOT, reserve_port, run_program
+
+NODE_COUNT = 3
+PORT_OFFSETS = tuple(base + index for base in (0, 100, 200) for index in range(NODE_COUNT))
+
+pytestmark = pytest.mark.skipif(
+    len(os.sched_getaffinity(0)) <= NODE_COUNT, reason="each node and the driver need a CPU"
+)
+
+
+def run_deployment(directory, base_port, *arguments, **options):
+    return run_program(
+        sys.executable,
+        REPOSITORY_ROOT / "benchmarks/run_deployment.py",
+        f"--binary={BINARY_PATH}",
+        f"--base-port={base_port}",
+        f"--data-dir={directory / 'data'}",
+        f"--output={directory / 'result.json'}",
+        *(f"--nodes={NODE_COUNT}", "--cores-per-node=1", "--memory-mib=1024"),
+        *("--size=0.002", "--ids=time-ordered", "--properties", "--split-scale=1000"),
+        *("--warmup=0", "--duration=1", "--settle-timeout=0", "--rate-per-core=500"),
+        *arguments,
+        **options,
+    )
+
+
+def test_loads_checks_and_reuses_data_directory(tmp_path):
+    with reserve_port(PORT_OFFSETS) as port:
+        first = run_deployment(tmp_path, port, "--mode=rate")
+        loaded = json.loads((tmp_path / "result.json").read_text())
+        second = run_deployment(tmp_path, port, "--mode=saturation", "--pipeline=1")
+        reused = json.loads((tmp_path / "result.json").read_text())
+        refusal = run_deployment(tmp_path, port, "--seed=2", check=False)
+
+    assert first.stdout.splitlines()[-1].startswith("worst_p99_ms: ")
+    assert second.stdout.splitlines()[-1].startswith("saturation_per_core: ")
+    assert "Imported" in first.stdout
+    assert "Imported" not in second.stdout
+    assert "--seed=1" in refusal.stderr
+    for result in (loaded, reused):
+        assert result["report"]["runs"][-1]["checked_page_count"] > 0
+        assert result["figures"]["server_cpu_us_per_operation"] > 0
+        assert result["figures"]["peak_memory_mib"] >= result["figures"]["resident_mib"] > 0
