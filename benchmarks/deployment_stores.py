@@ -11,7 +11,7 @@ from deployment_cluster import Cluster
 from deployment_driver import Driver, get_graph_arguments
 from deployment_modes import SCENARIO_MODES, STEADY_MODES, Measurement
 from peers import PEER_STARTERS, PeerLauncher
-from split_limits import compute_split_settings
+from split_limits import SPLIT_DEFAULTS, compute_split_settings
 
 # Only the benchmark splits shards, and nothing merges them.
 MANUAL_SPLIT_SETTINGS = {"split-size-mib": 1 << 20, "merge-delay-ms": 86_400_000}
@@ -22,7 +22,10 @@ PEER_CACHE_SHARE = 0.7
 class HivegraphStore:
     def __init__(self, options: argparse.Namespace, layout: Layout, directory: Path) -> None:
         settings = compute_split_settings(
-            options.size, len(layout.server_cpus), options.split_scale
+            SPLIT_DEFAULTS[options.split_defaults],
+            options.size,
+            len(layout.server_cpus),
+            options.split_scale,
         )
         if options.mode == "many-shards":
             settings = dict(MANUAL_SPLIT_SETTINGS)

@@ -17,6 +17,7 @@ from deployment_stores import HivegraphStore, PeerStore, Store
 from evict_page_cache import INTERVAL_SECONDS, evict_files
 from measurement import add_common_options, create_data_directory
 from resource_monitor import ResourceMonitor, monitor_resources, repeat_in_background
+from split_limits import SPLIT_DEFAULTS
 
 # At size 1.
 EDGE_COUNT = 160e6
@@ -60,6 +61,7 @@ def parse_options() -> argparse.Namespace:
     add("--load-memory-mib", type=int, help="per node during the import (default: the same)")
     add("--nodes", type=int, default=4)
     add("--cores-per-node", type=int, default=2)
+    add("--split-defaults", choices=SPLIT_DEFAULTS, default="current", help="the server's release")
     add("--split-scale", type=float, default=1.0, help="multiplies the split limits")
     add("--settle-timeout", type=float, default=120, help="seconds to wait for splits and moves")
     add("--server-binary", type=Path, help="runs the nodes and the import (default: --binary)")

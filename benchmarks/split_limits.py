@@ -1,9 +1,22 @@
 """The split limits of the deployment benchmark, derived from the server's defaults."""
 
-# What the server's defaults give 40B edges on 192 reactors. Update these with the defaults.
-FULL_SPLIT_MULTIPLE = 16
-FULL_SPLIT_SIZE_MIB = FULL_SPLIT_MULTIPLE * 64
-FULL_SPLIT_LINK_COUNT = FULL_SPLIT_MULTIPLE * 262_144
+from typing import NamedTuple
+
+
+class SplitDefaults(NamedTuple):
+    """What a server's defaults give 40B edges on 192 reactors."""
+
+    size_mib: int
+    link_count: int
+    # Set for a server that raises even an explicit link limit, once for each 1,024 shards.
+    shards_per_reactor: float = 0
+
+
+# Update "current" with the server's defaults.
+SPLIT_DEFAULTS = {
+    "current": SplitDefaults(size_mib=16 * 64, link_count=16 * 262_144),
+    "0.1": SplitDefaults(size_mib=64, link_count=8 * 262_144, shards_per_reactor=42_000 / 192),
+}
 FULL_MERGE_LINK_COUNT = 65_536
 
 # At size 1, 8 reactors hold a tenth of the data that they hold in the full cluster.
@@ -11,16 +24,19 @@ REFERENCE_REACTOR_COUNT = 8
 REFERENCE_DATA_SHARE = 0.1
 
 
-def compute_split_settings(size: float, reactor_count: int, split_scale: float) -> dict[str, int]:
+def compute_split_settings(
+    defaults: SplitDefaults, size: float, reactor_count: int, split_scale: float
+) -> dict[str, int]:
     """Returns server options that give each reactor as many replicas as in the full cluster.
 
     The limits are proportional to the data of a reactor, and are multiplied by `split_scale`.
-    The server does not raise a limit that is set explicitly.
     """
     share = split_scale * REFERENCE_DATA_SHARE * size * REFERENCE_REACTOR_COUNT / reactor_count
+    # The configured link limit cancels in advance a rise that cannot be disabled.
+    rise_factor = min(8, 1 + defaults.shards_per_reactor * reactor_count / split_scale // 1024)
     limits = {
-        "split-size-mib": share * FULL_SPLIT_SIZE_MIB,
-        "split-link-count": share * FULL_SPLIT_LINK_COUNT,
+        "split-size-mib": share * defaults.size_mib,
+        "split-link-count": share * defaults.link_count / rise_factor,
         "merge-link-count": share * FULL_MERGE_LINK_COUNT,
     }
     return {name: max(1, round(value)) for name, value in limits.items()}
