@@ -7,6 +7,7 @@
 
 namespace hivegraph {
 
+class CoreScheduler;
 class Network;
 
 // A reusable one-shot timer. Destroying it cancels it; its own callback may destroy it.
@@ -39,6 +40,8 @@ class Reactor {
   // the clocks are read once for each callback that the reactor dispatches.
   virtual MonotonicTime get_time() const = 0;
   virtual WallTime get_wall_time() const = 0;
+  // Returns the CPU time that the calling thread has used. Thread-safe. It is a system call.
+  virtual Duration read_thread_cpu_time() const = 0;
 
   // Uniform and not cryptographic.
   virtual uint64_t generate_random() = 0;
@@ -57,6 +60,7 @@ class Reactor {
   virtual std::unique_ptr<Timer> create_timer(Callback<> on_expiry) = 0;
 
   virtual Network& get_network() = 0;
+  virtual CoreScheduler& get_scheduler() = 0;
 };
 
 }  // namespace hivegraph

@@ -10,15 +10,6 @@
 #include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
-namespace {
-
-MonotonicTime read_monotonic_clock() {
-  timespec time{};
-  clock_gettime(CLOCK_BOOTTIME, &time);
-  return MonotonicTime(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
-}
-
-}  // namespace
 
 SystemReactor::SystemReactor(size_t index, uint64_t random_seed)
     : index_(index), random_(random_seed) {}
@@ -39,6 +30,8 @@ WallTime SystemReactor::get_wall_time() const {
   }
   return *wall_time_;
 }
+
+Duration SystemReactor::read_thread_cpu_time() const { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
 
 void SystemReactor::post(Callback<> task) {
   {
@@ -72,9 +65,9 @@ void SystemReactor::request_stop() {
 void SystemReactor::run_loop() {
   const auto work_guard = boost::asio::make_work_guard(io_context_);
   is_running_ = true;
-  set_reactor_awake(true);
   while (!is_stopping_) {
     poll_events();
+    const MonotonicTime start_time = read_monotonic_clock();
     run_ready_events();
     run_posted_tasks();
     run_timers();
@@ -82,9 +75,9 @@ void SystemReactor::run_loop() {
     run_phase(Phase::Flush);
     // Completes the writes of the Flush phase, which would otherwise need one more iteration.
     run_ready_events();
+    scheduler_.record_iteration(start_time, read_monotonic_clock());
     if (iteration_duration_ > 0ns) finish_extended_iteration();
   }
-  set_reactor_awake(false);
 }
 
 // Only consecutive extended iterations sleep, so that no other iteration needs its start time.
@@ -92,16 +85,12 @@ void SystemReactor::finish_extended_iteration() {
   const MonotonicTime now = read_monotonic_clock();
   extended_iteration_end_ =
       std::max(now, extended_iteration_end_ + std::exchange(iteration_duration_, {}));
-  set_reactor_awake(false);
   std::this_thread::sleep_for(extended_iteration_end_ - now);
-  set_reactor_awake(true);
 }
 
 void SystemReactor::poll_events() {
   if (prepare_to_sleep()) {
-    set_reactor_awake(false);
     io_context_.run_one();
-    set_reactor_awake(true);
     const std::lock_guard lock(post_mutex_);
     is_sleeping_ = false;
   }

@@ -17,6 +17,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/core_scheduler.h"
 #include "runtime/network.h"
 #include "runtime/reactor.h"
 
@@ -70,12 +71,14 @@ class SystemReactor final : public Reactor {
   size_t get_index() const override { return index_; }
   MonotonicTime get_time() const override;
   WallTime get_wall_time() const override;
+  Duration read_thread_cpu_time() const override;
   uint64_t generate_random() override { return random_(); }
   void post(Callback<> task) override;
   void defer(Phase phase, Callback<> task) override;
   void extend_iteration(Duration duration) override { iteration_duration_ = duration; }
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
   Network& get_network() override { return *network_; }
+  CoreScheduler& get_scheduler() override { return scheduler_; }
 
   void set_network(std::unique_ptr<Network> network) { network_ = std::move(network); }
   boost::asio::io_context& get_io_context() { return io_context_; }
@@ -137,6 +140,7 @@ class SystemReactor final : public Reactor {
 
   std::array<std::vector<Callback<>>, 2> deferred_tasks_;
   std::vector<Callback<>> running_tasks_;
+  CoreScheduler scheduler_{*this};
 
   // On a cache line of their own, because other threads write them.
   alignas(64) std::mutex post_mutex_;

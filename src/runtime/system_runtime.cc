@@ -40,7 +40,8 @@ class ThreadedRuntime final : public SystemRuntime {
   Executor& create_executor(const std::string& name, size_t thread_count,
                             JobPriority priority) override {
     const std::lock_guard lock(mutex_);
-    auto& pool = *pools_.emplace_back(std::make_unique<ThreadPool>(name, thread_count, priority));
+    auto& pool =
+        *pools_.emplace_back(std::make_unique<ThreadPool>(*this, name, thread_count, priority));
     if (stop_reason_) pool.request_stop();
     return pool;
   }

@@ -1,15 +1,22 @@
 #include "runtime/thread_pool.h"
 
+#include "runtime/core_scheduler.h"
 #include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
 
-ThreadPool::ThreadPool(const std::string& name, size_t thread_count,
+ThreadPool::ThreadPool(Runtime& runtime, const std::string& name, size_t thread_count,
                        Runtime::JobPriority priority) {
   for (size_t index = 0; index < thread_count; ++index) {
-    threads_.emplace_back([this, name, priority] {
+    CoreScheduler& scheduler =
+        runtime.get_reactor(index % runtime.get_reactor_count()).get_scheduler();
+    threads_.emplace_back([this, name, priority, &scheduler] {
       set_up_executor_thread(name);
-      if (priority == Runtime::JobPriority::Background) set_background_priority();
+      std::optional<WorkScope> scope;
+      if (priority == Runtime::JobPriority::Background) {
+        set_background_priority();
+        scope.emplace(scheduler, WorkClass::Maintenance);
+      }
       while (Callback<> job = wait_for_job()) job();
     });
   }

@@ -14,7 +14,9 @@ namespace hivegraph {
 // Its threads start at construction.
 class ThreadPool final : public Executor {
  public:
-  ThreadPool(const std::string& name, size_t thread_count, Runtime::JobPriority priority);
+  // Background jobs count as maintenance on the reactors of `runtime`, outside other WorkScopes.
+  ThreadPool(Runtime& runtime, const std::string& name, size_t thread_count,
+             Runtime::JobPriority priority);
 
   void submit(Callback<> job) override;
   void submit_with_pause(Duration pause, Callback<> job) override;

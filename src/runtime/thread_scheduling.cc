@@ -5,12 +5,12 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <atomic>
+#include <optional>
 #include <thread>
 #include <utility>
 
-#include "base/types.h"
+#include "runtime/core_scheduler.h"
 
 namespace hivegraph {
 namespace {
@@ -21,15 +21,13 @@ constexpr size_t max_thread_name_length = 15;
 // A thread with the shorter slice preempts at its wake-up.
 constexpr Duration executor_time_slice = 100us;
 constexpr Duration reactor_time_slice = 500us;
-constexpr Duration background_work_duration = 200us;
-constexpr Duration background_pause_duration = 400us;
-constexpr Duration relaxed_work_duration = 100us;
-constexpr Duration relaxed_pause_duration = 1400us;
+constexpr Duration background_slice_duration = 200us;
 
-std::atomic<int> awake_reactor_count = 0;
+std::atomic<size_t> process_reactor_count = 0;
 thread_local bool is_background_thread = false;
-thread_local const std::atomic<double>* urgency_source = nullptr;
-thread_local std::chrono::steady_clock::time_point work_start_time;
+thread_local WorkScope* current_scope = nullptr;
+thread_local MonotonicTime slice_start_time;
+thread_local std::optional<size_t> pinned_reactor_index;
 
 void set_thread_name(const std::string& name) {
   pthread_setname_np(pthread_self(), name.substr(0, max_thread_name_length).c_str());
@@ -50,15 +48,18 @@ void set_time_slice(Duration time_slice) {
   syscall(SYS_sched_setattr, 0, &attributes, 0);
 }
 
-// If the process may use exactly one CPU for each reactor, gives the calling reactor its own. A
-// migration would cost it its processor caches, and two reactors could share a CPU.
-void pin_reactor_thread(size_t reactor_index, size_t reactor_count) {
+// If the process may use exactly one CPU for each reactor, restricts the calling thread to that of
+// `reactor_index`, or for nullopt to all of them. A migration would cost a reactor its processor
+// caches, and the threads of two cores' schedulers could share a CPU.
+void pin_thread(std::optional<size_t> reactor_index) {
   cpu_set_t cpus;
-  if (sched_getaffinity(0, sizeof(cpus), &cpus) != 0 ||
-      std::cmp_not_equal(CPU_COUNT(&cpus), reactor_count))
+  if (std::exchange(pinned_reactor_index, reactor_index) == reactor_index ||
+      sched_getaffinity(getpid(), sizeof(cpus), &cpus) != 0 ||
+      std::cmp_not_equal(CPU_COUNT(&cpus), process_reactor_count.load())) {
     return;
+  }
   size_t position = 0;
-  for (size_t cpu = 0; cpu < CPU_SETSIZE; ++cpu) {
+  for (size_t cpu = 0; reactor_index && cpu < CPU_SETSIZE; ++cpu) {
     if (CPU_ISSET(cpu, &cpus) && position++ != reactor_index) CPU_CLR(cpu, &cpus);
   }
   sched_setaffinity(0, sizeof(cpus), &cpus);
@@ -66,10 +67,17 @@ void pin_reactor_thread(size_t reactor_index, size_t reactor_count) {
 
 }  // namespace
 
+Duration read_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
 void set_up_reactor_thread(size_t reactor_index, size_t reactor_count) {
   set_thread_name("reactor-" + std::to_string(reactor_index));
   set_time_slice(reactor_time_slice);
-  pin_reactor_thread(reactor_index, reactor_count);
+  process_reactor_count = reactor_count;
+  pin_thread(reactor_index);
 }
 
 void set_up_executor_thread(const std::string& name) {
@@ -85,26 +93,40 @@ void set_background_priority() {
               getpriority(PRIO_PROCESS, getpid()) + background_nice_increment);
 }
 
-void set_urgency_source(const std::atomic<double>* urgency) { urgency_source = urgency; }
+WorkScope::WorkScope(CoreScheduler& scheduler, WorkClass work_class)
+    : scheduler_(scheduler),
+      work_class_(work_class),
+      outer_scope_(std::exchange(current_scope, this)),
+      reported_cpu_time_(scheduler.get_reactor().read_thread_cpu_time()) {}
 
-void set_reactor_awake(bool is_awake) {
-  awake_reactor_count.fetch_add(is_awake ? 1 : -1, std::memory_order_relaxed);
+WorkScope::~WorkScope() {
+  report_usage();
+  current_scope = outer_scope_;
+  if (outer_scope_ != nullptr) outer_scope_->reported_cpu_time_ = reported_cpu_time_;
+}
+
+void WorkScope::report_usage() {
+  const Duration cpu_time = scheduler_.get_reactor().read_thread_cpu_time();
+  scheduler_.add_usage(work_class_, cpu_time - std::exchange(reported_cpu_time_, cpu_time));
+}
+
+void WorkScope::wait_for_turn() {
+  report_usage();
+  const MonotonicTime now = read_monotonic_clock();
+  pin_thread(scheduler_.has_interactive_load(now)
+                 ? std::optional(scheduler_.get_reactor().get_index())
+                 : std::nullopt);
+  std::this_thread::sleep_for(scheduler_.get_resume_time(work_class_, now) - now);
 }
 
 void thread_scheduling_internal::pause_if_slice_ended() {
   work_since_clock_read = 0;
-  const double urgency = urgency_source ? std::clamp(urgency_source->load(), 0.0, 1.0) : 1;
-  const auto interpolate = [&](Duration relaxed, Duration urgent) {
-    return relaxed + ((urgent - relaxed) * urgency);
-  };
-  if (!is_background_thread ||
-      std::chrono::steady_clock::now() - work_start_time <
-          interpolate(relaxed_work_duration, background_work_duration) ||
-      awake_reactor_count.load(std::memory_order_relaxed) == 0) {
+  if (!is_background_thread || current_scope == nullptr ||
+      read_monotonic_clock() < slice_start_time + background_slice_duration) {
     return;
   }
-  std::this_thread::sleep_for(interpolate(relaxed_pause_duration, background_pause_duration));
-  work_start_time = std::chrono::steady_clock::now();
+  current_scope->wait_for_turn();
+  slice_start_time = read_monotonic_clock();
 }
 
 }  // namespace hivegraph

@@ -97,12 +97,17 @@ class Server {
     // With more cores to share their cost, more syncs pay. See journal/background-pacing.md.
     if (options_.reactor_count >= 3) node.log.min_sync_interval = 650us;
     node.open_engine = [this](const std::string& directory) {
+      std::vector<CoreScheduler*> schedulers(runtime_.get_reactor_count());
+      for (size_t index = 0; index < schedulers.size(); ++index) {
+        schedulers[index] = &runtime_.get_reactor(index).get_scheduler();
+      }
       auto engine = storage::open_rocksdb_engine(
           {.directory = directory,
            .memory_bytes = budget_.engine_bytes,
            .maintenance_delay = 8s,
            .sequence_path =
-               std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE"});
+               std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE",
+           .schedulers = std::move(schedulers)});
       // A running node opens only the engines of retired stores.
       if (engine.ok() && !node_) engine_ = engine->get();
       return engine;

@@ -214,8 +214,8 @@ class IngestingEngine final : public RocksDbEngine {
     database_.environment =
         create_guarded_environment(*database_.table_guard, database_.error_latch);
     database_.options.env = database_.environment.get();
-    database_.monitor =
-        std::make_shared<CompactionMonitor>(database_.options.level0_file_num_compaction_trigger);
+    database_.monitor = std::make_shared<CompactionMonitor>(
+        database_.options.level0_file_num_compaction_trigger, options.schedulers);
     database_.options.listeners.push_back(database_.monitor);
     database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
     // RocksDB opens, lists and deletes its files by path for as long as it runs.

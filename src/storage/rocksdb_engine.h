@@ -6,6 +6,7 @@
 #include <string>
 
 #include "base/types.h"
+#include "runtime/thread_scheduling.h"
 #include "storage/engine.h"
 
 namespace hivegraph::storage {
@@ -27,6 +28,8 @@ struct RocksDbOptions {
   // A file that each commit advances before it returns. It belongs with the log, which is released
   // after commits, so that an older engine is never combined with that log. Empty for none.
   std::string sequence_path;
+  // Those of the cores on which compactions run. With none, compactions never pause.
+  std::vector<CoreScheduler*> schedulers;
 };
 
 struct EngineStatistics {

@@ -53,6 +53,12 @@ class SimulatedTimer final : public Timer {
 
 }  // namespace
 
+// The target is the mean duration, so that the spare share both rises and falls.
+SimulatedReactor::SimulatedReactor(Process& process, size_t index)
+    : process_(process),
+      index_(index),
+      core_scheduler_(*this, {.target_iteration_duration = 25us}) {}
+
 void SimulatedReactor::post(Callback<> task) {
   if (process_.job_posts != nullptr) {
     process_.job_posts->push_back({this, std::move(task)});
@@ -69,7 +75,10 @@ void SimulatedReactor::defer(Phase phase, Callback<> task) {
   deferred_tasks_[static_cast<size_t>(phase)].push_back(std::move(task));
   if (std::exchange(is_iteration_open_, true)) return;
   process_.schedule_after(process_.machine.scheduler.draw_delay(iteration_duration),
-                          [this] { run_deferred_tasks(); });
+                          [this, start_time = get_time()] {
+                            run_deferred_tasks();
+                            core_scheduler_.record_iteration(start_time, get_time());
+                          });
 }
 
 std::unique_ptr<Timer> SimulatedReactor::create_timer(Callback<> on_expiry) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <vector>
 
+#include "runtime/core_scheduler.h"
 #include "runtime/network.h"
 #include "runtime/reactor.h"
 #include "simulated_runtime/machine.h"
@@ -29,16 +30,19 @@ struct Process {
 
 class SimulatedReactor final : public Reactor, private Network {
  public:
-  SimulatedReactor(Process& process, size_t index) : process_(process), index_(index) {}
+  SimulatedReactor(Process& process, size_t index);
 
   size_t get_index() const override { return index_; }
   MonotonicTime get_time() const override { return process_.machine.clock.get_time(); }
   WallTime get_wall_time() const override { return process_.machine.clock.get_wall_time(); }
+  // Simulated code takes no time, so each measured step has a nominal cost.
+  Duration read_thread_cpu_time() const override { return cpu_time_ += 100us; }
   uint64_t generate_random() override { return process_.machine.scheduler.generate_random(); }
   void post(Callback<> task) override;
   void defer(Phase phase, Callback<> task) override;
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
   Network& get_network() override { return *this; }
+  CoreScheduler& get_scheduler() override { return core_scheduler_; }
 
   void discard_deferred_tasks();
 
@@ -57,6 +61,8 @@ class SimulatedReactor final : public Reactor, private Network {
   Duration last_post_time_{};
   std::array<std::deque<Callback<>>, 2> deferred_tasks_;  // By phase.
   bool is_iteration_open_ = false;
+  mutable Duration cpu_time_{};
+  CoreScheduler core_scheduler_;
 };
 
 }  // namespace hivegraph::simulation

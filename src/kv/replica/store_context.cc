@@ -24,20 +24,25 @@ Task<> StoreContext::run_storage_job(Executor& executor,
 }
 
 Task<> StoreContext::run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
-  // The log grows until the replay ends, so warming is then not slowed further.
-  const std::atomic<double> urgency = is_replaying ? 1 : transfer_pacer.get_urgency();
-  co_await run_job_at_urgency(executor, urgency, std::move(job));
+  return run_background_job(executor, WorkClass::Transfer, std::move(job));
 }
 
 Task<absl::Status> StoreContext::run_read_job(Executor& executor, bool is_paced,
+                                              absl::AnyInvocable<absl::Status()> job) {
+  return run_read_job(executor, is_paced ? std::optional(WorkClass::Transfer) : std::nullopt,
+                      std::move(job));
+}
+
+Task<absl::Status> StoreContext::run_read_job(Executor& executor,
+                                              std::optional<WorkClass> work_class,
                                               absl::AnyInvocable<absl::Status()> job) {
   absl::Status status;
   const auto read_keys = [&] {
     status = std::exchange(job, nullptr)();
     return absl::IsDataLoss(status) ? absl::OkStatus() : status;
   };
-  Task<> task =
-      is_paced ? run_paced_job(executor, read_keys) : run_storage_job(executor, read_keys);
+  Task<> task = work_class ? run_background_job(executor, *work_class, read_keys)
+                           : run_storage_job(executor, read_keys);
   co_await std::move(task);
   if (!status.ok()) on_damaged_read();
   co_return status;
@@ -45,12 +50,20 @@ Task<absl::Status> StoreContext::run_read_job(Executor& executor, bool is_paced,
 
 Task<> StoreContext::run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
                                         absl::AnyInvocable<absl::Status()> job) const {
-  return run_storage_job(executor, [&urgency, job = std::move(job)]() mutable {
-    set_urgency_source(&urgency);
-    absl::Status status = job();
-    set_urgency_source(nullptr);
-    return status;
+  reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, std::max(urgency.load(), 0.5));
+  return run_background_job(executor, WorkClass::Checkpoint, std::move(job));
+}
+
+Task<> StoreContext::run_background_job(Executor& executor, WorkClass work_class,
+                                        absl::AnyInvocable<absl::Status()> job) const {
+  CoreScheduler& scheduler = reactor.get_scheduler();
+  // The job is queued at once, which keeps the order of the executor's jobs.
+  co_await run_storage_job(executor, [&scheduler, work_class, job = std::move(job)]() mutable {
+    const WorkScope scope(scheduler, work_class);
+    return job();
   });
+  // A finished checkpoint must be published at once, and starts no further job.
+  if (work_class != WorkClass::Checkpoint) co_await scheduler.wait_for_turn(work_class);
 }
 
 std::optional<Route> StoreContext::find_route(std::string_view key) const {

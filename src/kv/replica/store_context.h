@@ -6,6 +6,7 @@
 #include "kv/replica/transfer_pacer.h"
 #include "kv/routing/protocol.h"
 #include "raft/raft.h"
+#include "runtime/core_scheduler.h"
 #include "runtime/task.h"
 
 namespace hivegraph::kv {
@@ -64,7 +65,10 @@ struct StoreContext : NodeResources {
 
   // Runs `job` on `executor`. If it fails, stops the node and never returns.
   Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
-  // The same at `urgency`, which may change meanwhile. See set_urgency_source().
+  // The same within the CPU share of `work_class`. Only a background executor pauses inside `job`.
+  Task<> run_background_job(Executor& executor, WorkClass work_class,
+                            absl::AnyInvocable<absl::Status()> job) const;
+  // The same for a checkpoint with a backlog of `urgency`.
   Task<> run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
                             absl::AnyInvocable<absl::Status()> job) const;
   // The same for a snapshot, cache warming or a size measurement, at the urgency of
@@ -72,6 +76,9 @@ struct StoreContext : NodeResources {
   Task<> run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
   // The same for a job that reads a replica's keys, but DataLoss does not stop the node. It is
   // returned after the damaged replicas have been marked.
+  // A job without a `work_class` never waits.
+  Task<absl::Status> run_read_job(Executor& executor, std::optional<WorkClass> work_class,
+                                  absl::AnyInvocable<absl::Status()> job);
   Task<absl::Status> run_read_job(Executor& executor, bool is_paced,
                                   absl::AnyInvocable<absl::Status()> job);
 

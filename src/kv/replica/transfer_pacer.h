@@ -19,7 +19,7 @@ class TransferPacer {
   void record_request() { ++request_count_; }
   // Judges by the requests since an earlier call.
   bool is_busy();
-  // For the background jobs that a transfer waits for. See set_urgency_source().
+  // For the background jobs that a transfer waits for.
   double get_urgency() { return is_busy() ? busy_urgency : 1; }
   // Waits until `size_bytes` may be transferred.
   Task<> reserve_bytes(size_t size_bytes);

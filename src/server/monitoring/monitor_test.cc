@@ -38,6 +38,8 @@ class InlineReactor final : public Reactor {
     return base_.create_timer(std::move(on_expiry));
   }
   Network& get_network() override { return base_.get_network(); }
+  CoreScheduler& get_scheduler() override { return base_.get_scheduler(); }
+  Duration read_thread_cpu_time() const override { return base_.read_thread_cpu_time(); }
 
  private:
   Reactor& base_;

@@ -2,11 +2,14 @@
 
 #include <rocksdb/sst_file_manager.h>
 
+#include "runtime/core_scheduler.h"
 #include "runtime/thread_scheduling.h"
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
 namespace {
+
+thread_local std::optional<WorkScope> compaction_scope;
 
 // Obsolete files are deleted at once while the disk could not hold the database twice more.
 void update_deletion_rate(rocksdb::DB& database, uint64_t disk_size_bytes) {
@@ -53,7 +56,9 @@ void CompactionMonitor::set_urgent(bool is_urgent) {
 }
 
 void CompactionMonitor::update_urgency() {
-  compaction_urgency_ = is_urgent_ ? 1 : pacer_.compute_urgency(statistics_, compaction_count_);
+  const double backlog = is_urgent_ ? 1 : pacer_.compute_urgency(statistics_, compaction_count_);
+  for (CoreScheduler* scheduler : schedulers_)
+    scheduler->set_backlog(WorkClass::Compaction, backlog);
 }
 
 absl::Status CompactionMonitor::wait_for_capacity() {
@@ -83,9 +88,11 @@ void CompactionMonitor::OnExternalFileIngested(
 }
 
 void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
-                                          const rocksdb::CompactionJobInfo& /*job*/) {
+                                          const rocksdb::CompactionJobInfo& job) {
   set_background_priority();
-  set_urgency_source(&compaction_urgency_);
+  if (!schedulers_.empty()) {
+    compaction_scope.emplace(*schedulers_[job.job_id % schedulers_.size()], WorkClass::Compaction);
+  }
   const std::lock_guard lock(mutex_);
   ++compaction_count_;
   update_urgency();
@@ -93,7 +100,7 @@ void CompactionMonitor::OnCompactionBegin(rocksdb::DB* /*database*/,
 
 void CompactionMonitor::OnCompactionCompleted(rocksdb::DB* database,
                                               const rocksdb::CompactionJobInfo& job) {
-  set_urgency_source(nullptr);  // Databases share their compaction threads.
+  compaction_scope.reset();  // Databases share their compaction threads.
   update_deletion_rate(*database, get_statistics().disk_size_bytes);
   count_files(*database);
   const std::lock_guard lock(mutex_);

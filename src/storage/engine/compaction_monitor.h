@@ -15,7 +15,8 @@ namespace hivegraph::storage {
 // Follows the ingestions and compactions of one database. Thread-safe.
 class CompactionMonitor final : public rocksdb::EventListener {
  public:
-  explicit CompactionMonitor(int trigger_run_count) : trigger_run_count_(trigger_run_count) {}
+  CompactionMonitor(int trigger_run_count, std::vector<CoreScheduler*> schedulers)
+      : trigger_run_count_(trigger_run_count), schedulers_(std::move(schedulers)) {}
 
   // Leaves `memory_bytes` zero. Unlike RocksDB's getters, it never waits for the database's mutex.
   EngineStatistics get_statistics() const;
@@ -56,7 +57,7 @@ class CompactionMonitor final : public rocksdb::EventListener {
   int compaction_count_ = 0;  // In progress.
   bool is_urgent_ = false;
   bool has_capacity_limit_ = true;
-  std::atomic<double> compaction_urgency_ = 0;
+  const std::vector<CoreScheduler*> schedulers_;
 };
 
 }  // namespace hivegraph::storage

@@ -1,0 +1,103 @@
+#include "runtime/core_scheduler.h"
+
+#include <gtest/gtest.h>
+
+#include "runtime/system_reactor.h"
+
+namespace hivegraph {
+namespace {
+
+using enum WorkClass;
+
+constexpr SchedulerOptions options;
+constexpr Duration short_iteration = options.target_iteration_duration / 2;
+constexpr Duration long_iteration = options.target_iteration_duration * 2;
+
+class CoreSchedulerTest : public testing::Test {
+ protected:
+  void serve_requests(Duration duration, Duration iteration_duration) {
+    for (const MonotonicTime end_time = now_ + duration; now_ < end_time;) {
+      ++routed_interactive_request_count;
+      now_ += iteration_duration;
+      scheduler_.record_iteration(now_ - iteration_duration, now_);
+    }
+  }
+
+  // Returns the share of the time that each class obtains if it always has work.
+  std::vector<double> measure_shares(const std::vector<WorkClass>& classes,
+                                     Duration iteration_duration) {
+    constexpr int iteration_count = 20'000;
+    std::vector<double> shares(classes.size());
+    for (int iteration = 0; iteration < iteration_count; ++iteration) {
+      serve_requests(iteration_duration, iteration_duration);
+      for (size_t index = 0; index < classes.size(); ++index) {
+        if (scheduler_.get_resume_time(classes[index], now_) >= now_ + iteration_duration) continue;
+        scheduler_.add_usage(classes[index], iteration_duration);
+        shares[index] += 1.0 / iteration_count;
+      }
+    }
+    return shares;
+  }
+
+  SystemReactor reactor_{/*index=*/0, /*random_seed=*/1};
+  CoreScheduler scheduler_{reactor_, options};
+  MonotonicTime now_{1000s};
+};
+
+TEST_F(CoreSchedulerTest, DelaysNothingBesideOccasionalRequests) {
+  for (int request = 0; request < 100; ++request) {
+    serve_requests(100ms, 100ms);
+    scheduler_.add_usage(Compaction, 100ms);
+    EXPECT_EQ(scheduler_.get_resume_time(Compaction, now_), now_);
+  }
+}
+
+TEST_F(CoreSchedulerTest, DelaysNothingAfterInteractiveLoadEnds) {
+  serve_requests(1s, long_iteration);
+  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
+  EXPECT_EQ(scheduler_.get_cpu_share(Compaction, now_ + 1s), 1);
+}
+
+TEST_F(CoreSchedulerTest, ShareFollowsBacklogWhenReactorIsCongested) {
+  EXPECT_NEAR(measure_shares({Compaction}, long_iteration)[0], options.min_cpu_share, 0.01);
+  scheduler_.set_backlog(Compaction, 1);
+  EXPECT_NEAR(measure_shares({Compaction}, long_iteration)[0], options.max_guaranteed_cpu_share,
+              0.01);
+}
+
+TEST_F(CoreSchedulerTest, BoundsSumOfGuaranteesWithoutStarvingAnyClass) {
+  scheduler_.set_backlog(Checkpoint, 1);
+  scheduler_.set_backlog(Compaction, 1);
+  const auto shares = measure_shares({Checkpoint, Compaction, Maintenance}, long_iteration);
+  EXPECT_NEAR(shares[0] + shares[1] + shares[2], options.max_guaranteed_cpu_share, 0.02);
+  EXPECT_NEAR(shares[0], shares[1], 0.01);
+  EXPECT_GT(shares[2], 0.01);
+}
+
+TEST_F(CoreSchedulerTest, WorkersOfOneClassShareItsBucket) {
+  const auto shares = measure_shares({Transfer, Transfer}, long_iteration);
+  EXPECT_NEAR(shares[0] + shares[1], options.min_cpu_share, 0.01);
+}
+
+TEST_F(CoreSchedulerTest, GrantsSpareTimeUntilIterationsLengthen) {
+  const auto shares = measure_shares({Transfer, Bulk}, short_iteration);
+  EXPECT_NEAR(shares[0] + shares[1], options.max_cpu_share, 0.05);
+  serve_requests(150ms, long_iteration);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Transfer, now_), options.min_cpu_share, 0.01);
+}
+
+TEST_F(CoreSchedulerTest, WithdrawsSpareTimeWhenSyncsSlowDown) {
+  const auto serve_writes = [&](Duration sync_latency) {
+    for (int sync = 0; sync < 1000; ++sync) {
+      scheduler_.record_sync_latency(sync_latency);
+      serve_requests(1ms, short_iteration);
+    }
+    return scheduler_.get_cpu_share(Transfer, now_);
+  };
+  // A disk that is always slow is not congested.
+  EXPECT_NEAR(serve_writes(8ms), options.max_cpu_share, 0.01);
+  EXPECT_NEAR(serve_writes(16ms), options.min_cpu_share, 0.01);
+}
+
+}  // namespace
+}  // namespace hivegraph
