@@ -12,7 +12,7 @@
 
 namespace hivegraph {
 
-// A file that by default bypasses the page cache. Offsets, sizes and buffer addresses must be
+// A file that bypasses the page cache. Offsets, sizes and buffer addresses must be
 // multiples of `alignment_bytes`. A crash can lose or tear any write that sync() has not covered.
 class File {
  public:
@@ -43,8 +43,6 @@ class FileSystem {
 
   // Creates the file if it is missing.
   virtual absl::StatusOr<std::unique_ptr<File>> open_file(const std::string& path) = 0;
-  // Likewise, but the file uses the page cache, so a restarted process reads it from memory.
-  virtual absl::StatusOr<std::unique_ptr<File>> open_cached_file(const std::string& path) = 0;
 
   virtual absl::StatusOr<std::string> read_file(const std::string& path) = 0;
   // Replaces the file atomically and durably.

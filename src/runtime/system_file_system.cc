@@ -111,10 +111,6 @@ class SystemFileSystem final : public FileSystem {
     return file;
   }
 
-  absl::StatusOr<std::unique_ptr<File>> open_cached_file(const std::string& path) override {
-    return open_or_create_file(path);
-  }
-
   absl::StatusOr<std::string> read_file(const std::string& path) override {
     ASSIGN_OR_RETURN(const auto file, PosixFile::open_path(path, O_RDONLY));
     ASSIGN_OR_RETURN(size_t size_bytes, file->get_size());

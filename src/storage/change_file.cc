@@ -56,7 +56,7 @@ uint64_t ChangeFile::allocate_space(uint64_t size_bytes) {
 absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& changes) {
   if (changes.empty()) return absl::OkStatus();
   if (!file_) {
-    ASSIGN_OR_RETURN(file_, file_system_.open_cached_file(path_));
+    ASSIGN_OR_RETURN(file_, file_system_.open_file(path_));
   }
   ChangeExtent extent{group, changes.size()};
   AlignedBytes buffer(std::min(max_part_size_bytes, align_size(changes.size())));
@@ -106,8 +106,7 @@ absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const Chang
                                                          char* output) const {
   ASSIGN_OR_RETURN(bool is_intact, read_parts(file, extent, output));
   if (!is_intact) {
-    ASSIGN_OR_RETURN(const auto uncached_file, file_system_.open_file(path_));
-    ASSIGN_OR_RETURN(is_intact, read_parts(*uncached_file, extent, output));
+    ASSIGN_OR_RETURN(is_intact, read_parts(file, extent, output));
   }
   if (is_intact) return std::string_view(output, extent.size_bytes);
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
@@ -116,7 +115,7 @@ absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const Chang
 absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRange> ranges) const {
   ChangeListWriter selected_changes;
   if (extents_.empty()) return selected_changes;
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
   AlignedBytes buffer;
   for (const ChangeExtent& extent : extents_) {
     buffer.resize(std::max(buffer.size(), align_size(extent.size_bytes)));
@@ -133,7 +132,7 @@ absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRan
 
 absl::Status ChangeFile::write_to(BatchWriter& batch) const {
   if (extents_.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_cached_file(path_));
+  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
   size_t total_size_bytes = File::alignment_bytes;
   for (const ChangeExtent& extent : extents_) total_size_bytes += align_size(extent.size_bytes);
   const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/vfs.h>
 
 #include <filesystem>
 #include <fstream>
@@ -43,6 +46,23 @@ absl::StatusOr<std::vector<std::string>> read_values(Engine& engine,
   return values;
 }
 
+bool is_on_disk(const std::string& path) {
+  struct statfs attributes{};
+  return statfs(path.c_str(), &attributes) == 0 &&
+         (attributes.f_type == EXT4_SUPER_MAGIC || attributes.f_type == XFS_SUPER_MAGIC);
+}
+
+size_t count_cached_pages(const fs::path& path) {
+  const size_t size_bytes = fs::file_size(path);
+  const int descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  void* mapping = mmap(nullptr, size_bytes, PROT_READ, MAP_SHARED, descriptor, 0);
+  std::vector<unsigned char> page_flags((size_bytes / getpagesize()) + 1);
+  EXPECT_EQ(mincore(mapping, size_bytes, page_flags.data()), 0);
+  munmap(mapping, size_bytes);
+  close(descriptor);
+  return std::ranges::count(page_flags, 1);
+}
+
 class RocksDbEngineTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(reopen_engine(), absl::OkStatus()); }
@@ -73,15 +93,6 @@ class RocksDbEngineTest : public testing::Test {
     return false;
   }
 
-  void evict_page_cache() const {
-    for (const auto& entry : fs::directory_iterator(directory_)) {
-      const int descriptor = open(entry.path().c_str(), O_RDONLY | O_CLOEXEC);
-      if (descriptor < 0) continue;  // A compaction has removed the file.
-      posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
-      close(descriptor);
-    }
-  }
-
   const TemporaryDirectory temporary_directory_;
   const std::string directory_ = temporary_directory_.get_path("engine");
   FileSystem& file_system_ = get_system_file_system();
@@ -95,6 +106,21 @@ TEST_F(RocksDbEngineTest, EndsMaintenanceDelayBeforeCommitsBlock) {
   engine_ = open_rocksdb_engine({directory_, 4 * mebibyte, 1h, maintenance_delay}).value();
   for (int commit_count = 0; commit_count < 100; ++commit_count) write_rows(0, 10, 100);
   EXPECT_LT(std::chrono::steady_clock::now() - start_time, maintenance_delay);
+}
+
+TEST_F(RocksDbEngineTest, KeepsTablesOutOfPageCache) {
+  if (!is_on_disk(directory_)) GTEST_SKIP() << "the test needs ext4 or XFS";
+  for (int round = 0; round < 2; ++round) write_rows(0, 1000, 1000);
+  ASSERT_TRUE(reopen_engine(10ms).ok());
+  ASSERT_TRUE(wait_for_disk_size_below(1'500'000));
+  ASSERT_TRUE(reopen_engine().ok());
+  write_rows(1000, 1010, 1000);
+  ASSERT_EQ(scan_rows(*engine_->create_snapshot()).size(), 1010);
+  ASSERT_TRUE(read_values(*engine_, {make_key(0), make_key(1000)}).ok());
+  engine_.reset();
+  for (const auto& entry : fs::directory_iterator(directory_)) {
+    if (entry.path().extension() == ".sst") EXPECT_EQ(count_cached_pages(entry), 0) << entry;
+  }
 }
 
 TEST_F(RocksDbEngineTest, RemovesStagedFiles) {
@@ -138,7 +164,6 @@ TEST_F(RocksDbEngineTest, ReadsLargeValuesAndBothTableFormatsFromDisk) {
       keys.push_back(make_key(index));
       expected.emplace_back(index == 0 ? first_value_size : (index / rows_per_file) + 1, 'v');
     }
-    evict_page_cache();
     EXPECT_TRUE(read_values(*engine_, keys).value() == expected);
   }
 }
@@ -157,7 +182,6 @@ TEST_F(RocksDbEngineTest, AppliesPatchesInOrderThroughCompactions) {
       ASSERT_TRUE(batch->patch(make_key(index), patch.view()).ok());
     }
     ASSERT_EQ(batch->commit(), absl::OkStatus());
-    evict_page_cache();
     ASSERT_TRUE(read_values(*engine_, {make_key(0), make_key(1)}).value() == expected);
   }
   ASSERT_TRUE(reopen_engine().ok());
@@ -750,7 +774,6 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
       ASSERT_NO_FATAL_FAILURE(commit_random_batch());
       std::vector<std::string> keys(40);
       std::ranges::generate(keys, [this] { return draw_key(); });
-      if (random_.draw_boolean(0.5)) evict_page_cache();
       ASSERT_EQ(read_values(*engine_, keys), read_values(*model_, keys));
       for (const auto& [key, value] : scan_rows(*model_->create_snapshot())) {
         ASSERT_TRUE(engine_->may_contain(key)) << key;

@@ -84,18 +84,23 @@ bool is_compaction_thread() {
   return std::string_view(name.data()).starts_with("rocksdb:");
 }
 
+void delay_compaction(size_t size_bytes) {
+  const int64_t delay = get_settings().compaction_microseconds_per_mib;
+  if (delay > 0 && is_compaction_thread()) usleep(delay * size_bytes >> 20);
+}
+
 }  // namespace
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offset) {
   delay_disk_access();
+  delay_compaction(size_bytes);
   UndoJournal(descriptor).record_write(size_bytes, offset);
   return call_original<pwrite>("pwrite", descriptor, bytes, size_bytes, offset);
 }
 
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t size_bytes) {
-  const int64_t delay = get_settings().compaction_microseconds_per_mib;
-  if (delay > 0 && is_compaction_thread()) usleep(delay * size_bytes >> 20);
+  delay_compaction(size_bytes);
   UndoJournal(descriptor).record_write(size_bytes, std::nullopt);
   return call_original<write>("write", descriptor, bytes, size_bytes);
 }

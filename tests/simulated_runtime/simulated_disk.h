@@ -40,9 +40,6 @@ class SimulatedDisk final : public FileSystem {
   explicit SimulatedDisk(Scheduler& scheduler);
 
   absl::StatusOr<std::unique_ptr<File>> open_file(const std::string& path) override;
-  absl::StatusOr<std::unique_ptr<File>> open_cached_file(const std::string& path) override {
-    return open_file(path);
-  }
   absl::StatusOr<std::string> read_file(const std::string& path) override;
   absl::Status write_file(const std::string& path, std::string_view content) override;
   absl::StatusOr<FileIdentity> get_identity(const std::string& path) override;

@@ -6,6 +6,8 @@
 
 #include <filesystem>
 
+#include "storage/engine/direct_file.h"
+
 namespace hivegraph::storage {
 namespace {
 
@@ -19,6 +21,11 @@ IOStatus get_latched_error(const ErrorLatch& error_latch) {
 void create_private_file(const std::string& path) {
   const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR);
   if (descriptor >= 0) close(descriptor);
+}
+
+bool supports_direct_io(const std::string& path) {
+  const auto file = DirectFile::open_path(path);
+  return file.ok() && (*file)->is_direct();
 }
 
 class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
@@ -62,7 +69,9 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
                            rocksdb::IODebugContext* context) override {
     if (error_latch_.has_error()) return get_latched_error(error_latch_);
     create_private_file(path);
-    IOStatus status = target()->NewWritableFile(path, options, file, context);
+    rocksdb::FileOptions file_options = options;
+    file_options.use_direct_writes = is_table_path(path) && supports_direct_io(path);
+    IOStatus status = target()->NewWritableFile(path, file_options, file, context);
     if (status.ok() && std::filesystem::path(path).filename().string().starts_with("MANIFEST-")) {
       *file = std::make_unique<ManifestFile>(std::move(*file), error_latch_);
     }

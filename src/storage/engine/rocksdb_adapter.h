@@ -23,9 +23,9 @@ constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_b
 
 constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_bytes / 8; }
 
-// For each input of a compaction.
+// For each input of a compaction or a scan.
 constexpr size_t get_compaction_readahead_bytes(size_t memory_bytes) {
-  return std::min(memory_bytes / 512, 64 * kibibyte);
+  return std::min(memory_bytes / 256, 256 * kibibyte);
 }
 
 // Never returns DataLoss: RocksDB also reports failed system calls and decode errors as corruption.

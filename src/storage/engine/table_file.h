@@ -2,21 +2,22 @@
 // exception is its preload of index and filter partitions, for which there is a ReadMode.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <rocksdb/file_system.h>
 
 #include <functional>
 #include <memory>
 #include <optional>
 
+#include "storage/engine/direct_file.h"
 #include "storage/engine/error_latch.h"
 
 namespace hivegraph::storage {
 
-// RocksDB reads the blocks of a MultiGet one after another, and sleeping for each costs several
-// times the CPU of one sleep for all. A first attempt that does not wait starts all of the reads.
-enum class ReadMode : uint8_t { Default, Preload, Lookup, NonblockingLookup };
+enum class ReadMode : uint8_t { Default, Preload, Lookup, NonblockingLookup = Lookup };
 
-// Sets the mode of the calling thread's table reads for its lifetime. Scopes can be nested.
+// Sets the mode of the calling thread's table reads for its lifetime, and holds their readahead.
+// Scopes can be nested.
 class ReadScope {
  public:
   explicit ReadScope(ReadMode read_mode);
@@ -24,10 +25,11 @@ class ReadScope {
   ~ReadScope();
 
   const ReadMode mode;
-  // Why reads of a lookup have failed. If any is set, the results of other keys must be discarded.
-  bool has_pending_read = false;  // The kernel is bringing the block into the page cache.
-  bool has_large_read = false;    // It was refused, which bounds the memory of one attempt.
+  // If a read of a lookup has set it, the results of other keys must be discarded.
+  bool has_pending_read = false;
+  bool has_large_read = false;
   bool has_damaged_block = false;
+  absl::flat_hash_map<uint64_t, FileWindow> readahead_windows;  // By the ID of the open file.
 
  private:
   ReadScope* previous_scope_;
@@ -40,7 +42,7 @@ struct TableFileOptions {
   std::function<bool(uint64_t offset)> on_damage;
   // Counts as damaged without a read.
   std::optional<uint64_t> damaged_offset;
-  // Compactions read the data blocks, which start the file, in steps of `readahead_bytes`.
+  // Sequential reads of the data blocks, which start the file, grow to `readahead_bytes`.
   uint64_t data_size_bytes = 0;
   size_t readahead_bytes = 0;
 };
