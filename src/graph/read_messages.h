@@ -101,8 +101,7 @@ struct VertexScanRequest {
   ReadKind kind = ReadKind::Vertices;
   Direction direction{};
   EdgeType type{};
-  uint32_t limit : 31 = 0;
-  uint32_t is_continuation : 1 = 0;
+  uint32_t limit = 0;
   uint64_t first_hash = 0;
   uint64_t last_hash = 0;
 

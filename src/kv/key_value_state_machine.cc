@@ -92,7 +92,7 @@ class KeyValueStateMachine final : public StateMachine {
     if (write.operation != KeyValueOperation::Delete) {
       value.append(value_marker_size_bytes, '\0').append(write.value);
     }
-    shard_.get_data().put_ordered(write.key, value);
+    shard_.get_data().put(write.key, value);
   }
 
   void start_scan(const Request& request) {

@@ -31,13 +31,13 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replicas_(std::move(recovered.tombstones)),
       damage_monitor_(context_, replicas_),
       checkpointer_(context_, replicas_),
-      scanner_(context_, checkpointer_),
+      scanner_(context_, replicas_, checkpointer_),
       warmer_(context_, replicas_),
       replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors)),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
-      snapshot_sender_(context_, replicas_, checkpointer_),
+      snapshot_sender_(context_, replicas_, scanner_),
       snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_, warmer_),
       log_batcher_(context_, replicas_, snapshot_sender_) {
   context_.is_copy = recovered.has_copy_flag;
@@ -233,7 +233,7 @@ void ReactorStore::send_snapshot(Replica& replica, raft::Peer receiver) {
 }
 
 void ReactorStore::scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) {
-  spawn_task(scanner_.scan_keys(shard, std::move(options)),
+  spawn_task(scanner_.scan_keys(*find_replica(shard), std::move(options)),
              [on_scanned = std::move(on_scanned)](std::optional<ScanResult> result) mutable {
                if (result) on_scanned(*std::move(result));
              });
@@ -245,12 +245,11 @@ void ReactorStore::measure_shard(ShardId shard, Duration max_delay,
 }
 
 void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId report_node) {
-  spawn_task(scanner_.compute_checksum(replica.get_descriptor().range),
-             [=, this, name = replica.get_name()](std::optional<uint64_t> checksum) {
-               context_.endpoint.send_message({report_node, name.lane},
-                                              message_types::checksum_report,
-                                              encode(ChecksumReport{name.shard, index, checksum}));
-             });
+  spawn_task(scanner_.compute_checksum(replica), [=, this, name = replica.get_name()](
+                                                     std::optional<uint64_t> checksum) {
+    context_.endpoint.send_message({report_node, name.lane}, message_types::checksum_report,
+                                   encode(ChecksumReport{name.shard, index, checksum}));
+  });
 }
 
 Leader* ReactorStore::find_leader(ShardId shard, std::string_view key) {

@@ -38,8 +38,6 @@ class ShardData {
     record_change(key, storage::Splice::replace_value(value));
     cache_.put(key, value);
   }
-  // Not for a state machine that supports effects.
-  void put_ordered(std::string_view key, std::string_view value) { cache_.put_ordered(key, value); }
 
   // In apply_command, a state machine that supports effects uses keys only within these two calls.
   // They do not run their argument while the entry's effects are replayed.

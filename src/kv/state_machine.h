@@ -22,9 +22,6 @@ struct ScanOptions {
   KeyRange range;  // Clipped to the shard.
   size_t max_row_count = 1000;
   size_t max_size_bytes = mebibyte;
-  // The scan reflects every put_ordered(), and the other writes of the entries up to this index,
-  // for which it waits for a checkpoint if necessary. Each row may be more recent.
-  raft::Index min_index = 0;
   // If set, rows have no values and only the accepted keys are returned. Runs on any thread.
   bool (*key_filter)(std::string_view key) = nullptr;
 };
@@ -63,7 +60,8 @@ class Shard {
   // Executes the blocked reads again soon. Loads and applied entries do so unprompted.
   virtual void wake_reads() = 0;
 
-  // Scans off the reactor. `on_scanned` is dropped if serving stops first.
+  // Scans off the reactor. Each key is read at some time during the scan. `on_scanned` is dropped
+  // if serving stops first.
   virtual void scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) = 0;
 
   // Asks for a split that makes `key` the start of a new shard. Ignored while another change of the

@@ -114,15 +114,15 @@ bool Cache::preload(std::string_view key, std::string_view value, CacheVersion v
 }
 
 std::string_view Cache::splice(std::string_view key, const Splice& splice) {
+  if (observer_) observer_->on_write(key);
   CacheSlot* slot = table_.find_slot(key, hash_key(key));
   HIVEGRAPH_CHECK(slot != nullptr && !slot->is_loading, "splice of the uncached key {:?}", key);
   apply_splice(*slot, splice);
   return slot->get_entry().get_value();
 }
 
-void Cache::put(std::string_view key, std::string_view value) { put_value(key, value); }
-
-CacheSlot& Cache::put_value(std::string_view key, std::string_view value) {
+void Cache::put(std::string_view key, std::string_view value) {
+  if (observer_) observer_->on_write(key);
   const uint64_t hash = hash_key(key);
   CacheSlot* slot = table_.find_slot(key, hash);
   if (slot == nullptr) {
@@ -133,12 +133,12 @@ CacheSlot& Cache::put_value(std::string_view key, std::string_view value) {
     slot->get_entry().sequence = 0;
   }
   apply_splice(*slot, Splice::replace_value(value));
-  return *slot;
 }
 
 void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
   visit_changes(change_list, [&](std::string_view key, const Splice& splice) {
     if (splice.replaces_value()) return put(key, splice.inserted);
+    if (observer_) observer_->on_write(key);
     const uint64_t hash = hash_key(key);
     CacheSlot* slot = table_.find_slot(key, hash);
     if (slot != nullptr && !slot->is_loading && is_current(slot->get_entry(), min_generation)) {
@@ -152,19 +152,18 @@ void Cache::apply_changes(std::string_view change_list, CacheGeneration min_gene
   update_memory_statistics();
 }
 
-void Cache::put_ordered(std::string_view key, std::string_view value) {
-  dirty_tracker_.add_ordered_key(put_value(key, value).get_entry());
-  update_memory_statistics();
-}
-
-std::map<std::string, std::string> Cache::get_ordered_writes(const KeyRange& range,
-                                                             size_t limit) const {
-  std::map<std::string, std::string> writes;
-  for (const std::string_view key : dirty_tracker_.list_ordered_keys(range, limit)) {
-    writes.emplace_hint(writes.end(), key,
-                        table_.find_slot(key, hash_key(key))->get_entry().get_value());
+UnsavedChange Cache::read_unsaved_change(std::string_view key) const {
+  const uint64_t hash = hash_key(key);
+  const CacheSlot* slot = table_.find_slot(key, hash);
+  UnsavedChange change;
+  if (slot != nullptr && !slot->is_loading && !dirty_tracker_.is_clean(slot->get_entry())) {
+    change.value = slot->get_entry().get_value();
+  } else if (dirty_tracker_.may_have_patches(hash)) {
+    ByteBuffer patch;
+    change.frozen_patch_bytes = dirty_tracker_.read_patch(key, hash, patch);
+    change.patch = patch.view();
   }
-  return writes;
+  return change;
 }
 
 CacheGeneration Cache::advance_generation() { return ++generation_; }
@@ -176,6 +175,7 @@ DirtySet& Cache::begin_checkpoint(const WriteBackLimits& limits) {
 }
 
 void Cache::finish_checkpoint() {
+  if (observer_) observer_->on_checkpoint_committed();
   dirty_tracker_.finish_checkpoint();
   // These loads may have read the engine before or after it received the patches.
   for (const std::string& key : std::exchange(patched_load_keys_, {})) {
@@ -294,7 +294,7 @@ void Cache::update_memory_statistics() {
   statistics_.used_bytes = table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
                            statistics_.dirty_bytes + statistics_.checkpoint_bytes +
                            dirty_tracker_.get_garbage_bytes() + eviction_policy_.get_used_bytes() +
-                           heap_.get_unused_bytes();
+                           heap_.get_unused_bytes() + (observer_ ? observer_->get_used_bytes() : 0);
   if (get_excess_bytes() > 0) request_maintenance();
 }
 

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -35,6 +34,28 @@ struct CacheStatistics {
 struct CacheVersion {
   CacheGeneration generation = 0;
   uint64_t checkpoint_count = 0;
+};
+
+// What the engine lacks of one key: its value, or else a patch of the engine's value.
+struct UnsavedChange {
+  std::optional<std::string_view> value;
+  std::string patch;
+  size_t frozen_patch_bytes = 0;  // The prefix of `patch` that the running checkpoint writes.
+
+  bool is_empty() const { return !value && patch.empty(); }
+};
+
+// Follows the changes of a cache. During a call it may use only the cache's const members.
+class CacheObserver {
+ public:
+  virtual ~CacheObserver() = default;
+
+  // Precedes each change of a value.
+  virtual void on_write(std::string_view key) = 0;
+  // Precedes finish_checkpoint().
+  virtual void on_checkpoint_committed() = 0;
+  // Counts toward the cache's capacity.
+  virtual size_t get_used_bytes() const = 0;
 };
 
 // One reactor's bounded, scan-resistant write-back cache of an engine. Not thread-safe, and no call
@@ -81,11 +102,18 @@ class Cache {
   // engine as a patch. A change that creates or empties a value must replace it.
   void apply_changes(std::string_view change_list, CacheGeneration min_generation);
 
-  // Like put(), and get_ordered_writes() reports the key until the engine holds this write.
-  void put_ordered(std::string_view key, std::string_view value);
-
-  // Returns the current values of the first `limit` such keys in `range`, deletions included.
-  std::map<std::string, std::string> get_ordered_writes(const KeyRange& range, size_t limit) const;
+  // For RangeReader. DirtyTracker documents the last four.
+  void set_observer(CacheObserver* observer) { observer_ = observer; }
+  UnsavedChange read_unsaved_change(std::string_view key) const;
+  bool is_committing_patches() const { return dirty_tracker_.is_committing_patches(); }
+  UnsavedKeyCursor open_unsaved_keys() const { return dirty_tracker_.open_unsaved_keys(); }
+  bool visit_unsaved_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const {
+    return dirty_tracker_.visit_frozen_keys(cursor, visit) &&
+           dirty_tracker_.visit_dirty_keys(cursor, visit);
+  }
+  bool visit_frozen_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const {
+    return dirty_tracker_.visit_frozen_keys(cursor, visit);
+  }
 
   // Starts and returns a new generation. The first generation is zero.
   CacheGeneration advance_generation();
@@ -110,7 +138,6 @@ class Cache {
   CacheSlot* find_loading_slot(std::string_view key, uint64_t hash, const LoadBatch& batch);
   void install_values(const LoadBatch& batch);
 
-  CacheSlot& put_value(std::string_view key, std::string_view value);
   // Gives `slot` a dirty entry with the changed value.
   void apply_splice(CacheSlot& slot, const Splice& splice);
 
@@ -128,6 +155,7 @@ class Cache {
   size_t max_pending_load_count_;
   Callback<> on_loaded_;
   Callback<> damage_listener_;
+  CacheObserver* observer_ = nullptr;
   CacheGeneration generation_ = 0;
   uint64_t checkpoint_count_ = 0;
   CacheStatistics statistics_;

@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "simulated_runtime/simulation.h"
-#include "storage/patched_snapshot.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -261,20 +260,6 @@ TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
   std::erase_if(model, [](const auto& row) { return row.second.empty(); });
   EXPECT_NE(scan_engine(), model);
 
-  const KeyRange range{make_key(100), make_key(400)};
-  const auto snapshot =
-      create_patched_snapshot(engine_->create_snapshot(), file.read_changes({&range, 1})->view());
-  for (const size_t limit : {1, 7, 1000}) {
-    Rows rows;
-    const auto add_row = [&](auto key, auto value) {
-      return rows.emplace(key, value).second && rows.size() < limit;
-    };
-    ASSERT_TRUE(snapshot.value()->scan(range, add_row).ok());
-    Rows expected(model.lower_bound(range.start), model.lower_bound(range.end));
-    while (expected.size() > limit) expected.erase(std::prev(expected.end()));
-    EXPECT_EQ(rows, expected);
-  }
-
   const auto batch = engine_->create_batch();
   ASSERT_TRUE(file.write_to(*batch).ok() && batch->commit().ok());
   EXPECT_EQ(scan_engine(), model);
@@ -426,39 +411,24 @@ class CacheModelTest : public testing::WithParamInterface<int>, public CacheTest
       const size_t offset = simulation_.draw_below(expected.size());
       apply_change(key, Splice(offset, 1, std::string(2, byte)));
       expected.replace(offset, 1, 2, byte);
-    } else if (simulation_.draw_boolean(0.5)) {
-      cache_->put(key, expected.assign(size_bytes, byte));
     } else {
-      cache_->put_ordered(key, expected.assign(size_bytes, byte));
-      ordered_keys_[key] = checkpoint_count_;
+      cache_->put(key, expected.assign(size_bytes, byte));
     }
   }
 
   void advance_checkpoint() {
     if (dirty_set_ == nullptr) {
       dirty_set_ = &cache_->begin_checkpoint();
-      ++checkpoint_count_;
       std::erase_if(model_, [](const auto& row) { return row.second.empty(); });
       checkpoint_model_ = model_;
       return;
     }
     commit_checkpoint(*std::exchange(dirty_set_, nullptr));
     ASSERT_EQ(scan_engine(), checkpoint_model_);
-    std::erase_if(ordered_keys_, [&](const auto& item) { return item.second < checkpoint_count_; });
-  }
-
-  void check_ordered_writes(const KeyRange& range, size_t limit) {
-    Rows expected;
-    for (const auto& [key, checkpoint] : ordered_keys_) {
-      if (range.contains(key) && expected.size() < limit) expected[key] = model_[key];
-    }
-    ASSERT_EQ(cache_->get_ordered_writes(range, limit), expected);
   }
 
   Rows model_;
   Rows checkpoint_model_;
-  std::map<std::string, size_t> ordered_keys_;  // The checkpoint count at the last ordered write.
-  size_t checkpoint_count_ = 0;
   DirtySet* dirty_set_ = nullptr;
 };
 
@@ -472,7 +442,6 @@ TEST_P(CacheModelTest, MatchesMap) {
     if (const auto value = cache_->find(key, 0)) ASSERT_EQ(*value, model_[key]);
     write_random_value(simulation_.draw_boolean(0.3) ? key : draw_key());
     if (simulation_.draw_boolean(0.03)) advance_checkpoint();
-    if (simulation_.draw_boolean(0.1)) check_ordered_writes({key, draw_key()}, step % 10);
     simulation_.run_for(simulation_.draw_delay({0us, 100us}));
   }
   for (int step = 0; step < 2 || dirty_set_ != nullptr; ++step) advance_checkpoint();

@@ -155,7 +155,6 @@ class ReactorService final : public GraphService {
       if (!validate_argument("cursor", request.cursor, scan.first_hash, scan.last_hash, on_done))
         return;
       scan.first_hash = request.cursor;
-      scan.is_continuation = 1;
     }
     context_.router.send_request(scan.get_section(scan.first_hash).get_start_key(),
                                  view_bytes(scan),

@@ -287,7 +287,7 @@ bool CommandApplier::undo_change(const Intent& intent) {
     return true;
   };
   if (!storage_.data.write_keys(restore_list)) return false;
-  if (!intent.is_add) state_.last_restore_index = state_.shard.get_applying_index();
+  if (!intent.is_add) ++state_.undone_removal_count;
   return true;
 }
 

@@ -43,8 +43,8 @@ struct ShardState {
   Outcomes command_outcomes;
   IntentList command_intents;
 
-  // The entry that last undid a removal, since this replica was created.
-  raft::Index last_restore_index = 0;
+  // The removals that were undone since this replica was created.
+  uint64_t undone_removal_count = 0;
 
   ListStorage get_storage() const {
     return {shard.get_data(), shard.get_descriptor().range, options.max_block_link_count};

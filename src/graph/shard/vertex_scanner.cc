@@ -15,35 +15,21 @@ bool is_list_start(std::string_view key) {
 }  // namespace
 
 void VertexScanner::start_scan(const kv::Request& request) {
-  const auto scan = load_value<VertexScanRequest>(request.payload.data());
-  // The first request also covers the enumerations that began before this replica served.
-  if (min_index_ == 0 || is_first_page_in_shard(scan)) {
-    min_index_ = std::max(min_index_, request.read_index);
-  }
-  scan_headers(scan, request.responder, min_index_);
+  scan_headers(load_value<VertexScanRequest>(request.payload.data()), request.responder);
 }
 
-bool VertexScanner::is_first_page_in_shard(const VertexScanRequest& request) const {
-  return request.is_continuation == 0 ||
-         !state_.shard.get_descriptor().range.contains(
-             request.get_section(request.first_hash - 1).get_start_key());
-}
-
-void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
-                                 raft::Index min_index) {
+void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder) {
+  const uint64_t undone_removal_count = state_.undone_removal_count;
   kv::ScanOptions options{
       .range = {std::string(request.get_section(request.first_hash).get_start_key()),
                 std::string(request.get_section(request.last_hash).get_start_key()) + '\0'},
       .max_row_count = request.limit,
-      .min_index = min_index,
       .key_filter = request.direction == Direction::Out ? is_list_start<SectionKind::Forward>
                                                         : is_list_start<SectionKind::Reverse>};
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
     // The scan can have missed a list whose only link had a removal that has aborted since.
-    if (state_.last_restore_index > min_index) {
-      scan_headers(request, responder, state_.last_restore_index);
-      return;
-    }
+    if (state_.undone_removal_count != undone_removal_count)
+      return scan_headers(request, responder);
     state_.shard.send_reply(responder, encode(build_page(request, result)));
   });
 }

@@ -15,17 +15,10 @@ class VertexScanner {
   void start_scan(const kv::Request& request);
 
  private:
-  // Whether this shard holds no part of the enumeration's previous page.
-  bool is_first_page_in_shard(const VertexScanRequest& request) const;
-  void scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
-                    raft::Index min_index);
+  void scan_headers(const VertexScanRequest& request, const kv::Responder& responder);
   VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result) const;
 
   ShardState& state_;
-  // No enumeration in this shard began after the entry that follows this index was acknowledged.
-  // Pages that use it instead of their own read index share a checkpoint. Zero before the first
-  // request. See journal/backup-completeness.md.
-  raft::Index min_index_ = 0;
 };
 
 }  // namespace hivegraph::graph

@@ -41,7 +41,7 @@ TEST_F(VertexScannerTest, ReturnsNewListAlthoughEarlierEnumerationHadSameCursor)
   EXPECT_THAT(list_vertices(earlier_type), testing::ElementsAre(new_source));
 }
 
-TEST_F(VertexScannerTest, PagesShareOneCheckpointUnderWrites) {
+TEST_F(VertexScannerTest, ReturnsEachListOnceUnderWrites) {
   std::vector<VertexId> sources(10);
   for (uint64_t hash = boundary_hash; VertexId & source : sources)
     source = add_list(test_type, hash++);
@@ -50,7 +50,6 @@ TEST_F(VertexScannerTest, PagesShareOneCheckpointUnderWrites) {
     EXPECT_TRUE(add_edge({test_type, sources.front(), VertexId{++target}}, 1).value());
   };
   EXPECT_EQ(list_vertices(test_type, add_link), sources);
-  EXPECT_EQ(find_shard(boundary.get_start_key()).scan_checkpoint_count, 1);
 }
 
 }  // namespace

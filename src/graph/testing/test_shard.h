@@ -34,7 +34,6 @@ class TestShard final : public kv::Shard {
     requests_.clear();
     log_.clear();
     scans_.clear();
-    saved_index_ = 0;
   }
 
   Reactor& get_reactor() override { return reactor_; }
@@ -68,7 +67,6 @@ class TestShard final : public kv::Shard {
   std::unique_ptr<kv::StateMachine> machine;
   bool is_paused = false;  // Call wake_reads() after clearing it.
   std::string requested_split_key;
-  size_t scan_checkpoint_count = 0;
 
  private:
   struct Entry {
@@ -79,7 +77,6 @@ class TestShard final : public kv::Shard {
   struct QueuedRequest {
     rpc::Address source;
     std::string message;
-    raft::Index read_index = 0;
   };
 
   void process_queues() {
@@ -101,20 +98,12 @@ class TestShard final : public kv::Shard {
       machine->receive_write(received.request);
       return true;
     }
-    if (queued.read_index == 0) queued.read_index = applied_index_;
-    received.request.read_index = queued.read_index;
     return machine->execute_read(received.request) == kv::Progress::Done;
   }
 
-  // The result is as stale as `options.min_index` permits.
   kv::ScanResult run_scan(const kv::ScanOptions& options) {
-    if (saved_index_ < options.min_index) {
-      saved_rows_ = storage_.read_rows(route.descriptor.range);
-      saved_index_ = applied_index_;
-      ++scan_checkpoint_count;
-    }
     kv::ScanResult result{.next_key = std::min(options.range.end, route.descriptor.range.end)};
-    for (const auto& [key, value] : saved_rows_) {
+    for (const auto& [key, value] : storage_.read_rows(route.descriptor.range)) {
       if (!options.range.contains(key)) continue;
       if (result.rows.size() == options.max_row_count) {
         result.next_key = key;
@@ -130,8 +119,6 @@ class TestShard final : public kv::Shard {
   rpc::Endpoint& endpoint_;
   std::unique_ptr<Timer> timer_;
   raft::Index applied_index_ = 1;
-  raft::Index saved_index_ = 0;
-  std::map<std::string, std::string> saved_rows_;
   std::deque<Entry> log_;
   std::list<QueuedRequest> requests_;
   std::vector<std::pair<kv::ScanOptions, Callback<kv::ScanResult>>> scans_;

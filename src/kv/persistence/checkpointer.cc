@@ -1,9 +1,5 @@
 #include "kv/persistence/checkpointer.h"
 
-#include "base/logging.h"
-#include "kv/persistence/shard_scanner.h"
-#include "storage/patched_snapshot.h"
-
 namespace hivegraph::kv {
 namespace {
 
@@ -63,67 +59,14 @@ void Checkpointer::schedule_checkpoint(MonotonicTime due_time) {
   timer_->schedule_at(std::max(due_time_, earliest_start_time_));
 }
 
-Task<> Checkpointer::request_checkpoint(Duration max_delay, bool must_be_full) {
-  is_full_requested_ |= must_be_full;
+Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
   schedule_checkpoint(context_.reactor.get_time() + max_delay);
   co_await await_callback([this](auto on_done) { waiters_.emplace_back(std::move(on_done)); });
 }
 
-Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
-  return request_checkpoint(max_delay, /*must_be_full=*/true);
-}
-
-Task<std::shared_ptr<const storage::EngineSnapshot>> Checkpointer::create_shard_snapshot(
-    ShardId shard, raft::Index index) {
-  if (!is_engine_complete_ || saved_indexes_[shard] < index) {
-    co_await request_checkpoint(0s, /*must_be_full=*/is_engine_complete_);
-  }
-  auto snapshot = context_.engine.create_snapshot();
-  if (is_engine_complete_) co_return snapshot;
-  absl::Status file_status;
-  // This job precedes the next checkpoint's, so the file matches the snapshot.
-  co_await context_.run_paced_job(context_.commit_executor, [&] {
-    ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(*snapshot, shard));
-    if (!stored.record.state) return absl::OkStatus();
-    const std::string state_key = make_local_key(LocalKeyKind::StateMachine, shard);
-    const std::array ranges{stored.record.state->descriptor.range,
-                            KeyRange{state_key, state_key + '\xff'}};
-    const absl::StatusOr<storage::ChangeListWriter> changes = change_file_.read_changes(ranges);
-    file_status = changes.status();
-    if (!changes.ok()) return absl::IsDataLoss(file_status) ? absl::OkStatus() : file_status;
-    ASSIGN_OR_RETURN(snapshot, storage::create_patched_snapshot(snapshot, changes->view()));
-    return absl::OkStatus();
-  });
-  if (file_status.ok()) co_return snapshot;
-  // The cache still holds every change, so a full checkpoint supersedes the file.
-  log_error("replacing a damaged change file by a full checkpoint: {}", file_status.ToString());
-  co_await wait_for_checkpoint(0s);
-  co_return context_.engine.create_snapshot();
-}
-
-Task<> Checkpointer::wait_until_keys_saved(ShardId shard, raft::Index index) {
-  if (saved_indexes_[shard] < index) co_await wait_for_checkpoint(0s);
-}
-
-Task<> Checkpointer::wait_until_measurable(ShardId shard, Duration max_delay) {
-  const Replica* replica = replicas_.find_replica(shard);
-  const bool is_mostly_written =
-      replica != nullptr &&
-      std::abs(replica->get_state().unwritten_growth_bytes) < replica->get_state().size_bytes / 8;
-  return request_checkpoint(max_delay, /*must_be_full=*/is_engine_complete_ || !is_mostly_written);
-}
-
-Task<> Checkpointer::write_checkpoint_now() {
-  is_full_requested_ = true;
-  co_await await_callback([this](auto on_done) {
-    waiters_.emplace_back(std::move(on_done));
-    spawn_task(write_checkpoint());
-  });
-}
-
 storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
   const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
-  if (is_full_requested_ || is_memory_full || has_timed_out) {
+  if (!waiters_.empty() || is_memory_full || has_timed_out) {
     return {.records_changes = !is_memory_full};
   }
   const StoreOptions& options = context_.options;
@@ -140,12 +83,10 @@ Task<> Checkpointer::write_checkpoint() {
   const storage::WriteBackLimits limits = choose_write_back_limits(has_timed_out);
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
-  is_engine_complete_ &= !is_partial;
   // A full checkpoint that was requested under load keeps the file for the next partial one.
   const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
   urgency_ = limits.records_changes ? get_waiter_urgency() : 1;
-  is_full_requested_ = false;
   logged_size_bytes_ = 0;
   log_limit_bytes_ = draw_log_limit();
   due_time_ = MonotonicTime::max();
@@ -156,10 +97,6 @@ Task<> Checkpointer::write_checkpoint() {
 
   LocalWrites writes;
   replicas_.save_changes(writes, dirty_set);
-  absl::flat_hash_map<ShardId, raft::Index> indexes;
-  for (Replica* replica : replicas_.list_replicas()) {
-    indexes[replica->get_name().shard] = replica->get_applied_index();
-  }
   co_await context_.run_job_at_urgency(
       context_.commit_executor, urgency_,
       [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
@@ -171,8 +108,6 @@ Task<> Checkpointer::write_checkpoint() {
   context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
   context_.statistics.partial_checkpoint_count += static_cast<uint64_t>(is_partial);
-  is_engine_complete_ = !is_partial;
-  if (!is_partial) saved_indexes_ = std::move(indexes);
   const MonotonicTime now = context_.reactor.get_time();
   earliest_start_time_ = now + std::min((now - start_time) * idle_to_busy_ratio, max_idle_duration);
   for (Callback<>& on_done : waiters) on_done();

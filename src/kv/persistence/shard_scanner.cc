@@ -10,68 +10,98 @@ namespace {
 // Bounds the duration of a scan whose filter accepts few keys.
 constexpr size_t max_visited_key_count = 100'000;
 constexpr size_t median_sample_count = 256;
+// Bounds the reactor's step that copies the unsaved changes for one part of a scan.
+constexpr size_t max_unsaved_key_count = 2048;
 
-// Merges the engine's rows with `recent_writes`, which take precedence.
-absl::Status scan_rows(const storage::EngineSnapshot& snapshot, const ScanOptions& options,
-                       const std::map<std::string, std::string>& recent_writes,
-                       ScanResult& result) {
-  result.next_key = options.range.end;
-  size_t size_bytes = 0;
-  size_t visited_key_count = 0;
-  bool is_full = false;
-  const auto add_row = [&](std::string_view key, std::string_view value) {
-    if (is_full) return;
-    is_full = result.rows.size() >= options.max_row_count || size_bytes >= options.max_size_bytes ||
-              ++visited_key_count > max_visited_key_count;
-    if (is_full) {
-      result.next_key = key;
-    } else if (!value.empty() && (!options.key_filter || options.key_filter(key))) {
-      result.rows.emplace_back(key, options.key_filter ? "" : value);
-      size_bytes += key.size() + result.rows.back().second.size();
-    }
-  };
-  auto write = recent_writes.begin();
-  const auto add_writes_before = [&](std::string_view key) {
-    for (; write != recent_writes.end() && write->first < key; ++write) {
-      add_row(write->first, write->second);
-    }
-  };
-  RETURN_IF_ERROR(snapshot.scan(options.range, [&](std::string_view key, std::string_view value) {
-    add_writes_before(key);
-    if (write == recent_writes.end() || write->first != key) add_row(key, value);
-    return !is_full;
-  }));
-  add_writes_before(options.range.end);
-  return absl::OkStatus();
-}
+// Builds a ScanResult from the consecutive parts of its range.
+class PageBuilder {
+ public:
+  explicit PageBuilder(const ScanOptions& options)
+      : result{.next_key = options.range.start}, options_(options), gap_start_(result.next_key) {}
 
-absl::Status measure_stored_shard(const storage::EngineSnapshot& snapshot, ShardId shard,
-                                  ShardMeasurement& measurement) {
-  ASSIGN_OR_RETURN(const StoredReplica stored, read_stored_replica(snapshot, shard));
-  if (!stored.record.state) return absl::OkStatus();
-  const ShardState& state = *stored.record.state;
-
-  // Keeps evenly spaced keys with the size that precedes each, and doubles the spacing as needed.
-  std::vector<std::pair<int64_t, std::string>> samples;
-  int64_t size_bytes = 0;
-  int64_t spacing_bytes = 1;
-  RETURN_IF_ERROR(
-      snapshot.scan(state.descriptor.range, [&](std::string_view key, std::string_view value) {
-        if (size_bytes >= (samples.empty() ? 0 : samples.back().first) + spacing_bytes) {
-          samples.emplace_back(size_bytes, key);
-          if (samples.size() % median_sample_count == 0) spacing_bytes *= 2;
-        }
-        size_bytes += std::ssize(key) + std::ssize(value);
-        return true;
-      }));
-  measurement = {state.descriptor.epoch, size_bytes - state.size_bytes};
-  if (!samples.empty()) {
-    measurement.median_key = std::ranges::min_element(samples, {}, [&](const auto& sample) {
-                               return std::abs(2 * sample.first - size_bytes);
-                             })->second;
+  bool is_complete() const {
+    return result.rows.size() >= options_.max_row_count || size_bytes_ >= options_.max_size_bytes ||
+           visited_key_count_ >= max_visited_key_count || result.next_key >= options_.range.end;
   }
-  return absl::OkStatus();
-}
+
+  void skip_range(const storage::DeletedRange& deleted) {
+    result.next_key = std::min(deleted.range.end, options_.range.end);
+    gap_key_count_ += deleted.skipped_key_count;
+  }
+
+  // Blocks.
+  absl::Status scan_part(const storage::EngineSnapshot& snapshot, const KeyRange& part) {
+    uint64_t skipped_key_count = snapshot.get_skipped_key_count();
+    const auto count_skipped_keys = [&] {
+      const uint64_t previous_count =
+          std::exchange(skipped_key_count, snapshot.get_skipped_key_count());
+      gap_key_count_ += skipped_key_count - previous_count;
+      visited_key_count_ += skipped_key_count - previous_count;
+    };
+    RETURN_IF_ERROR(snapshot.scan(part, [&](std::string_view key, std::string_view value) {
+      count_skipped_keys();
+      add_row(key, value);
+      return !is_complete();
+    }));
+    result.next_key = is_complete() ? gap_start_ : part.end;
+    count_skipped_keys();
+    return absl::OkStatus();
+  }
+
+  // Ends the gap, which is the scanned range after the last existing key.
+  void close_gap(std::string_view end) {
+    const uint64_t key_count = std::exchange(gap_key_count_, 0);
+    if (key_count < storage::DeletedRanges::min_skipped_key_count) return;
+    deleted_ranges.push_back({{gap_start_, std::string(end)}, key_count});
+  }
+
+  ScanResult result;
+  std::vector<storage::DeletedRange> deleted_ranges;
+
+ private:
+  void add_row(std::string_view key, std::string_view value) {
+    close_gap(key);
+    gap_start_.assign(key).push_back('\0');
+    ++visited_key_count_;
+    if (options_.key_filter && !options_.key_filter(key)) return;
+    result.rows.emplace_back(key, options_.key_filter ? "" : value);
+    size_bytes_ += key.size() + result.rows.back().second.size();
+  }
+
+  const ScanOptions& options_;
+  size_t size_bytes_ = 0;
+  size_t visited_key_count_ = 0;
+  std::string gap_start_;
+  uint64_t gap_key_count_ = 0;  // Of deleted keys.
+};
+
+// Keeps evenly spaced keys with the size that precedes each, and doubles the spacing as needed.
+class MedianFinder {
+ public:
+  void add_row(std::string_view key, uint64_t value_size_bytes) {
+    if (size_bytes_ >= (samples_.empty() ? 0 : samples_.back().first) + spacing_bytes_) {
+      samples_.emplace_back(size_bytes_, key);
+      if (samples_.size() % median_sample_count == 0) spacing_bytes_ *= 2;
+    }
+    size_bytes_ += static_cast<int64_t>(key.size() + value_size_bytes);
+  }
+
+  int64_t get_size_bytes() const { return size_bytes_; }
+  std::string find_median_key() const {
+    if (samples_.empty()) return "";
+    const auto get_imbalance = [&](const auto& sample) {
+      return std::abs((2 * sample.first) - size_bytes_);
+    };
+    return std::ranges::min_element(samples_, {}, get_imbalance)->second;
+  }
+
+ private:
+  std::vector<std::pair<int64_t, std::string>> samples_;
+  int64_t size_bytes_ = 0;
+  int64_t spacing_bytes_ = 1;
+};
+
+uint64_t hash_value(std::string_view value) { return XXH3_64bits(value.data(), value.size()); }
 
 }  // namespace
 
@@ -111,46 +141,116 @@ absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t siz
   return absl::OkStatus();
 }
 
-Task<std::optional<ScanResult>> ShardScanner::scan_keys(ShardId shard, ScanOptions options) {
-  co_await checkpointer_.wait_until_keys_saved(shard, options.min_index);
-  auto recent_writes = context_.cache.get_ordered_writes(options.range, options.max_row_count + 1);
-  if (recent_writes.size() > options.max_row_count) {
-    options.range.end = recent_writes.rbegin()->first;  // Later writes are unknown.
+ShardScanner::ShardScanner(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer)
+    : context_(context),
+      replicas_(replicas),
+      checkpointer_(checkpointer),
+      reader_(context.reactor, context.engine, context.cache,
+              context.get_reactor_share(context.options.cache_size_bytes)) {}
+
+Task<std::optional<ScanResult>> ShardScanner::scan_keys(Replica& replica, ScanOptions options) {
+  const KeyRange shard_range = replica.get_descriptor().range;
+  const storage::CacheGeneration generation = replica.get_data().get_generation();
+  storage::DeletedRanges& deleted_ranges = reader_.get_deleted_ranges();
+  const auto scan = deleted_ranges.begin_scan(options.range, generation);
+  storage::RangeReader::PrefixLimits limits{options.max_row_count, options.max_size_bytes};
+  PageBuilder page(options);
+  absl::Status status;
+  while (status.ok() && !page.is_complete()) {
+    KeyRange part{page.result.next_key, options.range.end};
+    if (const storage::DeletedRange* deleted = deleted_ranges.find_first_range(part, generation)) {
+      part.end = deleted->range.start;
+      if (part.end <= part.start) {
+        page.skip_range(*deleted);
+        continue;
+      }
+    }
+    limits.max_key_count = std::min(limits.max_key_count, max_unsaved_key_count);
+    auto snapshot = co_await reader_.create_prefix_snapshot(
+        shard_range, part, limits, options.key_filter ? storage::get_value_size : nullptr);
+    status = co_await context_.run_read_job(context_.scan_executor, std::nullopt, [&] {
+      return page.scan_part(*std::exchange(snapshot, nullptr), part);
+    });
+    limits.max_key_count *= 4;
   }
-  ScanResult result;
-  const absl::Status status =
-      co_await context_.run_read_job(context_.scan_executor, /*is_paced=*/false,
-                                     [&, snapshot = context_.engine.create_snapshot()] {
-                                       return scan_rows(*snapshot, options, recent_writes, result);
-                                     });
+  page.close_gap(page.result.next_key);
+  deleted_ranges.finish_scan(scan, page.deleted_ranges);
   if (!status.ok()) co_return std::nullopt;
-  co_return result;
+  co_return std::move(page.result);
 }
 
-Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration max_delay) {
-  co_await checkpointer_.wait_until_measurable(shard, max_delay);
-  ShardMeasurement measurement;
-  const absl::Status status = co_await context_.run_read_job(
-      context_.bulk_executor, /*is_paced=*/true, [&, snapshot = context_.engine.create_snapshot()] {
-        return measure_stored_shard(*snapshot, shard, measurement);
+bool ShardScanner::is_replica_unchanged(const ShardDescriptor& descriptor,
+                                        storage::CacheGeneration generation) const {
+  Replica* replica = replicas_.find_replica(descriptor.id);
+  return replica && !replica->is_suspended() &&
+         replica->get_data().get_generation() == generation &&
+         replica->get_descriptor().epoch == descriptor.epoch;
+}
+
+Task<bool> ShardScanner::scan_digests(Replica& replica, WorkClass work_class,
+                                      storage::ValueDigest digest,
+                                      absl::FunctionRef<void(std::string_view, uint64_t)> visit) {
+  const ShardDescriptor descriptor = replica.get_descriptor();
+  const storage::CacheGeneration generation = replica.get_data().get_generation();
+  auto snapshot = co_await reader_.create_snapshot(descriptor.range, digest);
+  if (!is_replica_unchanged(descriptor, generation)) co_return false;
+  const absl::Status status =
+      co_await context_.run_read_job(context_.bulk_executor, work_class, [&] {
+        return std::exchange(snapshot, nullptr)
+            ->scan(descriptor.range, [&](auto key, auto content) {
+              visit(key, load_value<uint64_t>(content.data()));
+              return true;
+            });
       });
-  co_return status.ok() ? measurement : ShardMeasurement{};
+  co_return status.ok();
 }
 
-Task<std::optional<uint64_t>> ShardScanner::compute_checksum(KeyRange range) {
-  if (checkpointer_.is_writing()) co_return std::nullopt;
-  co_await checkpointer_.write_checkpoint_now();
+Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration delay) {
+  co_await sleep_for(context_.reactor, delay);
+  Replica* replica = replicas_.find_replica(shard);
+  if (!replica || !replica->is_initialized()) co_return ShardMeasurement{};
+  const uint64_t epoch = replica->get_descriptor().epoch;
+  const int64_t estimated_bytes = replica->get_state().size_bytes;
+  MedianFinder finder;
+  const auto add_row = std::bind_front(&MedianFinder::add_row, &finder);
+  const bool is_measured =
+      co_await scan_digests(*replica, WorkClass::Maintenance, storage::get_value_size, add_row);
+  if (!is_measured) co_return ShardMeasurement{};
+  co_return ShardMeasurement{epoch, finder.get_size_bytes() - estimated_bytes,
+                             finder.find_median_key()};
+}
+
+Task<std::optional<uint64_t>> ShardScanner::compute_checksum(Replica& replica) {
   uint64_t checksum = 0;
-  const absl::Status status = co_await context_.run_read_job(
-      context_.bulk_executor, /*is_paced=*/false,
-      [&, snapshot = context_.engine.create_snapshot()] {
-        return snapshot->scan(range, [&](std::string_view key, std::string_view value) {
-          checksum = XXH3_64bits_withSeed(key.data(), key.size(), checksum);
-          checksum = XXH3_64bits_withSeed(value.data(), value.size(), checksum);
-          return true;
-        });
-      });
-  co_return status.ok() ? std::optional(checksum) : std::nullopt;
+  const auto add_row = [&](std::string_view key, uint64_t value_hash) {
+    checksum = XXH3_64bits_withSeed(key.data(), key.size(), checksum ^ value_hash);
+  };
+  const bool is_computed = co_await scan_digests(replica, WorkClass::Bulk, hash_value, add_row);
+  co_return is_computed ? std::optional(checksum) : std::nullopt;
+}
+
+Task<ReplicaSnapshot> ShardScanner::create_snapshot(Replica& replica) {
+  const ShardDescriptor descriptor = replica.get_descriptor();
+  const storage::CacheGeneration generation = replica.get_data().get_generation();
+  const absl::Cord machine_state = replica.get_state_machine().save_state();
+  ReplicaSnapshot snapshot{{.record = replica.export_record()}};
+  snapshot.rows = co_await reader_.create_snapshot(descriptor.range);
+  const bool needs_checkpoint = snapshot.rows == nullptr;
+  if (needs_checkpoint) {
+    co_await checkpointer_.wait_for_checkpoint(0s);
+    snapshot.rows = context_.engine.create_snapshot();
+  }
+  if (!is_replica_unchanged(descriptor, generation)) co_return ReplicaSnapshot{};
+  co_await context_.run_storage_job(context_.scan_executor, [&] {
+    if (needs_checkpoint) {
+      ASSIGN_OR_RETURN(static_cast<StoredReplica&>(snapshot),
+                       read_stored_replica(*snapshot.rows, descriptor.id));
+    } else {
+      snapshot.machine_state = std::string(machine_state);
+    }
+    return absl::OkStatus();
+  });
+  co_return snapshot;
 }
 
 }  // namespace hivegraph::kv

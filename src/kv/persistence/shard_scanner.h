@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kv/persistence/checkpointer.h"
+#include "storage/range_reader.h"
 
 namespace hivegraph::kv {
 
@@ -19,22 +20,41 @@ absl::StatusOr<StoredReplica> read_stored_replica(const storage::EngineSnapshot&
 absl::Status read_first_rows(const storage::EngineSnapshot& snapshot, size_t size_bytes,
                              KeyRange& range, ByteBuffer& rows);
 
-// The operations that read a shard's keys in order, which only the engine can do.
+// A replica's records and keys as of one point in its log.
+struct ReplicaSnapshot : StoredReplica {
+  std::shared_ptr<const storage::EngineSnapshot> rows;  // Valid within the shard's range.
+};
+
+// The operations that read a shard's keys in order. They merge the cache with the engine. Each uses
+// its `replica`, which must be initialized, only until it first suspends.
 class ShardScanner {
  public:
-  ShardScanner(StoreContext& context, Checkpointer& checkpointer)
-      : context_(context), checkpointer_(checkpointer) {}
+  ShardScanner(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer);
 
   // The result is valid if the replica has served throughout, and nullopt if it is damaged.
-  Task<std::optional<ScanResult>> scan_keys(ShardId shard, ScanOptions options);
-  Task<ShardMeasurement> measure_shard(ShardId shard, Duration max_delay);
-  // Returns a checksum of `range` as it is now, or nullopt if a checkpoint cannot start at once
-  // or the keys are damaged.
-  Task<std::optional<uint64_t>> compute_checksum(KeyRange range);
+  Task<std::optional<ScanResult>> scan_keys(Replica& replica, ScanOptions options);
+  Task<ShardMeasurement> measure_shard(ShardId shard, Duration delay);
+  // Returns a checksum of the keys as they are now, or nullopt if the replica is damaged or gets
+  // split, merged or replaced.
+  Task<std::optional<uint64_t>> compute_checksum(Replica& replica);
+  // Returns the replica as it is now. If its unsaved values are too large to copy, it returns the
+  // replica as of a new checkpoint. `record.state` is absent if the replica gets split, merged or
+  // replaced.
+  Task<ReplicaSnapshot> create_snapshot(Replica& replica);
 
  private:
+  // Whether the replica that had this descriptor and cache generation still owns all of its keys.
+  bool is_replica_unchanged(const ShardDescriptor& descriptor,
+                            storage::CacheGeneration generation) const;
+  // Passes each key that the replica has now, with the digest of its value, to `visit` on another
+  // thread. Returns false if the replica is damaged or gets split, merged or replaced.
+  Task<bool> scan_digests(Replica& replica, WorkClass work_class, storage::ValueDigest digest,
+                          absl::FunctionRef<void(std::string_view, uint64_t)> visit);
+
   StoreContext& context_;
+  ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
+  storage::RangeReader reader_;
 };
 
 }  // namespace hivegraph::kv

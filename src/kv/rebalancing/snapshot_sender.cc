@@ -52,24 +52,16 @@ void SnapshotSender::start_transfers() {
 }
 
 Task<absl::StatusOr<raft::Index>> SnapshotSender::run_transfer(Transfer transfer) {
-  const ShardId shard = transfer.sender.shard;
-  Replica& replica = *find_sender(transfer);
-  const auto snapshot = co_await checkpointer_.create_shard_snapshot(
-      shard, std::max(replica.get_descriptor_index(), replica.get_raft().get_base_index()));
-  StoredReplica stored;
-  co_await context_.run_paced_job(context_.bulk_executor, [&] {
-    ASSIGN_OR_RETURN(stored, read_stored_replica(*snapshot, shard));
-    return absl::OkStatus();
-  });
+  const ReplicaSnapshot stored = co_await scanner_.create_snapshot(*find_sender(transfer));
   const std::optional<ShardState>& state = stored.record.state;
   if (!state || !state->descriptor.configuration.find_member(transfer.receiver.replica)) {
-    co_return absl::FailedPreconditionError("the checkpoint precedes the receiver's addition");
+    co_return absl::FailedPreconditionError("the snapshot precedes the receiver's addition");
   }
 
   const raft::Position position = stored.record.raft.base;
   CO_RETURN_IF_ERROR(co_await send_chunk(
       transfer, {.header = SnapshotHeader{transfer.receiver.replica, position, *state}}));
-  CO_RETURN_IF_ERROR(co_await send_rows(transfer, snapshot, state->descriptor.range));
+  CO_RETURN_IF_ERROR(co_await send_rows(transfer, stored.rows, state->descriptor.range));
   std::string_view remaining_state = stored.machine_state;
   do {
     const std::string_view part =

@@ -8,11 +8,11 @@
 
 namespace hivegraph::kv {
 
-// Streams checkpointed shards to followers, a few at a time and within the reactor's rate limit.
+// Streams shards to followers, a few at a time and within the reactor's rate limit.
 class SnapshotSender {
  public:
-  SnapshotSender(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer)
-      : context_(context), replicas_(replicas), checkpointer_(checkpointer) {}
+  SnapshotSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner)
+      : context_(context), replicas_(replicas), scanner_(scanner) {}
 
   // Reports the result to the replica's Raft if it still leads in the same term.
   void send_snapshot(Replica& replica, raft::Peer receiver);
@@ -39,7 +39,7 @@ class SnapshotSender {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  Checkpointer& checkpointer_;
+  ShardScanner& scanner_;
   std::deque<Transfer> queued_transfers_;
   std::list<ShardId> sending_shards_;
 };

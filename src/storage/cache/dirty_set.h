@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
 #include <boost/container/deque.hpp>
 
 #include <array>
@@ -24,8 +23,7 @@ struct DirtyEntries {
 
   boost::container::deque<const CacheEntry*, void, BlockOptions> entries;
   size_t entry_bytes = 0;
-  size_t overhead_bytes = 0;  // Of the two containers, and of the sort in DirtySet::write_to().
-  absl::btree_set<std::string, std::less<>> ordered_keys;
+  size_t overhead_bytes = 0;  // Of the container, and of the sort in DirtySet::write_to().
 };
 
 // What a checkpoint saves: the values of the partitions that it writes back, and the recent changes

@@ -11,8 +11,33 @@ namespace {
 constexpr size_t entry_overhead_bytes = sizeof(void*) + sizeof(SortItem<CacheEntry>);
 constexpr size_t prefetch_distance = 12;
 
-size_t get_ordered_key_bytes(std::string_view key) {
-  return (sizeof(std::string) * 3 / 2) + round_to_size_class(key.size() + 1);
+// Visits the part of `interval` within the `key_count` keys that start at `first_number`.
+bool visit_interval(UnsavedKeyCursor::Interval& interval, uint64_t first_number, size_t key_count,
+                    const auto& get_key, KeyVisitor visit) {
+  interval.next = std::max(interval.next, first_number);
+  while (interval.next < std::min(interval.end, first_number + key_count)) {
+    if (!visit(get_key(interval.next++ - first_number))) return false;
+  }
+  return true;
+}
+
+bool visit_entries(UnsavedKeyCursor::Interval& interval, uint64_t first_number,
+                   const DirtyEntries& values, KeyVisitor visit) {
+  const size_t entry_count = values.entries.size();
+  const auto get_key = [&](size_t index) {
+    if (index + prefetch_distance < entry_count) {
+      __builtin_prefetch(values.entries[index + prefetch_distance]);
+      __builtin_prefetch(values.entries[index + prefetch_distance] + 2);
+    }
+    return values.entries[index]->get_key();
+  };
+  return visit_interval(interval, first_number, entry_count, get_key, visit);
+}
+
+bool visit_patch_keys(UnsavedKeyCursor::Interval& interval, uint64_t first_number,
+                      const PendingPatches& patches, KeyVisitor visit) {
+  const auto get_key = [&](size_t index) { return patches.get_key(index); };
+  return visit_interval(interval, first_number, patches.get_key_count(), get_key, visit);
 }
 
 }  // namespace
@@ -100,37 +125,47 @@ void DirtyTracker::add_patch(std::string_view key, uint32_t hash, const Splice& 
 }
 
 void DirtyTracker::apply_patches(std::string_view key, uint32_t hash, std::string& value) const {
-  frozen_.patches_.apply_changes(key, hash, value);
-  patches_.apply_changes(key, hash, value);
+  ByteBuffer patch;
+  read_patch(key, hash, patch);
+  HIVEGRAPH_CHECK(apply_patch(patch.view(), value), "the changes of key {:?} do not fit its value",
+                  key);
 }
 
-void DirtyTracker::add_ordered_key(const CacheEntry& entry) {
-  Partition& partition = partitions_[get_partition_index(entry)];
-  if (partition.values.ordered_keys.emplace(entry.get_key()).second) {
-    add_overhead(partition, get_ordered_key_bytes(entry.get_key()));
+size_t DirtyTracker::read_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const {
+  frozen_.patches_.append_patch(key, hash, patch);
+  const size_t frozen_size_bytes = patch.size();
+  patches_.append_patch(key, hash, patch);
+  return frozen_size_bytes;
+}
+
+UnsavedKeyCursor DirtyTracker::open_unsaved_keys() const {
+  UnsavedKeyCursor cursor{.patches = {.end = first_patch_number_ + patches_.get_key_count()}};
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    cursor.entries[index].end = (first_dirty_sequences_[index] / dirty_partition_count) +
+                                partitions_[index].values.entries.size();
   }
+  return cursor;
 }
 
-std::vector<std::string_view> DirtyTracker::list_ordered_keys(const KeyRange& range,
-                                                              size_t limit) const {
-  std::vector<std::string_view> keys;
-  const auto merge_keys = [&](const DirtyEntries& values) {
-    if (limit == 0) return;
-    const std::string_view end = keys.size() < limit ? range.end : keys.back();
-    const size_t previous_count = keys.size();
-    for (auto key = values.ordered_keys.lower_bound(range.start);
-         key != values.ordered_keys.end() && *key < end && keys.size() - previous_count < limit;
-         ++key) {
-      keys.emplace_back(*key);
+bool DirtyTracker::visit_frozen_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const {
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    const DirtyEntries& values = frozen_.partitions_[index].values;
+    const uint64_t first_number =
+        (first_dirty_sequences_[index] / dirty_partition_count) - values.entries.size();
+    if (!visit_entries(cursor.entries[index], first_number, values, visit)) return false;
+  }
+  return visit_patch_keys(cursor.patches, first_patch_number_ - frozen_.patches_.get_key_count(),
+                          frozen_.patches_, visit);
+}
+
+bool DirtyTracker::visit_dirty_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const {
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    if (!visit_entries(cursor.entries[index], first_dirty_sequences_[index] / dirty_partition_count,
+                       partitions_[index].values, visit)) {
+      return false;
     }
-    if (keys.size() == previous_count) return;
-    std::ranges::sort(keys);
-    keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
-    keys.resize(std::min(keys.size(), limit));
-  };
-  for (const Partition& partition : partitions_) merge_keys(partition.values);
-  for (const DirtySet::Partition& partition : frozen_.partitions_) merge_keys(partition.values);
-  return keys;
+  }
+  return visit_patch_keys(cursor.patches, first_patch_number_, patches_, visit);
 }
 
 void DirtyTracker::freeze_values(size_t partition_index) {
@@ -163,6 +198,7 @@ DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
   HIVEGRAPH_CHECK(!is_checkpoint_running_, "a checkpoint is already in progress");
   is_checkpoint_running_ = true;
   frozen_.patches_ = std::exchange(patches_, PendingPatches(patch_bucket_count_));
+  first_patch_number_ += frozen_.patches_.get_key_count();
   dirty_size_.overhead_bytes -= frozen_.patches_.get_used_bytes();
   frozen_size_.overhead_bytes += frozen_.patches_.get_used_bytes();
   for (size_t index = 0; index < dirty_partition_count; ++index) {
@@ -202,12 +238,7 @@ void DirtyTracker::finish_checkpoint() {
   first_frozen_sequences_ = first_dirty_sequences_;
   garbage_entry_count_ = replaced_entries_.size();
   garbage_bytes_ += std::exchange(replaced_frozen_bytes_, 0);
-  for (DirtySet::Partition& partition : frozen_.partitions_) {
-    DirtyEntries& values = partition.values;
-    garbage_bytes_ += values.overhead_bytes - (values.entries.size() * entry_overhead_bytes);
-    if (!values.ordered_keys.empty()) garbage_key_sets_.push_back(std::move(values.ordered_keys));
-    partition = {};
-  }
+  for (DirtySet::Partition& partition : frozen_.partitions_) partition = {};
   frozen_.patches_ = PendingPatches();
   frozen_.may_be_committed_ = false;
   frozen_size_ = {};
@@ -220,12 +251,6 @@ bool DirtyTracker::free_garbage(size_t max_count) {
     }
     garbage_bytes_ -= replaced_entries_.front()->get_allocation_size();
     replaced_entries_.pop_front();
-  }
-  for (; max_count > 0 && !garbage_key_sets_.empty(); --max_count) {
-    auto& keys = garbage_key_sets_.back();
-    garbage_bytes_ -= get_ordered_key_bytes(*keys.rbegin());
-    keys.erase(std::prev(keys.end()));
-    if (keys.empty()) garbage_key_sets_.pop_back();
   }
   return garbage_bytes_ > 0;
 }

@@ -17,6 +17,20 @@ struct WriteBackLimits {
   bool records_changes = true;
 };
 
+// A position among the keys that were dirty, frozen or patched when the cursor was opened.
+struct UnsavedKeyCursor {
+  struct Interval {
+    uint64_t next = 0;
+    uint64_t end = 0;
+  };
+
+  std::array<Interval, dirty_partition_count> entries;
+  Interval patches;
+};
+
+// Returns false to pause after this key.
+using KeyVisitor = absl::FunctionRef<bool(std::string_view key)>;
+
 // Tracks the entries that the engine lacks, and their changes since the last checkpoint. The
 // entries of a partition are numbered as they become dirty, and two boundaries divide the numbers
 // into clean, frozen by the checkpoint in progress, and dirty. A checkpoint only moves the
@@ -52,11 +66,18 @@ class DirtyTracker {
   }
   // `value` must be the engine's as of the last finished checkpoint.
   void apply_patches(std::string_view key, uint32_t hash, std::string& value) const;
+  // Appends the key's patches to the empty `patch`. Returns the size of the frozen ones.
+  size_t read_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const;
+  bool is_committing_patches() const {
+    return frozen_.may_be_committed_ && frozen_.patches_.get_key_count() > 0;
+  }
 
-  // `entry` must be dirty.
-  void add_ordered_key(const CacheEntry& entry);
-  // Returns the first `limit` ordered keys of `range`, dirty or frozen.
-  std::vector<std::string_view> list_ordered_keys(const KeyRange& range, size_t limit) const;
+  // A cursor stays valid across writes and checkpoints. It omits the keys that a checkpoint has
+  // saved meanwhile, and can repeat a key.
+  UnsavedKeyCursor open_unsaved_keys() const;
+  // These two return false if `visit` did. The second must directly follow a completed first.
+  bool visit_frozen_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const;
+  bool visit_dirty_keys(UnsavedKeyCursor& cursor, KeyVisitor visit) const;
 
   DirtySet& begin_checkpoint(const WriteBackLimits& limits);
   void finish_checkpoint();
@@ -108,6 +129,7 @@ class DirtyTracker {
   size_t negligible_change_bytes_;
   size_t patch_bucket_count_;
   PendingPatches patches_;
+  uint64_t first_patch_number_ = 0;  // The total key count of all earlier values of `patches_`.
   Sequences first_frozen_sequences_ = make_initial_boundaries();
   Sequences first_dirty_sequences_ = make_initial_boundaries();
   MemorySize dirty_size_;
@@ -121,7 +143,6 @@ class DirtyTracker {
   std::deque<CacheEntryPointer> replaced_entries_;
   size_t replaced_frozen_bytes_ = 0;
   size_t garbage_entry_count_ = 0;
-  std::vector<absl::btree_set<std::string, std::less<>>> garbage_key_sets_;
   size_t garbage_bytes_ = 0;
 };
 

@@ -1,7 +1,5 @@
 #include "storage/cache/pending_patches.h"
 
-#include "base/status.h"
-
 namespace hivegraph::storage {
 
 void PendingPatches::add_change(std::string_view key, uint32_t hash, const Splice& splice) {
@@ -21,19 +19,16 @@ const PendingPatches::Node* PendingPatches::find_node(uint32_t first_number, uin
   return nullptr;
 }
 
-void PendingPatches::apply_changes(std::string_view key, uint32_t hash, std::string& value) const {
+void PendingPatches::append_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const {
   std::vector<uint64_t> offsets;
   for (const Node* node = find_node(get_bucket(hash), hash); node != nullptr;
        node = find_node(node->previous_number, hash)) {
     offsets.push_back(node->offset);
   }
-  ByteBuffer patch;
   for (; !offsets.empty(); offsets.pop_back()) {
     ByteReader changes(changes_.view().substr(offsets.back()));
     if (read_change_key(changes) == key) append_key_splices(changes, patch);
   }
-  HIVEGRAPH_CHECK(apply_patch(patch.view(), value), "the changes of key {:?} do not fit its value",
-                  key);
 }
 
 }  // namespace hivegraph::storage

@@ -17,7 +17,14 @@ class PendingPatches {
 
   // Reads no key, so it can return true for another key's changes.
   bool may_contain(uint32_t hash) const { return find_node(get_bucket(hash), hash) != nullptr; }
-  void apply_changes(std::string_view key, uint32_t hash, std::string& value) const;
+  void append_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const;
+
+  // The keys are in the order of their changes, and can repeat.
+  size_t get_key_count() const { return nodes_.size(); }
+  std::string_view get_key(size_t index) const {
+    ByteReader change(changes_.view().substr(nodes_[index].offset));
+    return read_change_key(change);
+  }
 
   std::string_view get_change_list() const { return changes_.view(); }
   size_t get_used_bytes() const {
