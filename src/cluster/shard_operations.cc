@@ -12,10 +12,13 @@ constexpr int max_merge_attempt_count = 10;
 ResultTask<kv::ShardStatus> run_shard_operation(NodeContext& context, kv::ShardDescriptor shard,
                                                 kv::AdminRequest request) {
   request.epoch = shard.epoch;
-  const bool reads_all_keys = request.operation == kv::AdminOperation::ChangeReplicas ||
-                              request.operation == kv::AdminOperation::CompareReplicas;
-  const MonotonicTime deadline =
-      context.reactor.get_time() + (reads_all_keys ? replica_change_timeout : operation_timeout);
+  Duration timeout = operation_timeout;
+  if (request.operation == kv::AdminOperation::ChangeReplicas ||
+      request.operation == kv::AdminOperation::CompareReplicas) {
+    CO_ASSIGN_OR_RETURN(const auto status, co_await describe_shard(context, shard.range.start));
+    timeout = get_replica_change_timeout(status.size_bytes);
+  }
+  const MonotonicTime deadline = context.reactor.get_time() + timeout;
   co_return co_await await_callback<absl::StatusOr<kv::ShardStatus>>([&](auto on_done) {
     kv::send_admin_request(context.get_router(), shard.range.start, request, deadline,
                            std::move(on_done));

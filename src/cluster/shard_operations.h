@@ -12,7 +12,10 @@ namespace hivegraph::cluster {
 
 struct NodeContext;
 
-inline constexpr Duration replica_change_timeout = 60s;
+// Allows for a transfer at 1 MiB/s.
+constexpr Duration get_replica_change_timeout(uint64_t shard_size_bytes) {
+  return 60s + std::chrono::seconds(shard_size_bytes / mebibyte);
+}
 
 // Returns the nodes of all members except learners, in the order of the configuration.
 std::vector<NodeId> list_voters(const kv::ShardDescriptor& shard);

@@ -4,12 +4,11 @@
 
 #include "base/containers.h"
 #include "cluster/shard_operations.h"
+#include "kv/transfer_weight.h"
 
 namespace hivegraph::cluster {
 namespace {
 
-constexpr int max_incoming_replica_count = 4;
-constexpr int max_busy_incoming_replica_count = 2;
 // How long the outcome of a completed action can take to reach the local replica.
 constexpr Duration propagation_timeout = 1s;
 // A shard pauses while its new leader applies its backlog, so a node that is catching up takes no
@@ -18,10 +17,10 @@ constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
 constexpr Duration min_caught_up_duration = 1s;
 // A measurement takes microseconds for each replica, so reservations adjust a recent one.
 constexpr Duration measurement_lifetime_per_replica = 500us;
-// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up.
+// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up. The
+// interval is shorter in proportion for a shard below this request rate.
 constexpr Duration busy_leader_interval = 100ms;
-// Each snapshot starts with a checkpoint on its sender, and a repair would start all at once.
-constexpr Duration busy_snapshot_interval = 2s;
+constexpr double min_busy_requests_per_second = 1000;
 
 }  // namespace
 
@@ -109,37 +108,48 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
       context_.reactor.get_time() < catch_up_time_ + min_caught_up_duration) {
     return absl::ResourceExhaustedError("the node is catching up");
   }
-  if (reservation.role.is_leader && reservation.is_busy &&
-      context_.reactor.get_time() < next_busy_leader_time_) {
-    return absl::ResourceExhaustedError("the node has just taken another leader");
-  }
   if (!reservation.needs_snapshot) return absl::OkStatus();
-  const auto incoming_count = std::ranges::count_if(grants_, [](const auto& entry) {
-    return entry.second.reservation.needs_snapshot && !entry.second.has_succeeded;
-  });
-  const bool is_too_early = incoming_count > 0 && reservation.is_busy &&
-                            context_.reactor.get_time() < next_busy_snapshot_time_;
-  const int max_count =
-      reservation.is_busy ? max_busy_incoming_replica_count : max_incoming_replica_count;
-  if (context_.is_serving && incoming_count < max_count && !is_too_early) {
+  const auto get_reactor = [this](const Reservation& other) {
+    return get_reactor_index(other.weight.lane, context_.self.reactor_count);
+  };
+  size_t incoming_weight = 0;
+  for (const auto& [shard, grant] : grants_) {
+    if (grant.reservation.needs_snapshot && !grant.has_succeeded &&
+        get_reactor(grant.reservation) == get_reactor(reservation)) {
+      incoming_weight += kv::get_transfer_weight(grant.reservation.size_bytes);
+    }
+  }
+  if (context_.is_serving && incoming_weight < kv::max_transfer_weight_per_reactor) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError("the node cannot receive another replica now");
 }
 
+StatusTask LoadTracker::pace_leader_transfer(double requests_per_second) {
+  const MonotonicTime now = context_.reactor.get_time();
+  const Duration delay = std::max(next_leader_time_, now) - now;
+  if (delay > reserve_method.timeout / 4) {
+    co_return absl::ResourceExhaustedError("the node is taking other leaders");
+  }
+  const double fraction = std::min(1.0, requests_per_second / min_busy_requests_per_second);
+  next_leader_time_ = now + delay + duration_cast<Duration>(busy_leader_interval * fraction);
+  if (delay > 0s) co_await sleep_for(context_.reactor, delay);
+  co_return absl::OkStatus();
+}
+
 ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation reservation) {
   cancel_grant(reservation.shard);
   CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
+  if (reservation.role.is_leader) {
+    CO_RETURN_IF_ERROR(co_await pace_leader_transfer(reservation.requests_per_second));
+  }
   if (context_.reactor.get_time() >= measurement_expiry_) co_await measure_load();
   CO_RETURN_IF_ERROR(check_capacity(reservation));
   const GroupLoad load = load_.get_group(reservation.weight);
-  const MonotonicTime now = context_.reactor.get_time();
-  if (reservation.is_busy) {
-    if (reservation.role.is_leader) next_busy_leader_time_ = now + busy_leader_interval;
-    if (reservation.needs_snapshot) next_busy_snapshot_time_ = now + busy_snapshot_interval;
-  }
+  const MonotonicTime expiry_time =
+      context_.reactor.get_time() + get_replica_change_timeout(reservation.size_bytes);
   Grant& grant = grants_[reservation.shard];
-  grant = {std::move(reservation), owner, now + replica_change_timeout};
+  grant = {std::move(reservation), owner, expiry_time};
   apply_grant(grant, 1);
   co_return load;
 }

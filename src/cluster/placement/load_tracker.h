@@ -20,7 +20,8 @@ struct Reservation {
   ShardWeight weight;
   ReplicaRole role;
   bool needs_snapshot = false;
-  bool is_busy = false;  // The shard has many requests.
+  uint64_t size_bytes = 0;
+  double requests_per_second = 0;
 };
 
 struct ReservationRelease {
@@ -62,6 +63,7 @@ class LoadTracker {
   ResultTask<GroupLoad> reserve_capacity(NodeId owner, Reservation reservation);
   ResultTask<std::monostate> release_capacity(NodeId owner, ReservationRelease release);
   absl::Status check_capacity(const Reservation& reservation) const;
+  StatusTask pace_leader_transfer(double requests_per_second);
   // Changes the load by the effect of `grant`, or reverts that if `sign` is -1.
   void apply_grant(const Grant& grant, int sign);
   void cancel_grant(ShardId shard);
@@ -72,8 +74,7 @@ class LoadTracker {
   bool has_measured_ = false;
   MonotonicTime measurement_expiry_;
   MonotonicTime catch_up_time_;  // When a replica last had many entries to apply.
-  MonotonicTime next_busy_leader_time_;
-  MonotonicTime next_busy_snapshot_time_;
+  MonotonicTime next_leader_time_;
   std::optional<uint64_t> fingerprint_;
   absl::btree_map<ShardId, Grant> grants_;
   absl::btree_map<ShardId, LoadFactorFilter> load_factors_;

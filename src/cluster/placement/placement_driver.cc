@@ -3,11 +3,11 @@
 #include "base/logging.h"
 #include "cluster/placement/action_executor.h"
 #include "cluster/shard_operations.h"
+#include "kv/transfer_weight.h"
 
 namespace hivegraph::cluster {
 namespace {
 
-constexpr size_t max_concurrent_action_count = 6;
 constexpr size_t max_concurrent_merge_count = 4;
 constexpr Duration action_retry_delay = 1s;
 // Until the outcomes of bulk writes expire, they can be ten times the size of a new sub-partition.
@@ -65,12 +65,12 @@ Task<Duration> PlacementDriver::run_round() {
   PlacementInput input = create_input(std::move(shards), std::move(nodes));
   const PlacementPlan plan = plan_placement(input);
   needs_more_candidates_ = plan.needs_more_candidates;
+  planned_actions_.clear();
   for (const PlacementAction& action : plan.actions) {
-    const PlacementShard& shard = input.shards[action.shard_index];
-    spawn_task(
-        track_operation(shard.status.route.descriptor.id, execute_action(context_, action, shard)));
+    planned_actions_.push_back({action, input.shards[action.shard_index]});
   }
-  if (input.is_balancing_enabled) start_merges(input);
+  while (!planned_actions_.empty() && can_start_action()) start_action(planned_actions_.begin());
+  if (input.is_balancing_enabled && planned_actions_.empty()) start_merges(input);
   const bool is_idle = busy_shards_.empty() && changed_shards_.empty();
   if (!is_idle) last_change_time_ = context_.reactor.get_time();
   co_return is_idle ? interval : interval / busy_rounds_per_interval;
@@ -130,7 +130,7 @@ PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_sh
       .replication_factor = view.replication_factor,
       .cluster_reactor_count = 0,
       .is_balancing_enabled = context_.options.is_balancing_enabled && !has_replaced_voter(),
-      .max_action_count = max_concurrent_action_count - busy_shards_.size(),
+      .max_action_count = led_shards.size(),
       .nodes = std::move(nodes)};
   for (const NodeRecord& node : view.nodes) {
     if (node.state == NodeState::Active) input.cluster_reactor_count += node.reactor_count;
@@ -154,6 +154,32 @@ PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_sh
   return input;
 }
 
+bool PlacementDriver::can_start_action() const {
+  return context_.phase == NodePhase::Running &&
+         running_weight_ < kv::max_transfer_weight_per_reactor * context_.self.reactor_count;
+}
+
+// Only a success starts another action, and one with the same target, which now has capacity for
+// it. The next round retries the others.
+void PlacementDriver::start_action(std::list<PlannedAction>::iterator planned) {
+  const PlacementAction action = planned->action;
+  const PlacementShard shard = std::move(planned->shard);
+  planned_actions_.erase(planned);
+  const size_t weight =
+      kv::get_transfer_weight(action.is_leader_transfer() ? 0 : shard.status.size_bytes);
+  running_weight_ += weight;
+  spawn_task(
+      track_operation(shard.status.route.descriptor.id, execute_action(context_, action, shard)),
+      [=, this](const absl::Status& status) {
+        running_weight_ -= weight;
+        if (!status.ok() || !can_start_action()) return;
+        const auto next = std::ranges::find_if(planned_actions_, [&](const PlannedAction& other) {
+          return other.action.target == action.target;
+        });
+        if (next != planned_actions_.end()) start_action(next);
+      });
+}
+
 void PlacementDriver::start_merges(const PlacementInput& input) {
   const MonotonicTime now = context_.reactor.get_time();
   for (const PlacementShard& shard : input.shards) {
@@ -171,18 +197,19 @@ void PlacementDriver::start_merges(const PlacementInput& input) {
     // The jitter separates the attempts of adjacent shards, which exclude each other.
     const auto percentage = static_cast<int64_t>(10 + context_.reactor.generate_random() % 50);
     history.next_merge_time = now + context_.options.merge_delay * percentage / 100;
-    spawn_task(track_operation(left.id, try_merge(context_, shard.status)));
+    spawn_and_ignore_result(track_operation(left.id, try_merge(context_, shard.status)));
   }
 }
 
-Task<> PlacementDriver::track_operation(ShardId shard, StatusTask operation) {
+StatusTask PlacementDriver::track_operation(ShardId shard, StatusTask operation) {
   busy_shards_.insert(shard);
   const absl::Status status = co_await operation;
   busy_shards_.erase(shard);
   changed_shards_.insert(shard);
-  if (status.ok() || absl::IsResourceExhausted(status)) co_return;
+  if (status.ok() || absl::IsResourceExhausted(status)) co_return status;
   log_debug("cannot change shard {}: {}", shard, status.ToString());
   histories_[shard].next_action_time = context_.reactor.get_time() + action_retry_delay;
+  co_return status;
 }
 
 }  // namespace hivegraph::cluster

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <list>
 #include <vector>
 
 #include "cluster/metadata_cache.h"
@@ -9,7 +10,8 @@
 
 namespace hivegraph::cluster {
 
-// Periodically applies the placement policy to the shards that the local node leads.
+// Periodically applies the placement policy to the shards that the local node leads. The end
+// of an action starts the next planned one, so the period does not limit their rate.
 class PlacementDriver {
  public:
   PlacementDriver(NodeContext& context, MetadataCache& cache);
@@ -24,6 +26,11 @@ class PlacementDriver {
     MonotonicTime next_merge_time;
   };
 
+  struct PlannedAction {
+    PlacementAction action;
+    PlacementShard shard;
+  };
+
   // Returns the delay before the next round.
   Task<Duration> run_round();
   bool is_plan_due();
@@ -31,14 +38,18 @@ class PlacementDriver {
   bool has_replaced_voter();
   PlacementInput create_input(std::vector<kv::ShardStatus> led_shards,
                               absl::btree_map<NodeId, PlacementNode> nodes);
+  bool can_start_action() const;
+  void start_action(std::list<PlannedAction>::iterator planned);
   void start_merges(const PlacementInput& input);
-  Task<> track_operation(ShardId shard, StatusTask operation);
+  StatusTask track_operation(ShardId shard, StatusTask operation);
 
   NodeContext& context_;
   MetadataCache& cache_;
   LoadTracker tracker_;
   Neighborhood neighborhood_;
   absl::btree_map<ShardId, ShardHistory> histories_;
+  std::list<PlannedAction> planned_actions_;  // Those of the last plan that have not started.
+  size_t running_weight_ = 0;                 // See kv::get_transfer_weight().
   absl::btree_set<ShardId> busy_shards_;
   // Their operation ended after this round listed them, so their status is outdated.
   absl::btree_set<ShardId> changed_shards_;

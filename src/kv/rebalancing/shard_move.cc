@@ -5,7 +5,7 @@
 namespace hivegraph::kv {
 namespace {
 
-// Covers the wait for a turn among the node's rate-limited snapshots.
+// It starts again if a transfer is still in progress.
 constexpr Duration catch_up_timeout = 2min;
 constexpr Duration transfer_catch_up_timeout = 1s;
 constexpr raft::Index max_transfer_lag_entry_count = 16;
@@ -20,25 +20,28 @@ Task<bool> wait_for_configuration(OperationRunner& runner) {
 Task<absl::Status> wait_for_learners(OperationRunner& runner) {
   const raft::Raft& raft = runner.get_replica().get_raft();
   const raft::Index start_index = raft.get_commit_index();
+  const auto is_transferring = [&log = runner.get_replica().get_retained_log()] {
+    return log && log->transfer_count > 0;
+  };
   absl::Status status;
-  co_await runner.wait_until(
-      [&] {
-        status = absl::OkStatus();
-        for (const auto& [peer, role] : raft.get_configuration().members) {
-          if (role != raft::MemberRole::Learner) continue;
-          if (runner.get_context().endpoint.is_peer_down(peer.node)) {
-            status = absl::FailedPreconditionError(fmt::format("node {} is down", peer.node));
-            return true;
-          }
-          // A quarantined voter could not take part in the joint quorum.
-          if (raft.get_counted_index(peer.replica) < start_index ||
-              contains(runner.list_lagging_nodes(), peer.node)) {
-            status = absl::FailedPreconditionError("a new replica did not catch up");
-          }
-        }
-        return status.ok();
-      },
-      catch_up_timeout);
+  const auto has_result = [&] {
+    status = absl::OkStatus();
+    for (const auto& [peer, role] : raft.get_configuration().members) {
+      if (role != raft::MemberRole::Learner) continue;
+      if (runner.get_context().endpoint.is_peer_down(peer.node) && !is_transferring()) {
+        status = absl::FailedPreconditionError(fmt::format("node {} is down", peer.node));
+        return true;
+      }
+      // A quarantined voter could not take part in the joint quorum.
+      if (raft.get_counted_index(peer.replica) < start_index ||
+          contains(runner.list_lagging_nodes(), peer.node)) {
+        status = absl::FailedPreconditionError("a new replica did not catch up");
+      }
+    }
+    return status.ok();
+  };
+  while (!co_await runner.wait_until(has_result, catch_up_timeout) && is_transferring()) {
+  }
   co_return status;
 }
 
