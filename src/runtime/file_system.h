@@ -36,6 +36,11 @@ struct FileIdentity {
   bool operator==(const FileIdentity&) const = default;
 };
 
+struct DiskSpace {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;  // Available to this process.
+};
+
 // Thread-safe. Changes to directories are durable on return. A missing path yields NotFound.
 class FileSystem {
  public:
@@ -48,6 +53,8 @@ class FileSystem {
   // Replaces the file atomically and durably.
   virtual absl::Status write_file(const std::string& path, std::string_view content) = 0;
   virtual absl::StatusOr<FileIdentity> get_identity(const std::string& path) = 0;
+  // Describes the file system that holds `path`.
+  virtual absl::StatusOr<DiskSpace> get_space(const std::string& path) = 0;
 
   virtual absl::Status create_directories(const std::string& path) = 0;
   // Returns sorted names without the directory.

@@ -131,6 +131,13 @@ class SystemFileSystem final : public FileSystem {
     return file->sync_with_metadata();
   }
 
+  absl::StatusOr<DiskSpace> get_space(const std::string& path) override {
+    std::error_code error;
+    const fs::space_info space = fs::space(resolve_pinned_path(path), error);
+    if (error) return make_error("get the free space of", path, error.value());
+    return DiskSpace{space.capacity, space.available};
+  }
+
   absl::StatusOr<FileIdentity> get_identity(const std::string& path) override {
     struct statx attributes{};
     if (statx(AT_FDCWD, resolve_pinned_path(path).c_str(), 0, STATX_INO | STATX_BTIME | STATX_CTIME,

@@ -43,6 +43,9 @@ class SimulatedDisk final : public FileSystem {
   absl::StatusOr<std::string> read_file(const std::string& path) override;
   absl::Status write_file(const std::string& path, std::string_view content) override;
   absl::StatusOr<FileIdentity> get_identity(const std::string& path) override;
+  absl::StatusOr<DiskSpace> get_space(const std::string& /*path*/) override {
+    return DiskSpace{capacity_bytes, is_full_ ? 0 : free_bytes_};
+  }
   absl::Status create_directories(const std::string& path) override;
   absl::StatusOr<std::vector<std::string>> list_directory(const std::string& path) override;
   absl::Status rename_path(const std::string& source, const std::string& target) override;
@@ -56,6 +59,9 @@ class SimulatedDisk final : public FileSystem {
   bool is_stalled() const { return is_stalled_; }
   // Operations that need space fail with ResourceExhausted while the disk is full.
   void set_full(bool is_full) { is_full_ = is_full; }
+  // Changes only the result of get_space(), which does not depend on the files.
+  void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  static constexpr uint64_t capacity_bytes = uint64_t{1} << 40;
 
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
   // An engine's file loses all of its rows.
@@ -95,6 +101,7 @@ class SimulatedDisk final : public FileSystem {
   DelayRange latency_{100us, 1ms};
   bool is_stalled_ = false;
   bool is_full_ = false;
+  uint64_t free_bytes_ = capacity_bytes;
   bool is_interrupted_ = false;
   size_t remaining_mutation_count_ = 0;
   Callback<> on_interrupted_;
