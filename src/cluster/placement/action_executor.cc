@@ -17,8 +17,12 @@ StatusTask reserve_nodes(NodeContext& context, PlacementAction action,
   if (action.target == NodeId{}) co_return absl::OkStatus();
   const bool is_transfer = action.is_leader_transfer();
   const ShardId shard = status.route.descriptor.id;
-  const Reservation addition{.shard = shard, .weight = weight, .role = {.is_voter = true, .is_leader = is_transfer},
-   .needs_snapshot = !is_transfer, .size_bytes = status.size_bytes, .requests_per_second = status.requests_per_second};
+  const Reservation addition{.shard = shard,
+                             .weight = weight,
+                             .role = {.is_voter = true, .is_leader = is_transfer},
+                             .needs_snapshot = !is_transfer,
+                             .size_bytes = status.size_bytes,
+                             .requests_per_second = status.requests_per_second};
   CO_ASSIGN_OR_RETURN(const GroupLoad target,
                       co_await context.call_peer(action.target, reserve_method, addition));
   if (!reserves_source(action)) co_return absl::OkStatus();
@@ -51,8 +55,7 @@ StatusTask execute_action(NodeContext& context, PlacementAction action, Placemen
   if (action.kind == ActionKind::Split) {
     co_return co_await split_at_key(context, descriptor, compute_middle_key(descriptor.range));
   }
-  absl::Status status =
-      co_await reserve_nodes(context, action, shard.status, shard.weight);
+  absl::Status status = co_await reserve_nodes(context, action, shard.status, shard.weight);
   if (status.ok()) status = co_await change_shard(context, action, descriptor);
   for (const NodeId node : {action.target, reserves_source(action) ? action.source : NodeId{}}) {
     if (node == NodeId{}) continue;

@@ -17,8 +17,8 @@ constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
 constexpr Duration min_caught_up_duration = 1s;
 // A measurement takes microseconds for each replica, so reservations adjust a recent one.
 constexpr Duration measurement_lifetime_per_replica = 500us;
-// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up. The
-// interval is shorter in proportion for a shard below this request rate.
+// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up.
+// The interval is shorter in proportion for a shard below this request rate.
 constexpr Duration busy_leader_interval = 100ms;
 constexpr double min_busy_requests_per_second = 1000;
 
