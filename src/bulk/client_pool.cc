@@ -115,6 +115,11 @@ uint64_t ClientPool::get_retry_count() const {
   return retry_count;
 }
 
+uint64_t ClientPool::estimate_cluster_memory_bytes() {
+  return clients_.front().get_options().addresses.size() *
+         std::stoull(get_info_field(control_client_, "memory_limit_bytes"));
+}
+
 absl::Status check_edge_type_exists(client::Client& client, const std::string& edge_type) {
   const std::vector<std::string> edge_types = client::get_edge_types(client);
   if (std::ranges::count(edge_types, edge_type) > 0) return absl::OkStatus();

@@ -33,6 +33,8 @@ class ClientPool {
   bool is_cancelled() const { return is_cancelled_; }
 
   uint64_t get_retry_count() const;
+  // Assumes that all nodes have the same limit.
+  uint64_t estimate_cluster_memory_bytes();
 
  private:
   client::Client control_client_;

@@ -2,14 +2,16 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/hash/hash.h>
+#include <absl/numeric/int128.h>
 
 #include <condition_variable>
 #include <deque>
 #include <mutex>
 #include <optional>
 
+#include "base/mix_bits.h"
 #include "base/types.h"
+#include "bulk/edge_sorter.h"
 #include "hivegraph/bulk_writer.h"
 #include "hivegraph/graph.h"
 
@@ -18,7 +20,16 @@ namespace {
 
 // 8,192 edges without properties.
 constexpr size_t batch_size_bytes = 8192 * (sizeof(TimedEdge) + sizeof(uint32_t));
-constexpr size_t max_queued_batch_count = 2;
+constexpr size_t max_queued_job_count = 4;
+// A worker sorts this much in memory, and then needs one chunk of each run to merge them.
+constexpr size_t run_size_bytes = 6 * mebibyte;
+constexpr size_t max_run_count = 512;
+constexpr size_t max_pass_count = 256;
+// Reading this many takes long enough for the progress line to seem stuck.
+constexpr uint64_t min_announced_edge_count = 5'000'000;
+// A cached link takes about 20 bytes on each of three replicas, and a third of a cache can be
+// dirty.
+constexpr uint64_t cluster_memory_bytes_per_pass_edge = 256;
 
 // Returns the records whose edges are stored with their time.
 std::vector<EdgeRecord> select_stored_versions(client::Client& client, const std::string& edge_type,
@@ -58,27 +69,32 @@ void write_properties(client::Client& client, const std::string& edge_type,
 
 }  // namespace
 
+struct EdgeLoader::Job {
+  ByteBuffer records;
+  std::optional<PassAssigner> passes;  // If present, the worker then writes all of its records.
+};
+
 // A bounded queue between the reading thread and one worker.
-class EdgeLoader::BatchQueue {
+class EdgeLoader::JobQueue {
  public:
   // Returns false if the queue is closed.
-  bool push(ByteBuffer batch) {
+  bool push(Job job) {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return is_closed_ || batches_.size() < max_queued_batch_count; });
-    if (!is_closed_) batches_.push_back(std::move(batch));
+    changed_.wait(lock, [&] { return is_closed_ || jobs_.size() < max_queued_job_count; });
+    if (!is_closed_) jobs_.push_back(std::move(job));
     changed_.notify_all();
     return !is_closed_;
   }
 
   // Returns nullopt once the queue is closed and empty.
-  std::optional<ByteBuffer> pop() {
+  std::optional<Job> pop() {
     std::unique_lock lock(mutex_);
-    changed_.wait(lock, [&] { return is_closed_ || !batches_.empty(); });
-    if (batches_.empty()) return std::nullopt;
-    ByteBuffer batch = std::move(batches_.front());
-    batches_.pop_front();
+    changed_.wait(lock, [&] { return is_closed_ || !jobs_.empty(); });
+    if (jobs_.empty()) return std::nullopt;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
     changed_.notify_all();
-    return batch;
+    return job;
   }
 
   void close() {
@@ -90,8 +106,86 @@ class EdgeLoader::BatchQueue {
  private:
   std::mutex mutex_;
   std::condition_variable changed_;
-  std::deque<ByteBuffer> batches_;
+  std::deque<Job> jobs_;
   bool is_closed_ = false;
+};
+
+// Loads the edges of one range of source hashes through one connection.
+class EdgeLoader::Worker {
+ public:
+  Worker(EdgeLoader& loader, client::Client& client)
+      : loader_(loader), client_(client), writer_(client, loader.edge_type_) {
+    if (loader.options_.allows_future_times) writer_.allow_future_times();
+  }
+
+  void run_jobs(JobQueue& queue) {
+    while (std::optional<Job> job = queue.pop()) {
+      if (loader_.pool_.is_cancelled()) return;
+      for (ByteReader reader(job->records.view()); !reader.empty();) {
+        sorter_.add_record(read_edge_record(reader));
+      }
+      if (job->passes) write_passes(*job->passes);
+    }
+    // Otherwise a delayed attempt could restore an edge that the caller removes next.
+    client_.wait_for_unanswered_writes();
+    loader_.created_count_ += writer_.get_created_count();
+  }
+
+ private:
+  void write_passes(PassAssigner& assigner) {
+    std::deque<SpillQueue> later_passes;
+    while (later_passes.size() + 1 < assigner.get_pass_count()) later_passes.emplace_back(file_);
+    sorter_.drain_records([&](const EdgeRecord& record) {
+      const size_t pass_index = assigner.assign_pass(record.edge);
+      if (pass_index == 0) return add_to_batch(record);
+      later_passes[pass_index - 1].push_record(record);
+      return true;
+    });
+    for (SpillQueue& pass : later_passes) {
+      loader_.pass_barrier_.arrive_and_wait();
+      while (const std::optional<EdgeRecord> record = pass.pop_record()) {
+        if (!add_to_batch(*record)) break;
+      }
+    }
+    if (!loader_.pool_.is_cancelled()) write_batch();
+  }
+
+  // Returns false if another worker has failed.
+  bool add_to_batch(const EdgeRecord& record) {
+    if (loader_.pool_.is_cancelled()) return false;
+    append_edge_record(record, batch_);
+    if (batch_.size() >= batch_size_bytes) write_batch();
+    return true;
+  }
+
+  void write_batch() {
+    std::vector<EdgeRecord> records_with_properties;
+    const uint64_t previous_created_count = writer_.get_created_count();
+    uint64_t record_count = 0;
+    for (ByteReader reader(batch_.view()); !reader.empty(); ++record_count) {
+      const EdgeRecord record = read_edge_record(reader);
+      writer_.add_edge(record.edge.source, record.edge.target, record.edge.time_ms);
+      if (!record.properties.empty()) records_with_properties.push_back(record);
+    }
+    writer_.flush();
+    const LoadOptions& options = loader_.options_;
+    const std::string& edge_type = loader_.edge_type_;
+    const bool are_all_new = writer_.get_created_count() - previous_created_count == record_count;
+    if (options.repeated_edges == RepeatedEdges::KeepFirstVersion && !are_all_new) {
+      records_with_properties = select_stored_versions(client_, edge_type, records_with_properties);
+    }
+    write_properties(client_, edge_type, std::move(records_with_properties),
+                     options.allows_future_times);
+    loader_.progress_.add_count(record_count);
+    batch_.clear();
+  }
+
+  EdgeLoader& loader_;
+  client::Client& client_;
+  client::BulkWriter writer_;
+  SpillFile file_;
+  EdgeSorter sorter_{file_, run_size_bytes};
+  ByteBuffer batch_;
 };
 
 EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress,
@@ -101,11 +195,18 @@ EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter
       progress_(progress),
       options_(options),
       open_batches_(pool.size()),
-      queues_(std::make_unique<BatchQueue[]>(pool.size())) {
+      queues_(std::make_unique<JobQueue[]>(pool.size())),
+      // At the minimum, no worker needs a file.
+      max_buffered_bytes_(std::clamp<uint64_t>(read_spill_capacity_bytes(), run_size_bytes,
+                                               pool.size() * max_run_count * run_size_bytes)),
+      pass_barrier_(std::ssize(pool)) {
   thread_ = std::jthread([this] {
     status_ = pool_.run_workers([this](client::Client& client, size_t worker_index) {
-      const absl::Cleanup close_queue = [&] { queues_[worker_index].close(); };
-      write_batches(client, queues_[worker_index]);
+      const absl::Cleanup unblock_others = [&] {
+        queues_[worker_index].close();
+        pass_barrier_.arrive_and_drop();
+      };
+      Worker(*this, client).run_jobs(queues_[worker_index]);
       return absl::OkStatus();
     });
   });
@@ -114,15 +215,35 @@ EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter
 EdgeLoader::~EdgeLoader() { stop_workers(); }
 
 absl::Status EdgeLoader::add_edge(const EdgeRecord& record) {
-  const size_t worker_index = absl::HashOf(record.edge.source, record.edge.target) % pool_.size();
-  append_edge_record(record, open_batches_[worker_index]);
-  if (open_batches_[worker_index].size() < batch_size_bytes) return absl::OkStatus();
-  return submit_batch(worker_index);
+  const size_t worker_index =
+      absl::Uint128High64(absl::uint128(mix_bits(record.edge.source)) * pool_.size());
+  ByteBuffer& batch = open_batches_[worker_index];
+  append_edge_record(record, batch);
+  planner_.add_edge(record.edge);
+  buffered_bytes_ += get_encoded_size(record);
+  if (buffered_bytes_ >= max_buffered_bytes_) return flush();
+  if (planner_.get_edge_count() == min_announced_edge_count) {
+    print_message(
+        fmt::format("sorting the edges in {} before writing them", get_spill_directory()));
+  }
+  if (batch.size() < batch_size_bytes) return absl::OkStatus();
+  return submit_job(worker_index, {.records = std::move(batch)});
+}
+
+size_t EdgeLoader::choose_pass_count() {
+  // Such a load fits the smallest cluster.
+  if (buffered_bytes_ < 2 * run_size_bytes) return 1;
+  const uint64_t needed_bytes = planner_.get_edge_count() * cluster_memory_bytes_per_pass_edge;
+  return std::min(1 + (needed_bytes / pool_.estimate_cluster_memory_bytes()), max_pass_count);
 }
 
 absl::Status EdgeLoader::flush() {
+  if (buffered_bytes_ == 0) return absl::OkStatus();
+  const PassAssigner passes = planner_.plan_passes(choose_pass_count());
+  planner_ = {};
+  buffered_bytes_ = 0;
   for (size_t worker_index = 0; worker_index < pool_.size(); ++worker_index) {
-    if (!open_batches_[worker_index].empty()) RETURN_IF_ERROR(submit_batch(worker_index));
+    RETURN_IF_ERROR(submit_job(worker_index, {std::move(open_batches_[worker_index]), passes}));
   }
   return absl::OkStatus();
 }
@@ -134,37 +255,10 @@ absl::StatusOr<uint64_t> EdgeLoader::finish() {
   return created_count_.load();
 }
 
-absl::Status EdgeLoader::submit_batch(size_t worker_index) {
-  if (queues_[worker_index].push(std::move(open_batches_[worker_index]))) return absl::OkStatus();
+absl::Status EdgeLoader::submit_job(size_t worker_index, Job job) {
+  if (queues_[worker_index].push(std::move(job))) return absl::OkStatus();
   stop_workers();
   return status_;
-}
-
-void EdgeLoader::write_batches(client::Client& client, BatchQueue& queue) {
-  client::BulkWriter writer(client, edge_type_);
-  if (options_.allows_future_times) writer.allow_future_times();
-  while (const std::optional<ByteBuffer> batch = queue.pop()) {
-    if (pool_.is_cancelled()) return;
-    std::vector<EdgeRecord> records_with_properties;
-    const uint64_t previous_created_count = writer.get_created_count();
-    uint64_t record_count = 0;
-    for (ByteReader reader(batch->view()); !reader.empty(); ++record_count) {
-      const EdgeRecord record = read_edge_record(reader);
-      writer.add_edge(record.edge.source, record.edge.target, record.edge.time_ms);
-      if (!record.properties.empty()) records_with_properties.push_back(record);
-    }
-    writer.flush();
-    const bool are_all_new = writer.get_created_count() - previous_created_count == record_count;
-    if (options_.repeated_edges == RepeatedEdges::KeepFirstVersion && !are_all_new) {
-      records_with_properties = select_stored_versions(client, edge_type_, records_with_properties);
-    }
-    write_properties(client, edge_type_, std::move(records_with_properties),
-                     options_.allows_future_times);
-    progress_.add_count(record_count);
-  }
-  // Otherwise a delayed attempt could restore an edge that the caller removes next.
-  client.wait_for_unanswered_writes();
-  created_count_ += writer.get_created_count();
 }
 
 void EdgeLoader::stop_workers() {

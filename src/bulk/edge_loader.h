@@ -1,6 +1,7 @@
 // Writes a stream of edges through all connections of a pool.
 #pragma once
 
+#include <barrier>
 #include <memory>
 #include <string>
 #include <thread>
@@ -9,6 +10,7 @@
 #include "base/progress.h"
 #include "bulk/client_pool.h"
 #include "bulk/edge_record.h"
+#include "bulk/pass_planner.h"
 
 namespace hivegraph::bulk {
 
@@ -25,7 +27,9 @@ struct LoadOptions {
   bool allows_future_times = false;  // Of more than a day ahead.
 };
 
-// All records of one edge take the same connection, in order.
+// Buffers the edges, in temporary files if necessary, and writes them in an order that needs little
+// memory on the servers: in passes over parts of the reverse lists, each in the order of the
+// forward lists. All records of one edge take the same connection, in order.
 //
 // Uses the pool's workers until it is finished or destroyed. Not thread-safe.
 class EdgeLoader {
@@ -37,16 +41,18 @@ class EdgeLoader {
   // Copies `record`. Blocks while its connection's queue is full. Returns an error if the loader
   // has failed.
   absl::Status add_edge(const EdgeRecord& record);
-  // Sends partial batches without waiting for their replies.
+  // Starts to write the buffered edges. The destructor discards those that remain buffered.
   absl::Status flush();
   // Waits until every edge is stored, and returns how many are known to have been created.
   absl::StatusOr<uint64_t> finish();
 
  private:
-  class BatchQueue;
+  struct Job;
+  class JobQueue;
+  class Worker;
 
-  absl::Status submit_batch(size_t worker_index);
-  void write_batches(client::Client& client, BatchQueue& queue);
+  absl::Status submit_job(size_t worker_index, Job job);
+  size_t choose_pass_count();
   void stop_workers();
 
   ClientPool& pool_;
@@ -54,7 +60,11 @@ class EdgeLoader {
   ProgressReporter& progress_;
   LoadOptions options_;
   std::vector<ByteBuffer> open_batches_;
-  std::unique_ptr<BatchQueue[]> queues_;
+  std::unique_ptr<JobQueue[]> queues_;
+  const uint64_t max_buffered_bytes_;
+  uint64_t buffered_bytes_ = 0;
+  PassPlanner planner_;  // Of the buffered edges.
+  std::barrier<> pass_barrier_;
   std::atomic<uint64_t> created_count_ = 0;
   absl::Status status_;  // Written by `thread_`.
   std::jthread thread_;

@@ -29,6 +29,10 @@ inline void append_edge_record(const EdgeRecord& record, ByteBuffer& buffer) {
   buffer.append_string(record.properties);
 }
 
+inline size_t get_encoded_size(const EdgeRecord& record) {
+  return sizeof(TimedEdge) + sizeof(uint32_t) + record.properties.size();
+}
+
 inline EdgeRecord read_edge_record(ByteReader& reader) {
   return {reader.read_value<TimedEdge>(), reader.read_string()};
 }

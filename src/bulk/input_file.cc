@@ -1,5 +1,6 @@
 #include "bulk/input_file.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 #include <zlib.h>
 
@@ -11,6 +12,8 @@ namespace hivegraph::bulk {
 namespace {
 
 constexpr size_t buffer_size_bytes = size_t{128} * 1024;
+// Lets the writer of a pipe work while the reader parses. It is the default limit of Linux.
+constexpr int pipe_size_bytes = 1024 * 1024;
 constexpr int gzip_window_bits = MAX_WBITS + 16;
 
 }  // namespace
@@ -27,6 +30,7 @@ absl::StatusOr<InputFile> InputFile::open(const std::string& path) {
   file.name_ = path == "-" ? "<stdin>" : path;
   file.file_.reset(path == "-" ? fdopen(dup(STDIN_FILENO), "r") : std::fopen(path.c_str(), "re"));
   if (!file.file_) return absl::ErrnoToStatus(errno, fmt::format("cannot open {}", file.name_));
+  fcntl(fileno(file.file_.get()), F_SETPIPE_SZ, pipe_size_bytes);  // Fails for other files.
   file.input_buffer_.resize(buffer_size_bytes);
   RETURN_IF_ERROR(file.fill_input_buffer());
   const std::string_view prefix(file.unread_input_.data(), file.unread_input_.size());

@@ -57,6 +57,20 @@ def test_repeated_edge_keeps_first_time_and_last_properties(shared_cluster, edge
     assert export_edges(shared_cluster, edge_type) == dict.fromkeys(keys, (50, b"new"))
 
 
+@pytest.mark.parametrize("spill_directory", [".", "missing"])
+def test_sorted_import_keeps_first_time_and_last_properties(
+    shared_cluster, edge_type, tmp_path, monkeypatch, spill_directory
+):
+    keys = list(generate_edges(2000))
+    paths = [tmp_path / f"part{index}.csv" for index in range(3)]
+    # Each file exceeds what a connection sorts in memory.
+    for path, time_ms in zip(paths, [50, 90, 10], strict=True):
+        path.write_text(format_edges(dict.fromkeys(keys, (time_ms, bytes([time_ms]) * 4000))))
+    monkeypatch.setenv("TMPDIR", str(tmp_path / spill_directory))
+    shared_cluster.run("import", *paths, "--type", edge_type, "--connections", 1)
+    assert export_edges(shared_cluster, edge_type) == dict.fromkeys(keys, (50, bytes([10]) * 4000))
+
+
 def test_rows_without_time_get_the_current_time(shared_cluster, edge_type):
     start_ms = int(time.time() * 1000)
     shared_cluster.run("import", "-", "--type", edge_type, input="1 2\n")

@@ -1,0 +1,60 @@
+// Queues of edge records that exceed the memory.
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "bulk/edge_record.h"
+
+namespace hivegraph::bulk {
+
+// Returns TMPDIR, or /tmp.
+std::string get_spill_directory();
+// Returns half of that directory's free space, or zero if it is not writable.
+uint64_t read_spill_capacity_bytes();
+
+// A private temporary file without a name, created by the first write. It reuses the space of the
+// chunks that have been read. Throws std::system_error. Not thread-safe.
+class SpillFile {
+ public:
+  static constexpr size_t chunk_capacity_bytes = 32 * 1024;
+
+  struct Chunk {
+    uint64_t offset;
+    size_t size_bytes;
+  };
+
+  SpillFile() = default;
+  SpillFile(const SpillFile&) = delete;
+  ~SpillFile();
+
+  Chunk write_chunk(std::string_view bytes);
+  void take_chunk(Chunk chunk, ByteBuffer& output);
+
+ private:
+  int descriptor_ = -1;
+  uint64_t end_offset_ = 0;
+  std::vector<uint64_t> free_offsets_;
+};
+
+// A FIFO queue that holds one chunk in memory. All pushes must precede the first pop.
+class SpillQueue {
+ public:
+  explicit SpillQueue(SpillFile& file) : file_(&file) {}
+
+  void push_record(const EdgeRecord& record);
+  // The record's properties are valid until the next call.
+  std::optional<EdgeRecord> pop_record();
+
+ private:
+  void write_buffer();
+
+  SpillFile* file_;
+  std::deque<SpillFile::Chunk> chunks_;
+  ByteBuffer buffer_;
+  std::optional<ByteReader> reader_;  // Of `buffer_`, from the first pop on.
+};
+
+}  // namespace hivegraph::bulk
