@@ -14,8 +14,6 @@ struct ReactorContext {
   kv::Router& router;
   rpc::Endpoint& endpoint;
   GraphStatistics statistics;
-  // Incremented by the leaders for each interactive request, and reset by BulkPacer.
-  int64_t leader_interactive_request_count = 0;
 };
 
 }  // namespace hivegraph::graph

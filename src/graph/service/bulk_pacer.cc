@@ -2,13 +2,12 @@
 
 #include <algorithm>
 
+#include "runtime/core_scheduler.h"
+
 namespace hivegraph::graph {
 namespace {
 
 constexpr Duration min_latency_window = 10s;
-constexpr Duration load_sample_interval = 200ms;
-// Fewer requests in a sample, such as health checks, do not slow an import down.
-constexpr int64_t min_interactive_request_count = 4;
 
 }  // namespace
 
@@ -40,16 +39,6 @@ void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges, Monoto
   send_slice(operation);
 }
 
-bool BulkPacer::has_interactive_load() {
-  const MonotonicTime now = context_.reactor.get_time();
-  if (now >= load_sample_time_ + load_sample_interval) {
-    load_sample_time_ = now;
-    has_interactive_load_ = std::exchange(context_.leader_interactive_request_count, 0) >=
-                            min_interactive_request_count;
-  }
-  return has_interactive_load_;
-}
-
 size_t BulkPacer::choose_slice_size(const Operation& operation) const {
   const size_t remaining_count = operation.edges.size() - operation.sent_count;
   const MonotonicTime now = context_.reactor.get_time();
@@ -60,7 +49,7 @@ size_t BulkPacer::choose_slice_size(const Operation& operation) const {
 }
 
 void BulkPacer::send_slice(Operation& operation) {
-  operation.is_slice_paced = has_interactive_load();
+  operation.is_slice_paced = context_.reactor.get_scheduler().has_interactive_load();
   std::vector<EdgeRecord> records(choose_slice_size(operation));
   for (size_t index = 0; index < records.size(); ++index) {
     const BulkEdge& edge = operation.edges[operation.sent_count++];

@@ -25,9 +25,9 @@ class SliceSizer {
   Duration previous_min_latency_ = Duration::max();
 };
 
-// Makes bulk writes yield to interactive requests. While this reactor's shards receive those, it
-// writes the edges of each bulk add in consecutive slices. A shard cannot do this by itself: the
-// commits of many shards can converge on one hub, which must not delay work that is admitted.
+// Writes the edges of each bulk add in consecutive slices while the reactor's scheduler reports
+// interactive load. A CPU share on this core would not protect the others: the commits of many
+// shards can converge on one hub, which must not delay work that is admitted.
 class BulkPacer {
  public:
   BulkPacer(ReactorContext& context, EdgeWriter& writer)
@@ -50,7 +50,6 @@ class BulkPacer {
     bool is_slice_paced = false;
   };
 
-  bool has_interactive_load();
   size_t choose_slice_size(const Operation& operation) const;
   void send_slice(Operation& operation);
   void finish_slice(Operation& operation, const absl::StatusOr<uint64_t>& created_count);
@@ -59,8 +58,6 @@ class BulkPacer {
   EdgeWriter& writer_;
   SliceSizer sizer_;
   ObjectPool<Operation> operations_;
-  MonotonicTime load_sample_time_;
-  bool has_interactive_load_ = false;
 };
 
 }  // namespace hivegraph::graph

@@ -1,6 +1,7 @@
 #include "graph/service/bulk_pacer.h"
 
 #include "graph/testing/graph_fixture.h"
+#include "runtime/interactive_load.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -36,8 +37,9 @@ class BulkPacerTest : public GraphFixture {
     simulation.run_for(300ms);
   }
 
-  // Returns the service of a reactor whose leader has received interactive requests.
+  // Returns the service of a reactor that has sent interactive requests.
   GraphService& send_interactive_requests() {
+    routed_interactive_request_count += 20;  // The router of these tests does not count.
     const ListId list = make_edge(1, 2).get_forward_list();
     for (int count = 0; count < 20; ++count) get_degree(list);
     const NodeId leader = find_shard(Section(list).get_start_key()).route.leader;

@@ -134,7 +134,6 @@ kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
     vertex_scanner_->start_scan(request);
     return kv::Progress::Done;
   }
-  count_request(request);
   const uint8_t relay_count = update_relay_count(load_value<ReadRequest>(request.payload.data()));
   const ReadResult result =
       ReadExecutor(state_, *sealer_, *gap_tracker_, request, relay_count, local_node_)
@@ -153,7 +152,6 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 }
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
-  count_request(request);
   if (!state_.seals.holder_keys.empty() && sealer_->hold_write(request)) return;
   coordinator_->receive_write(request);
 }
@@ -162,11 +160,6 @@ ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
   // The later steps only report or finalize an outcome.
   if (load_value<WriteStep>(command.data()) > WriteStep::Commit) return ClusterTime::max();
   return load_value<WriteHeader>(command.data()).expiry;
-}
-
-void GraphStateMachine::count_request(const kv::Request& request) {
-  if (request.priority == kv::Priority::Interactive)
-    ++context_->common.leader_interactive_request_count;
 }
 
 std::string GraphStateMachine::choose_split_key(std::string_view key) {

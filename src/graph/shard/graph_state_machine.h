@@ -41,7 +41,6 @@ class GraphStateMachine final : public kv::StateMachine {
   size_t get_merge_limit_bytes(size_t default_limit_bytes) override;
 
  private:
-  void count_request(const kv::Request& request);
   // Measures the fetch rate of a hot list and returns the number of relays that it needs.
   uint8_t update_relay_count(const ReadRequest& request);
 

@@ -8,6 +8,7 @@ constexpr int idle_to_busy_ratio = 8;
 constexpr Duration max_idle_duration = 1s;
 // A restart absorbs a byte of changes several times as fast as it replays a byte of log.
 constexpr size_t change_file_to_log_ratio = 5;
+constexpr double awaited_backlog = 0.75;
 constexpr uint32_t machine_state_group = storage::dirty_partition_count;
 
 }  // namespace
@@ -30,8 +31,15 @@ size_t Checkpointer::get_max_dirty_bytes() const {
   return context_.get_reactor_share(context_.options.cache_size_bytes) / 3;
 }
 
-double Checkpointer::get_waiter_urgency() const {
-  return waiters_.empty() ? 0 : context_.transfer_pacer.get_urgency();
+// The share of the next checkpoint's limits that has been used.
+double Checkpointer::compute_backlog() const {
+  const auto divide = [](size_t size_bytes, size_t limit_bytes) {
+    return static_cast<double>(size_bytes) / static_cast<double>(limit_bytes + 1);
+  };
+  return std::max(
+      {divide(logged_size_bytes_, log_limit_bytes_),
+       divide(context_.cache.get_statistics().dirty_bytes, get_max_dirty_bytes() / 3) - 2,
+       is_writing_awaited_ || !waiters_.empty() ? awaited_backlog : 0});
 }
 
 void Checkpointer::on_changes(size_t logged_size_bytes) {
@@ -42,10 +50,7 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
       logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();
   const MonotonicTime now = context_.reactor.get_time();
   if (is_writing_) {
-    // The pace rises as the next checkpoint approaches.
-    const size_t percent = exceeds_limit ? 100 : logged_size_bytes_ * 100 / (log_limit_bytes_ + 1);
-    const double urgency = std::max(static_cast<double>(percent) / 100, get_waiter_urgency());
-    if (urgency > urgency_) urgency_ = urgency;
+    context_.reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, compute_backlog());
   } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
   } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
@@ -86,7 +91,7 @@ Task<> Checkpointer::write_checkpoint() {
   // A full checkpoint that was requested under load keeps the file for the next partial one.
   const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
-  urgency_ = limits.records_changes ? get_waiter_urgency() : 1;
+  is_writing_awaited_ = !waiters_.empty() || !limits.records_changes;
   logged_size_bytes_ = 0;
   log_limit_bytes_ = draw_log_limit();
   due_time_ = MonotonicTime::max();
@@ -97,8 +102,9 @@ Task<> Checkpointer::write_checkpoint() {
 
   LocalWrites writes;
   replicas_.save_changes(writes, dirty_set);
-  co_await context_.run_job_at_urgency(
-      context_.commit_executor, urgency_,
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, compute_backlog());
+  co_await context_.run_background_job(
+      context_.commit_executor, WorkClass::Checkpoint,
       [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
         RETURN_IF_ERROR(commit_checkpoint(dirty_set, std::move(writes), *batch));
         return removes_change_file ? change_file_.remove_file() : absl::OkStatus();

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <vector>
 
@@ -31,7 +30,7 @@ class Checkpointer {
   void schedule_checkpoint(MonotonicTime due_time);
   size_t draw_log_limit();
   size_t get_max_dirty_bytes() const;
-  double get_waiter_urgency() const;
+  double compute_backlog() const;
   storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
   Task<> write_checkpoint();
   // Runs on the commit executor.
@@ -46,9 +45,9 @@ class Checkpointer {
   size_t log_limit_bytes_;
   bool may_have_change_file_ = true;
   bool is_writing_ = false;
+  bool is_writing_awaited_ = false;  // By a caller, or for the memory that it frees.
   size_t logged_size_bytes_ = 0;
   std::vector<Callback<>> waiters_;
-  std::atomic<double> urgency_ = 0;
   storage::ChangeFile change_file_;  // Only the commit executor uses it.
 };
 
