@@ -7,6 +7,7 @@
 
 namespace hivegraph {
 
+class AsyncReader;
 class CoreScheduler;
 class Network;
 
@@ -61,6 +62,8 @@ class Reactor {
 
   virtual Network& get_network() = 0;
   virtual CoreScheduler& get_scheduler() = 0;
+  // Null if files can be read only by blocking calls.
+  virtual AsyncReader* get_async_reader() { return nullptr; }
 };
 
 }  // namespace hivegraph

@@ -7,6 +7,7 @@
 #include <ctime>
 #include <thread>
 
+#include "base/logging.h"
 #include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
@@ -32,6 +33,19 @@ WallTime SystemReactor::get_wall_time() const {
 }
 
 Duration SystemReactor::read_thread_cpu_time() const { return read_clock(CLOCK_THREAD_CPUTIME_ID); }
+
+// Created on demand, because clients read no files and a host has few AIO contexts.
+AsyncReader* SystemReactor::get_async_reader() {
+  if (!std::exchange(has_requested_aio_, true)) {
+    if (auto reader = AioReader::create(io_context_); reader.ok()) {
+      aio_reader_ = *std::move(reader);
+    } else {
+      log_warning("reactor {} leaves its file reads to threads: {}", index_,
+                  std::string(reader.status().message()));
+    }
+  }
+  return aio_reader_.get();
+}
 
 void SystemReactor::post(Callback<> task) {
   {
@@ -71,8 +85,10 @@ void SystemReactor::run_loop() {
     run_ready_events();
     run_posted_tasks();
     run_timers();
+    if (aio_reader_ && begin_callback()) aio_reader_->run_completions();
     run_phase(Phase::Process);
     run_phase(Phase::Flush);
+    if (aio_reader_) aio_reader_->submit_reads();
     // Completes the writes of the Flush phase, which would otherwise need one more iteration.
     run_ready_events();
     scheduler_.record_iteration(start_time, read_monotonic_clock());
@@ -101,6 +117,7 @@ bool SystemReactor::prepare_to_sleep() {
   if (!ready_events_.empty() || !deferred_tasks_[0].empty() || !deferred_tasks_[1].empty()) {
     return false;
   }
+  if (aio_reader_ && !aio_reader_->prepare_to_sleep()) return false;
   if (!timers_.empty() && timers_.begin()->deadline < wakeup_time_) {
     time_.reset();
     const Duration delay = timers_.begin()->deadline - get_time();
@@ -170,6 +187,7 @@ void SystemReactor::run_tasks() {
 
 bool SystemReactor::discard_callbacks() {
   bool has_discarded = !timers_.empty() || !callback_owners_.empty();
+  if (aio_reader_) has_discarded |= aio_reader_->discard_callbacks();
   for (auto* tasks : {&running_tasks_, &posted_tasks_, &deferred_tasks_[0], &deferred_tasks_[1]}) {
     has_discarded |= !std::exchange(*tasks, {}).empty();
   }

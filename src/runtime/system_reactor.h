@@ -17,6 +17,7 @@
 #include <random>
 #include <vector>
 
+#include "runtime/aio_reader.h"
 #include "runtime/core_scheduler.h"
 #include "runtime/network.h"
 #include "runtime/reactor.h"
@@ -79,6 +80,7 @@ class SystemReactor final : public Reactor {
   std::unique_ptr<Timer> create_timer(Callback<> on_expiry) override;
   Network& get_network() override { return *network_; }
   CoreScheduler& get_scheduler() override { return scheduler_; }
+  AsyncReader* get_async_reader() override;
 
   void set_network(std::unique_ptr<Network> network) { network_ = std::move(network); }
   boost::asio::io_context& get_io_context() { return io_context_; }
@@ -137,6 +139,8 @@ class SystemReactor final : public Reactor {
   MonotonicTime extended_iteration_end_;
   MonotonicTime wakeup_time_ = MonotonicTime::max();
   std::unique_ptr<Network> network_;
+  std::unique_ptr<AioReader> aio_reader_;
+  bool has_requested_aio_ = false;
 
   std::array<std::vector<Callback<>>, 2> deferred_tasks_;
   std::vector<Callback<>> running_tasks_;

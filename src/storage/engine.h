@@ -3,6 +3,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
@@ -10,6 +11,7 @@
 
 #include "base/key_range.h"
 #include "base/status.h"
+#include "runtime/reactor.h"
 
 namespace hivegraph::storage {
 
@@ -59,8 +61,15 @@ class Engine {
  public:
   virtual ~Engine() = default;
 
-  // Visits `keys` in their order, absent ones included. It is fastest with about 32 keys.
+  // Visits `keys` in their order, absent ones included.
   virtual absl::Status get_values(std::span<const std::string_view> keys, ScanVisitor visit) = 0;
+
+  // Call it on `reactor`. Does not block. `on_done` runs there, possibly before this returns, with
+  // the value, or with nullopt if only get_values() can read it. `key` must stay valid until then.
+  virtual void start_lookup(std::string_view /*key*/, Reactor& /*reactor*/,
+                            Callback<std::optional<std::string_view>> on_done) {
+    on_done(std::nullopt);
+  }
 
   // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
   // such a batch has deleted it since. Returns true for a key in a damaged range.
@@ -68,7 +77,7 @@ class Engine {
   // Whether may_contain() excludes no key yet, because the engine has just opened. Does not block.
   virtual bool is_building_key_filter() const { return false; }
 
-  // The ranges in which a read, the key filter's scan or a compaction has found damage. They can
+  // The ranges in which a read or a compaction has found damage. They can
   // overlap. A key stays in them, across restarts too, until a batch that deletes a range with it
   // has committed; put() does not suffice, and older snapshots still fail. Does not block.
   virtual std::vector<KeyRange> get_damaged_ranges() const { return {}; }

@@ -10,6 +10,7 @@
 #include <optional>
 #include <vector>
 
+#include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
 #include "runtime/thread_scheduling.h"
@@ -17,10 +18,11 @@
 #include "storage/engine/full_compactor.h"
 #include "storage/engine/garbage_estimator.h"
 #include "storage/engine/guarded_environment.h"
-#include "storage/engine/key_filter.h"
+#include "storage/engine/point_lookup.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/sequence_file.h"
 #include "storage/engine/space_reclaimer.h"
+#include "storage/engine/table_catalog.h"
 #include "storage/engine/table_factory.h"
 #include "storage/engine/table_file.h"
 #include "storage/key_ranges.h"
@@ -28,8 +30,6 @@
 
 namespace hivegraph::storage {
 namespace {
-
-constexpr uint64_t reads_per_cache_fill = 16;
 
 // What an engine shares with its batches.
 struct Database {
@@ -42,9 +42,9 @@ struct Database {
   std::string staging_directory;
   std::atomic<uint64_t> batch_count = 0;
   std::shared_ptr<CompactionMonitor> monitor;
+  std::shared_ptr<TableCatalog> catalog;
   GarbageEstimator garbage_estimator;
   std::unique_ptr<rocksdb::DB> handle;
-  std::optional<KeyFilter> key_filter;
   std::optional<FullCompactor> full_compactor;
 };
 
@@ -88,6 +88,7 @@ class Snapshot final : public EngineSnapshot {
     options.iterate_upper_bound = &end;
     DamageView damage = initial_damage_;
     std::string intact_end = find_intact_end(damage, range);
+    const ReadScope scope(ReadMode::Default);
     const std::unique_ptr<rocksdb::Iterator> row(database_.handle->NewIterator(options));
     for (row->Seek(range.start);; row->Next()) {
       if (database_.error_latch.has_error()) return database_.error_latch.get_status();
@@ -116,7 +117,6 @@ class IngestedBatch final : public BatchWriter {
  public:
   explicit IngestedBatch(Database& database)
       : database_(database),
-        key_inserter_(*database.key_filter),
         path_(fmt::format("{}/{}.sst", database.staging_directory, ++database.batch_count)) {}
 
   ~IngestedBatch() override {
@@ -129,13 +129,11 @@ class IngestedBatch final : public BatchWriter {
   absl::Status put(std::string_view key, std::string_view value) override {
     if (!writer_) RETURN_IF_ERROR(open_writer());
     if (value.empty()) return convert_status(writer_->Delete(key));
-    key_inserter_.add_key(key);
     return convert_status(writer_->Put(key, value));
   }
 
   absl::Status patch(std::string_view key, std::string_view patch) override {
     if (!writer_) RETURN_IF_ERROR(open_writer());
-    key_inserter_.add_key(key);
     return convert_status(writer_->Merge(key, patch));
   }
 
@@ -149,12 +147,12 @@ class IngestedBatch final : public BatchWriter {
 
   absl::Status commit() override {
     if (!writer_) return absl::OkStatus();
-    key_inserter_.flush_keys();
     RETURN_IF_ERROR(convert_status(writer_->Finish()));
     database_.full_compactor->wait_for_space();
     RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
     DamageView earlier_damage = database_.damage.create_view();
     RETURN_IF_ERROR(ingest_file());
+    database_.catalog->update_tables(*database_.handle);
     writer_.reset();
     for (const KeyRange& range : deleted_ranges_) {
       database_.garbage_estimator.add_deleted_range(*database_.handle, range);
@@ -184,7 +182,6 @@ class IngestedBatch final : public BatchWriter {
   }
 
   Database& database_;
-  KeyFilter::Inserter key_inserter_;
   std::string path_;
   std::optional<rocksdb::SstFileWriter> writer_;
   std::vector<KeyRange> deleted_ranges_;
@@ -216,7 +213,10 @@ class IngestingEngine final : public RocksDbEngine {
     database_.options.env = database_.environment.get();
     database_.monitor = std::make_shared<CompactionMonitor>(
         database_.options.level0_file_num_compaction_trigger, options.schedulers);
-    database_.options.listeners.push_back(database_.monitor);
+    database_.catalog =
+        std::make_shared<TableCatalog>(get_max_catalog_bytes(options.memory_bytes),
+                                       get_descriptor_budget().max_open_table_count / 2);
+    database_.options.listeners = {database_.catalog, database_.monitor};
     database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
     // RocksDB opens, lists and deletes its files by path for as long as it runs.
     const std::string pinned_directory = resolve_pinned_path(options.directory);
@@ -234,7 +234,8 @@ class IngestingEngine final : public RocksDbEngine {
           fmt::format("two reads of the manifest in {} differ", options.directory));
     }
     RETURN_IF_ERROR(sequence_file.write_sequence(manifest.sequence));
-    database_.key_filter.emplace(*handle, get_max_key_filter_bytes(options.memory_bytes));
+    database_.catalog->update_tables(*handle);
+    RETURN_IF_ERROR(inspect_unreadable_tables());
     database_.monitor->count_files(*handle);
     database_.full_compactor.emplace(*handle, *database_.monitor, options);
     space_reclaimer_.emplace(*handle, *database_.monitor, *database_.full_compactor,
@@ -243,54 +244,41 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   absl::Status get_values(std::span<const std::string_view> keys, ScanVisitor visit) override {
-    const std::vector<rocksdb::Slice> slices(keys.begin(), keys.end());
-    std::vector<rocksdb::PinnableSlice> values(keys.size());
-    std::vector<rocksdb::Status> statuses(keys.size());
-    rocksdb::DB& handle = *database_.handle;
-    // The caller caches the values, so caching their data blocks is wasted work. The same flag
-    // governs index and filter partitions, which are read so often that a sample admits them.
-    rocksdb::ReadOptions options = make_read_options();
-    options.fill_cache = read_count_++ % reads_per_cache_fill == 0;
-    const auto read_values = [&](size_t index, size_t count) {
-      for (rocksdb::PinnableSlice& value : std::span(values).subspan(index, count)) value.Reset();
-      handle.MultiGet(options, handle.DefaultColumnFamily(), count, slices.data() + index,
-                      values.data() + index, statuses.data() + index);
-    };
-    DamageView damage = database_.damage.create_view();
-    ReadScope first_attempt(ReadMode::NonblockingLookup);
-    read_values(0, keys.size());
-
-    ReadScope second_attempt(ReadMode::Lookup);
-    if (first_attempt.has_pending_read && !first_attempt.has_large_read)
-      read_values(0, keys.size());
-    const bool reads_singly = first_attempt.has_large_read || first_attempt.has_damaged_block ||
-                              second_attempt.has_damaged_block;
-    for (size_t index = 0; index < keys.size(); ++index) {
-      if (reads_singly) read_values(index, 1);
-      if (database_.error_latch.has_error()) return database_.error_latch.get_status();
-      database_.damage.update_view(damage);
-      if (contains_key(damage.ranges, keys[index])) return make_damage_error(keys[index]);
-      if (statuses[index].IsCorruption()) [[unlikely]] {
-        RETURN_IF_ERROR(scan_value(keys[index], values[index]));
-        statuses[index] = rocksdb::Status::OK();
+    for (const std::string_view key : keys) {
+      DamageView damage = database_.damage.create_view();
+      PointLookup lookup(database_.catalog->get_tables(), key);
+      PointLookup::Result value = lookup.read_value();
+      std::string scanned_value;
+      if (!value || !is_intact(key, damage)) {
+        ASSIGN_OR_RETURN(scanned_value, scan_value(key));
+        value = scanned_value;
       }
-      if (!statuses[index].IsNotFound()) RETURN_IF_ERROR(convert_status(statuses[index]));
-      const rocksdb::PinnableSlice value = std::move(values[index]);
-      if (!visit(keys[index], statuses[index].ok() ? value.ToStringView() : "")) break;
+      if (!visit(key, *value)) break;
     }
     return absl::OkStatus();
   }
 
+  void start_lookup(std::string_view key, Reactor& reactor,
+                    Callback<PointLookup::Result> on_done) override {
+    AsyncReader* reader = reactor.get_async_reader();
+    if (reader == nullptr) return on_done(std::nullopt);
+    auto check_value = [this, key, damage = database_.damage.create_view(),
+                        on_done = std::move(on_done)](PointLookup::Result value) mutable {
+      on_done(is_intact(key, damage) ? value : std::nullopt);
+    };
+    PointLookup::start_reading(std::make_shared<PointLookup>(database_.catalog->get_tables(), key),
+                               *reader, std::move(check_value));
+  }
+
   bool may_contain(std::string_view key) const override {
-    return database_.key_filter->may_contain(key) || database_.error_latch.has_error() ||
-           database_.damage.is_damaged(key);
+    DamageView damage = database_.damage.create_view();
+    return TableSet::Cursor(*database_.catalog->get_tables(), key).find_next_table() != nullptr ||
+           !is_intact(key, damage);
   }
 
   std::vector<KeyRange> get_damaged_ranges() const override {
     return database_.damage.create_view().ranges;
   }
-
-  bool is_building_key_filter() const override { return database_.key_filter->is_scanning(); }
 
   std::shared_ptr<const EngineSnapshot> create_snapshot() override {
     return std::make_shared<Snapshot>(database_);
@@ -302,8 +290,8 @@ class IngestingEngine final : public RocksDbEngine {
 
   EngineStatistics get_statistics() const override {
     EngineStatistics statistics = database_.monitor->get_statistics();
-    statistics.memory_bytes =
-        static_cast<const BoundedTableFactory&>(*database_.options.table_factory).get_used_bytes();
+    statistics.memory_bytes = database_.catalog->get_used_bytes() +
+                              get_cached_block_bytes(*database_.options.table_factory);
     return statistics;
   }
 
@@ -313,20 +301,34 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
  private:
-  // A lookup reads a lost block even below the range deletion that has replaced its keys, and
-  // fails. An iterator reads that block as empty.
-  absl::Status scan_value(std::string_view key, rocksdb::PinnableSlice& result) {
-    const ReadScope scope(ReadMode::Default);
-    result.Reset();
+  // `damage` must be older than the tables that were read.
+  bool is_intact(std::string_view key, DamageView& damage) const {
+    database_.damage.update_view(damage);
+    return !database_.error_latch.has_error() && !contains_key(damage.ranges, key);
+  }
+
+  // Unlike a PointLookup, this repeats a failed read, and records the damage or the error.
+  absl::StatusOr<std::string> scan_value(std::string_view key) {
+    std::string result;
     const auto copy_value = [&](std::string_view /*key*/, std::string_view value) {
-      result.PinSelf(value);
+      result = value;
       return false;
     };
-    return Snapshot(database_).scan({std::string(key), std::string(key) + '\0'}, copy_value);
+    RETURN_IF_ERROR(
+        Snapshot(database_).scan({std::string(key), std::string(key) + '\0'}, copy_value));
+    return result;
+  }
+
+  // RocksDB would open most tables only on their first read.
+  absl::Status inspect_unreadable_tables() {
+    const std::shared_ptr<const TableSet> tables = database_.catalog->get_tables();
+    for (const Table& table : tables->get_tables()) {
+      if (!table.metadata) database_.table_guard->open_table(table.path);
+    }
+    return database_.error_latch.get_status();
   }
 
   Database database_;
-  std::atomic<uint64_t> read_count_ = 0;
   std::optional<SpaceReclaimer> space_reclaimer_;
 };
 

@@ -46,6 +46,51 @@ absl::StatusOr<std::vector<std::string>> read_values(Engine& engine,
   return values;
 }
 
+// Returns nullopt for each key that start_lookup() leaves to get_values().
+std::vector<std::optional<std::string>> look_up_on_reactor(Engine& engine,
+                                                           const std::vector<std::string>& keys) {
+  std::vector<std::optional<std::string>> values(keys.size());
+  if (keys.empty()) return values;
+  const auto runtime = create_system_runtime({.reactor_count = 1}).value();
+  size_t finished_count = 0;
+  for (size_t index = 0; index < keys.size(); ++index) {
+    engine.start_lookup(keys[index], runtime->get_reactor(0), [&, index](auto value) {
+      values[index] = value;
+      if (++finished_count == keys.size()) runtime->request_stop(absl::OkStatus());
+    });
+  }
+  EXPECT_EQ(runtime->run(), absl::OkStatus());
+  return values;
+}
+
+// Reads as a cache does.
+absl::StatusOr<std::vector<std::string>> load_values(Engine& engine,
+                                                     const std::vector<std::string>& keys) {
+  std::vector<std::string> values;
+  for (std::optional<std::string>& value : look_up_on_reactor(engine, keys)) {
+    if (!value) {
+      ASSIGN_OR_RETURN(const auto single_value, read_values(engine, {keys[values.size()]}));
+      value = single_value.at(0);
+    }
+    values.push_back(*std::move(value));
+  }
+  return values;
+}
+
+// Counts the read system calls of the calling thread.
+size_t count_read_calls(absl::FunctionRef<void()> run) {
+  const auto read_counter = [] {
+    std::ifstream file("/proc/thread-self/io");
+    size_t count = 0;
+    for (std::string name; name != "syscr:" && file >> name >> count;) {
+    }
+    return count;
+  };
+  const size_t initial_count = read_counter();
+  run();
+  return read_counter() - initial_count - 1;
+}
+
 bool is_on_disk(const std::string& path) {
   struct statfs attributes{};
   return statfs(path.c_str(), &attributes) == 0 &&
@@ -137,9 +182,6 @@ TEST_F(RocksDbEngineTest, ExcludesOnlyAbsentKeysAfterRestart) {
   write_rows(0, key_count / 2, 1);
   ASSERT_TRUE(reopen_engine().ok());
   write_rows(key_count / 2, key_count, 1);
-  for (int attempt = 0; attempt < 3000 && engine_->may_contain("absent"); ++attempt) {
-    std::this_thread::sleep_for(10ms);
-  }
   size_t false_positive_count = 0;
   for (size_t index = 0; index < key_count; ++index) {
     ASSERT_TRUE(engine_->may_contain(make_key(index)));
@@ -148,7 +190,34 @@ TEST_F(RocksDbEngineTest, ExcludesOnlyAbsentKeysAfterRestart) {
   EXPECT_LT(false_positive_count, key_count / 100);
 }
 
-TEST_F(RocksDbEngineTest, ReadsLargeValuesAndBothTableFormatsFromDisk) {
+TEST_F(RocksDbEngineTest, ReadsOneBlockForEachStoredKeyAmongManyRuns) {
+  if (!is_on_disk(directory_)) GTEST_SKIP() << "the test needs ext4 or XFS";
+  constexpr size_t row_count = 20'000;
+  constexpr size_t run_count = 8;
+  // The larger size gives tables unpartitioned filters.
+  for (const size_t memory_bytes : {4 * mebibyte, 64 * mebibyte}) {
+    const RocksDbOptions options{.directory = fmt::format("{}{}", directory_, memory_bytes),
+                                 .memory_bytes = memory_bytes,
+                                 .maintenance_delay = 1h};
+    engine_ = open_rocksdb_engine(options).value();
+    for (size_t run = 0; run < run_count; ++run) {
+      const auto batch = engine_->create_batch();
+      for (size_t index = run; index < row_count; index += run_count) {
+        ASSERT_TRUE(batch->put(make_key(index), make_key(index)).ok());
+      }
+      ASSERT_EQ(batch->commit(), absl::OkStatus());
+    }
+    engine_.reset();
+    engine_ = open_rocksdb_engine(options).value();
+    std::vector<std::string> keys;
+    for (size_t index = 0; index < row_count; index += 19) keys.push_back(make_key(index));
+    EXPECT_THAT(count_read_calls([&] { EXPECT_EQ(read_values(*engine_, keys).value(), keys); }),
+                testing::AllOf(testing::Ge(keys.size()), testing::Lt(keys.size() * 102 / 100)));
+    EXPECT_THAT(look_up_on_reactor(*engine_, keys), testing::ElementsAreArray(keys));
+  }
+}
+
+TEST_F(RocksDbEngineTest, ReadsLargeValuesAndIndexesThatExceedMemory) {
   constexpr size_t rows_per_file = 10'000;
   engine_.reset();
   // Only the first files' index and filter blocks fit.
@@ -164,7 +233,8 @@ TEST_F(RocksDbEngineTest, ReadsLargeValuesAndBothTableFormatsFromDisk) {
       keys.push_back(make_key(index));
       expected.emplace_back(index == 0 ? first_value_size : (index / rows_per_file) + 1, 'v');
     }
-    EXPECT_TRUE(read_values(*engine_, keys).value() == expected);
+    EXPECT_TRUE(load_values(*engine_, keys).value() == expected);
+    EXPECT_LT(engine_->get_statistics().memory_bytes, 128 * kibibyte);
   }
 }
 
@@ -288,7 +358,6 @@ class EngineDamageTest : public RocksDbEngineTest {
   absl::Status open_engine() {
     engine_.reset();
     ASSIGN_OR_RETURN(engine_, open_rocksdb_engine(options_));
-    while (engine_->is_building_key_filter()) std::this_thread::sleep_for(100us);
     return absl::OkStatus();
   }
 
@@ -347,13 +416,28 @@ class EngineDamageTest : public RocksDbEngineTest {
     fs::copy(saved_directory_, directory_, fs::copy_options::recursive);
   }
 
+  // A scan ends at the first damaged range.
+  void find_all_damage() {
+    for (bool has_failed = true; std::exchange(has_failed, false);) {
+      for (const KeyRange& range : list_intact_ranges()) {
+        has_failed |= absl::IsDataLoss(
+            engine_->create_snapshot()->scan(range, [](auto, auto) { return true; }));
+      }
+    }
+  }
+
+  std::vector<KeyRange> list_intact_ranges() const {
+    std::vector<KeyRange> ranges = {{"a", "z"}};
+    for (const KeyRange& range : engine_->get_damaged_ranges()) subtract_range(ranges, range);
+    return ranges;
+  }
+
   // Checks that each key either is in a damaged range and fails, or reads as in the model.
   size_t count_damaged_keys() {
+    find_all_damage();
     const auto snapshot = engine_->create_snapshot();
     const std::vector<KeyRange> damaged_ranges = engine_->get_damaged_ranges();
-    std::vector<KeyRange> intact_ranges = {{"a", "z"}};
-    for (const KeyRange& range : damaged_ranges) subtract_range(intact_ranges, range);
-    for (const KeyRange& range : intact_ranges) {
+    for (const KeyRange& range : list_intact_ranges()) {
       EXPECT_TRUE(scan_rows(*snapshot, range) ==
                   Rows(model_.lower_bound(range.start), model_.lower_bound(range.end)));
     }
@@ -375,7 +459,7 @@ class EngineDamageTest : public RocksDbEngineTest {
       }
       if (HasFailure()) return 0;
     }
-    const auto values = read_values(*engine_, intact_keys);
+    const auto values = load_values(*engine_, intact_keys);
     EXPECT_TRUE(values.ok() && *values == expected_values) << values.status();
     return model_.size() - intact_keys.size();
   }
@@ -538,7 +622,7 @@ TEST_F(EngineDamageTest, FindsDamageInLookupWhileOpen) {
   ASSERT_NO_FATAL_FAILURE(write_compacted_run());
   ASSERT_EQ(open_engine(), absl::OkStatus());
   flip_bit(list_files(".sst").at(0), 100, 0);
-  EXPECT_TRUE(absl::IsDataLoss(read_values(*engine_, {make_key(50), make_key(0)}).status()));
+  EXPECT_TRUE(absl::IsDataLoss(load_values(*engine_, {make_key(50), make_key(0)}).status()));
   EXPECT_THAT(count_damaged_keys(), testing::AllOf(testing::Gt(0), testing::Lt(10)));
 }
 
@@ -745,15 +829,23 @@ class EngineModelTest : public testing::WithParamInterface<int>, public RocksDbE
 
   void commit_random_batch() {
     const std::array batches = {engine_->create_batch(), model_->create_batch()};
+    std::vector<KeyRange> deleted_ranges;
+    while (random_.draw_boolean(0.4)) {
+      const KeyRange& range = deleted_ranges.emplace_back(KeyRange{draw_key(), draw_key()});
+      for (const auto& batch : batches) ASSERT_TRUE(batch->delete_range(range).ok());
+    }
     const size_t max_gap = size_t{2} << random_.draw_below(9);
     for (size_t index = random_.draw_below(max_gap); index < key_count;
          index += 1 + random_.draw_below(max_gap)) {
+      const std::string key = make_key(index);
       const std::string value(random_.draw_below(4) * 100, 'a' + random_.draw_below(26));
-      for (const auto& batch : batches) ASSERT_TRUE(batch->put(make_key(index), value).ok());
-    }
-    while (random_.draw_boolean(0.4)) {
-      const KeyRange range{draw_key(), draw_key()};
-      for (const auto& batch : batches) ASSERT_TRUE(batch->delete_range(range).ok());
+      const bool is_patch =
+          !value.empty() && !contains_key(deleted_ranges, key) && random_.draw_boolean(0.5);
+      ByteBuffer patch;
+      append_splice(Splice(0, 0, value), patch);
+      for (const auto& batch : batches) {
+        ASSERT_TRUE((is_patch ? batch->patch(key, patch.view()) : batch->put(key, value)).ok());
+      }
     }
     for (const auto& batch : batches) ASSERT_EQ(batch->commit(), absl::OkStatus());
   }
@@ -764,10 +856,14 @@ class EngineModelTest : public testing::WithParamInterface<int>, public RocksDbE
 };
 
 TEST_P(EngineModelTest, MatchesMemoryEngine) {
+  std::vector<std::string> all_keys(key_count);
+  for (size_t index = 0; index < key_count; ++index) all_keys[index] = make_key(index);
   for (const Duration idle_interval : {5ms, 1000ms, 1000ms}) {
     engine_.reset();
     // Small files make compactions cut the range tombstones.
-    engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, idle_interval, 0s,
+    // With little memory, lookups read the indexes of most tables from the disk.
+    const size_t memory_bytes = GetParam() % 2 == 0 ? 4 * mebibyte : 64 * kibibyte;
+    engine_ = *open_rocksdb_engine({directory_, memory_bytes, idle_interval, 0s,
                                     "target_file_size_base=10000;max_compaction_bytes=1G"});
     std::array<std::array<std::shared_ptr<const EngineSnapshot>, 2>, 8> snapshots;
     for (int step = 0; step < 30; ++step) {
@@ -775,6 +871,7 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
       std::vector<std::string> keys(40);
       std::ranges::generate(keys, [this] { return draw_key(); });
       ASSERT_EQ(read_values(*engine_, keys), read_values(*model_, keys));
+      ASSERT_EQ(load_values(*engine_, all_keys), read_values(*model_, all_keys));
       for (const auto& [key, value] : scan_rows(*model_->create_snapshot())) {
         ASSERT_TRUE(engine_->may_contain(key)) << key;
       }

@@ -8,6 +8,9 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr size_t max_keys_per_batch = 32;
+// Twice the buffer for a typical block.
+constexpr size_t buffer_bytes_per_lookup = 16 * kibibyte;
+constexpr size_t max_lookup_count = 512;
 
 }  // namespace
 
@@ -28,7 +31,51 @@ uint64_t CacheLoader::add_key(std::string_view key) {
 }
 
 void CacheLoader::submit_open_batch() {
-  if (open_batch_) submit_batch(std::move(open_batch_));
+  if (!open_batch_) return;
+  waiting_batches_.push_back(std::move(open_batch_));
+  start_waiting_batches();
+}
+
+void CacheLoader::start_waiting_batches() {
+  const size_t limit =
+      std::clamp<size_t>(max_buffered_bytes_ / buffer_bytes_per_lookup, 1, max_lookup_count);
+  for (; !waiting_batches_.empty() && lookup_count_ < limit; waiting_batches_.pop_front()) {
+    const std::shared_ptr<const LoadBatch>& batch = waiting_batches_.front();
+    lookup_count_ += batch->key_count;
+    for (ByteReader keys(batch->keys.view()); !keys.empty();) {
+      const std::string_view key = keys.read_string();
+      engine_.start_lookup(key, reactor_,
+                           [this, batch, key](std::optional<std::string_view> value) {
+                             finish_lookup(batch->id, key, value);
+                           });
+    }
+  }
+}
+
+void CacheLoader::finish_lookup(uint64_t batch_id, std::string_view key,
+                                std::optional<std::string_view> value) {
+  if (finished_parts_.empty()) reactor_.defer(Phase::Process, [this] { deliver_lookups(); });
+  if (finished_parts_.empty() || finished_parts_.back()->id != batch_id) {
+    finished_parts_.push_back(std::make_unique<LoadBatch>(batch_id));
+  }
+  LoadBatch& part = *finished_parts_.back();
+  ++finished_lookup_count_;
+  if (value) {
+    part.rows.append_string(key);
+    part.rows.append_string(*value);
+  } else {
+    part.keys.append_string(key);
+    ++part.key_count;
+  }
+}
+
+void CacheLoader::deliver_lookups() {
+  lookup_count_ -= std::exchange(finished_lookup_count_, 0);
+  for (auto& part : std::exchange(finished_parts_, {})) {
+    buffered_bytes_ += part->rows.size();
+    deliver_rows(std::move(part));
+  }
+  start_waiting_batches();
 }
 
 void CacheLoader::submit_batch(std::unique_ptr<LoadBatch> batch) {

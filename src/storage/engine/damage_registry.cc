@@ -81,12 +81,6 @@ bool DamageRegistry::update_view(DamageView& view) const {
   return true;
 }
 
-bool DamageRegistry::is_damaged(std::string_view key) const {
-  if (!has_ranges_) return false;
-  const std::lock_guard lock(mutex_);
-  return contains_key(state_.ranges, key);
-}
-
 template <typename Predicate>
 bool DamageRegistry::has_finding(Predicate matches) const {
   const std::lock_guard lock(mutex_);

@@ -39,7 +39,6 @@ class DamageRegistry {
   DamageView create_view() const;
   bool update_view(DamageView& view) const;
 
-  bool is_damaged(std::string_view key) const;
   // Stays true after the key's range has been deleted, because older tables can still hold it.
   bool was_damaged(std::string_view key) const;
   bool is_table_lost(std::string_view table_name) const;

@@ -1,7 +1,13 @@
 #include "storage/engine/direct_file.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/uio.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 #include <boost/align/align_up.hpp>
 
@@ -61,6 +67,29 @@ absl::StatusOr<std::unique_ptr<DirectFile>> DirectFile::open_path(std::string pa
 DirectFile::~DirectFile() { close(descriptor_); }
 
 bool DirectFile::is_direct() const { return (fcntl(descriptor_, F_GETFL) & O_DIRECT) != 0; }
+
+absl::Status DirectFile::enable_async_reads() {
+  // Others, such as ZFS, can accept the flags and still read synchronously.
+  struct statfs file_system{};
+  if (fstatfs(descriptor_, &file_system) != 0 ||
+      (file_system.f_type != EXT4_SUPER_MAGIC && file_system.f_type != XFS_SUPER_MAGIC)) {
+    return absl::UnimplementedError("the file system is neither ext4 nor XFS");
+  }
+  if (!is_direct()) return absl::UnimplementedError("the file system refuses direct I/O");
+  FileWindow window;
+  const std::span<char> page = window.prepare_read(/*offset=*/0, /*size_bytes=*/1);
+  const iovec destination{page.data(), page.size()};
+  // A read beyond the end of the file tests the flag without using the disk.
+  constexpr off_t distant_offset = off_t{1} << 60;
+  if (preadv2(descriptor_, &destination, 1, distant_offset, RWF_NOWAIT) < 0 && errno != EAGAIN) {
+    return absl::ErrnoToStatus(errno, "a read with RWF_NOWAIT failed");
+  }
+  // ext4 would otherwise read the file's extent tree during a submission.
+  fiemap extents{.fm_length = FIEMAP_MAX_OFFSET, .fm_flags = FIEMAP_FLAG_CACHE};
+  ioctl(descriptor_, FS_IOC_FIEMAP, &extents);
+  supports_async_reads_ = true;
+  return absl::OkStatus();
+}
 
 absl::Status DirectFile::read_range(uint64_t offset, size_t size_bytes, FileWindow& window) const {
   const std::span<char> pages = window.prepare_read(offset, size_bytes);

@@ -49,12 +49,16 @@ class DirectFile {
 
   int get_descriptor() const { return descriptor_; }
   bool is_direct() const;
+  // Returns an error if a read by an AsyncReader could block. Call it before sharing the file.
+  absl::Status enable_async_reads();
+  bool supports_async_reads() const { return supports_async_reads_; }
   // Afterwards `window` holds the range, unless the file ends earlier.
   absl::Status read_range(uint64_t offset, size_t size_bytes, FileWindow& window) const;
 
  private:
   const int descriptor_;
   const std::string path_;
+  bool supports_async_reads_ = false;
 };
 
 }  // namespace hivegraph::storage

@@ -33,11 +33,6 @@ class WarningLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
-size_t get_block_cache_bytes(size_t memory_bytes) {
-  const size_t buffer_bytes = std::min(memory_bytes / 2, (12 * mebibyte) + (memory_bytes / 8));
-  return memory_bytes - buffer_bytes - get_max_key_filter_bytes(memory_bytes);
-}
-
 // On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
 // syncs. They are truncated in small steps instead.
 void configure_file_deletion(rocksdb::Options& options, Duration delay) {
@@ -104,8 +99,9 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.allow_fallocate = false;
   options.verify_sst_unique_id_in_manifest = false;  // Ingested files have none.
   options.avoid_unnecessary_blocking_io = true;
-  options.max_open_files = static_cast<int>(std::min(memory_bytes / memory_bytes_per_open_file,
-                                                     get_descriptor_budget().max_open_table_count));
+  // TableCatalog has the other half of the descriptors.
+  options.max_open_files = static_cast<int>(std::min(
+      memory_bytes / memory_bytes_per_open_file, get_descriptor_budget().max_open_table_count / 2));
   options.table_cache_numshardbits = 2;
   options.max_file_opening_threads = 1;
 
@@ -115,8 +111,7 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
   options.writable_file_max_buffer_size = 256 * kibibyte;
 
   options.merge_operator = create_patch_operator(registry);
-  options.optimize_filters_for_hits = true;
-  options.table_factory = create_table_factory(get_block_cache_bytes(memory_bytes), error_latch);
+  options.table_factory = create_table_factory(memory_bytes, error_latch);
   configure_compaction(options, memory_bytes);
   options.disable_auto_compactions = engine_options.maintenance_delay > 0s;
   configure_file_deletion(options, engine_options.maintenance_delay);

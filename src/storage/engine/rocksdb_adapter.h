@@ -21,7 +21,14 @@ inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
 // The approximate cost of reading or writing a row in key order.
 constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_bytes; }
 
-constexpr size_t get_max_key_filter_bytes(size_t memory_bytes) { return memory_bytes / 8; }
+// For the index blocks that iterators read.
+constexpr size_t get_block_cache_bytes(size_t memory_bytes) { return memory_bytes / 16; }
+
+// What the block cache and the I/O buffers leave to TableCatalog.
+constexpr size_t get_max_catalog_bytes(size_t memory_bytes) {
+  const size_t buffer_bytes = std::min(memory_bytes / 8 * 3, (12 * mebibyte) + (memory_bytes / 8));
+  return memory_bytes - buffer_bytes - get_block_cache_bytes(memory_bytes);
+}
 
 // For each input of a compaction or a scan.
 constexpr size_t get_compaction_readahead_bytes(size_t memory_bytes) {

@@ -10,42 +10,62 @@
 namespace hivegraph::storage {
 namespace {
 
-// Shares of `memory_bytes`. The second matters after a restart with less memory.
-constexpr size_t max_pinned_percent_for_new_file = 60;
-constexpr size_t max_pinned_percent = 90;
+// An unpartitioned filter is faster, but building it takes 8 bytes for each key of its table.
+constexpr size_t min_memory_bytes_for_whole_filters = 32 * mebibyte;
 
-std::unique_ptr<rocksdb::TableFactory> create_block_based_factory(
-    std::shared_ptr<rocksdb::Cache> block_cache, bool is_partitioned) {
-  rocksdb::BlockBasedTableOptions options;
-  options.block_cache = std::move(block_cache);
-  options.cache_index_and_filter_blocks = true;
-  if (is_partitioned) {
-    options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
-    options.partition_filters = true;
-  } else {
-    options.metadata_cache_options.unpartitioned_pinning = rocksdb::PinningTier::kAll;
+// A lookup consults the filters of all newer runs, so their false positives add up. The oldest run
+// holds most keys, and its filter matters only for absent ones.
+class TieredFilterPolicy final : public rocksdb::FilterPolicy {
+ public:
+  const char* Name() const override { return oldest_run_policy_->Name(); }
+  const char* CompatibilityName() const override { return oldest_run_policy_->CompatibilityName(); }
+
+  rocksdb::FilterBitsBuilder* GetBuilderWithContext(
+      const rocksdb::FilterBuildingContext& context) const override {
+    return (context.is_bottommost ? oldest_run_policy_ : newer_run_policy_)
+        ->GetBuilderWithContext(context);
   }
-  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
-  options.optimize_filters_for_memory = true;
+
+  rocksdb::FilterBitsReader* GetFilterBitsReader(const rocksdb::Slice& content) const override {
+    return oldest_run_policy_->GetFilterBitsReader(content);
+  }
+
+ private:
+  // Bits for each key, for 1% and 0.1% of false positives.
+  std::unique_ptr<const FilterPolicy> oldest_run_policy_{rocksdb::NewBloomFilterPolicy(10)};
+  std::unique_ptr<const FilterPolicy> newer_run_policy_{rocksdb::NewBloomFilterPolicy(16)};
+};
+
+rocksdb::BlockBasedTableOptions make_reader_options(size_t block_cache_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/2);
+  options.cache_index_and_filter_blocks = true;
+  return options;
+}
+
+rocksdb::BlockBasedTableOptions make_builder_options(size_t memory_bytes) {
+  rocksdb::BlockBasedTableOptions options;
+  options.no_block_cache = true;
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = memory_bytes < min_memory_bytes_for_whole_filters;
+  options.filter_policy = std::make_shared<TieredFilterPolicy>();
   options.index_block_restart_interval = 8;  // Enables delta encoding, which shrinks the index.
   options.block_size_deviation = 50;         // A large value mostly starts a block of its own.
   options.checksum = rocksdb::kXXH3;
   options.format_version = table_format_version;
-  return std::unique_ptr<rocksdb::TableFactory>(rocksdb::NewBlockBasedTableFactory(options));
+  return options;
 }
 
-// Both factories read both formats.
-class PinningTableFactory final : public BoundedTableFactory {
+class GuardedTableFactory final : public rocksdb::TableFactory {
  public:
-  PinningTableFactory(size_t memory_bytes, ErrorLatch* error_latch)
-      : memory_bytes_(memory_bytes), error_latch_(error_latch) {}
-
-  size_t get_used_bytes() const override {
-    return pinning_cache_->GetUsage() + evicting_cache_->GetUsage();
-  }
+  GuardedTableFactory(size_t memory_bytes, ErrorLatch* error_latch)
+      : error_latch_(error_latch),
+        reader_factory_(rocksdb::NewBlockBasedTableFactory(
+            make_reader_options(get_block_cache_bytes(memory_bytes)))),
+        builder_factory_(rocksdb::NewBlockBasedTableFactory(make_builder_options(memory_bytes))) {}
 
   const char* Name() const override { return kBlockBasedTableName(); }
-  const Customizable* Inner() const override { return pinning_factory_.get(); }
+  const Customizable* Inner() const override { return reader_factory_.get(); }
   bool IsDeleteRangeSupported() const override { return true; }
 
   using TableFactory::NewTableReader;
@@ -56,52 +76,37 @@ class PinningTableFactory final : public BoundedTableFactory {
                                  bool prefetches_metadata) const override {
     // RocksDB tolerates some failed reads here, and would keep the incomplete reader.
     const ReadScope scope(error_latch_ != nullptr ? ReadMode::Preload : ReadMode::Default);
-    const bool is_pinned = is_pinned_share_below(max_pinned_percent);
-    evicting_cache_->SetCapacity(
-        memory_bytes_ -
-        std::min(pinning_cache_->GetUsage(), memory_bytes_ / 100 * max_pinned_percent));
     rocksdb::Status status =
-        (is_pinned ? pinning_factory_ : partitioning_factory_)
-            ->NewTableReader(read_options, options, std::move(file), file_size, reader,
-                             scope.mode == ReadMode::Preload && (is_pinned || prefetches_metadata));
+        reader_factory_->NewTableReader(read_options, options, std::move(file), file_size, reader,
+                                        prefetches_metadata && scope.mode == ReadMode::Preload);
     if (!status.ok() && error_latch_ != nullptr) error_latch_->set_error(convert_status(status));
     return status;
   }
 
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
-    const bool is_pinned = is_pinned_share_below(max_pinned_percent_for_new_file);
-    return (is_pinned ? pinning_factory_ : partitioning_factory_)->NewTableBuilder(options, file);
+    return builder_factory_->NewTableBuilder(options, file);
   }
 
  private:
-  bool is_pinned_share_below(size_t percent) const {
-    return pinning_cache_->GetUsage() < memory_bytes_ / 100 * percent;
-  }
-
-  size_t memory_bytes_;
   ErrorLatch* error_latch_;  // Null for inspections.
-  // Without capacity it holds only blocks that are in use. Values are cached above the engine, and
-  // the lookup that precedes every read of a data block is fastest in a nearly empty cache.
-  std::shared_ptr<rocksdb::Cache> pinning_cache_ = rocksdb::NewLRUCache(0, /*num_shard_bits=*/4);
-  std::shared_ptr<rocksdb::Cache> evicting_cache_ =
-      rocksdb::NewLRUCache(memory_bytes_, /*num_shard_bits=*/-1, /*strict_capacity_limit=*/false,
-                           /*high_pri_pool_ratio=*/0.9);
-  std::unique_ptr<rocksdb::TableFactory> pinning_factory_ =
-      create_block_based_factory(pinning_cache_, /*is_partitioned=*/false);
-  std::unique_ptr<rocksdb::TableFactory> partitioning_factory_ =
-      create_block_based_factory(evicting_cache_, /*is_partitioned=*/true);
+  const std::unique_ptr<TableFactory> reader_factory_;
+  const std::unique_ptr<TableFactory> builder_factory_;
 };
 
 }  // namespace
 
-std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes,
-                                                          ErrorLatch& error_latch) {
-  return std::make_shared<PinningTableFactory>(memory_bytes, &error_latch);
+std::shared_ptr<rocksdb::TableFactory> create_table_factory(size_t memory_bytes,
+                                                            ErrorLatch& error_latch) {
+  return std::make_shared<GuardedTableFactory>(memory_bytes, &error_latch);
 }
 
 std::shared_ptr<rocksdb::TableFactory> create_inspection_table_factory() {
-  return std::make_shared<PinningTableFactory>(/*memory_bytes=*/INT64_MAX, /*error_latch=*/nullptr);
+  return std::make_shared<GuardedTableFactory>(/*memory_bytes=*/0, /*error_latch=*/nullptr);
+}
+
+size_t get_cached_block_bytes(const rocksdb::TableFactory& factory) {
+  return factory.GetOptions<rocksdb::BlockBasedTableOptions>()->block_cache->GetUsage();
 }
 
 }  // namespace hivegraph::storage

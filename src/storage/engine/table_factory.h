@@ -8,19 +8,15 @@
 
 namespace hivegraph::storage {
 
-class BoundedTableFactory : public rocksdb::TableFactory {
- public:
-  // The size of the blocks in memory.
-  virtual size_t get_used_bytes() const = 0;
-};
-
-// While `memory_bytes` suffices, a new file gets one index block and one filter block, which
-// stay in memory. Beyond that, it gets partitions of them, which are slower but can be evicted.
-// A failure to open a table sets `error_latch`.
-std::shared_ptr<BoundedTableFactory> create_table_factory(size_t memory_bytes,
-                                                          ErrorLatch& error_latch);
+// New tables get a partitioned index and a Bloom filter. Only TableCatalog reads the filters.
+// `memory_bytes` is the engine's. A failure to open a table sets `error_latch`.
+std::shared_ptr<rocksdb::TableFactory> create_table_factory(size_t memory_bytes,
+                                                            ErrorLatch& error_latch);
 
 // Its readers cache no block and preload no partition.
 std::shared_ptr<rocksdb::TableFactory> create_inspection_table_factory();
+
+// Returns the size of the index blocks that the readers of `factory` keep for their iterators.
+size_t get_cached_block_bytes(const rocksdb::TableFactory& factory);
 
 }  // namespace hivegraph::storage

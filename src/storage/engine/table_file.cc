@@ -14,7 +14,7 @@ using rocksdb::IOStatus;
 constexpr size_t readahead_growth_factor = 4;
 
 // RocksDB passes no context from a call to its reads.
-thread_local ReadScope* current_scope = nullptr;
+thread_local const ReadScope* current_scope = nullptr;
 
 std::atomic<uint64_t> last_file_id = 0;
 
@@ -64,10 +64,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
         return IOStatus::OK();
       }
     }
-    const bool is_lookup = mode == ReadMode::Lookup;
-    const bool may_clear = options_.on_damage(offset);
-    if (is_lookup) current_scope->has_damaged_block = true;
-    if (!may_clear || is_lookup) {
+    if (!options_.on_damage(offset)) {
       return IOStatus::Corruption(fmt::format("{} is damaged at offset {}", options_.path, offset));
     }
     clear_block(block);
@@ -77,7 +74,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
   bool copy_valid_block(const FileWindow& window, uint64_t offset, std::span<char> block) const {
     const std::string_view bytes = window.find_range(offset, block.size());
     if (offset == options_.damaged_offset ||
-        !(is_valid_block(bytes) || is_valid_footer(bytes, offset))) {
+        !(is_valid_block(bytes) || parse_footer(bytes, offset))) {
       return false;
     }
     bytes.copy(block.data(), block.size());

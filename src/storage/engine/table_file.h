@@ -14,7 +14,7 @@
 
 namespace hivegraph::storage {
 
-enum class ReadMode : uint8_t { Default, Preload, Lookup, NonblockingLookup = Lookup };
+enum class ReadMode : uint8_t { Default, Preload };
 
 // Sets the mode of the calling thread's table reads for its lifetime, and holds their readahead.
 // Scopes can be nested.
@@ -25,20 +25,16 @@ class ReadScope {
   ~ReadScope();
 
   const ReadMode mode;
-  // If a read of a lookup has set it, the results of other keys must be discarded.
-  bool has_pending_read = false;
-  bool has_large_read = false;
-  bool has_damaged_block = false;
-  absl::flat_hash_map<uint64_t, FileWindow> readahead_windows;  // By the ID of the open file.
+  mutable absl::flat_hash_map<uint64_t, FileWindow> readahead_windows;  // By file ID.
 
  private:
-  ReadScope* previous_scope_;
+  const ReadScope* previous_scope_;
 };
 
 struct TableFileOptions {
   std::string path;
   // Receives the offset of a block or footer that was missing or invalid on two reads. If it
-  // returns true, iterators get an empty block. Otherwise, and in a lookup, the read fails.
+  // returns true, RocksDB gets an empty block. Otherwise the read fails.
   std::function<bool(uint64_t offset)> on_damage;
   // Counts as damaged without a read.
   std::optional<uint64_t> damaged_offset;

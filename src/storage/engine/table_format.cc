@@ -14,22 +14,10 @@
 namespace hivegraph::storage {
 namespace {
 
-// A compression type, which is zero and so leaves the checksum unchanged, and the checksum.
-constexpr size_t trailer_size_bytes = 1 + sizeof(uint32_t);
 constexpr uint64_t table_magic_number = 0x88e241b785f4cff7;
 
 uint32_t compute_checksum(std::string_view block) {
-  return static_cast<uint32_t>(XXH3_64bits(block.data(), block.size() - trailer_size_bytes));
-}
-
-uint64_t read_varint(ByteReader& input) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64; shift += 7) {
-    const uint64_t byte = input.read_value<uint8_t>();
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
+  return static_cast<uint32_t>(XXH3_64bits(block.data(), block.size() - block_trailer_size_bytes));
 }
 
 // RocksDB refuses to write a table without entries, so this clears the block of a single one.
@@ -56,26 +44,25 @@ std::string build_empty_table() {
 }  // namespace
 
 bool is_valid_block(std::string_view block) {
-  if (block.size() < trailer_size_bytes) return false;
-  ByteReader trailer(block.substr(block.size() - trailer_size_bytes));
+  if (block.size() < block_trailer_size_bytes) return false;
+  ByteReader trailer(block.substr(block.size() - block_trailer_size_bytes));
   return trailer.read_value<uint8_t>() == rocksdb::kNoCompression &&
          trailer.read_value<uint32_t>() == compute_checksum(block);
 }
 
-bool is_valid_footer(std::string_view footer, uint64_t offset) {
-  if (footer.size() != table_footer_size_bytes) return false;
+std::optional<TableFooter> parse_footer(std::string_view footer, uint64_t offset) {
+  if (footer.size() != table_footer_size_bytes) return std::nullopt;
   ByteReader start(footer);
   const auto checksum_type = start.read_value<uint8_t>();
-  const uint64_t metaindex_offset = read_varint(start);
-  const uint64_t metaindex_size_bytes = read_varint(start);
-  const uint64_t index_offset = read_varint(start);
-  const uint64_t index_size_bytes = read_varint(start);
+  const BlockHandle metaindex = read_block_handle(start);
+  const BlockHandle index = read_block_handle(start);
   ByteReader end(footer.substr(footer.size() - sizeof(uint32_t) - sizeof(uint64_t)));
-  return checksum_type == rocksdb::kXXH3 &&
-         metaindex_offset + metaindex_size_bytes + trailer_size_bytes == offset &&
-         std::max({metaindex_offset, index_offset, index_size_bytes}) < offset &&
-         end.read_value<uint32_t>() == table_format_version &&
-         end.read_value<uint64_t>() == table_magic_number;
+  const bool is_valid = checksum_type == rocksdb::kXXH3 && metaindex.get_end_offset() == offset &&
+                        std::max({metaindex.offset, index.offset,
+                                  index.size_bytes - block_trailer_size_bytes}) < offset &&
+                        end.read_value<uint32_t>() == table_format_version &&
+                        end.read_value<uint64_t>() == table_magic_number;
+  return is_valid ? std::optional(TableFooter{metaindex, index}) : std::nullopt;
 }
 
 void clear_block(std::span<char> block) {

@@ -3,21 +3,52 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <string_view>
+
+#include "base/bytes.h"
 
 namespace hivegraph::storage {
 
 inline constexpr uint32_t table_format_version = 5;
 inline constexpr size_t table_footer_size_bytes = 53;
+// A compression type, which is zero and so leaves the checksum unchanged, and the checksum.
+inline constexpr size_t block_trailer_size_bytes = 1 + sizeof(uint32_t);
+
+struct BlockHandle {
+  uint64_t offset = 0;
+  uint64_t size_bytes = 0;  // Includes the trailer.
+
+  uint64_t get_end_offset() const { return offset + size_bytes; }
+};
+
+struct TableFooter {
+  BlockHandle metaindex;
+  BlockHandle index;
+};
+
+inline uint64_t read_varint(ByteReader& input) {
+  uint64_t value = 0;
+  for (int shift = 0; shift < 64; shift += 7) {
+    const uint64_t byte = input.read_value<uint8_t>();
+    value |= (byte & 0x7f) << shift;
+    if (byte < 0x80) break;
+  }
+  return value;
+}
+
+inline BlockHandle read_block_handle(ByteReader& input) {
+  return {read_varint(input), read_varint(input) + block_trailer_size_bytes};
+}
 
 bool is_valid_block(std::string_view block);
 
 // A footer has no checksum. This checks its constants and the location of the metaindex block; a
 // wrong location of the index block in the file fails that block's checksum. `offset` is the
 // footer's own.
-bool is_valid_footer(std::string_view footer, uint64_t offset);
+std::optional<TableFooter> parse_footer(std::string_view footer, uint64_t offset);
 
 // Overwrites a data or index block with one that has no entries. It suits iterators only: a point
 // lookup in it would follow an uninitialized pointer.

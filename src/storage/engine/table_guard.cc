@@ -41,9 +41,9 @@ absl::StatusOr<std::unique_ptr<rocksdb::FSRandomAccessFile>> TableGuard::open_ve
   }
   RETURN_IF_ERROR(data_size_bytes.status());
   const auto on_damage = [this, path, data_end_offset = *data_size_bytes](uint64_t offset) {
-    const auto may_clear = handle_damaged_block(path, offset, offset < data_end_offset);
-    if (!may_clear.ok()) error_latch_.set_error(may_clear.status());
-    return may_clear.value_or(false);
+    const absl::Status status = handle_damaged_block(path, offset, offset < data_end_offset);
+    if (!status.ok()) error_latch_.set_error(status);
+    return status.ok();
   };
   return open_table_file({.path = path,
                           .on_damage = on_damage,
@@ -52,21 +52,16 @@ absl::StatusOr<std::unique_ptr<rocksdb::FSRandomAccessFile>> TableGuard::open_ve
                          error_latch_);
 }
 
-absl::StatusOr<bool> TableGuard::handle_damaged_block(const std::string& path, uint64_t offset,
-                                                      bool is_data_block) {
+absl::Status TableGuard::handle_damaged_block(const std::string& path, uint64_t offset,
+                                              bool is_data_block) {
   const std::string name = get_table_name(path);
   const std::lock_guard lock(mutex_);
-  if (damaged_filter_blocks_.contains({path, offset})) return false;
   if (!registry_.is_block_lost(name, offset) && !registry_.is_table_lost(name)) {
     RETURN_IF_ERROR(record_damaged_blocks(path, offset));
   }
-  if (is_data_block || registry_.is_block_lost(name, offset)) return true;
-  if (registry_.is_table_lost(name)) {
-    return absl::InternalError(
-        fmt::format("a restart must close the damaged table {}", restore_pinned_paths(path)));
-  }
-  damaged_filter_blocks_.emplace(path, offset);
-  return false;
+  if (is_data_block || registry_.is_block_lost(name, offset)) return absl::OkStatus();
+  return absl::InternalError(
+      fmt::format("a restart must close the damaged table {}", restore_pinned_paths(path)));
 }
 
 absl::Status TableGuard::record_damaged_blocks(const std::string& path, uint64_t offset) {
@@ -78,7 +73,6 @@ absl::Status TableGuard::record_damaged_blocks(const std::string& path, uint64_t
       [&] { return inspector_.find_damaged_blocks(path, table_range, offset, is_known); });
   if (absl::IsDataLoss(damage.status())) return record_lost_table(path, damage.status());
   RETURN_IF_ERROR(damage.status());
-  if (damage->block_offsets.empty()) return absl::OkStatus();
   damage->table_name = name;
   return registry_.add_finding(*std::move(damage));
 }

@@ -3,8 +3,6 @@
 #include <rocksdb/db.h>
 #include <rocksdb/file_system.h>
 
-#include <set>
-
 #include "storage/engine/manifest.h"
 #include "storage/engine/table_inspector.h"
 
@@ -31,9 +29,8 @@ class TableGuard {
  private:
   absl::StatusOr<std::unique_ptr<rocksdb::FSRandomAccessFile>> open_verified_table(
       const std::string& path);
-  // Returns whether the block may read as empty.
-  absl::StatusOr<bool> handle_damaged_block(const std::string& path, uint64_t offset,
-                                            bool is_data_block);
+  // The block may read as empty if this succeeds.
+  absl::Status handle_damaged_block(const std::string& path, uint64_t offset, bool is_data_block);
   // These two require `mutex_`.
   absl::Status record_damaged_blocks(const std::string& path, uint64_t offset);
   absl::Status record_lost_table(const std::string& path, const absl::Status& reason);
@@ -46,7 +43,6 @@ class TableGuard {
   const size_t readahead_bytes_;
   std::atomic<rocksdb::DB*> database_ = nullptr;
   std::mutex mutex_;
-  std::set<std::pair<std::string, uint64_t>> damaged_filter_blocks_;  // Paths and offsets.
 };
 
 }  // namespace hivegraph::storage

@@ -74,12 +74,11 @@ struct InspectedTable {
     if (status.ok() && !reader->GetTableProperties()) {
       status = rocksdb::Status::Corruption(file_options.path + " has no properties");
     }
-    if (!status.ok() && !damaged_offsets.empty()) {
+    if (!damaged_offsets.empty()) {
       return absl::DataLossError(fmt::format("the metadata of {} is damaged at offset {}",
                                              restore_pinned_paths(file_options.path),
                                              damaged_offsets.front()));
     }
-    damaged_filter_offsets = std::exchange(damaged_offsets, {});
     is_open = status.ok();
     return convert_status(status);
   }
@@ -87,7 +86,6 @@ struct InspectedTable {
   const ReadScope scope{ReadMode::Default};
   bool is_open = false;
   std::vector<uint64_t> damaged_offsets;
-  std::vector<uint64_t> damaged_filter_offsets;  // A table opens without its filter.
   std::unique_ptr<rocksdb::Env> environment;
   std::unique_ptr<rocksdb::SstFileReader> reader;
 };
@@ -136,10 +134,8 @@ absl::StatusOr<TableDamage> TableInspector::find_damaged_blocks(
   }
   RETURN_IF_ERROR(error_latch_.get_status());
   RETURN_IF_ERROR(convert_status(row->status()));
-  // No scan reads a filter partition, which matches every key once it is cleared, or a data block
-  // whose index partition is lost, and whose keys are therefore in a range already.
-  if (!contains(damage.block_offsets, damaged_offset) &&
-      !contains(table.damaged_filter_offsets, damaged_offset)) {
+  // No scan reads a data block whose index partition is lost. Its keys are in a range already.
+  if (!contains(damage.block_offsets, damaged_offset)) {
     damage.block_offsets.push_back(damaged_offset);
   }
   return damage;

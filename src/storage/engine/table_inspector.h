@@ -18,9 +18,8 @@ class TableInspector {
   absl::StatusOr<uint64_t> verify_metadata(const std::string& path) const;
 
   // Finds the damaged data and index blocks, except those for which `is_known` returns true, and
-  // their ranges within `table_range`. The block at `damaged_offset` counts as damaged; the result
-  // lacks it only if it is a filter that RocksDB drops when it opens the table. Leaves `table_name`
-  // empty.
+  // their ranges within `table_range`. The block at `damaged_offset` counts as damaged. Leaves
+  // `table_name` empty.
   absl::StatusOr<TableDamage> find_damaged_blocks(
       const std::string& path, const KeyRange& table_range, uint64_t damaged_offset,
       absl::FunctionRef<bool(uint64_t offset)> is_known) const;

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <utility>
+
+#include <linux/aio_abi.h>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
+
+#include <array>
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "base/status.h"
+#include "runtime/async_reader.h"
+
+namespace hivegraph {
+
+// An AsyncReader on Linux AIO. Its reactor makes the other calls. See journal/cache-misses.md.
+class AioReader final : public AsyncReader {
+ public:
+  static absl::StatusOr<std::unique_ptr<AioReader>> create(boost::asio::io_context& io_context);
+
+  AioReader(boost::asio::io_context& io_context, int event_descriptor);
+  AioReader(const AioReader&) = delete;
+  ~AioReader() override;
+
+  void read_at(int descriptor, uint64_t offset, std::span<char> buffer,
+               Callback<size_t> on_done) override;
+
+  // One system call, and one notification of the device, serves all queued reads.
+  void submit_reads();
+  void run_completions();
+  // Returns false if there is work. Otherwise the next completion wakes the `io_context`.
+  bool prepare_to_sleep();
+  // Waits until the kernel has released the buffers. Returns whether there were any callbacks.
+  bool discard_callbacks();
+
+ private:
+  // All processes of a host share fs.aio-max-nr, which is 65,536 by default.
+  static constexpr size_t slot_count = 64;
+
+  struct Read {
+    iocb control_block;
+    Callback<size_t> on_done;
+  };
+  struct Completion {
+    Callback<size_t> on_done;
+    size_t size_bytes;
+  };
+
+  size_t get_submitted_count() const { return slot_count - free_slots_.size(); }
+  void collect_completions(bool should_wait);
+
+  aio_context_t context_ = 0;
+  boost::asio::posix::stream_descriptor event_;
+  bool is_awaiting_event_ = false;
+  std::deque<Read> queued_reads_;
+  std::array<Callback<size_t>, slot_count> submitted_callbacks_;
+  std::vector<size_t> free_slots_;
+  std::vector<Completion> completions_;
+};
+
+}  // namespace hivegraph

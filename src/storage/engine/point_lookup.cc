@@ -1,0 +1,141 @@
+#include "storage/engine/point_lookup.h"
+
+#include "storage/patch.h"
+
+namespace hivegraph::storage {
+namespace {
+
+// These bound the memory of a lookup, and the time that one completion takes on a reactor.
+constexpr size_t max_async_block_bytes = 64 * kibibyte;
+constexpr size_t max_parallel_read_count = 8;
+
+}  // namespace
+
+PointLookup::Result PointLookup::read_value() {
+  while (advance_search()) {
+    for (BlockRead& read : reads_) {
+      const DirectFile& file = *read.table->file;
+      file.read_range(read.handle.offset, read.handle.size_bytes, read.window).IgnoreError();
+    }
+  }
+  return compute_result();
+}
+
+void PointLookup::start_reading(std::shared_ptr<PointLookup> lookup, AsyncReader& reader,
+                                Callback<Result> on_done) {
+  lookup->on_done_ = std::move(on_done);
+  continue_reading(lookup, reader);
+}
+
+void PointLookup::continue_reading(const std::shared_ptr<PointLookup>& lookup,
+                                   AsyncReader& reader) {
+  if (!lookup->advance_search()) return lookup->on_done_(lookup->compute_result());
+  for (const BlockRead& read : lookup->reads_) {
+    if (!read.table->file->supports_async_reads() ||
+        read.handle.size_bytes > max_async_block_bytes) {
+      return lookup->on_done_(std::nullopt);
+    }
+  }
+  lookup->pending_read_count_ = lookup->reads_.size();
+  for (BlockRead& read : lookup->reads_) {
+    const std::span pages = read.window.prepare_read(read.handle.offset, read.handle.size_bytes);
+    reader.read_at(read.table->file->get_descriptor(), read.window.get_offset(), pages,
+                   [lookup, &read, &reader](size_t size_bytes) {
+                     read.window.set_size(size_bytes);
+                     if (--lookup->pending_read_count_ == 0) continue_reading(lookup, reader);
+                   });
+  }
+}
+
+bool PointLookup::advance_search() {
+  // A data block is read again if the index of a newer table was not in memory.
+  for (auto* read = reads_.begin(); read != reads_.end();) {
+    const std::string_view block =
+        read->window.find_range(read->handle.offset, read->handle.size_bytes);
+    bool is_needed = true;
+    if (!is_valid_block(block)) {
+      state_ = State::Failed;
+    } else if (read->is_index) {
+      is_needed = search_index_block(block, *read);
+    } else if (read == reads_.begin()) {
+      search_data_block(block, *read);
+      is_needed = false;
+    }
+    if (state_ != State::Searching) return false;
+    read = is_needed ? read + 1 : reads_.erase(read);
+  }
+  // Older tables usually hold only obsolete values, so they are read early only after patches.
+  const size_t read_count = std::clamp<size_t>(patches_.size(), 1, max_parallel_read_count);
+  while (state_ == State::Searching && has_older_tables_ && reads_.size() < read_count &&
+         (reads_.empty() || reads_.back().handle.size_bytes <= max_async_block_bytes)) {
+    const Table* table = cursor_.find_next_table();
+    has_older_tables_ = table != nullptr;
+    if (table != nullptr) plan_read(*table);
+  }
+  return state_ == State::Searching && !reads_.empty();
+}
+
+void PointLookup::plan_read(const Table& table) {
+  if (!table.file) {
+    state_ = State::Failed;
+    return;
+  }
+  const std::optional<uint64_t> deletion_sequence = table.metadata->find_deletion_sequence(key_);
+  has_older_tables_ = !deletion_sequence;
+  BlockRead read{&table, deletion_sequence.value_or(0)};
+  // A compaction's range deletions end at the bounds of their table, and RocksDB does not tell
+  // whether these are inclusive. An ingested table stores zero as its sequence numbers.
+  if (read.min_sequence > 0 && (key_ == table.smallest_key || key_ == table.largest_key)) {
+    state_ = State::Failed;
+    return;
+  }
+  if (!cursor_.has_filter_match() || table.metadata->index.get_handles().empty()) return;
+  read.handle = table.metadata->index.find_partition(key_);
+  const std::string_view index_block =
+      table.index_blocks
+          ? table.index_blocks->find_range(read.handle.offset, read.handle.size_bytes)
+          : "";
+  if (index_block.empty() || search_index_block(index_block, read)) {
+    reads_.push_back(std::move(read));
+  }
+}
+
+bool PointLookup::search_index_block(std::string_view block, BlockRead& read) {
+  const BlockLayout layout = read.table->metadata->index_layout;
+  BlockCursor entry(block, layout);
+  const bool has_block = entry.seek_key(key_);
+  // Only an index with tags lets the versions of one key continue in the next block.
+  if (!entry.ok() || (has_block && layout.has_tags && entry.get_key() == key_)) {
+    state_ = State::Failed;
+  }
+  read.handle = entry.get_handle();
+  read.is_index = false;
+  return has_block;
+}
+
+void PointLookup::search_data_block(std::string_view block, const BlockRead& read) {
+  BlockCursor entry(block, data_block_layout);
+  for (bool has_entry = entry.seek_key(key_);
+       has_entry && entry.get_key() == key_ && entry.get_sequence() >= read.min_sequence;
+       has_entry = entry.read_next_entry()) {
+    if (entry.get_type() != EntryType::Patch) {
+      state_ = entry.get_type() < EntryType::Patch ? State::Found : State::Failed;
+      if (entry.get_type() == EntryType::Value) base_value_ = entry.get_value();
+      return;
+    }
+    patches_.emplace_back(entry.get_value());
+  }
+  if (!entry.ok()) state_ = State::Failed;
+}
+
+PointLookup::Result PointLookup::compute_result() {
+  if (state_ == State::Failed) return std::nullopt;
+  if (patches_.empty()) return base_value_;
+  patched_value_ = base_value_;
+  for (; !patches_.empty(); patches_.pop_back()) {
+    if (!apply_patch(patches_.back(), patched_value_)) return std::nullopt;
+  }
+  return patched_value_;
+}
+
+}  // namespace hivegraph::storage

@@ -1,0 +1,62 @@
+#include "storage/engine/table_set.h"
+
+#include <algorithm>
+
+namespace hivegraph::storage {
+
+BloomFilter Table::find_filter(std::string_view key) const {
+  if (!filter_blocks) return BloomFilter();
+  const BlockHandle handle = metadata->filter.find_partition(key);
+  return BloomFilter(filter_blocks->find_range(handle.offset, handle.size_bytes));
+}
+
+TableSet::TableSet(std::vector<Table> tables)
+    : tables_(std::move(tables)), segment_start_keys_(1), segment_candidates_(1) {
+  std::vector<Candidate> candidates;
+  for (const Table& table : tables_) {
+    const bool is_filter_sufficient = table.metadata && table.metadata->range_deletions.empty() &&
+                                      table.metadata->filter.get_handles().size() == 1;
+    candidates.push_back({is_filter_sufficient ? table.find_filter("") : BloomFilter(), &table});
+  }
+  std::ranges::sort(candidates, {}, [](const Candidate& candidate) -> std::string_view {
+    return candidate.table->smallest_key;
+  });
+  for (const Candidate& candidate : candidates) {
+    const std::string_view start_key = candidate.table->smallest_key;
+    const auto has_ended = [&](const Candidate& other) {
+      return other.table->largest_key < start_key;
+    };
+    if (std::ranges::any_of(segment_candidates_.back(), has_ended)) {
+      segment_start_keys_.push_back(start_key);
+      segment_candidates_.push_back(segment_candidates_.back());
+      std::erase_if(segment_candidates_.back(), has_ended);
+    }
+    std::vector<Candidate>& segment = segment_candidates_.back();
+    segment.insert(std::ranges::upper_bound(segment, candidate.table, {}, &Candidate::table),
+                   candidate);
+  }
+}
+
+TableSet::Cursor::Cursor(const TableSet& tables, std::string_view key)
+    : key_(key), hash_(BloomFilter::hash_key(key)) {
+  const auto& start_keys = tables.segment_start_keys_;
+  remaining_candidates_ =
+      tables
+          .segment_candidates_[std::ranges::upper_bound(start_keys, key) - start_keys.begin() - 1];
+  for (const Candidate& candidate : remaining_candidates_) candidate.filter.prefetch_line(hash_);
+}
+
+const Table* TableSet::Cursor::find_next_table() {
+  while (!remaining_candidates_.empty()) {
+    const auto& [filter, table] = remaining_candidates_.front();
+    remaining_candidates_ = remaining_candidates_.subspan(1);
+    if (!filter.may_contain(hash_) || key_ < table->smallest_key || key_ > table->largest_key) {
+      continue;
+    }
+    has_filter_match_ = table->find_filter(key_).may_contain(hash_);
+    if (has_filter_match_ || table->metadata->find_deletion_sequence(key_)) return table;
+  }
+  return nullptr;
+}
+
+}  // namespace hivegraph::storage
