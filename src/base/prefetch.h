@@ -14,6 +14,11 @@ inline void prefetch_bytes(const void* start, size_t size_bytes) {
   }
 }
 
+inline void prefetch_range(const void* start, const void* end) {
+  prefetch_bytes(start, static_cast<const char*>(end) - static_cast<const char*>(start));
+  __builtin_prefetch(static_cast<const char*>(end) - 1);
+}
+
 // Loads the object that a pool will hand out after the next ones in its `free_list`, a stack.
 template <typename GetPointer = std::identity>
 void prefetch_free_object(const auto& free_list, GetPointer get_pointer = {}) {

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration poll_interval = 5ms;
 constexpr Duration drain_timeout = 2s;
+constexpr size_t prefetched_replica_count = 8;
 
 }  // namespace
 
@@ -26,8 +27,11 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
           endpoint,
           router_,
           cache_,
-          *this,
           resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
+      transport_(reactor, endpoint, resources.runtime.get_reactor_count(),
+                 std::bind_front(&ReactorStore::receive_envelopes, this)),
+      read_confirmer_(reactor, endpoint, cache_, context_.get_request_limit_bytes(),
+                      std::bind_front(&ReactorStore::dispatch_request, this)),
       replicas_(std::move(recovered.tombstones)),
       damage_monitor_(context_, replicas_),
       checkpointer_(context_, replicas_),
@@ -55,7 +59,6 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   };
   set_handler(message_types::request, &ReactorStore::receive_request);
   set_handler(message_types::leader_query, &ReactorStore::receive_leader_query);
-  set_handler(message_types::raft, &ReactorStore::receive_raft_message);
   set_handler(message_types::effects, &ReactorStore::receive_effects);
   set_handler(message_types::replica_removed, &ReactorStore::receive_removal);
   set_handler(message_types::checksum_report, &ReactorStore::receive_checksum);
@@ -184,12 +187,26 @@ void ReactorStore::schedule_replica(ShardId shard) {
 }
 
 void ReactorStore::process_replicas() {
-  // NOLINTNEXTLINE(modernize-loop-convert): processing a replica can schedule others.
-  for (size_t index = 0; index < scheduled_shards_.size(); ++index) {
-    if (Replica* replica = find_replica(scheduled_shards_[index])) replica->process_events();
+  // Processing a replica can schedule and destroy others.
+  for (size_t index = 0; index < scheduled_shards_.size();) {
+    const size_t count = std::min(prefetched_replica_count, scheduled_shards_.size() - index);
+    prefetch_replicas(std::span(scheduled_shards_).subspan(index, count));
+    for (const size_t end_index = index + count; index < end_index; ++index) {
+      if (Replica* replica = find_replica(scheduled_shards_[index])) replica->process_events();
+    }
   }
   scheduled_shards_.clear();
   checkpointer_.on_changes(log_batcher_.flush_records());
+}
+
+void ReactorStore::prefetch_replicas(std::span<const ShardId> shards) {
+  for (const ShardId shard : shards) {
+    if (const Replica* replica = find_replica(shard)) {
+      replica->prefetch_raft_state();
+      replica->prefetch_applier_state();
+      replica->prefetch_leader_state();
+    }
+  }
 }
 
 void ReactorStore::append_log_record(const LogRecord& record, uint64_t write_sequence) {
@@ -265,6 +282,11 @@ Leader* ReactorStore::find_leader(ShardId shard, std::string_view key) {
 
 void ReactorStore::receive_request(rpc::Address source, std::string_view message) {
   const ReceivedRequest received = parse_request(source, message, get_time());
+  const bool is_queued = received.kind == RequestKind::Read && read_confirmer_.add_read(received);
+  if (!is_queued) dispatch_request(received);
+}
+
+void ReactorStore::dispatch_request(const ReceivedRequest& received) {
   if (Leader* leader = find_leader(received.shard, received.request.key)) [[likely]] {
     leader->receive_request(received);
   } else {
@@ -283,8 +305,21 @@ void ReactorStore::receive_leader_query(rpc::Address source, std::string_view me
   endpoint.send_message(source, message_types::leader_report, encode(report));
 }
 
-void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_view message) {
-  auto envelope = decode_trusted<RaftEnvelope>(message);
+void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes) {
+  for (const RaftEnvelope& envelope : envelopes) {
+    Replica* replica = find_replica(envelope.shard);
+    if (!replica) continue;
+    replica->prefetch_raft_state();
+    if (envelope.message.is_request()) {
+      replica->prefetch_applier_state();
+    } else {
+      replica->get_raft().prefetch_leader_state();
+    }
+  }
+  for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
+}
+
+void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
   if (!context_.is_running) [[unlikely]] {
     if (envelope.message.kind == raft::MessageKind::Append) {
       replay_scheduler_.record_remote_leader(envelope.shard);
@@ -299,19 +334,11 @@ void ReactorStore::receive_raft_message(rpc::Address /*source*/, std::string_vie
   }
   const ReplicaId local_replica = replica->get_name().replica;
   if (local_replica == name.replica) [[likely]] {
-    replica->discard_replicated_entries(envelope.replicated_index);
-    if (envelope.requests_effects) replica->add_effect_subscriber(envelope.message.from.node);
-    const bool was_damaged = replica->is_damaged();
-    replica->deliver_to_raft([&](raft::Raft& raft) {
-      if (envelope.descriptor && raft.get_hard_state().is_quarantined &&
-          lineage_.is_newer_than_restore(*envelope.descriptor)) {
-        raft.end_quarantine();
-      }
-      raft.receive_message(std::move(envelope.message));
-    });
-    if (replica->is_damaged() && !was_damaged) [[unlikely]] {
-      replica->mark_damaged("its committed entries conflict with the leader's log");
+    if (envelope.descriptor && replica->get_raft().get_hard_state().is_quarantined &&
+        lineage_.is_newer_than_restore(*envelope.descriptor)) {
+      replica->deliver_to_raft([](raft::Raft& raft) { raft.end_quarantine(); });
     }
+    replica->receive_envelope(source, envelope);
   } else if (local_replica < name.replica) {
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);

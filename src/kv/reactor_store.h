@@ -7,11 +7,12 @@
 #include "kv/persistence/recovery.h"
 #include "kv/persistence/replay_scheduler.h"
 #include "kv/rebalancing/snapshot_receiver.h"
+#include "kv/replica/raft_transport.h"
 
 namespace hivegraph::kv {
 
 // Connects the parts of one reactor's store, and delivers messages and events to its replicas.
-class ReactorStore final : public Store, private ReplicaHost, private raft::Environment {
+class ReactorStore final : public Store, private ReplicaHost {
  public:
   // `recovered` holds this reactor's replicas only.
   ReactorStore(const NodeResources& resources, Reactor& reactor, rpc::Endpoint& endpoint,
@@ -34,6 +35,8 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   // ReplicaHost
   void schedule_replica(ShardId shard) override;
   void append_log_record(const LogRecord& record, uint64_t write_sequence) override;
+  void send_envelope(const RaftEnvelope& envelope) override { transport_.send_envelope(envelope); }
+  ReadConfirmer& get_read_confirmer() override { return read_confirmer_; }
   Replica* find_replica(ShardId shard) override { return replicas_.find_replica(shard); }
   ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;
   void add_split_replica(std::unique_ptr<Replica> replica) override;
@@ -49,10 +52,13 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   MonotonicTime get_time() const override { return context_.reactor.get_time(); }
   uint64_t generate_random() override { return context_.reactor.generate_random(); }
   bool is_node_down(NodeId node) override { return context_.endpoint.is_peer_down(node); }
+  void on_term_ending() override { read_confirmer_.advance_vote_epoch(); }
 
   void receive_request(rpc::Address source, std::string_view message);
+  void dispatch_request(const ReceivedRequest& received);
   void receive_leader_query(rpc::Address source, std::string_view message);
-  void receive_raft_message(rpc::Address source, std::string_view message);
+  void receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes);
+  void receive_envelope(rpc::Address source, RaftEnvelope& envelope);
   void receive_effects(rpc::Address source, std::string_view message);
   void receive_removal(rpc::Address source, std::string_view message);
   void receive_checksum(rpc::Address source, std::string_view message);
@@ -62,6 +68,7 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   Leader* find_leader(ShardId shard, std::string_view key);
 
   void process_replicas();
+  void prefetch_replicas(std::span<const ShardId> shards);
   Task<> start_replicas();
   Task<> finish_replay();
   Task<> wait_until_drained();
@@ -69,6 +76,8 @@ class ReactorStore final : public Store, private ReplicaHost, private raft::Envi
   Router router_;
   storage::Cache cache_;
   StoreContext context_;
+  RaftTransport transport_;
+  ReadConfirmer read_confirmer_;
   ReplicaSet replicas_;
   DamageMonitor damage_monitor_;
   Checkpointer checkpointer_;

@@ -35,7 +35,7 @@ struct Request {
   Priority priority = Priority::Interactive;
   // An earlier attempt has an unknown outcome. That attempt can also arrive after this one.
   bool is_retry = false;
-  // For a read: the shard's commit index at some time after the read arrived. It is applied.
+  // For a read: the leader's applied index at some time after the read arrived.
   raft::Index read_index = 0;
 };
 

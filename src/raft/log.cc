@@ -89,11 +89,13 @@ void Log::append_entry(Entry entry) {
 
 void Log::truncate_after(Index index) {
   last_ = get_position(index);
-  slots_.resize(index - base_.index);
+  while (slots_.size() > index - base_.index) slots_.pop_back();
   while (configurations_.back().index > index) configurations_.pop_back();
   written_index_ = std::min(written_index_, index);
   durable_index_ = std::min(durable_index_, index);
-  for (PendingWrite& write : pending_writes_) write.last_index = std::min(write.last_index, index);
+  for (size_t offset = 0; offset < pending_writes_.size(); ++offset) {
+    pending_writes_[offset].last_index = std::min(pending_writes_[offset].last_index, index);
+  }
 }
 
 void Log::compact_through(Index index) {
@@ -105,6 +107,7 @@ void Log::compact_through(Index index) {
   }
   while (configurations_.size() > 1 && configurations_[1].index <= index) {
     configurations_.erase(configurations_.begin());
+    configurations_.shrink_to_fit();
   }
 }
 
@@ -114,11 +117,10 @@ std::vector<Entry> Log::start_write(uint64_t sequence) {
 }
 
 void Log::finish_writes(uint64_t sequence) {
-  auto write = pending_writes_.begin();
-  for (; write != pending_writes_.end() && write->sequence <= sequence; ++write) {
-    durable_index_ = write->last_index;
+  for (; !pending_writes_.empty() && pending_writes_.front().sequence <= sequence;
+       pending_writes_.pop_front()) {
+    durable_index_ = pending_writes_.front().last_index;
   }
-  pending_writes_.erase(pending_writes_.begin(), write);
 }
 
 }  // namespace hivegraph::raft

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <deque>
 #include <vector>
 
+#include "base/inlined_queue.h"
 #include "raft/types.h"
 
 namespace hivegraph::raft {
@@ -21,7 +21,7 @@ class Log {
   Index get_durable_index() const { return durable_index_; }
   size_t get_size_bytes() const { return get_end_offset(last_.index) - base_offset_; }
 
-  // `index` must be in (base, last].
+  // `index` must be in (base, last]. The result is valid until the log changes.
   const Entry& get_entry(Index index) const { return get_slot(index).entry; }
   // `index` must be in [base, last].
   Position get_position(Index index) const;
@@ -73,9 +73,10 @@ class Log {
   uint64_t base_offset_ = 0;
   Index written_index_ = 0;
   Index durable_index_ = 0;
-  std::deque<Slot> slots_;
-  std::vector<IndexedConfiguration> configurations_;  // The first is in effect at the base.
-  std::vector<PendingWrite> pending_writes_;
+  InlinedQueue<PendingWrite, 4> pending_writes_;
+  InlinedQueue<Slot, 4> slots_;
+  // The first is in effect at the base.
+  absl::InlinedVector<IndexedConfiguration, 1> configurations_;
 };
 
 }  // namespace hivegraph::raft

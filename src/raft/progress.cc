@@ -72,23 +72,26 @@ Index Progress::find_batch_end() const {
 void Progress::update_deadline(Index commit_index, MonotonicTime now) {
   const Index last_index = log_->get_last_index();
   const bool is_current = state_ == State::Replicate && match_index_ == last_index &&
-                          acknowledged_commit_index_ >= commit_index &&
+                          acknowledged_commit_index_ >= sent_commit_index_ &&
                           (!is_quarantined_ || commit_index == last_index);
   if (is_current) {
     deadline_ = no_deadline;
     stalled_since_.reset();
   } else if (deadline_ == no_deadline) {
     if (!stalled_since_) stalled_since_ = now;
-    deadline_ = now + get_backoff(now - *stalled_since_, min_retransmission_timeout);
+    deadline_ = now + get_backoff(now - *stalled_since_, get_retransmission_timeout());
   }
 }
 
-void Progress::on_accepted(const Message& response) {
+void Progress::on_accepted(const Message& response, MonotonicTime now) {
   if (response.sequence != generation_ || state_ == State::Snapshot) return;
   is_quarantined_ = response.is_quarantined;
   acknowledged_commit_index_ = std::max(acknowledged_commit_index_, response.commit_index);
   sent_index_ = std::max(sent_index_, response.position.index);
   if (state_ == State::Replicate && response.durable_index <= match_index_) return;
+  if (state_ == State::Replicate && stalled_since_) {
+    response_delay_ = std::max(now - *stalled_since_, response_delay_ * 7 / 8);
+  }
   state_ = State::Replicate;
   match_index_ = std::max(match_index_, response.durable_index);
   acknowledged_offset_ = log_->get_end_offset(match_index_);

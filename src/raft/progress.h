@@ -39,6 +39,10 @@ class Progress {
   bool is_catching_up(Index commit_index) const {
     return !is_replicating() || sent_index_ < commit_index;
   }
+  // Follows the recent delay of acknowledgments, so that overload causes no retransmissions.
+  Duration get_retransmission_timeout() const {
+    return std::clamp(3 * response_delay_, min_retransmission_timeout, max_retransmission_timeout);
+  }
   // Valid once take_append() has returned nullopt.
   MonotonicTime get_deadline() const { return deadline_; }
 
@@ -49,7 +53,7 @@ class Progress {
   // Makes an Append due even if it has no entries.
   void request_append() { is_append_due_ = true; }
 
-  void on_accepted(const Message& response);
+  void on_accepted(const Message& response, MonotonicTime now);
   // Returns true if the follower needs a snapshot.
   bool on_rejected(const Message& response, bool is_voter, MonotonicTime now);
   void on_snapshot_finished(std::optional<Index> index, MonotonicTime now);
@@ -85,6 +89,7 @@ class Progress {
   uint64_t window_end_offset_ = 0;
   Index sent_commit_index_ = 0;
   Index acknowledged_commit_index_ = 0;
+  Duration response_delay_{};  // A decaying maximum.
   MonotonicTime deadline_ = no_deadline;
   std::optional<MonotonicTime> stalled_since_;
   std::optional<MonotonicTime> uninitialized_since_;

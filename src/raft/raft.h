@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "base/status.h"
 #include "raft/log.h"
 #include "raft/message.h"
@@ -25,7 +26,12 @@ class Environment {
   virtual MonotonicTime get_time() const = 0;
   virtual uint64_t generate_random() = 0;
   virtual bool is_node_down(NodeId node) = 0;
+  // Called before any replica leaves its term, and so before it can vote in a later one.
+  virtual void on_term_ending() {}
 };
+
+// The followers that a read round asks at first.
+enum class ReadTargets : uint8_t { Fastest, All };
 
 // What the caller must do after a series of inputs.
 struct Output {
@@ -95,8 +101,10 @@ class Raft {
   // leave with the next output. Once get_confirmed_read_round() reaches it, a majority has
   // confirmed this term since the call. Rounds are pipelined and never wait for a disk. The
   // caller abandons its unconfirmed rounds when the replica stops leading.
-  uint64_t start_read_round();
+  uint64_t start_read_round(ReadTargets targets = ReadTargets::Fastest);
   uint64_t get_confirmed_read_round() const { return read_rounds_.get_confirmed_round(); }
+  // Whether this replica and `peer` are a quorum of the last appended configuration.
+  bool is_quorum_with(Peer peer) const { return is_quorum({self_, peer}); }
 
   // For a leader. Sends the commit index now; otherwise it follows with the next entry or shortly.
   void broadcast_commit_index();
@@ -119,7 +127,7 @@ class Raft {
   // Returns the state to restart from if the state machine includes `applied_index`.
   PersistentState export_state(Index applied_index) const;
 
-  // `index` must be in (get_base_index(), get_last_index()].
+  // `index` must be in (get_base_index(), get_last_index()]. Valid until the log changes.
   const Entry& get_entry(Index index) const { return log_.get_entry(index); }
   Index get_base_index() const { return log_.get_base().index; }
   Position get_base_position() const { return log_.get_base(); }
@@ -140,6 +148,11 @@ class Raft {
   // For a leader: the part of a follower's match index that counts toward a quorum.
   Index get_counted_index(ReplicaId replica) const;
 
+  // Starts loading the state of a follower, or the additional state of a leader, into the CPU
+  // cache.
+  void prefetch_common_state() const { prefetch_range(this, &read_rounds_); }
+  void prefetch_leader_state() const { prefetch_range(&read_rounds_, &answered_nonces_); }
+
  private:
   // The leader's state for one member.
   struct Follower {
@@ -150,10 +163,14 @@ class Raft {
     bool has_responded = false;  // Since the last successful quorum check.
   };
 
+  using Followers = absl::InlinedVector<Follower, typical_member_count>;
+
   struct Leadership {
     // In the order of the configuration's members. The leader's own element is never sent to.
-    std::vector<Follower> followers;
+    Followers followers;
     Index term_start_index = 0;
+    MonotonicTime busy_end_time;  // A proposal before this time closely follows the previous one.
+    Duration commit_broadcast_delay = idle_commit_broadcast_delay;
     MonotonicTime commit_broadcast_deadline = no_deadline;
     MonotonicTime quorum_check_deadline = no_deadline;
     int failed_quorum_check_count = 0;
@@ -243,6 +260,7 @@ class Raft {
   void check_quorum();
 
   // raft_reads.cc
+  Duration get_read_round_timeout() const;
   void send_read_round();
   void send_read_round_to_all();
   void update_confirmed_round();
@@ -277,8 +295,6 @@ class Raft {
   uint64_t hard_state_sequence_ = 0;  // The write that includes the current hard state.
   std::vector<DeferredMessage> deferred_messages_;
 
-  Leadership leadership_;
-  ReadRounds read_rounds_;
   AppendState append_state_;
   Election election_;
 
@@ -286,6 +302,10 @@ class Raft {
   uint64_t quarantine_end_sequence_ = 0;    // The write that ends it, until that is durable.
   MonotonicTime damage_notice_deadline_;
   uint32_t report_token_ = 0;
+
+  ReadRounds read_rounds_;
+  Leadership leadership_;
+
   std::map<ReplicaId, uint64_t> answered_nonces_;
   std::map<ReplicaId, uint32_t> observed_report_tokens_;
 };

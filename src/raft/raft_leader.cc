@@ -16,6 +16,11 @@ void update_timer(MonotonicTime& deadline, bool is_needed, MonotonicTime new_dea
 
 Index Raft::propose(std::shared_ptr<const std::string> payload) {
   HIVEGRAPH_CHECK(is_leader(), "replica {} does not lead term {}", self_.replica, hard_state_.term);
+  const MonotonicTime now = environment_.get_time();
+  const bool is_busy =
+      now < std::exchange(leadership_.busy_end_time, now + busy_commit_broadcast_delay);
+  leadership_.commit_broadcast_delay =
+      is_busy ? busy_commit_broadcast_delay : idle_commit_broadcast_delay;
   log_.append_entry(
       {{hard_state_.term, get_last_index() + 1}, EntryKind::Command, std::move(payload)});
   return get_last_index();
@@ -95,7 +100,7 @@ void Raft::handle_follower_response(const Message& response) {
   if (follower == nullptr) return;
   follower->has_responded |= !response.is_quarantined;
   if (response.kind == MessageKind::AppendAccepted) {
-    follower->progress.on_accepted(response);
+    follower->progress.on_accepted(response, environment_.get_time());
     update_commit_index();
   } else if (response.kind == MessageKind::AppendRejected) {
     const bool is_voter = follower->member.role != MemberRole::Learner;
@@ -121,7 +126,10 @@ void Raft::update_commit_index() {
 void Raft::flush_leader_output() {
   const MonotonicTime now = environment_.get_time();
   if (get_configuration().is_joint()) leave_joint_configuration();
-  if (read_rounds_.start_requested_round(now)) send_read_round();
+  if (read_rounds_.is_requested()) {
+    read_rounds_.start_requested_round(now, get_read_round_timeout());
+    send_read_round();
+  }
   flush_appends(now);
   if (is_transferring_leadership()) continue_transfer();
 
@@ -152,7 +160,7 @@ void Raft::flush_appends(MonotonicTime now) {
     is_commit_index_unsent |= follower.progress.needs_commit_index(commit_index_);
   }
   update_timer(leadership_.commit_broadcast_deadline, is_commit_index_unsent,
-               now + commit_broadcast_delay);
+               now + leadership_.commit_broadcast_delay);
 }
 
 void Raft::on_leader_deadline(MonotonicTime now) {
@@ -165,7 +173,7 @@ void Raft::on_leader_deadline(MonotonicTime now) {
 
 // Counts checks instead of measuring time, so that a pause of this process is one failed check.
 void Raft::check_quorum() {
-  std::vector<Follower>& followers = leadership_.followers;
+  Followers& followers = leadership_.followers;
   leadership_.quorum_check_deadline = no_deadline;
   if (has_quorum(get_configuration(), [&](size_t index) {
         return followers[index].has_responded || followers[index].member.peer == self_;

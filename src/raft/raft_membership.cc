@@ -1,4 +1,6 @@
 // Configuration changes and leader transfer: sections 4.3 and 3.10 of the Raft dissertation.
+#include <boost/range/algorithm_ext/erase.hpp>
+
 #include <algorithm>
 
 #include "base/containers.h"
@@ -48,10 +50,10 @@ absl::Status Raft::add_learner(NodeId node) {
 absl::Status Raft::remove_learner(NodeId node) {
   RETURN_IF_ERROR(check_configuration_changeable());
   Configuration configuration = get_configuration();
-  const size_t removed_count = std::erase_if(configuration.members, [&](const Member& member) {
+  boost::remove_erase_if(configuration.members, [&](const Member& member) {
     return member.peer.node == node && member.role == MemberRole::Learner;
   });
-  if (removed_count == 0) {
+  if (configuration == get_configuration()) {
     return absl::InvalidArgumentError(fmt::format("node {} is not a learner", node));
   }
   append_configuration(std::move(configuration));
@@ -86,7 +88,7 @@ void Raft::append_configuration(Configuration configuration) {
 }
 
 void Raft::update_followers() {
-  std::vector<Follower> followers;
+  Followers followers;
   for (const Member& member : get_configuration().members) {
     if (const Follower* existing = find_follower(member.peer)) {
       followers.push_back(*existing);
@@ -109,8 +111,9 @@ void Raft::leave_joint_configuration() {
   if (!is_configuration_committed() || leadership_.transfer_deadline != no_deadline) return;
   if (is_in_voter_set(find_follower(self_)->member, VoterSet::New)) {
     Configuration configuration = get_configuration();
-    std::erase_if(configuration.members,
-                  [](const Member& member) { return member.role == MemberRole::OutgoingVoter; });
+    boost::remove_erase_if(configuration.members, [](const Member& member) {
+      return member.role == MemberRole::OutgoingVoter;
+    });
     for (Member& member : configuration.members) {
       if (member.role == MemberRole::IncomingVoter) member.role = MemberRole::Voter;
     }

@@ -4,9 +4,21 @@
 
 namespace hivegraph::raft {
 
-uint64_t Raft::start_read_round() {
+uint64_t Raft::start_read_round(ReadTargets targets) {
   HIVEGRAPH_CHECK(is_leader(), "replica {} does not lead term {}", self_.replica, hard_state_.term);
+  if (targets == ReadTargets::All) {
+    for (Follower& follower : leadership_.followers) follower.is_read_target = true;
+  }
   return read_rounds_.request_round();
+}
+
+Duration Raft::get_read_round_timeout() const {
+  Duration timeout = min_retransmission_timeout;
+  for (const Follower& follower : leadership_.followers) {
+    if (!follower.is_read_target) return read_fallback_delay;
+    timeout = std::max(timeout, follower.progress.get_retransmission_timeout());
+  }
+  return timeout;
 }
 
 void Raft::send_read_round() {
@@ -31,7 +43,7 @@ void Raft::send_read_round_to_all() {
 }
 
 void Raft::update_confirmed_round() {
-  std::vector<Follower>& followers = leadership_.followers;
+  Followers& followers = leadership_.followers;
   const uint64_t round =
       get_quorum_value(get_configuration(), get_confirmed_read_round(),
                        [&](size_t index) { return followers[index].confirmed_round; });

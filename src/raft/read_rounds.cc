@@ -1,15 +1,13 @@
 #include "raft/read_rounds.h"
 
-#include <utility>
-
 namespace hivegraph::raft {
 
-bool ReadRounds::start_requested_round(MonotonicTime now) {
-  if (!std::exchange(is_requested_, false)) return false;
+void ReadRounds::start_requested_round(MonotonicTime now, Duration timeout) {
+  is_requested_ = false;
   ++sent_round_;
   sent_time_ = now;
+  timeout_ = timeout;
   if (!is_pending()) time_sent_round();
-  return true;
 }
 
 void ReadRounds::confirm_round(uint64_t round) {
@@ -23,7 +21,8 @@ void ReadRounds::confirm_round(uint64_t round) {
 
 bool ReadRounds::check_timeout(MonotonicTime now) {
   if (now < deadline_) return false;
-  deadline_ = now + get_backoff(now - timed_round_start_, 2 * read_fallback_delay);
+  deadline_ =
+      now + get_backoff(now - timed_round_start_, std::max(timeout_, 2 * read_fallback_delay));
   return true;
 }
 
@@ -35,7 +34,7 @@ void ReadRounds::cancel_rounds() {
 void ReadRounds::time_sent_round() {
   timed_round_ = sent_round_;
   timed_round_start_ = sent_time_;
-  deadline_ = sent_time_ + read_fallback_delay;
+  deadline_ = sent_time_ + timeout_;
 }
 
 }  // namespace hivegraph::raft

@@ -20,8 +20,8 @@ class ReadRounds {
     is_requested_ = true;
     return sent_round_ + 1;
   }
-  // Returns false if no round was requested.
-  bool start_requested_round(MonotonicTime now);
+  bool is_requested() const { return is_requested_; }
+  void start_requested_round(MonotonicTime now, Duration timeout);
   void confirm_round(uint64_t round);
   // Returns true if a round is overdue, and then extends the deadline.
   bool check_timeout(MonotonicTime now);
@@ -34,6 +34,7 @@ class ReadRounds {
   uint64_t sent_round_ = 0;
   uint64_t confirmed_round_ = 0;
   MonotonicTime sent_time_;
+  Duration timeout_{};
   // One round at a time is timed. Restarting the timer at each confirmation instead would never
   // detect a follower that answers steadily but late.
   uint64_t timed_round_ = 0;

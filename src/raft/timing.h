@@ -24,16 +24,19 @@ inline constexpr Duration damage_notice_interval = 500ms;
 // The leader.
 inline constexpr Duration quorum_check_interval = 250ms;
 inline constexpr int max_failed_quorum_check_count = 8;
-inline constexpr Duration commit_broadcast_delay = 3ms;
+inline constexpr Duration idle_commit_broadcast_delay = 3ms;
+// A group with proposals at shorter intervals leaves the commit index to its next entry.
+inline constexpr Duration busy_commit_broadcast_delay = 60ms;
 inline constexpr Duration read_fallback_delay = 5ms;
 inline constexpr Duration min_retransmission_timeout = 50ms;
+inline constexpr Duration max_retransmission_timeout = 500ms;
 inline constexpr Duration split_grace_period = 1s;
 inline constexpr Duration snapshot_retry_delay = 250ms;
 inline constexpr Duration transfer_timeout = 500ms;
 
 // The delay before retrying an operation that has been failing for `elapsed`.
 constexpr Duration get_backoff(Duration elapsed, Duration min_delay) {
-  return std::clamp<Duration>(elapsed / 3, min_delay, 500ms);
+  return std::clamp<Duration>(elapsed / 3, min_delay, max_retransmission_timeout);
 }
 
 }  // namespace hivegraph::raft

@@ -1,6 +1,8 @@
 // The replicated and persistent data of a Raft group. base/codec.h serializes all of it.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -45,9 +47,12 @@ struct Member {
   bool operator==(const Member&) const = default;
 };
 
+// Groups of this size keep their members' state inline, which saves cache misses.
+inline constexpr size_t typical_member_count = 3;
+
 struct Configuration {
   uint64_t version = 0;  // Rises with each change.
-  std::vector<Member> members;
+  absl::InlinedVector<Member, typical_member_count> members;
   ReplicaId last_replica_id{};  // The greatest ID that was ever a member.
 
   bool is_joint() const;

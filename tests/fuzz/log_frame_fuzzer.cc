@@ -1,6 +1,6 @@
 // Log frames and records: a damaged frame must never be decoded to another payload.
 #include "base/codec.h"
-#include "kv/replica/records.h"
+#include "kv/replica/log_record_format.h"
 #include "storage/log/frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
@@ -13,7 +13,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
       reader.read_string().substr(0, segment_size_bytes - damage_offset);
   const std::string_view payload =
       reader.get_remaining().substr(0, storage::get_payload_capacity(segment_size_bytes));
-  decode<kv::LogRecord>(payload).IgnoreError();
+  kv::visit_log_records(payload, [](const kv::LogRecord&) {
+    return absl::OkStatus();
+  }).IgnoreError();
   decode<kv::ReplicaRecord>(payload).IgnoreError();
 
   std::string segment(segment_size_bytes, '\0');

@@ -1,5 +1,6 @@
 // Peer frames, and the replication messages in them.
 #include "base/codec.h"
+#include "kv/replica/raft_envelope.h"
 #include "kv/replica/replica_protocol.h"
 #include "rpc/frame.h"
 
@@ -21,7 +22,9 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
                   "a body of {} bytes changed in a round trip", size_bytes);
   for (ByteReader body(result->frame->body); !body.empty();) {
     const rpc::Message message = rpc::read_message(body);
-    decode<kv::RaftEnvelope>(message.payload).IgnoreError();
+    ByteReader payload(message.payload);
+    kv::RaftEnvelope envelope;
+    kv::read_raft_envelope(payload, envelope);
     decode<kv::SnapshotChunk>(message.payload).IgnoreError();
   }
   return 0;

@@ -1,11 +1,11 @@
 #include "kv/persistence/log_batcher.h"
 
-#include "base/codec.h"
+#include "kv/replica/log_record_format.h"
 
 namespace hivegraph::kv {
 
 void LogBatcher::add_record(const LogRecord& record, uint64_t write_sequence) {
-  append_encoded(records_, record);
+  append_log_record(records_, record);
   ++record_count_;
   pending_writes_.push_back({record.name, record.log_sequence, write_sequence});
 }
@@ -26,7 +26,13 @@ size_t LogBatcher::flush_records() {
 }
 
 void LogBatcher::complete_writes(size_t write_count) {
+  constexpr size_t prefetch_distance = 4;
   for (; write_count > 0; --write_count, pending_writes_.pop_front()) {
+    if (write_count > prefetch_distance) {
+      const ShardId upcoming_shard = pending_writes_[prefetch_distance].name.shard;
+      if (const Replica* upcoming = replicas_.find_replica(upcoming_shard))
+        upcoming->prefetch_raft_state();
+    }
     const PendingWrite& write = pending_writes_.front();
     Replica* replica = replicas_.find_replica(write.name.shard);
     if (replica && replica->get_name().replica == write.name.replica) {

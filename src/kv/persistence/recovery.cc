@@ -1,6 +1,7 @@
 #include "kv/persistence/recovery.h"
 
 #include "base/codec.h"
+#include "kv/replica/log_record_format.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -131,13 +132,8 @@ absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
 }
 
 absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {
-  for (ByteReader reader(bytes); !reader.empty();) {
-    LogRecord write;
-    read_encoded(reader, write);
-    if (!reader.ok()) return absl::InternalError("the log holds a malformed record");
-    RETURN_IF_ERROR(replay_write(std::move(write), state));
-  }
-  return absl::OkStatus();
+  return visit_log_records(bytes,
+                           [&](LogRecord write) { return replay_write(std::move(write), state); });
 }
 
 }  // namespace hivegraph::kv

@@ -19,14 +19,27 @@ void Leader::receive_request(const ReceivedRequest& received) {
     admin_handler_.receive_request(received.request);
     update_serving();
   } else if (server_) [[likely]] {
-    split_controller_.record_request(received.request.key);
-    context_.transfer_pacer.record_request();
+    record_request(received);
     server_->receive_request(received);
   } else if (paused_requests_.get_size_bytes() < context_.get_request_limit_bytes()) {
     paused_requests_.push_request(received);
   } else {
     context_.send_redirect(received.request.responder, received.request.key);
   }
+}
+
+bool Leader::execute_confirmed_read(ReceivedRequest& received) {
+  if (!server_ || !replica_.get_descriptor().range.contains(received.request.key) ||
+      !server_->execute_confirmed_read(received)) {
+    return false;
+  }
+  record_request(received);
+  return true;
+}
+
+void Leader::record_request(const ReceivedRequest& received) {
+  if (split_controller_.record_request(received.request.key)) replica_.schedule_processing();
+  context_.transfer_pacer.record_request();
 }
 
 void Leader::update_serving() {
@@ -36,7 +49,7 @@ void Leader::update_serving() {
   if (!should_serve) stop_serving();
   if (!should_serve || server_) return;
 
-  server_ = std::make_unique<ShardServer>(context_, replica_);
+  server_.emplace(context_, replica_);
   replica_.get_state_machine().start_serving();
   paused_requests_.drain_requests([this](const ReceivedRequest& received) {
     if (received.deadline < context_.reactor.get_time()) return;

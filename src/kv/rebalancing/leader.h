@@ -1,6 +1,6 @@
 #pragma once
 
-#include <memory>
+#include <optional>
 
 #include "kv/rebalancing/admin_handler.h"
 #include "kv/rebalancing/operation_runner.h"
@@ -16,11 +16,16 @@ class Leader {
   Leader(StoreContext& context, ReplicaHost& host, Replica& replica);
 
   raft::Term get_term() const { return term_; }
-  ShardServer* get_server() { return server_.get(); }  // Null while serving is paused.
+  ShardServer* get_server() {
+    return server_ ? &*server_ : nullptr;
+  }  // Null while serving is paused.
   AdminHandler& get_admin_handler() { return admin_handler_; }
 
   // The request's key must be within the shard.
   void receive_request(const ReceivedRequest& received);
+  // For a read after whose arrival this term was confirmed. Returns false, having done nothing, if
+  // the read must go through receive_request() or be redirected.
+  bool execute_confirmed_read(ReceivedRequest& received);
   void request_split(std::string_view key) { split_controller_.request_split(key); }
 
   // Starts or stops serving, as the state of the replica and of its operations requires.
@@ -36,17 +41,26 @@ class Leader {
   // Redirects every unanswered request. The caller then destroys this object.
   void resign();
 
+  // Start loading the state that a read, or process_events(), uses into the CPU cache.
+  void prefetch_read_state() const {
+    __builtin_prefetch(this);
+    prefetch_bytes(&split_controller_, sizeof(split_controller_) + 2 * cache_line_size_bytes);
+    __builtin_prefetch(&paused_requests_);
+  }
+  void prefetch_state() const { prefetch_range(this, &admin_handler_); }
+
  private:
+  void record_request(const ReceivedRequest& received);
   void stop_serving();
   void start_due_operation();
 
   StoreContext& context_;
   Replica& replica_;
   const raft::Term term_;
-  std::unique_ptr<ShardServer> server_;
-  RequestQueue paused_requests_;
   OperationRunner operations_;
   SplitController split_controller_;
+  std::optional<ShardServer> server_;
+  RequestQueue paused_requests_;
   AdminHandler admin_handler_;
 };
 

@@ -83,7 +83,7 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
 
 Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes) {
   raft::Raft& raft = runner.get_replica().get_raft();
-  const std::vector<raft::Member> members = raft.get_configuration().members;
+  const auto members = raft.get_configuration().members;
   for (const auto& [peer, role] : members) {
     if (role != raft::MemberRole::Learner || contains(retained_nodes, peer.node)) continue;
     CO_RETURN_IF_ERROR(raft.remove_learner(peer.node));

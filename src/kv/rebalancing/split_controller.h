@@ -14,8 +14,10 @@ class SplitController {
  public:
   SplitController(ReplicaHost& host, OperationRunner& runner);
 
-  void record_request(std::string_view key) {
+  // Returns true if update_load() should run soon, even if the replica has no other work.
+  bool record_request(std::string_view key) {
     if (++request_count_ % sample_interval == 0 && is_overloaded_) sample_key(key);
+    return request_count_ % update_interval == 0;
   }
   // Ends the current measurement window of the request rate if it is complete.
   void update_load();
@@ -32,6 +34,7 @@ class SplitController {
 
  private:
   static constexpr uint64_t sample_interval = 7;
+  static constexpr uint64_t update_interval = 64;
 
   int64_t compute_size_limit_bytes() const;
   int64_t get_split_size_bytes() const { return std::max(size_limit_bytes_, retry_size_bytes_); }

@@ -1,20 +1,20 @@
 #include "kv/replica/read_pipeline.h"
 
-#include <absl/container/inlined_vector.h>
-
 namespace hivegraph::kv {
 namespace {
 
-constexpr size_t prefetch_group_size = 32;
 constexpr Duration stalled_read_age = 50ms;
 constexpr Duration stalled_read_interval = 10ms;
 
 }  // namespace
 
 void ReadPipeline::start_round(raft::Index read_index) {
+  // In such a group, each follower that answers becomes a witness for the ReadConfirmer.
+  const bool has_witnesses = raft_.get_configuration().members.size() <= raft::typical_member_count;
+  const uint64_t round =
+      raft_.start_read_round(has_witnesses ? raft::ReadTargets::All : raft::ReadTargets::Fastest);
   batch_size_bytes_ += new_reads_.get_size_bytes();
-  batches_.push_back(
-      {raft_.start_read_round(), read_index, std::exchange(new_reads_, std::move(spare_queue_))});
+  batches_.push_back({round, read_index, std::exchange(new_reads_, std::move(spare_queue_))});
 }
 
 bool ReadPipeline::has_executable_batch(raft::Index applied_index) const {
@@ -41,27 +41,21 @@ void ReadPipeline::execute_reads(raft::Index applied_index) {
 }
 
 void ReadPipeline::execute_batch(const Batch& batch) {
-  absl::InlinedVector<ReceivedRequest, prefetch_group_size> group;
-  absl::InlinedVector<std::string_view, prefetch_group_size> keys;
-  const auto execute_group = [&] {
+  batch.reads.visit_request_groups([&](std::span<ReceivedRequest> requests, auto keys) {
     context_.cache.prefetch(keys);
-    for (ReceivedRequest& received : group) execute_read(received, batch.read_index);
-    group.clear();
-    keys.clear();
-  };
-  batch.reads.visit_requests([&](const ReceivedRequest& received) {
-    group.push_back(received);
-    keys.push_back(received.request.key);
-    if (group.size() == prefetch_group_size) execute_group();
+    for (ReceivedRequest& received : requests) execute_read(received, batch.read_index);
   });
-  execute_group();
 }
 
-void ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_index) {
+bool ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_index) {
   received.request.read_index = read_index;
   if (machine_.execute_read(received.request) == Progress::Done) [[likely]]
-    return;
+    return true;
+  block_read(received);
+  return false;
+}
 
+void ReadPipeline::block_read(const ReceivedRequest& received) {
   const MonotonicTime now = context_.reactor.get_time();
   if (now >= received.deadline) return;  // The router has failed the request.
   BlockedReads& reads =
@@ -71,8 +65,9 @@ void ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_inde
                absl::ResourceExhaustedError("the shard has too many blocked reads"));
     return;
   }
+  if (get_deadline() == MonotonicTime::max()) next_repeat_time_ = now + stalled_read_interval;
   reads.push_request(received);
-  reads.read_indexes.push_back(read_index);
+  reads.read_indexes.push_back(received.request.read_index);
 }
 
 void ReadPipeline::repeat_reads(BlockedReads& reads) {
@@ -84,8 +79,8 @@ void ReadPipeline::repeat_reads(BlockedReads& reads) {
 }
 
 bool ReadPipeline::wake_reads() {
-  is_woken_ = true;
-  return !blocked_reads_.empty();
+  is_woken_ = !blocked_reads_.empty();
+  return is_woken_;
 }
 
 MonotonicTime ReadPipeline::get_deadline() const {

@@ -8,7 +8,8 @@
 
 namespace hivegraph::kv {
 
-// A serving leader's linearizable reads. Those of one reactor iteration share a ReadIndex round.
+// A serving leader's linearizable reads. Those of one reactor iteration that the ReadConfirmer
+// cannot confirm share a ReadIndex round.
 class ReadPipeline {
  public:
   ReadPipeline(StoreContext& context, raft::Raft& raft, StateMachine& machine)
@@ -24,6 +25,8 @@ class ReadPipeline {
   void start_round(raft::Index read_index);
   bool has_executable_batch(raft::Index applied_index) const;
   void execute_reads(raft::Index applied_index);
+  // For a confirmed read whose `read_index` is applied. Returns false if it is queued as blocked.
+  bool execute_read(ReceivedRequest& received, raft::Index read_index);
 
   // Returns whether there are blocked reads for execute_reads() to repeat.
   bool wake_reads();
@@ -42,7 +45,7 @@ class ReadPipeline {
   };
 
   void execute_batch(const Batch& batch);
-  void execute_read(ReceivedRequest& received, raft::Index read_index);
+  void block_read(const ReceivedRequest& received);
   void repeat_reads(BlockedReads& reads);
 
   StoreContext& context_;

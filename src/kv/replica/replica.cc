@@ -13,30 +13,27 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
     : context_(context),
       host_(host),
       name_(record.name),
-      state_(record.state.value_or(ShardState{})),
-      applied_index_(record.raft.base.index),
-      descriptor_index_(applied_index_),
+      descriptor_index_(record.raft.base.index),
       initial_log_sequence_(record.log_sequence),
       log_sequence_(record.log_sequence),
       detached_log_(detach_log(record)),
-      raft_(context.raft_environment, {name_.replica, context.get_node()}, std::move(record.raft)),
-      data_(context.cache),
-      backlog_end_index_(applied_index_),
-      replay_end_index_(context.is_running ? 0 : raft_.get_commit_index()),
-      replay_control_index_(find_last_control_index()),
+      raft_(host, {name_.replica, context.get_node()}, std::move(record.raft)),
+      applier_(context, *this, name_, raft_, record.state.value_or(ShardState{})),
       timer_(context.reactor.create_timer([this] {
         timer_deadline_ = MonotonicTime::max();
         if (context_.is_running) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
         schedule_processing();
       })) {
-  data_.set_generation(generation);
+  get_data().set_generation(generation);
   if (!record.state) return;
-  machine_ = context.options.key_spaces.at(state_.descriptor.range.start.front())(*this);
-  if (!machine_state.empty()) machine_->load_state(machine_state);
-  watch_nodes(state_.descriptor.configuration);
+  applier_.set_state_machine(
+      context.options.key_spaces.at(get_descriptor().range.start.front())(*this));
+  if (!machine_state.empty()) get_state_machine().load_state(machine_state);
+  watch_nodes(get_descriptor().configuration);
 }
 
-Replica::~Replica() = default;
+// The leader refers to members that follow it.
+Replica::~Replica() { leader_.reset(); }
 
 Replica::DetachedLog Replica::detach_log(ReplicaRecord& record) {
   if (record.state) return {};
@@ -50,13 +47,28 @@ Replica::DetachedLog Replica::detach_log(ReplicaRecord& record) {
 
 Route Replica::get_route() const {
   const NodeId leader = raft_.get_leader_node();
-  return {state_.descriptor, leader, leader == NodeId{} ? 0 : raft_.get_hard_state().term};
+  return {get_descriptor(), leader, leader == NodeId{} ? 0 : raft_.get_hard_state().term};
 }
 
 void Replica::correct_size(int64_t correction_bytes) {
-  state_.size_bytes += correction_bytes;
-  state_.is_size_measured = true;
+  applier_.get_state().size_bytes += correction_bytes;
+  applier_.get_state().is_size_measured = true;
   has_changed_ = true;
+}
+
+bool Replica::is_term_confirmation(const raft::Message& message) const {
+  return message.kind == raft::MessageKind::ReadConfirmed && !message.is_quarantined &&
+         !is_fenced_ && message.term == raft_.get_hard_state().term;
+}
+
+void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
+  discard_replicated_entries(envelope.replicated_index);
+  if (envelope.requests_effects) add_effect_subscriber(source.node);
+  if (envelope.vote_epoch != 0 && leader_ && is_term_confirmation(envelope.message) &&
+      raft_.is_quorum_with(envelope.message.from)) {
+    host_.get_read_confirmer().add_witness(*this, source, envelope.vote_epoch);
+  }
+  receive_raft_message(std::move(envelope.message));
 }
 
 void Replica::receive_raft_message(raft::Message message) {
@@ -71,17 +83,18 @@ void Replica::discard_replicated_entries(raft::Index replicated_index) {
   // Freeing at once what was retained for a failed member would stall the reactor for 25 ms.
   constexpr raft::Index max_entry_count = 128;
   const raft::Index index =
-      std::min({replicated_index, applied_index_, raft_.get_base_index() + max_entry_count});
+      std::min({replicated_index, get_applied_index(), raft_.get_base_index() + max_entry_count});
   compact_log(index);
-  if (retained_log_) [[unlikely]] {
-    retained_log_->replicated_index = std::max(retained_log_->replicated_index, replicated_index);
+  if (get_retained_log()) [[unlikely]] {
+    get_retained_log()->replicated_index =
+        std::max(get_retained_log()->replicated_index, replicated_index);
   }
 }
 
 void Replica::compact_log(raft::Index index) {
   if (index <= raft_.get_base_index()) return;
-  if (retained_log_) [[unlikely]]
-    retained_log_->append_entries(raft_, index);
+  if (get_retained_log()) [[unlikely]]
+    get_retained_log()->append_entries(raft_, index);
   raft_.compact_log(index);
 }
 
@@ -113,21 +126,21 @@ void Replica::release_persisted_write() {
 void Replica::add_effect_subscriber(NodeId node) {
   if (!raft_.is_leader()) return;
   // The effects of current entries would displace those that a transfer sends.
-  if (retained_log_) [[unlikely]] {
+  if (get_retained_log()) [[unlikely]] {
     const raft::Member* member = raft_.get_configuration().find_member(node);
     if (!member || raft_.get_match_index(member->peer.replica) < raft_.get_base_index()) return;
   }
-  effect_sender_.add_subscriber(node, context_.reactor.get_time());
+  applier_.get_effect_sender().add_subscriber(node, context_.reactor.get_time());
 }
 
 void Replica::receive_effects(EffectsMessage message) {
-  effect_receiver_.add_effects(std::move(message), context_.reactor.get_time(),
-                               context_.get_queue_limit_bytes());
+  applier_.get_effect_receiver().add_effects(std::move(message), context_.reactor.get_time(),
+                                             context_.get_queue_limit_bytes());
   if (has_unapplied_commits()) schedule_processing();
 }
 
 void Replica::receive_retained_effects(raft::Position position, EffectsView effects) {
-  effect_receiver_.add_effects(
+  applier_.get_effect_receiver().add_effects(
       {name_.shard, position, std::string(effects.observations), std::string(effects.changes)},
       context_.reactor.get_time(), /*max_size_bytes=*/SIZE_MAX);
 }
@@ -137,11 +150,17 @@ void Replica::resume_blocked_work() {
   wake_reads();
 }
 
+void Replica::prefetch_leader_state() const {
+  if (!leader_) return;
+  raft_.prefetch_leader_state();
+  leader_->prefetch_state();
+}
+
 void Replica::process_events() {
   if (is_suspended_) return;
-  apply_entries();
+  applier_.apply_entries();
   if (!context_.is_running || is_fenced_) {
-    prefetch_entries();
+    applier_.prefetch_entries();
     is_scheduled_ = false;
     return;
   }
@@ -151,9 +170,9 @@ void Replica::process_events() {
   // Whatever was scheduled up to here is covered by this output, except for further commits.
   is_scheduled_ = false;
   flush_raft_output();
-  prefetch_entries();
+  applier_.prefetch_entries();
   update_leadership();
-  if (backlog_end_index_ < raft_.get_commit_index() || (leader_ && leader_->has_ready_work())) {
+  if (applier_.has_new_commits() || (leader_ && leader_->has_ready_work())) {
     schedule_processing();
   }
   if (leader_) discard_replicated_entries(get_replicated_index());
@@ -172,7 +191,7 @@ void Replica::update_leadership() {
   if (leader_ && (!raft_.is_leader() || raft_.get_hard_state().term != leader_->get_term())) {
     resign_leadership();
   }
-  if (!leader_ && raft_.is_leader() && applied_index_ >= raft_.get_term_start_index() &&
+  if (!leader_ && raft_.is_leader() && get_applied_index() >= raft_.get_term_start_index() &&
       !fence_if_superseded()) {
     log_debug("shard {}: leading in term {}", name_.shard, raft_.get_hard_state().term);
     ++context_.statistics.election_count;
@@ -184,20 +203,21 @@ void Replica::update_leadership() {
 }
 
 bool Replica::fence_if_superseded() {
-  const ShardDescriptor& local = state_.descriptor;
+  const ShardDescriptor& local = get_descriptor();
   const Route* route = context_.router.get_routes().find_route(local.range.start);
   const bool is_superseded =
       local.epoch == unassigned_epoch
           ? !has_unapplied_commits()
           : route && route->descriptor.id != local.id && route->descriptor.epoch > local.epoch;
   if (!is_superseded) return false;
-  is_fenced_ = true;
+  if (!std::exchange(is_fenced_, true)) host_.on_term_ending();
   if (leader_) resign_leadership();
   mark_obsolete();
   return true;
 }
 
 void Replica::resign_leadership() {
+  host_.get_read_confirmer().remove_witnesses(name_.shard);
   context_.router.update_route(get_route());
   leader_->resign();
   leader_.reset();
@@ -208,15 +228,23 @@ void Replica::flush_raft_output(bool force_log_record) {
   const raft::Index replicated_index = raft_.is_leader() ? get_replicated_index() : 0;
   for (raft::Message& message : output.messages) {
     RaftEnvelope envelope{name_.shard, name_.lane, std::move(message), replicated_index};
-    if (envelope.message.kind == raft::MessageKind::PreVote)
-      envelope.descriptor = state_.descriptor;
-    envelope.requests_effects =
-        !raft_.is_leader() && context_.cache.is_full() && machine_ && machine_->supports_effects();
-    send_raft_message(context_.endpoint, envelope);
+    if (envelope.message.kind == raft::MessageKind::PreVote) {
+      envelope.descriptor = std::make_shared<const ShardDescriptor>(get_descriptor());
+    }
+    // The epoch has risen if the term has changed since the message was created.
+    if (is_term_confirmation(envelope.message)) {
+      envelope.vote_epoch = host_.get_read_confirmer().get_vote_epoch();
+    }
+    envelope.requests_effects = !raft_.is_leader() && context_.cache.is_full() &&
+                                is_initialized() && get_state_machine().supports_effects();
+    host_.send_envelope(envelope);
   }
   if (output.write_sequence != 0 || force_log_record) {
-    if (!output.entries.empty()) {
-      prefetched_index_ = std::min(prefetched_index_, output.entries.front().position.index - 1);
+    if (!output.entries.empty())
+      applier_.on_entries_replaced(output.entries.front().position.index);
+    for (const raft::Entry& entry : output.entries) {
+      if (entry.kind == raft::EntryKind::Configuration)
+        host_.get_read_confirmer().remove_witnesses(name_.shard);
     }
     has_changed_ = true;
     host_.append_log_record({name_, ++log_sequence_, raft_.get_hard_state(),
@@ -257,20 +285,20 @@ void Replica::suspend() {
   if (leader_) resign_leadership();
   watch_nodes({});
   timer_->cancel();
-  is_suspended_ = true;
+  if (!std::exchange(is_suspended_, true)) host_.on_term_ending();
 }
 
 void Replica::mark_damaged(std::string_view cause) {
-  if (is_suspended_ || std::exchange(has_stopped_applying_, true)) return;
+  if (is_suspended_ || applier_.is_stopped()) return;
   log_error("shard {}: the replica is damaged and awaits a snapshot: {}", name_.shard, cause);
   ++context_.statistics.detected_damage_count;
-  backlog_size_bytes_ = replay_size_bytes_ = 0;
-  replay_end_index_ = replay_control_index_ = 0;
+  applier_.stop_applying();
   deliver_to_raft([](raft::Raft& raft) { raft.mark_damaged(); });
 }
 
 ReplicaRecord Replica::export_record() {
-  if (is_initialized()) return {name_, log_sequence_, raft_.export_state(applied_index_), state_};
+  if (is_initialized())
+    return {name_, log_sequence_, raft_.export_state(get_applied_index()), applier_.get_state()};
   return {name_,
           log_sequence_,
           {.hard_state = raft_.get_hard_state(),
@@ -279,14 +307,20 @@ ReplicaRecord Replica::export_record() {
 }
 
 void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
-  if (!has_changed_) return;
+  if (!applier_.take_unsaved_changes() && !has_changed_) return;
   has_changed_ = dirty_set.is_partial();
   // A partial checkpoint writes back the oldest partitions, which hold twice the mean share.
   constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
   const auto written_count = static_cast<int64_t>(dirty_set.count_written_partitions());
-  state_.unwritten_growth_bytes -=
-      state_.unwritten_growth_bytes * std::min(written_count, divisor) / divisor;
-  writes.put_replica(export_record(), machine_ ? machine_->save_state() : absl::Cord());
+  applier_.get_state().unwritten_growth_bytes -=
+      applier_.get_state().unwritten_growth_bytes * std::min(written_count, divisor) / divisor;
+  writes.put_replica(export_record(),
+                     is_initialized() ? get_state_machine().save_state() : absl::Cord());
+}
+
+void Replica::discard_changes() {
+  applier_.take_unsaved_changes();
+  has_changed_ = false;
 }
 
 ShardServer* Replica::find_server() { return leader_ ? leader_->get_server() : nullptr; }
@@ -303,6 +337,7 @@ void Replica::propose_command(std::string_view command, const Responder* respond
 }
 
 char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {
+  answered_attempt_id_ = responder.attempt_id;
   return kv::allocate_reply(context_.endpoint, responder, size_bytes);
 }
 
@@ -315,8 +350,8 @@ void Replica::wake_reads() {
 }
 
 void Replica::scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) {
-  options.range.start = std::max(options.range.start, state_.descriptor.range.start);
-  options.range.end = std::min(options.range.end, state_.descriptor.range.end);
+  options.range.start = std::max(options.range.start, get_descriptor().range.start);
+  options.range.end = std::min(options.range.end, get_descriptor().range.end);
   host_.scan_keys(name_.shard, std::move(options),
                   get_server().get_lifetime().guard_callback(std::move(on_scanned)));
 }

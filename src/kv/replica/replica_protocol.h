@@ -11,21 +11,14 @@
 namespace hivegraph::kv {
 
 namespace message_types {
-inline constexpr rpc::MessageType raft{32};             // RaftEnvelope
+inline constexpr rpc::MessageType raft{32};             // See RaftTransport
 inline constexpr rpc::MessageType replica_removed{33};  // ReplicaName, after the commit
 inline constexpr rpc::MessageType snapshot_chunk{34};   // A call with a SnapshotChunk
 inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
 inline constexpr rpc::MessageType effects{36};          // EffectsMessage
+inline constexpr rpc::MessageType epoch_probe{42};      // See ReadConfirmer
+inline constexpr rpc::MessageType epoch_report{43};
 }  // namespace message_types
-
-struct RaftEnvelope {
-  ShardId shard{};
-  Lane lane{};
-  raft::Message message;
-  raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
-  std::optional<ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
-  bool requests_effects = false;
-};
 
 // The EntryEffects of a committed entry.
 struct EffectsMessage {
@@ -55,7 +48,5 @@ struct ChecksumReport {
   raft::Index index = 0;
   std::optional<uint64_t> checksum;  // Absent if the replica could not checkpoint at `index`.
 };
-
-void send_raft_message(rpc::Endpoint& endpoint, const RaftEnvelope& envelope);
 
 }  // namespace hivegraph::kv

@@ -6,6 +6,7 @@ Replica& ReplicaSet::add_replica(std::unique_ptr<Replica> replica) {
   Replica& added = *replica;
   const ShardId shard = added.get_name().shard;
   HIVEGRAPH_CHECK(replicas_.emplace(shard, std::move(replica)).second, "shard {} exists", shard);
+  replicas_by_hash_.emplace(shard, &added);
   if (added.is_initialized()) {
     const KeyRange& range = added.get_descriptor().range;
     HIVEGRAPH_CHECK(list_overlapping_replicas(range).empty(), "shard {} overlaps another", shard);
@@ -20,6 +21,7 @@ void ReplicaSet::erase_replica(ShardId shard) {
   if (!replica) return;
   replica->suspend();
   if (replica->is_initialized()) replicas_by_start_.erase(replica->get_descriptor().range.start);
+  replicas_by_hash_.erase(shard);
   replicas_.erase(shard);
 }
 

@@ -33,8 +33,8 @@ class ReplicaSet {
   void erase_merged_replica(ShardId shard);
 
   Replica* find_replica(ShardId shard) const {
-    const auto entry = replicas_.find(shard);
-    return entry == replicas_.end() ? nullptr : entry->second.get();
+    const auto entry = replicas_by_hash_.find(shard);
+    return entry == replicas_by_hash_.end() ? nullptr : entry->second;
   }
   Replica* find_preceding_replica(const std::string& end_key) const;
   std::vector<Replica*> list_overlapping_replicas(const KeyRange& range) const;
@@ -46,7 +46,8 @@ class ReplicaSet {
   void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
 
  private:
-  absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;
+  absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;  // Its order is deterministic.
+  absl::flat_hash_map<ShardId, Replica*> replicas_by_hash_;
   absl::btree_map<std::string, Replica*> replicas_by_start_;
   Tombstones tombstones_;
   std::vector<ShardId> merged_shards_;  // Since the last checkpoint.

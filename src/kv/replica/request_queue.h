@@ -1,5 +1,9 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
+
+#include <span>
+
 #include "base/bytes.h"
 #include "kv/routing/protocol.h"
 
@@ -28,6 +32,24 @@ class RequestQueue {
       visit(parse_request({envelope.node, envelope.lane}, reader.read_bytes(envelope.size_bytes),
                           MonotonicTime(Duration(envelope.arrival_time_ns))));
     }
+  }
+
+  // Passes `visit` as many requests at a time as are worth prefetching together, and their keys.
+  void visit_request_groups(const auto& visit) const {
+    constexpr size_t group_size = 32;
+    boost::container::static_vector<ReceivedRequest, group_size> requests;
+    boost::container::static_vector<std::string_view, group_size> keys;
+    const auto visit_group = [&] {
+      visit(std::span(requests.data(), requests.size()), std::span(keys.data(), keys.size()));
+      requests.clear();
+      keys.clear();
+    };
+    visit_requests([&](const ReceivedRequest& received) {
+      requests.push_back(received);
+      keys.push_back(received.request.key);
+      if (requests.size() == group_size) visit_group();
+    });
+    if (!requests.empty()) visit_group();
   }
 
   // Empties the queue first, so `visit` may push requests again.

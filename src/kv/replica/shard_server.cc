@@ -8,14 +8,21 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr size_t max_entry_size_bytes = 256 * kibibyte;
-// An entry's headers take as many log bytes as two edge writes, so a busy shard spaces its small
+// An entry costs its replicas as much as an edge write, so a busy shard spaces its small
 // entries. See journal/reactor-stalls.md.
 constexpr Duration min_entry_interval = 700us;
 constexpr size_t max_paced_entry_size_bytes = 2 * kibibyte;
+// With more unapplied entries on its reactor, a shard collects small entries until its previous one
+// has committed. Entries then grow with the load instead of multiplying.
+constexpr size_t max_eager_proposal_count = 64;
 // Bulk writes keep the log this short, so that interactive writes do not queue behind them.
 constexpr size_t bulk_window_bytes = 64 * kibibyte;
 // A delayed bulk write is refused early enough for the refusal to arrive before its deadline.
 constexpr Duration bulk_refusal_margin = 1s;
+
+void count_request(const ReceivedRequest& received) {
+  routed_interactive_request_count += received.request.priority == Priority::Interactive ? 1 : 0;
+}
 
 }  // namespace
 
@@ -30,7 +37,7 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
   record_sender(received);
   const bool is_read = received.kind == RequestKind::Read;
   const Priority priority = received.request.priority;
-  routed_interactive_request_count += priority == Priority::Interactive ? 1 : 0;
+  count_request(received);
   if (!is_read && priority == Priority::Bulk && !(bulk_writes_.empty() && can_admit_bulk_write())) {
     if (bulk_size_bytes_ > 2 * queue_limit_bytes_) return refuse_request(received);
     BulkWrite& write = bulk_writes_.emplace_back(received.deadline - bulk_refusal_margin);
@@ -48,6 +55,15 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
     interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
     new_interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
   }
+}
+
+bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
+  const raft::Index read_index = get_read_index();
+  if (read_index > replica_.get_applied_index()) return false;
+  count_request(received);
+  if (!reads_.execute_read(received, read_index)) replica_.schedule_timer(reads_.get_deadline());
+  if (!replica_.has_just_answered(received.request.responder)) record_sender(received);
+  return true;
 }
 
 void ShardServer::record_sender(const ReceivedRequest& received) {
@@ -89,13 +105,15 @@ void ShardServer::process_requests() {
   if (reads_.has_new_reads()) reads_.start_round(get_read_index());
 }
 
-// A write that was stamped in time can commit after its expiry. A client that reads from then on
-// takes the answer as final, so the read must include that write.
+// No client can have observed an entry that the leader has not applied, so a read does not wait for
+// the cache misses of committed writes. But a write that was stamped in time can apply after its
+// expiry. A client that reads from then on takes the answer as final, so the read must include it.
 raft::Index ShardServer::get_read_index() const {
+  raft::Index read_index = std::max(min_read_index_, replica_.get_applied_index());
+  if (min_expiry_ == ClusterTime::max()) return read_index;
   const ClusterTime now = context_.endpoint.get_cluster_time();
-  raft::Index read_index = std::max(min_read_index_, replica_.get_raft().get_commit_index());
-  for (const Proposal& proposal : proposals_) {
-    if (proposal.expiry <= now) read_index = std::max(read_index, proposal.index);
+  for (size_t index = 0; min_expiry_ <= now && index < proposals_.size(); ++index) {
+    if (proposals_[index].expiry <= now) read_index = std::max(read_index, proposals_[index].index);
   }
   return read_index;
 }
@@ -106,8 +124,15 @@ bool ShardServer::has_ready_work() const {
 
 MonotonicTime ShardServer::get_proposal_time() const {
   if (new_commands_.empty()) return MonotonicTime::max();
-  const bool is_paced = proposals_.size() > 1 && new_commands_.size() < max_paced_entry_size_bytes;
-  return is_paced ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
+  if (proposals_.empty() || new_commands_.size() >= max_paced_entry_size_bytes) {
+    return last_proposal_time_;
+  }
+  const raft::Raft& raft = replica_.get_raft();
+  if (context_.unapplied_proposal_count > max_eager_proposal_count &&
+      raft.get_commit_index() < raft.get_last_index()) {
+    return MonotonicTime::max();
+  }
+  return proposals_.size() > 1 ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
 }
 
 MonotonicTime ShardServer::get_deadline() const {
@@ -140,9 +165,12 @@ void ShardServer::propose_command(std::string_view command, const Responder* res
 void ShardServer::propose_entry() {
   if (new_commands_.empty()) return;
   last_proposal_time_ = context_.reactor.get_time();
+  min_expiry_ = std::min(min_expiry_, new_expiry_);
+  ++context_.unapplied_proposal_count;
   proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
                         new_commands_.size(), std::exchange(new_interactive_size_bytes_, 0),
-                        std::exchange(new_expiry_, ClusterTime::max()), new_responders_});
+                        std::exchange(new_expiry_, ClusterTime::max()),
+                        std::move(new_responders_)});
   new_responders_.clear();
   new_commands_.clear();
   if (new_commands_.capacity() > bulk_window_bytes / 4) new_commands_ = {};
@@ -159,6 +187,8 @@ void ShardServer::on_entry_applied(raft::Index index) {
   unapplied_size_bytes_ -= proposals_.front().size_bytes;
   interactive_size_bytes_ -= proposals_.front().interactive_size_bytes;
   proposals_.pop_front();
+  --context_.unapplied_proposal_count;
+  if (proposals_.empty()) min_expiry_ = ClusterTime::max();
 }
 
 }  // namespace hivegraph::kv

@@ -5,6 +5,7 @@
 #include <deque>
 #include <vector>
 
+#include "base/inlined_queue.h"
 #include "base/lifetime.h"
 #include "kv/replica/read_pipeline.h"
 
@@ -16,8 +17,11 @@ class Replica;
 class ShardServer {
  public:
   ShardServer(StoreContext& context, Replica& replica);
+  ~ShardServer() { context_.unapplied_proposal_count -= proposals_.size(); }
 
   void receive_request(const ReceivedRequest& received);
+  // See Leader::execute_confirmed_read().
+  bool execute_confirmed_read(ReceivedRequest& received);
 
   // Executes the reads that are ready, then starts this iteration's entry and read round.
   void process_requests();
@@ -38,12 +42,14 @@ class ShardServer {
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:
+  using Responders = absl::InlinedVector<Responder, 4>;
+
   struct Proposal {
     raft::Index index;
     size_t size_bytes;
     size_t interactive_size_bytes;
     ClusterTime expiry;  // The earliest of its commands.
-    std::vector<Responder> responders;
+    Responders responders;
   };
   struct BulkWrite {
     MonotonicTime refusal_time;
@@ -62,12 +68,13 @@ class ShardServer {
   Replica& replica_;
   const size_t queue_limit_bytes_;
   const raft::Index min_read_index_;  // The expiries of the entries up to it are unknown.
+  ClusterTime min_expiry_ = ClusterTime::max();  // Of `proposals_`, or earlier.
   ReadPipeline reads_;
 
   ByteBuffer new_commands_;
-  std::vector<Responder> new_responders_;
+  Responders new_responders_;
   ClusterTime new_expiry_ = ClusterTime::max();
-  std::deque<Proposal> proposals_;
+  InlinedQueue<Proposal, 2> proposals_;
   MonotonicTime last_proposal_time_;
   size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.
   // The part of that which interactive requests proposed. Only it counts toward refusing them,

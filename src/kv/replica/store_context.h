@@ -29,14 +29,14 @@ struct StoreContext : NodeResources {
   rpc::Endpoint& endpoint;
   Router& router;
   storage::Cache& cache;
-  raft::Environment& raft_environment;
   // Has one thread, so that this reactor's engine batches commit in the order of submission.
   Executor& commit_executor;
 
   TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
   StoreStatistics statistics;
   Callback<> on_damaged_read;
-  bool is_copy = false;  // New replicas are quarantined.
+  size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
+  bool is_copy = false;                 // New replicas are quarantined.
   // The logged splits, merges and configurations are replayed, and replicas exchange messages.
   bool is_running = false;
   bool is_replaying = true;         // The ReplayScheduler has not finished.

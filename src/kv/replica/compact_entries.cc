@@ -1,0 +1,32 @@
+#include "kv/replica/compact_entries.h"
+
+#include "base/varint.h"
+
+namespace hivegraph::kv {
+
+void append_compact_entries(ByteBuffer& output, raft::Position base,
+                            const std::vector<raft::Entry>& entries) {
+  append_varints(output, entries.size());
+  for (const raft::Entry& entry : entries) {
+    append_varints(output, entry.position.term ^ base.term, entry.position.index - base.index,
+                   entry.kind, entry.payload ? entry.payload->size() + 1 : 0);
+    if (entry.payload) output.append(*entry.payload);
+    base = entry.position;
+  }
+}
+
+void read_compact_entries(ByteReader& input, raft::Position base,
+                          std::vector<raft::Entry>& entries) {
+  entries.clear();
+  for (uint64_t count = read_varint(input); count > 0 && input.ok(); --count) {
+    base.term ^= read_varint(input);
+    base.index += read_varint(input);
+    raft::Entry& entry = entries.emplace_back(base);
+    read_varints(input, entry.kind);
+    if (const uint64_t biased_size = read_varint(input); biased_size > 0) {
+      entry.payload = std::make_shared<const std::string>(input.read_bytes(biased_size - 1));
+    }
+  }
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <optional>
+
+#include "base/bytes.h"
+#include "kv/descriptor.h"
+#include "raft/message.h"
+
+namespace hivegraph::kv {
+
+struct RaftEnvelope {
+  ShardId shard{};
+  Lane lane{};
+  raft::Message message;
+  raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
+  bool requests_effects = false;
+  // With a ReadConfirmed that makes its sender a witness; see ReadConfirmer. Otherwise zero.
+  uint64_t vote_epoch = 0;
+  std::shared_ptr<const ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
+};
+
+// The encoding omits the nodes of the sender and the receiver, which the transport knows.
+void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope);
+// Leaves those nodes unchanged. The caller checks `input.ok()`.
+void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope);
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,156 @@
+// The part of Replica that applies configurations, splits, merges and other control entries.
+#include "base/codec.h"
+#include "base/logging.h"
+#include "kv/replica/forced_recovery.h"
+#include "kv/replica/replica.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr size_t max_recent_split_count = 64;
+constexpr Duration merge_poll_interval = 1ms;
+
+}  // namespace
+
+void Replica::apply_configuration(raft::Configuration configuration) {
+  ShardState& state = applier_.get_state();
+  for (const raft::Member& member : state.descriptor.configuration.members) {
+    if (!context_.is_running || configuration.find_member(member.peer.replica)) continue;
+    context_.endpoint.send_message(
+        {member.peer.node, name_.lane}, message_types::replica_removed,
+        encode(ReplicaName{name_.shard, member.peer.replica, name_.lane}));
+  }
+  if (raft_.is_leader()) raft_.broadcast_commit_index();
+  watch_nodes(configuration);
+  state.descriptor.configuration = std::move(configuration);
+  on_descriptor_changed();
+}
+
+Progress Replica::apply_control(const ControlCommand& command) {
+  ShardState& state = applier_.get_state();
+  if (raft_.is_leader()) raft_.broadcast_commit_index();
+  switch (command.kind) {
+    case ControlKind::Split:
+      return apply_split(command);
+    case ControlKind::CommitMerge:
+      return apply_merge(command);
+    case ControlKind::BeginMerge:
+      state.merge_phase = MergePhase::Preparing;
+      state.merge_right_epoch = command.right_epoch;
+      break;
+    case ControlKind::AbortMerge:
+      state.merge_phase = MergePhase::Aborting;
+      break;
+    case ControlKind::EndMerge:
+      state.merge_phase = MergePhase::None;
+      break;
+    case ControlKind::Freeze:
+      state.merge_phase = MergePhase::Frozen;
+      state.freeze_position = raft_.get_entry(get_applying_index()).position;
+      break;
+    case ControlKind::Unfreeze:
+      if (state.merge_phase == MergePhase::Frozen) state.merge_phase = MergePhase::None;
+      ++state.descriptor.epoch;
+      on_descriptor_changed();
+      break;
+    case ControlKind::AssignEpoch:
+      state.descriptor.epoch = command.assigned_epoch;
+      on_descriptor_changed();
+      break;
+    case ControlKind::Checksum:
+      if (context_.is_running) {
+        host_.report_checksum(*this, get_applying_index(), command.report_node);
+      }
+      break;
+    default:
+      HIVEGRAPH_CHECK(false, "unknown control command {}", static_cast<int>(command.kind));
+  }
+  return Progress::Done;
+}
+
+Progress Replica::apply_split(const ControlCommand& command) {
+  ShardState& state = applier_.get_state();
+  ShardState left_state = state;
+  const bool is_forced_recovery = state.descriptor.epoch == unassigned_epoch;
+  if (!is_forced_recovery) ++left_state.descriptor.epoch;
+  left_state.size_bytes /= 2;
+  left_state.unwritten_growth_bytes /= 2;
+  left_state.is_size_measured = false;
+  ShardState right_state = left_state;
+  left_state.descriptor.range.end = command.split_key;
+  right_state.descriptor.range.start = command.split_key;
+  right_state.descriptor.id = command.right_shard;
+  if (is_forced_recovery) right_state.descriptor.epoch = command.assigned_epoch;
+  right_state.recent_split_positions.clear();
+  std::vector<raft::Position>& positions = left_state.recent_split_positions;
+  if (positions.size() == max_recent_split_count) positions.erase(positions.begin());
+  positions.push_back(raft_.get_entry(get_applying_index()).position);
+
+  ReplicaRecord record =
+      host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
+  record.set_state(std::move(right_state), raft::initial_position);
+  // A replica that may have applied this split before, and forgotten it, may also have forgotten
+  // what its right half acknowledged. Otherwise the right half is newer than the restored disk,
+  // even if a message created it in quarantine before this entry applied.
+  const raft::HardState& hard_state = raft_.get_hard_state();
+  if (record.raft.commit_index <= raft::initial_position.index && record.raft.entries.empty()) {
+    record.raft.hard_state.is_quarantined =
+        hard_state.is_quarantined || hard_state.vote_floor.index >= get_applying_index();
+  }
+  auto right = std::make_unique<Replica>(context_, host_, std::move(record), "",
+                                         get_data().get_generation());
+  right->applier_.inherit_applied_entries();
+  if (get_state_machine().split(command.split_key, right->get_state_machine()) ==
+      Progress::Blocked) {
+    right->suspend();
+    return Progress::Blocked;
+  }
+  log_debug("shard {}: split off shard {}", name_.shard, command.right_shard);
+  ++context_.statistics.split_count;
+  state = std::move(left_state);
+  on_descriptor_changed();
+  if (raft_.is_leader()) right->raft_.campaign();
+  // Recovery must replay this split before it can use the right half's log records.
+  if (context_.is_running) flush_raft_output(/*force_log_record=*/true);
+  host_.add_split_replica(std::move(right));
+  return Progress::Done;
+}
+
+Progress Replica::apply_merge(const ControlCommand& command) {
+  ShardState& state = applier_.get_state();
+  Replica* right = host_.find_replica(command.right_shard);
+  // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
+  if (!right || right->is_damaged() || !right->raft_.contains_position(command.freeze_position)) {
+    mark_damaged(fmt::format("shard {}, which it must absorb, is damaged or lacks entry {}",
+                             command.right_shard, command.freeze_position.index));
+    return Progress::Blocked;
+  }
+  if (!right->is_suspended_) {
+    right->raft_.advance_commit_index(command.freeze_position.index);
+    right->applier_.apply_entries();
+  }
+  if (right->is_suspended_ || right->get_applied_index() < command.freeze_position.index) {
+    schedule_timer(context_.reactor.get_time() + merge_poll_interval);
+    return Progress::Blocked;
+  }
+  get_data().set_generation(
+      std::max(get_data().get_generation(), right->get_data().get_generation()));
+  state.shard_time = std::max(state.shard_time, right->get_state().shard_time);
+  if (get_state_machine().merge(right->get_state_machine()) == Progress::Blocked)
+    return Progress::Blocked;
+
+  log_debug("shard {}: merged shard {}", name_.shard, command.right_shard);
+  ++context_.statistics.merge_count;
+  state.descriptor.range.end = right->get_state().descriptor.range.end;
+  state.descriptor.epoch =
+      std::max(state.descriptor.epoch, right->get_state().descriptor.epoch) + 1;
+  state.size_bytes += right->get_state().size_bytes;
+  state.unwritten_growth_bytes += right->get_state().unwritten_growth_bytes;
+  state.is_size_measured &= right->get_state().is_size_measured;
+  state.merge_phase = MergePhase::None;
+  on_descriptor_changed();
+  host_.remove_merged_replica(command.right_shard);
+  return Progress::Done;
+}
+
+}  // namespace hivegraph::kv
