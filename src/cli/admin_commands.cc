@@ -74,6 +74,10 @@ void print_status(const Json& status) {
   print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
                                    "replica_count", "leader_count", "size_bytes"});
   for (const Json& node : status.at("nodes")) {
+    if (node.value("disk_full", false)) {
+      fmt::print("Node {} is short of disk space; its shards refuse new data\n",
+                 node.value("address", ""));
+    }
     if (const int count = node.value("damaged_replica_count", 0); count > 0) {
       fmt::print("Node {} has {} damaged replicas\n", node.value("address", ""), count);
     }

@@ -27,6 +27,7 @@ ErrorCode parse_error_code(std::string_view error_reply) {
   const std::string_view prefix = error_reply.substr(0, error_reply.find(' '));
   if (prefix == "UNAVAILABLE") return ErrorCode::Unavailable;
   if (prefix == "OVERLOADED") return ErrorCode::Overloaded;
+  if (prefix == "FULL") return ErrorCode::Full;
   if (prefix == "INDETERMINATE") return ErrorCode::Indeterminate;
   if (prefix == "NOAUTH" || prefix == "WRONGPASS" || prefix == "NOPERM") {
     return ErrorCode::AccessDenied;

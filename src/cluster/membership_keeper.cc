@@ -39,6 +39,10 @@ void MembershipKeeper::update_serving_state() {
       context_.phase == NodePhase::Running && record && record->state != NodeState::Removed;
 }
 
+void MembershipKeeper::publish_record() {
+  if (context_.is_serving) spawn_and_ignore_result(registrar_.register_node());
+}
+
 Task<> MembershipKeeper::maintain_membership() {
   while (true) {
     refresh_if_metadata_voter();

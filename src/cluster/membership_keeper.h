@@ -15,6 +15,8 @@ class MembershipKeeper {
                    StatusCollector& collector);
 
   Task<> maintain_membership();
+  // Publishes a change of a registered node's record before the next periodic check.
+  void publish_record();
   // Derives NodeContext::is_serving.
   void update_serving_state();
 

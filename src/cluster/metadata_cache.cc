@@ -80,18 +80,21 @@ void MetadataCache::publish_view() {
 void MetadataCache::publish_grid() {
   std::vector<NodeId> nodes;
   size_t router_count = 0;
+  kv::Router::FullNodes full_nodes;
   for (const NodeRecord& node : views_.front()->nodes) {
     if (node.state == NodeState::Removed) continue;
     nodes.push_back(node.id);
     router_count += node.reactor_count;
+    if (node.is_disk_full) full_nodes.emplace(node.id, node.client_address);
   }
   if (nodes.size() <= context_.options.max_direct_node_count) nodes.clear();
   const kv::NodeGrid grid(nodes, context_.self.id);
   for (size_t index = 0; index < views_.size(); ++index) {
-    context_.runtime.get_reactor(index).post([this, index, grid, router_count] {
+    context_.runtime.get_reactor(index).post([this, index, grid, router_count, full_nodes] {
       kv::Router& router = context_.stores.get_store(index).get_router();
       router.set_grid(grid);
       router.set_router_count(router_count);
+      router.set_full_nodes(full_nodes);
     });
   }
 }

@@ -7,6 +7,7 @@
 #include "base/containers.h"
 #include "base/logging.h"
 #include "cluster/administrator.h"
+#include "cluster/disk_monitor.h"
 #include "cluster/local_store.h"
 #include "cluster/membership_keeper.h"
 #include "cluster/metadata_state_machine.h"
@@ -31,6 +32,7 @@ struct Components {
   Discovery discovery{context, cache, gossip};
   StatusCollector collector{context, cache, gossip};
   MembershipKeeper keeper{context, cache, client, collector};
+  DiskMonitor disk_monitor{context, [this] { keeper.publish_record(); }};
   RecoveryFence fence{context, cache, client};
   RecoveryService recovery{context, cache, fence};
   Administrator administrator{context, cache, client, discovery, collector, fence};
@@ -211,7 +213,9 @@ class ClusterNode final : public Node {
     // Without a record a restart cannot count its downtime, and expired writes could still commit.
     co_await components_->recorder.save_if_changed();
     co_await start_stores();
+    co_await components_->disk_monitor.check_space();
     advance_phase(NodePhase::Running);
+    spawn_task(components_->disk_monitor.check_periodically());
     spawn_task(components_->recorder.save_periodically());
     spawn_task(components_->keeper.maintain_membership());
     spawn_task(components_->placement.run_rounds());

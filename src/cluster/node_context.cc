@@ -4,13 +4,19 @@
 
 namespace hivegraph::cluster {
 
-Task<std::vector<kv::ShardStatus>> NodeContext::list_local_replicas() {
-  std::vector<kv::ShardStatus> replicas;
+Task<> NodeContext::visit_stores(std::function<void(kv::Store&)> visit) {
   // The descending order ends on the calling reactor.
   for (size_t index = runtime.get_reactor_count(); index-- > 0;) {
     co_await switch_to(runtime.get_reactor(index));
-    std::ranges::move(stores.get_store(index).list_replicas(), std::back_inserter(replicas));
+    visit(stores.get_store(index));
   }
+}
+
+Task<std::vector<kv::ShardStatus>> NodeContext::list_local_replicas() {
+  std::vector<kv::ShardStatus> replicas;
+  co_await visit_stores([&](kv::Store& store) {
+    std::ranges::move(store.list_replicas(), std::back_inserter(replicas));
+  });
   co_return replicas;
 }
 

@@ -7,6 +7,7 @@
 #include "base/codec.h"
 #include "cluster/coroutines.h"
 #include "cluster/data_directory.h"
+#include "cluster/disk_headroom.h"
 #include "cluster/node_options.h"
 #include "cluster/node_record.h"
 #include "cluster/record_file.h"
@@ -37,8 +38,11 @@ struct NodeContext {
   NodeRecord self;  // As configured; the state is always Active.
   NodePhase phase = NodePhase::Starting;
   std::atomic<bool> is_serving = false;
+  DiskHeadroom disk_headroom;
 
   kv::Router& get_router() { return stores.get_store(0).get_router(); }
+  // Runs `visit` on each reactor in turn.
+  Task<> visit_stores(std::function<void(kv::Store&)> visit);
   Task<std::vector<kv::ShardStatus>> list_local_replicas();
   ResultTask<rpc::PeerIdentity> identify_peer(std::string address);
 

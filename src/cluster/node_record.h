@@ -29,6 +29,7 @@ struct NodeRecord {
   // The default is for the records of release 0.1, which lack the field.
   rpc::VersionRange supported_versions{.min_version = 1, .max_version = 1};
   uint64_t join_fingerprint = 0;  // See compute_join_fingerprint().
+  bool is_disk_full = false;      // Its shards refuse the writes that add data.
 
   // Whether `other` is an earlier identity of this node.
   bool replaces(const NodeRecord& other) const {

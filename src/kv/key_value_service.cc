@@ -58,6 +58,9 @@ void KeyValueService::write_value(const KeyValueWrite& write, MonotonicTime dead
                                   Callback<absl::StatusOr<bool>> on_done) {
   if (absl::Status status = validate_write(write); !status.ok()) return on_done(status);
   const std::string key = make_stored_key(write.key);
+  if (write.operation != KeyValueOperation::Delete) {
+    if (absl::Status status = router_.check_disk_space(key); !status.ok()) return on_done(status);
+  }
   KeyValueCommand command{.expiry = endpoint_.get_cluster_time() + (deadline - reactor_.get_time()),
                           .nonce = reactor_.generate_random(),
                           .write = write};

@@ -11,7 +11,7 @@ import redis
 from harness import wait_until
 
 SETTLEMENT_SECONDS = 10
-REFUSAL_PREFIXES = ("UNAVAILABLE", "OVERLOADED")
+REFUSAL_PREFIXES = ("UNAVAILABLE", "OVERLOADED", "FULL")
 
 
 def execute_without_raising(pipeline) -> list:

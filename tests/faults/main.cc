@@ -17,7 +17,8 @@ std::vector<NodeInterval> read_intervals(const std::string& path) {
   const std::map<std::string, NodeInterval::State> states = {
       {"unresponsive", NodeInterval::State::Unresponsive},
       {"no_majority", NodeInterval::State::NoMajority},
-      {"available", NodeInterval::State::Available}};
+      {"available", NodeInterval::State::Available},
+      {"short_of_space", NodeInterval::State::ShortOfSpace}};
   std::vector<NodeInterval> intervals;
   if (path.empty()) return intervals;
   for (const nlohmann::json& interval : nlohmann::json::parse(std::ifstream(path))) {

@@ -32,7 +32,7 @@ enum class Action : uint8_t {
 
 enum class Outcome : uint8_t {
   Succeeded,
-  Refused,        // UNAVAILABLE or OVERLOADED.
+  Refused,        // UNAVAILABLE, OVERLOADED or FULL.
   Indeterminate,  // INDETERMINATE.
   Disconnected,   // The connection failed or timed out.
   Abandoned,      // The client closed the connection before the reply was due.

@@ -1,5 +1,6 @@
 """Fixed schedules of disk faults. The history check supplies most assertions."""
 
+import os
 import time
 from contextlib import closing
 
@@ -14,7 +15,7 @@ from fault_types import (
     terminate_nodes,
 )
 from faulty_cluster import FaultyCluster
-from harness import wait_until
+from harness import execute_pipeline, wait_until
 
 
 @pytest.mark.parametrize("inject_fault", DISK_LOSS_FAULTS)
@@ -87,11 +88,43 @@ def test_read_after_a_deadline_is_final(tmp_path):
             assert client.execute_command("EDGE.DEGREE", "follow", "IN", target) == degree
 
 
+def test_writes_get_full_before_they_fill_a_disk(tmp_path):
+    def add_edges(source: int) -> list:
+        pipeline = client.pipeline(transaction=False)
+        for target in range(100):
+            properties = os.urandom(2000)
+            pipeline.execute_command("EDGE.ADD", "follow", source, target, "PROPS", properties)
+        return pipeline.execute(raise_on_error=False)
+
+    with closing(FaultyCluster(tmp_path, 3, {})) as cluster:
+        cluster.start()
+        cluster.initialize()
+        cluster.wait_until_healthy()
+        node, client = cluster.nodes[0], cluster.nodes[1].connect()
+        node.limit_free_space(200 * 2**20)
+        source = 0
+        while (replies := add_edges(source)) == [1] * 100:
+            source += 1
+            assert node.is_running(), node.read_log()[-2000:]
+        assert {str(reply).split()[0] for reply in replies} - {"1"} == {"FULL"}
+        assert client.execute_command("EDGE.DEGREE", "follow", "OUT", source) == replies.count(1)
+        status = node.query_json("ADMIN.STATUS")
+        assert [entry["address"] for entry in status["nodes"] if entry["disk_full"]] == [
+            node.address
+        ]
+
+        for vertex in range(source):
+            removals = [("EDGE.REMOVE", "follow", vertex, target) for target in range(100)]
+            assert execute_pipeline(client, removals) == [1] * 100
+        wait_until(lambda: add_edges(0) == [1] * 100, "the space of the edges returns", 180)
+        assert node.is_running()
+
+
 def test_node_exits_on_a_full_disk_and_keeps_its_data(start_run):
     with start_run() as run:
         node = run.nodes[0]
         node_ids = {entry["id"] for entry in node.query_json("ADMIN.STATUS")["nodes"]}
-        with run.expect_state("available", run.nodes[1:]), fill_disks(run, [node]):
+        with run.expect_state("short_of_space", run.nodes[1:]), fill_disks(run, [node]):
             wait_until(lambda: not node.is_running(), f"{node.name} exits")
         assert node.process.returncode > 0
         assert "No space left" in node.read_log()

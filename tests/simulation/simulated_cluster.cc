@@ -67,9 +67,9 @@ void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration 
   }
   ++failure_count_;
   last_error_ = status;
-  HIVEGRAPH_CHECK(
-      absl::IsUnavailable(status) || absl::IsUnknown(status) || absl::IsResourceExhausted(status),
-      "a valid request failed with {}", status.ToString());
+  HIVEGRAPH_CHECK(absl::IsUnavailable(status) || absl::IsUnknown(status) ||
+                      absl::IsResourceExhausted(status) || absl::IsOutOfRange(status),
+                  "a valid request failed with {}", status.ToString());
 }
 
 }  // namespace hivegraph::simulation

@@ -37,7 +37,7 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
     return entry.second.expiry_time < context_.reactor.get_time() ||
            context_.endpoint.is_peer_down(entry.second.owner);
   });
-  load_ = {.reactor_count = context_.self.reactor_count};
+  load_ = {.reactor_count = context_.self.reactor_count, .disk_headroom = context_.disk_headroom};
   fingerprint_.reset();
   has_measured_ = true;
   measurement_expiry_ =

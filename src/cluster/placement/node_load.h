@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/disk_headroom.h"
 #include "cluster/placement/shard_weight.h"
 
 namespace hivegraph::cluster {
@@ -36,6 +37,7 @@ struct NodeLoad {
   uint64_t size_bytes = 0;
   absl::btree_set<NodeId> peers;  // The nodes with which it shares a shard.
   absl::btree_map<std::string, GroupLoad> groups;
+  DiskHeadroom disk_headroom;
 
   // Returns the load of the shard's group, which it creates if necessary.
   GroupLoad& get_group(const ShardWeight& shard);

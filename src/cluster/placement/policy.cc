@@ -39,6 +39,7 @@ class Planner {
 
   PlacementPlan create_plan() && {
     apply_rule(&Planner::plan_repair);
+    apply_rule(&Planner::plan_move_from_low_disk);
     if (input_.is_balancing_enabled) apply_rule(&Planner::plan_split);
     apply_rule(&Planner::plan_leader_transfer);
     if (input_.is_balancing_enabled && !is_repair_pending()) {
@@ -94,7 +95,8 @@ class Planner {
     });
     if (voters.size() < input_.replication_factor) sources.emplace_back();
     for (const NodeId source : sources) {
-      if (const NodeId target = choose_repair_target(shard, voters, source); target != NodeId{}) {
+      const NodeId target = choose_target(shard, voters, source, &DiskHeadroom::repair_bytes);
+      if (target != NodeId{}) {
         return PlacementAction{
             .kind = ActionKind::RepairReplica, .source = source, .target = target};
       }
@@ -103,13 +105,33 @@ class Planner {
     return std::nullopt;
   }
 
-  NodeId choose_repair_target(const PlacementShard& shard, const Voters& voters, NodeId source) {
-    std::optional<std::tuple<bool, double, size_t, uint64_t, NodeId>> best;
+  Decision plan_move_from_low_disk(const PlacementShard& shard, const Voters& voters) {
+    if (!shard.is_published) return std::nullopt;
+    for (const NodeId source : voters) {
+      const PlacementNode& node = get_node(source);
+      if (node.health != NodeHealth::Healthy || !node.load.disk_headroom.is_low) continue;
+      const NodeId target = choose_target(shard, voters, source, &DiskHeadroom::move_bytes);
+      if (target != NodeId{}) {
+        return PlacementAction{
+            .kind = ActionKind::RepairReplica, .source = source, .target = target};
+      }
+      plan_.needs_more_candidates = true;
+    }
+    return std::nullopt;
+  }
+
+  NodeId choose_target(const PlacementShard& shard, const Voters& voters, NodeId source,
+                       uint64_t DiskHeadroom::* limit_bytes) {
+    std::optional<std::tuple<bool, bool, double, size_t, uint64_t, NodeId>> best;
     for (auto& [target, node] : input_.nodes) {
-      if (!can_replace(voters, source, target)) continue;
+      const DiskHeadroom& headroom = node.load.disk_headroom;
+      if (!can_replace(voters, source, target) ||
+          shard.status.size_bytes >= headroom.*limit_bytes) {
+        continue;
+      }
       const size_t new_peer_count = count_new_peers(voters, source, node);
       const std::tuple cost(
-          exceeds_peer_limit(node, new_peer_count),
+          shard.status.size_bytes >= headroom.move_bytes, exceeds_peer_limit(node, new_peer_count),
           get_lane_weight(node.load.get_group(shard.weight).replicas, shard.weight.lane),
           new_peer_count, node.load.size_bytes, target);
       if (!best || cost < *best) best = cost;
@@ -179,7 +201,8 @@ class Planner {
         const ReactorWeights& target_load = node.load.get_group(shard.weight).replicas;
         const double gain =
             compute_gain(source_load, target_load, shard.weight.lane, shard.weight.replica_weight);
-        if (gain == 0 || lagging_nodes_.contains(target) || !can_replace(voters, source, target)) {
+        if (gain == 0 || lagging_nodes_.contains(target) || !can_replace(voters, source, target) ||
+            shard.status.size_bytes >= node.load.disk_headroom.move_bytes) {
           continue;
         }
         const size_t new_peer_count = count_new_peers(voters, source, node);

@@ -19,6 +19,20 @@ absl::Status create_expiry_error() {
   return absl::UnavailableError("the write expired before its shards completed it");
 }
 
+absl::Status check_disk_space(kv::Router& router, const WriteHeader& header,
+                              std::span<const EdgeRecord> records) {
+  const bool can_add_data =
+      (header.is_add != 0 || header.has_properties != 0) && header.is_repair == 0;
+  if (!router.has_full_nodes() || !can_add_data) [[likely]]
+    return absl::OkStatus();
+  for (const EdgeRecord& record : records) {
+    for (const auto kind : {SectionKind::Index, SectionKind::Forward, SectionKind::Reverse}) {
+      RETURN_IF_ERROR(router.check_disk_space(record.get_key(header.type, kind).view()));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
 
 EdgeWriter::EdgeWriter(ReactorContext& context)
@@ -33,10 +47,12 @@ void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeReco
   operation.options = {kv::RequestKind::Write, priority, deadline};
   operation.start_time = context_.reactor.get_time();
   operation.on_done = std::move(on_done);
-  if (deadline <= operation.start_time) {
-    context_.reactor.defer(Phase::Process, [this, &operation] {
-      fail_operation(operation, absl::UnavailableError("the deadline of the write has passed"));
-    });
+  const absl::Status refusal = deadline <= operation.start_time
+                                   ? absl::UnavailableError("the deadline of the write has passed")
+                                   : check_disk_space(context_.router, header, records);
+  if (!refusal.ok()) {
+    context_.reactor.defer(Phase::Process,
+                           [this, &operation, refusal] { fail_operation(operation, refusal); });
     return;
   }
   const GraphOptions& options = context_.options;

@@ -158,6 +158,19 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
   std::ranges::copy(request.key_and_payload, store_value(message, header));
 }
 
+absl::Status Router::check_disk_space(std::string_view key) {
+  const Route* route = has_full_nodes() ? routes_.find_route(key) : nullptr;
+  if (route == nullptr) return absl::OkStatus();
+  for (const raft::Member& member : route->descriptor.configuration.members) {
+    const auto node = full_nodes_.find(member.peer.node);
+    if (node == full_nodes_.end() || endpoint_.is_peer_down(node->first)) continue;
+    return absl::OutOfRangeError(
+        fmt::format("node {}, which has a replica of shard {}, is short of disk space",
+                    node->second, route->descriptor.id));
+  }
+  return absl::OkStatus();
+}
+
 void Router::receive_proxy_request(rpc::Address source, std::string_view message) {
   const ReceivedRequest received = parse_request(source, message, reactor_.get_time());
   const Request& original = received.request;

@@ -58,6 +58,14 @@ class Router {
   size_t get_router_count() const { return router_count_; }
   void set_router_count(size_t count) { router_count_ = std::max<size_t>(count, 1); }
 
+  // The client addresses of the nodes that are short of disk space.
+  using FullNodes = absl::btree_map<NodeId, std::string>;
+  void set_full_nodes(FullNodes nodes) { full_nodes_ = std::move(nodes); }
+  bool has_full_nodes() const { return !full_nodes_.empty(); }
+  // Returns OutOfRange if such a node is up and has a replica of `key`. Call it before sending a
+  // write that can add data.
+  absl::Status check_disk_space(std::string_view key);
+
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
@@ -111,6 +119,7 @@ class Router {
   RouteTable routes_;
   NodeGrid grid_;
   size_t router_count_ = 1;
+  FullNodes full_nodes_;
   LeaderFinder leader_finder_;
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;

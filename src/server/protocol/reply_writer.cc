@@ -47,6 +47,7 @@ void ReplyWriter::write_line(char marker, std::string_view text) {
 ErrorKind get_error_kind(const absl::Status& status) {
   if (absl::IsUnavailable(status)) return ErrorKind::Unavailable;
   if (absl::IsResourceExhausted(status)) return ErrorKind::Overloaded;
+  if (absl::IsOutOfRange(status)) return ErrorKind::Full;
   return absl::IsUnknown(status) ? ErrorKind::Indeterminate : ErrorKind::Invalid;
 }
 

@@ -50,11 +50,12 @@ enum class ErrorKind : uint8_t {
   WrongPassword,
   NoPermission,
   NoProtocol,
+  Full,
 };
 
 inline constexpr auto error_prefixes =
     std::to_array<std::string_view>({"ERR", "UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "NOAUTH",
-                                     "WRONGPASS", "NOPERM", "NOPROTO"});
+                                     "WRONGPASS", "NOPERM", "NOPROTO", "FULL"});
 
 ErrorKind get_error_kind(const absl::Status& status);
 

@@ -16,6 +16,7 @@ struct NodeInterval {
     Unresponsive,  // Paused or without power: replies may be late.
     NoMajority,    // It reaches no shard's majority: no request may succeed.
     Available,     // It reaches every shard's majority: no request may fail.
+    ShortOfSpace,  // Likewise, but a write that adds data may get FULL.
   };
 
   State state = State::Available;

@@ -166,6 +166,9 @@ TEST_F(CheckerTest, ComparesRepliesWithTheStateOfTheirNode) {
   EXPECT_THAT(get_violations({{NoMajority, 0, 0s, 1s}}), ElementsAre("refusal without a majority"));
   write.outcome = Outcome::Refused;
   EXPECT_THAT(get_violations({{Available, 0, 0s, 1s}}), ElementsAre("availability"));
+  EXPECT_THAT(get_violations({{ShortOfSpace, 0, 0s, 1s}}), ElementsAre("availability"));
+  write.error = "FULL node 1 is short of disk space";
+  EXPECT_THAT(get_violations({{ShortOfSpace, 0, 0s, 1s}}), IsEmpty());
   write.end_time = 7s;
   EXPECT_THAT(get_violations({{Unresponsive, 1, 0s, 1s}}), ElementsAre("reply deadline"));
   EXPECT_THAT(get_violations({{Unresponsive, 0, 0s, 1s}}), IsEmpty());

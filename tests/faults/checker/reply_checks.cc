@@ -30,7 +30,11 @@ void check_reply(const Record& record, std::span<const NodeInterval> intervals, 
     }
     if (state == State::Unresponsive) is_late = false;
     if (record.start_time < start_time || record.end_time > end_time) continue;
-    if (state == State::Available && !record.has_succeeded() && !may_have_expired(record)) {
+    const bool is_full_reply =
+        record.is_write() && record.action != Action::Remove && record.error.starts_with("FULL");
+    const bool must_succeed =
+        state == State::Available || (state == State::ShortOfSpace && !is_full_reply);
+    if (must_succeed && !record.has_succeeded() && !may_have_expired(record)) {
       report.add_violation("availability", describe_record(record));
     }
     // A node may reuse a split list's degree for 1 s.

@@ -154,6 +154,7 @@ Outcome classify_error(std::string_view error) {
   switch (client::parse_error_code(error)) {
     case client::ErrorCode::Unavailable:
     case client::ErrorCode::Overloaded:
+    case client::ErrorCode::Full:
       return Outcome::Refused;
     case client::ErrorCode::Indeterminate:
       return Outcome::Indeterminate;

@@ -32,6 +32,12 @@ Task<> fill_disk(FaultContext& context, SimulatedNode& node) {
   node.get_machine().disk.set_full(false);
 }
 
+Task<> reduce_free_space(FaultContext& context, SimulatedNode& node) {
+  node.get_machine().disk.set_free_bytes(context.cluster.draw_below(128 * mebibyte));
+  co_await context.wait_for_fault_end();
+  node.get_machine().disk.set_free_bytes(SimulatedDisk::capacity_bytes);
+}
+
 Task<> wipe_disk(FaultContext& context, SimulatedNode& node) {
   if (!prepare_disk_loss(context, node)) co_return;
   node.get_machine().disk.wipe_files();
@@ -105,6 +111,7 @@ std::span<const Fault> get_disk_faults() {
       {"slow disk", slow_disk},
       {"stalled disk", stall_disk},
       {"full disk", fill_disk},
+      {"low disk space", reduce_free_space},
       {"empty disk", wipe_disk},
       {"old disk copy", restore_old_copy},
       {"corrupt disk", corrupt_disk},

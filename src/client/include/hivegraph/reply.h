@@ -17,6 +17,7 @@ enum class ErrorCode : uint8_t {
   Overloaded,      // OVERLOADED. Not applied.
   Indeterminate,   // INDETERMINATE, or the connection failed after the request was sent.
   Protocol,        // The reply is not RESP or has an unexpected shape.
+  Full,            // FULL. Not applied.
 };
 
 // Classifies an error reply by its prefix.

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "cluster/disk_headroom.h"
+#include "cluster/node_context.h"
+
+namespace hivegraph::cluster {
+
+// Compares the free disk space with a reserve for the log, checkpoints and compactions, which reads
+// and removals need. See journal/full-disks.md.
+class DiskMonitor {
+ public:
+  // `on_fullness_changed` runs when `is_disk_full` has changed in the node's own record.
+  DiskMonitor(NodeContext& context, Callback<> on_fullness_changed)
+      : context_(context), on_fullness_changed_(std::move(on_fullness_changed)) {}
+
+  // Returns the time until the next check is due.
+  Task<Duration> check_space();
+  Task<> check_periodically();
+
+ private:
+  Task<uint64_t> measure_unsaved_bytes();
+  Task<> measure_data_size();
+
+  NodeContext& context_;
+  Callback<> on_fullness_changed_;
+  uint64_t data_size_bytes_ = 0;
+  MonotonicTime next_size_measurement_time_ = MonotonicTime::min();
+};
+
+}  // namespace hivegraph::cluster
