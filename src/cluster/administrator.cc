@@ -60,9 +60,15 @@ absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& s
 
 }  // namespace
 
-Administrator::Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                             Discovery& discovery, StatusCollector& collector, RecoveryFence& fence)
+Administrator::Administrator(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                             ReactorStores& stores, ShardClient& shard_client, MetadataCache& cache,
+                             MetadataClient& client, Discovery& discovery,
+                             StatusCollector& collector, RecoveryFence& fence)
     : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
+      stores_(stores),
+      shard_client_(shard_client),
       cache_(cache),
       client_(client),
       discovery_(discovery),
@@ -74,7 +80,8 @@ StatusTask Administrator::initialize_cluster(uint32_t replication_factor) {
     co_return absl::InvalidArgumentError(
         fmt::format("the replica count must be 1, 3 or 5, got {}", replication_factor));
   }
-  CO_RETURN_IF_ERROR(co_await create_cluster(context_, discovery_, replication_factor));
+  CO_RETURN_IF_ERROR(
+      co_await create_cluster(context_, peer_client_, discovery_, replication_factor));
   co_return co_await wait_until_available();
 }
 
@@ -135,7 +142,7 @@ StatusTask Administrator::split_shard(ShardId shard, std::string split_key) {
     co_return absl::InvalidArgumentError(
         fmt::format("the split key is outside the range of shard {}", shard));
   }
-  co_return co_await split_at_key(context_, descriptor, std::move(split_key));
+  co_return co_await shard_client_.split_at_key(descriptor, std::move(split_key));
 }
 
 StatusTask Administrator::merge_shard(ShardId shard) {
@@ -148,8 +155,8 @@ StatusTask Administrator::merge_shard(ShardId shard) {
         "shard {} ends at a boundary that `init` created; only the results of splits merge",
         shard));
   }
-  co_return co_await align_and_merge(context_, left,
-                                     status.shards[index + 1].status.route.descriptor);
+  co_return co_await shard_client_.align_and_merge(
+      left, status.shards[index + 1].status.route.descriptor);
 }
 
 StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
@@ -160,18 +167,22 @@ StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
   CO_ASSIGN_OR_RETURN(const NodeId target, view->resolve_node(target_node));
   CO_RETURN_IF_ERROR(
       validate_move(*view, descriptor, *view->find_node(source), *view->find_node(target)));
-  co_return co_await change_voters(context_, descriptor, replace_voter(descriptor, source, target));
+  co_return co_await shard_client_.change_voters(descriptor,
+                                                 replace_voter(descriptor, source, target));
 }
 
 StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node) {
   CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor descriptor, co_await find_shard(shard));
   CO_ASSIGN_OR_RETURN(const NodeId target, cache_.get_view()->resolve_node(target_node));
-  co_return co_await transfer_leadership(context_, descriptor, target);
+  co_return co_await shard_client_.transfer_leadership(descriptor, target);
 }
 
 ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
-  if (!is_member()) CO_RETURN_IF_ERROR(co_await resume_retired_cluster(context_, discovery_));
-  co_return co_await recover_lost_shards(context_, cache_, client_, collector_, fence_);
+  if (!is_member())
+    CO_RETURN_IF_ERROR(
+        co_await resume_retired_cluster(context_, peer_client_, node_files_, discovery_));
+  co_return co_await recover_lost_shards(context_, peer_client_, stores_, cache_, client_,
+                                         collector_, fence_);
 }
 
 // Follows the key range and not one shard, which can split or merge meanwhile.
@@ -179,8 +190,8 @@ ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
   ReplicaComparison comparison;
   for (int attempt_count = 1; range.start < range.end; ++attempt_count) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
-                        co_await describe_shard(context_, range.start));
-    const absl::Status status = co_await compare_checksums(context_, shard.route.descriptor);
+                        co_await shard_client_.describe_shard(range.start));
+    const absl::Status status = co_await shard_client_.compare_checksums(shard.route.descriptor);
     if (absl::IsFailedPrecondition(status) && attempt_count < max_comparison_attempt_count) {
       co_await sleep_for(context_.reactor, comparison_retry_interval);
       continue;

@@ -7,7 +7,12 @@
 #include "cluster/administration.h"
 #include "cluster/discovery.h"
 #include "cluster/metadata_client.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 #include "cluster/recovery/recovery_fence.h"
+#include "cluster/shard_client.h"
 #include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
@@ -15,8 +20,10 @@ namespace hivegraph::cluster {
 // Carries out the operations of Administration, which documents them, on the first reactor.
 class Administrator {
  public:
-  Administrator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                Discovery& discovery, StatusCollector& collector, RecoveryFence& fence);
+  Administrator(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                ReactorStores& stores, ShardClient& shard_client, MetadataCache& cache,
+                MetadataClient& client, Discovery& discovery, StatusCollector& collector,
+                RecoveryFence& fence);
 
   StatusTask initialize_cluster(uint32_t replication_factor);
   ResultTask<ClusterStatus> get_status();
@@ -39,6 +46,10 @@ class Administrator {
   ResultTask<ReplicaComparison> compare_range(KeyRange range);
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
+  ShardClient& shard_client_;
   MetadataCache& cache_;
   MetadataClient& client_;
   Discovery& discovery_;

@@ -21,34 +21,38 @@ Duration get_contact_delay(const absl::Status& result) {
 
 }  // namespace
 
-Discovery::Discovery(NodeContext& context, MetadataCache& cache, Gossip& gossip)
+Discovery::Discovery(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                     ReactorStores& stores, MetadataCache& cache, Gossip& gossip)
     : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
+      stores_(stores),
       cache_(cache),
       gossip_(gossip),
       known_addresses_(context.options.join_addresses.begin(),
                        context.options.join_addresses.end()) {
-  context.set_handler(discover_method, [this](NodeId source, DiscoveryRequest request) {
+  peer_client.set_handler(discover_method, [this](NodeId source, DiscoveryRequest request) {
     return serve_discovery(source, std::move(request));
   });
-  context.set_handler(propose_method, [this](NodeId, ClusterProposal proposal) {
+  peer_client.set_handler(propose_method, [this](NodeId, ClusterProposal proposal) {
     return accept_proposal(std::move(proposal));
   });
 }
 
 absl::Status Discovery::load_proposal() {
-  ASSIGN_OR_RETURN(proposal_, context_.load_record<ClusterProposal>(proposal_file_name));
+  ASSIGN_OR_RETURN(proposal_, node_files_.load_record<ClusterProposal>(proposal_file_name));
   return absl::OkStatus();
 }
 
 bool Discovery::has_log_records() const {
-  return context_.stores.get_log().get_durable_position() > 0;
+  return stores_.node_store.get_log().get_durable_position() > 0;
 }
 
 std::string Discovery::describe_missing_metadata() const {
   return fmt::format(
       "node {} holds the data of a cluster, but {} is missing. Start a member of that cluster or "
       "restore the file; to start without the data, move the data directory away",
-      context_.self.client_address, context_.directory.get_path(metadata_file_name));
+      context_.self.client_address, node_files_.directory.get_path(metadata_file_name));
 }
 
 StatusTask Discovery::find_cluster() {
@@ -95,11 +99,11 @@ Task<> Discovery::contact_join_addresses() {
 }
 
 ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, uint64_t token) {
-  const auto identity = co_await context_.identify_peer(address);
+  const auto identity = co_await peer_client_.identify_peer(address);
   CO_RETURN_IF_ERROR(identity.status());
   const DiscoveryRequest request{
       .peer_address = cache_.is_member() ? "" : context_.self.peer_address, .token = token};
-  auto response = co_await context_.call_peer(identity->node, discover_method, request);
+  auto response = co_await peer_client_.call_peer(identity->node, discover_method, request);
   CO_RETURN_IF_ERROR(response.status());
   if (response->cluster_id == 0 && is_expected_node(response->node)) {
     response->cluster_id = cache_.get_view()->cluster_id;
@@ -121,7 +125,7 @@ bool Discovery::is_expected_node(const NodeRecord& node) const {
 
 StatusTask Discovery::announce_cluster(NodeId node, rpc::ClusterId cluster_id) {
   const DiscoveryRequest request{.cluster_id = cluster_id};
-  co_return (co_await context_.call_peer(node, discover_method, request)).status();
+  co_return (co_await peer_client_.call_peer(node, discover_method, request)).status();
 }
 
 ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, DiscoveryRequest request) {
@@ -144,7 +148,7 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
 ResultTask<bool> Discovery::accept_proposal(ClusterProposal proposal) {
   if (cache_.is_member() || chosen_cluster_id_ != 0 || proposal.token != token_) co_return false;
   proposal_ = std::move(proposal);
-  CO_RETURN_IF_ERROR(co_await context_.save_record(proposal_file_name, proposal_));
+  CO_RETURN_IF_ERROR(co_await node_files_.save_record(proposal_file_name, proposal_));
   co_return true;
 }
 
@@ -180,9 +184,8 @@ std::vector<kv::ShardDescriptor> Discovery::list_initial_shards() const {
 
 StatusTask Discovery::discard_proposal() {
   if (std::exchange(proposal_, {}).number == 0) co_return absl::OkStatus();
-  co_return co_await run_job(context_.file_executor, context_.reactor, [this] {
-    return context_.runtime.get_file_system().remove_path(
-        context_.directory.get_path(proposal_file_name));
+  co_return co_await run_job(node_files_.executor, context_.reactor, [this] {
+    return node_files_.file_system.remove_path(node_files_.directory.get_path(proposal_file_name));
   });
 }
 

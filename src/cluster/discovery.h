@@ -8,6 +8,10 @@
 
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -39,7 +43,8 @@ inline constexpr PeerMethod<ClusterProposal, bool> propose_method{message_types:
 // Finds a cluster for a node that has none, and is the acceptor of the protocol in initializer.h.
 class Discovery {
  public:
-  Discovery(NodeContext& context, MetadataCache& cache, Gossip& gossip);
+  Discovery(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+            ReactorStores& stores, MetadataCache& cache, Gossip& gossip);
 
   // Reads the accepted proposal. Blocks.
   absl::Status load_proposal();
@@ -78,6 +83,9 @@ class Discovery {
   std::string describe_missing_metadata() const;
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   Gossip& gossip_;
   absl::btree_set<std::string> known_addresses_;

@@ -22,7 +22,7 @@ uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std:
 
 Task<uint64_t> DiskMonitor::measure_unsaved_bytes() {
   uint64_t size_bytes = 0;
-  co_await context_.visit_stores([&](kv::Store& store) {
+  co_await stores_.visit_stores([&](kv::Store& store) {
     const storage::CacheStatistics cache = store.get_statistics().cache;
     size_bytes += cache.dirty_bytes + cache.checkpoint_bytes;
   });
@@ -32,7 +32,7 @@ Task<uint64_t> DiskMonitor::measure_unsaved_bytes() {
 Task<> DiskMonitor::measure_data_size() {
   if (context_.reactor.get_time() < next_size_measurement_time_) co_return;
   next_size_measurement_time_ = context_.reactor.get_time() + size_measurement_interval;
-  const std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  const std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   data_size_bytes_ = 0;
   for (const kv::ShardStatus& replica : replicas) data_size_bytes_ += replica.size_bytes;
 }
@@ -41,8 +41,8 @@ Task<Duration> DiskMonitor::check_space() {
   co_await measure_data_size();
   const uint64_t unsaved_bytes = co_await measure_unsaved_bytes();
   const absl::StatusOr<DiskSpace> space =
-      co_await run_job(context_.file_executor, context_.reactor, [this] {
-        return context_.runtime.get_file_system().get_space(context_.directory.get_engine_path());
+      co_await run_job(node_files_.executor, context_.reactor, [this] {
+        return node_files_.file_system.get_space(node_files_.directory.get_engine_path());
       });
   // Some file systems report no size.
   if (!space.ok() || space->capacity_bytes == 0) co_return max_check_interval;

@@ -2,6 +2,8 @@
 
 #include "cluster/disk_headroom.h"
 #include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -10,8 +12,12 @@ namespace hivegraph::cluster {
 class DiskMonitor {
  public:
   // `on_fullness_changed` runs when `is_disk_full` has changed in the node's own record.
-  DiskMonitor(NodeContext& context, Callback<> on_fullness_changed)
-      : context_(context), on_fullness_changed_(std::move(on_fullness_changed)) {}
+  DiskMonitor(NodeContext& context, NodeFiles& node_files, ReactorStores& stores,
+              Callback<> on_fullness_changed)
+      : context_(context),
+        node_files_(node_files),
+        stores_(stores),
+        on_fullness_changed_(std::move(on_fullness_changed)) {}
 
   // Returns the time until the next check is due.
   Task<Duration> check_space();
@@ -22,6 +28,8 @@ class DiskMonitor {
   Task<> measure_data_size();
 
   NodeContext& context_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   Callback<> on_fullness_changed_;
   uint64_t data_size_bytes_ = 0;
   MonotonicTime next_size_measurement_time_ = MonotonicTime::min();

@@ -23,13 +23,15 @@ std::vector<NodeId> list_gossip_peers(const ClusterView& view, NodeId self) {
   return peers;
 }
 
-Gossip::Gossip(NodeContext& context, MetadataCache& cache, MetadataClient& client)
+Gossip::Gossip(NodeContext& context, PeerClient& peer_client, MetadataCache& cache,
+               MetadataClient& client)
     : context_(context),
+      peer_client_(peer_client),
       cache_(cache),
       client_(client),
       announcement_timer_(context.reactor.create_timer([this] { announce_version(); })) {
-  context.set_handler(pull_method, std::bind_front(&Gossip::serve_pull, this));
-  context.endpoint.set_message_handler(
+  peer_client.set_handler(pull_method, std::bind_front(&Gossip::serve_pull, this));
+  peer_client.endpoint.set_message_handler(
       message_types::announce_version, [this](rpc::Address source, std::string_view message) {
         observe_version(source.node, ByteReader(message).read_value<MetadataVersion>());
       });
@@ -60,7 +62,7 @@ StatusTask Gossip::pull_changes(NodeId peer) {
   while (true) {
     CO_ASSIGN_OR_RETURN(
         const ChangePage page,
-        co_await context_.call_peer(peer, pull_method, cache_.get_metadata().get_version()));
+        co_await peer_client_.call_peer(peer, pull_method, cache_.get_metadata().get_version()));
     cache_.apply_changes(page);
     if (!page.has_more) co_return absl::OkStatus();
   }
@@ -88,8 +90,8 @@ Task<> Gossip::pull_periodically(Callback<const NodeRecord&> on_unreachable) {
 void Gossip::announce_version() {
   const MetadataVersion version = cache_.get_metadata().get_version();
   for (const NodeId peer : list_gossip_peers(*cache_.get_view(), context_.self.id)) {
-    context_.endpoint.send_message({.node = peer}, message_types::announce_version,
-                                   view_bytes(version));
+    peer_client_.endpoint.send_message({.node = peer}, message_types::announce_version,
+                                       view_bytes(version));
   }
 }
 

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "cluster/metadata_client.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 
 namespace hivegraph::cluster {
 
@@ -15,7 +17,8 @@ std::vector<NodeId> list_gossip_peers(const ClusterView& view, NodeId self);
 // gossip peers, which pull the changes, and it pulls from one of them periodically.
 class Gossip {
  public:
-  Gossip(NodeContext& context, MetadataCache& cache, MetadataClient& client);
+  Gossip(NodeContext& context, PeerClient& peer_client, MetadataCache& cache,
+         MetadataClient& client);
 
   // Starts the periodic pulls. `on_unreachable` receives each peer that fails to answer one.
   void start(Callback<const NodeRecord&> on_unreachable);
@@ -30,6 +33,7 @@ class Gossip {
   Task<> pull_announced_changes();
 
   NodeContext& context_;
+  PeerClient& peer_client_;
   MetadataCache& cache_;
   MetadataClient& client_;
   std::unique_ptr<Timer> announcement_timer_;

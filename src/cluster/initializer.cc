@@ -91,11 +91,12 @@ absl::Status validate_addresses(const std::vector<NodeRecord>& nodes) {
   return absl::OkStatus();
 }
 
-StatusTask send_proposal(NodeContext& context, const ClusterProposal& proposal,
+StatusTask send_proposal(PeerClient& peer_client, const ClusterProposal& proposal,
                          std::vector<NodeRecord> nodes) {
-  const auto votes = co_await run_concurrently<absl::StatusOr<bool>>(
-      nodes,
-      [&](const NodeRecord& node) { return context.call_peer(node.id, propose_method, proposal); });
+  const auto votes =
+      co_await run_concurrently<absl::StatusOr<bool>>(nodes, [&](const NodeRecord& node) {
+        return peer_client.call_peer(node.id, propose_method, proposal);
+      });
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (votes[index].value_or(false)) continue;
     co_return absl::UnavailableError(
@@ -108,7 +109,8 @@ StatusTask send_proposal(NodeContext& context, const ClusterProposal& proposal,
 
 }  // namespace
 
-StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t replication_factor) {
+StatusTask create_cluster(NodeContext& context, PeerClient& peer_client, Discovery& discovery,
+                          uint32_t replication_factor) {
   const uint64_t token = generate_nonzero_random(context.reactor);
   CO_ASSIGN_OR_RETURN(Survey survey, co_await survey_until_stable(context, discovery, token));
   std::vector<NodeRecord> nodes;
@@ -133,7 +135,7 @@ StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t r
 
   for (size_t index = 0; index < nodes.size(); index += proposal_batch_size) {
     const auto end = nodes.begin() + std::min(index + proposal_batch_size, nodes.size());
-    CO_RETURN_IF_ERROR(co_await send_proposal(context, proposal, {nodes.begin() + index, end}));
+    CO_RETURN_IF_ERROR(co_await send_proposal(peer_client, proposal, {nodes.begin() + index, end}));
   }
 
   const rpc::ClusterId cluster_id = proposal.metadata.settings->cluster_id;

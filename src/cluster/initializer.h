@@ -3,6 +3,8 @@
 #include <cstdint>
 
 #include "cluster/discovery.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 
 namespace hivegraph::cluster {
 
@@ -15,6 +17,7 @@ namespace hivegraph::cluster {
 //
 // Returns AlreadyExists if any node is a member of a cluster, FailedPrecondition if one holds the
 // data of a cluster, and Unavailable if a later call can succeed.
-StatusTask create_cluster(NodeContext& context, Discovery& discovery, uint32_t replication_factor);
+StatusTask create_cluster(NodeContext& context, PeerClient& peer_client, Discovery& discovery,
+                          uint32_t replication_factor);
 
 }  // namespace hivegraph::cluster

@@ -12,12 +12,16 @@ constexpr Duration save_interval_per_route = 1ms;
 
 }  // namespace
 
-MetadataCache::MetadataCache(NodeContext& context)
+MetadataCache::MetadataCache(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                             ReactorStores& stores)
     : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
+      stores_(stores),
       views_(context.runtime.get_reactor_count(), std::make_shared<const ClusterView>()) {}
 
 absl::Status MetadataCache::load_copy() {
-  ASSIGN_OR_RETURN(const auto page, context_.load_record<ChangePage>(metadata_file_name));
+  ASSIGN_OR_RETURN(const auto page, node_files_.load_record<ChangePage>(metadata_file_name));
   if (page.changes.empty()) return absl::OkStatus();
   apply_changes(page);
   RETURN_IF_ERROR(validate_cluster_version());
@@ -40,7 +44,7 @@ absl::Status MetadataCache::validate_cluster_version() const {
 
 void MetadataCache::publish_membership() {
   is_member_ = true;
-  context_.transport.set_cluster_id(metadata_.get_settings().cluster_id);
+  peer_client_.transport.set_cluster_id(metadata_.get_settings().cluster_id);
   publish_routes(metadata_.get_routes().list_shared_routes());
   publish_view();
 }
@@ -54,7 +58,7 @@ void MetadataCache::apply_changes(const ChangePage& page) {
     if (change->route) routes.push_back(change->route);
     has_view_changed |= change->node || change->settings;
     if (change->node && change->node->id != context_.self.id) {
-      context_.transport.set_peer_address(change->node->id, change->node->peer_address);
+      peer_client_.transport.set_peer_address(change->node->id, change->node->peer_address);
     }
   }
   if (!is_member_ || (routes.empty() && !has_view_changed)) return;
@@ -68,7 +72,7 @@ void MetadataCache::publish_view() {
   if (const absl::Status status = validate_cluster_version(); !status.ok()) {
     context_.runtime.request_stop(status);
   }
-  context_.transport.set_cluster_version(metadata_.get_settings().cluster_version);
+  peer_client_.transport.set_cluster_version(metadata_.get_settings().cluster_version);
   views_.front() = std::make_shared<const ClusterView>(metadata_.create_view());
   for (size_t index = 1; index < views_.size(); ++index) {
     context_.runtime.get_reactor(index).post(
@@ -91,7 +95,7 @@ void MetadataCache::publish_grid() {
   const kv::NodeGrid grid(nodes, context_.self.id);
   for (size_t index = 0; index < views_.size(); ++index) {
     context_.runtime.get_reactor(index).post([this, index, grid, router_count, full_nodes] {
-      kv::Router& router = context_.stores.get_store(index).get_router();
+      kv::Router& router = stores_.node_store.get_store(index).get_router();
       router.set_grid(grid);
       router.set_router_count(router_count);
       router.set_full_nodes(full_nodes);
@@ -104,14 +108,14 @@ void MetadataCache::publish_routes(std::vector<kv::SharedRoute> routes) {
       std::make_shared<const std::vector<kv::SharedRoute>>(std::move(routes));
   for (size_t index = 0; index < views_.size(); ++index) {
     context_.runtime.get_reactor(index).post([this, index, shared_routes] {
-      kv::Router& router = context_.stores.get_store(index).get_router();
+      kv::Router& router = stores_.node_store.get_store(index).get_router();
       for (const kv::SharedRoute& route : *shared_routes) router.update_route(route);
     });
   }
 }
 
 StatusTask MetadataCache::save_copy() {
-  return context_.save_record(metadata_file_name, metadata_.list_all_changes());
+  return node_files_.save_record(metadata_file_name, metadata_.list_all_changes());
 }
 
 Task<> MetadataCache::save_changes() {

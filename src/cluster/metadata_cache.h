@@ -5,6 +5,9 @@
 
 #include "cluster/metadata.h"
 #include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -12,7 +15,8 @@ namespace hivegraph::cluster {
 // the transport and to every reactor's view and router.
 class MetadataCache {
  public:
-  explicit MetadataCache(NodeContext& context);
+  MetadataCache(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                ReactorStores& stores);
 
   // Reads the persisted copy, which exists if the node is a member. Blocks. Returns
   // FailedPrecondition for an unsupported cluster version; learning of one later stops the node.
@@ -41,6 +45,9 @@ class MetadataCache {
   Task<> save_changes();
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   Metadata metadata_;
   std::vector<std::shared_ptr<const ClusterView>> views_;
   std::vector<Callback<bool>> listeners_;

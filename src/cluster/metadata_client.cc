@@ -12,10 +12,10 @@ constexpr Duration publish_retry_interval = 500ms;
 
 }  // namespace
 
-MetadataClient::MetadataClient(NodeContext& context, MetadataCache& cache)
-    : context_(context), cache_(cache) {
+MetadataClient::MetadataClient(NodeContext& context, ReactorStores& stores, MetadataCache& cache)
+    : context_(context), stores_(stores), cache_(cache) {
   for (size_t index = 0; index < context.runtime.get_reactor_count(); ++index) {
-    context.stores.get_store(index).set_route_listener([this](const kv::Route& route) {
+    stores.node_store.get_store(index).set_route_listener([this](const kv::Route& route) {
       context_.reactor.post([this, route] { enqueue_route(route); });
     });
   }
@@ -24,7 +24,7 @@ MetadataClient::MetadataClient(NodeContext& context, MetadataCache& cache)
 ResultTask<std::string> MetadataClient::route_request(kv::RequestKind kind, std::string payload,
                                                       MonotonicTime deadline) {
   co_return co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
-    context_.get_router().send_request(
+    stores_.get_router().send_request(
         metadata_key, payload,
         {.kind = kind, .priority = kv::Priority::Critical, .deadline = deadline},
         std::move(on_response));

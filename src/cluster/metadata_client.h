@@ -6,6 +6,8 @@
 #include <vector>
 
 #include "cluster/metadata_cache.h"
+#include "cluster/node_context.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -13,7 +15,7 @@ namespace hivegraph::cluster {
 class MetadataClient {
  public:
   // Also publishes each new descriptor of the shards that the node leads.
-  MetadataClient(NodeContext& context, MetadataCache& cache);
+  MetadataClient(NodeContext& context, ReactorStores& stores, MetadataCache& cache);
 
   // On success the cache includes the update.
   StatusTask send_update(MetadataUpdate update);
@@ -31,6 +33,7 @@ class MetadataClient {
   Task<> publish_routes();
 
   NodeContext& context_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   std::vector<Callback<absl::Status>> refresh_waiters_;  // They wait for the next read.
   bool is_refreshing_ = false;

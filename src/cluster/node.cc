@@ -9,7 +9,7 @@
 #include "cluster/administrator.h"
 #include "cluster/disk_monitor.h"
 #include "cluster/local_store.h"
-#include "cluster/membership_keeper.h"
+#include "cluster/membership_manager.h"
 #include "cluster/metadata_state_machine.h"
 #include "cluster/placement/placement_driver.h"
 #include "cluster/progress_recorder.h"
@@ -25,19 +25,24 @@ constexpr Duration confirmation_poll_interval = 5ms;
 // The parts of this layer, in the order of their dependencies.
 struct Components {
   NodeContext context;
+  PeerClient peer_client;
+  NodeFiles node_files;
+  ReactorStores stores;
   ProgressFiles& progress_files;
-  MetadataCache cache{context};
-  MetadataClient client{context, cache};
-  Gossip gossip{context, cache, client};
-  Discovery discovery{context, cache, gossip};
-  StatusCollector collector{context, cache, gossip};
-  MembershipKeeper keeper{context, cache, client, collector};
-  DiskMonitor disk_monitor{context, [this] { keeper.publish_record(); }};
-  RecoveryFence fence{context, cache, client};
-  RecoveryService recovery{context, cache, fence};
-  Administrator administrator{context, cache, client, discovery, collector, fence};
-  ProgressRecorder recorder{context, progress_files};
-  PlacementDriver placement{context, cache};
+  ShardClient shard_client{context.reactor, stores.get_router()};
+  MetadataCache cache{context, peer_client, node_files, stores};
+  MetadataClient client{context, stores, cache};
+  Gossip gossip{context, peer_client, cache, client};
+  Discovery discovery{context, peer_client, node_files, stores, cache, gossip};
+  StatusCollector collector{context, peer_client, stores, cache, gossip};
+  MembershipManager membership{context, peer_client, node_files, cache, client, collector};
+  DiskMonitor disk_monitor{context, node_files, stores, [this] { membership.publish_record(); }};
+  RecoveryFence fence{context, peer_client, node_files, stores, cache, client};
+  RecoveryService recovery{context, peer_client, node_files, stores, cache, fence};
+  Administrator administrator{context, peer_client, node_files, stores,    shard_client,
+                              cache,   client,      discovery,  collector, fence};
+  ProgressRecorder recorder{context, peer_client, node_files, stores, progress_files};
+  PlacementDriver placement{context, peer_client, stores, shard_client, cache};
 };
 
 class ClusterNode final : public Node {
@@ -171,8 +176,10 @@ class ClusterNode final : public Node {
     self.join_fingerprint = compute_join_fingerprint(options_.join_addresses, self.peer_address);
     Executor& executor = runtime_.create_executor("metadata", 1, Runtime::JobPriority::Foreground);
     // NOLINTNEXTLINE(modernize-make-unique): a NodeContext cannot be moved.
-    components_.reset(new Components{{options_, runtime_, reactor_, executor, directory_,
-                                      *transport_, get_endpoint(0), *store_.stores, self},
+    components_.reset(new Components{{options_, runtime_, reactor_, self},
+                                     {reactor_, *transport_, get_endpoint(0)},
+                                     {reactor_, runtime_.get_file_system(), executor, directory_},
+                                     {runtime_, *store_.stores},
                                      store_.progress});
     for (size_t index = 0; index < runtime_.get_reactor_count(); ++index) {
       proxies_.push_back(create_administration_proxy(components_->administrator, reactor_,
@@ -217,7 +224,7 @@ class ClusterNode final : public Node {
     advance_phase(NodePhase::Running);
     spawn_task(components_->disk_monitor.check_periodically());
     spawn_task(components_->recorder.save_periodically());
-    spawn_task(components_->keeper.maintain_membership());
+    spawn_task(components_->membership.maintain_membership());
     spawn_task(components_->placement.run_rounds());
   }
 
@@ -263,7 +270,7 @@ class ClusterNode final : public Node {
 
   void advance_phase(NodePhase phase) {
     components_->context.phase = std::max(components_->context.phase, phase);
-    components_->keeper.update_serving_state();
+    components_->membership.update_serving_state();
   }
 
   using StoreOperation = std::function<void(kv::Store&, Callback<>)>;

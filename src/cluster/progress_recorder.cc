@@ -33,9 +33,9 @@ Task<> ProgressRecorder::save_periodically() {
 }
 
 Task<> ProgressRecorder::save_if_changed() {
-  const ProgressRecord record{.log_position = context_.stores.get_log().get_durable_position(),
-                              .peers = context_.transport.get_peer_records(),
-                              .cluster_time = context_.endpoint.get_cluster_time(),
+  const ProgressRecord record{.log_position = stores_.node_store.get_log().get_durable_position(),
+                              .peers = peer_client_.transport.get_peer_records(),
+                              .cluster_time = peer_client_.endpoint.get_cluster_time(),
                               .wall_time = context_.reactor.get_wall_time(),
                               .monotonic_time = context_.reactor.get_time(),
                               .boot_id = context_.options.boot_id};
@@ -43,7 +43,7 @@ Task<> ProgressRecorder::save_if_changed() {
       record.peers == saved_record_.peers) {
     co_return;
   }
-  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor,
+  const absl::Status status = co_await run_job(node_files_.executor, context_.reactor,
                                                [&] { return files_.save_record(record); });
   if (status.ok()) {
     saved_record_ = record;

@@ -1,7 +1,10 @@
 #pragma once
 
 #include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
 #include "cluster/progress_files.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -19,13 +22,22 @@ ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime reco
 // Persists the node's ProgressRecord. An idle node writes nothing.
 class ProgressRecorder {
  public:
-  ProgressRecorder(NodeContext& context, ProgressFiles& files) : context_(context), files_(files) {}
+  ProgressRecorder(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                   ReactorStores& stores, ProgressFiles& files)
+      : context_(context),
+        peer_client_(peer_client),
+        node_files_(node_files),
+        stores_(stores),
+        files_(files) {}
 
   Task<> save_periodically();
   Task<> save_if_changed();
 
  private:
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   ProgressFiles& files_;  // Used on the file executor.
   ProgressRecord saved_record_;
 };

@@ -17,10 +17,11 @@ ResultTask<std::monostate> answer_ping(NodeId /*source*/, std::monostate request
 
 }  // namespace
 
-Registrar::Registrar(NodeContext& context, MetadataCache& cache, MetadataClient& client)
-    : context_(context), cache_(cache), client_(client) {
-  context.set_handler(ping_method, answer_ping);
-  context.set_handler(check_method, [this](NodeId, ReplacementRequest request) {
+Registrar::Registrar(NodeContext& context, PeerClient& peer_client, MetadataCache& cache,
+                     MetadataClient& client)
+    : context_(context), peer_client_(peer_client), cache_(cache), client_(client) {
+  peer_client.set_handler(ping_method, answer_ping);
+  peer_client.set_handler(check_method, [this](NodeId, ReplacementRequest request) {
     return check_replacement(std::move(request));
   });
 }
@@ -44,7 +45,7 @@ StatusTask Registrar::register_node() {
 // The other nodes can have moved too. A handshake gives each side the other's address.
 void Registrar::identify_join_addresses() {
   for (const std::string& address : context_.options.join_addresses) {
-    spawn_and_ignore_result(context_.identify_peer(address));
+    spawn_and_ignore_result(peer_client_.identify_peer(address));
   }
 }
 
@@ -57,7 +58,7 @@ StatusTask Registrar::confirm_replacement(std::vector<NodeId> replaced_nodes) {
   if (!route) co_return absl::UnavailableError("the metadata shard has no route");
   const auto checks = co_await run_concurrently<absl::StatusOr<ReplacementCheck>>(
       list_voters(route->descriptor),
-      [&](NodeId voter) { return context_.call_peer(voter, check_method, request); });
+      [&](NodeId voter) { return peer_client_.call_peer(voter, check_method, request); });
   ReplacementCheck result = ReplacementCheck::Unconfirmed;
   for (const auto& check : checks) result = std::max(result, check.value_or(result));
 
@@ -80,7 +81,7 @@ StatusTask Registrar::confirm_replacement(std::vector<NodeId> replaced_nodes) {
 ResultTask<ReplacementCheck> Registrar::check_replacement(ReplacementRequest request) {
   for (const NodeRecord& member : request.replaced_nodes) {
     if (co_await answers_at_peer_address(member)) co_return ReplacementCheck::MemberRunning;
-    const auto reply = co_await context_.call_peer(member.id, ping_method, {});
+    const auto reply = co_await peer_client_.call_peer(member.id, ping_method, {});
     if (reply.ok()) co_return ReplacementCheck::MemberMoved;
   }
   const bool is_reachable = co_await answers_at_peer_address(request.new_node);
@@ -88,7 +89,7 @@ ResultTask<ReplacementCheck> Registrar::check_replacement(ReplacementRequest req
 }
 
 Task<bool> Registrar::answers_at_peer_address(const NodeRecord& node) {
-  const auto identity = co_await context_.identify_peer(node.peer_address);
+  const auto identity = co_await peer_client_.identify_peer(node.peer_address);
   co_return identity.ok() && identity->node == node.id;
 }
 

@@ -4,6 +4,8 @@
 #include <vector>
 
 #include "cluster/metadata_client.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 
 namespace hivegraph::cluster {
 
@@ -25,7 +27,8 @@ enum class ReplacementCheck : uint8_t {
 // journal/node-replacement.md.
 class Registrar {
  public:
-  Registrar(NodeContext& context, MetadataCache& cache, MetadataClient& client);
+  Registrar(NodeContext& context, PeerClient& peer_client, MetadataCache& cache,
+            MetadataClient& client);
 
   // Makes one attempt, unless the record is current. Stops the node with FailedPrecondition if it
   // would replace a running member.
@@ -38,6 +41,7 @@ class Registrar {
   Task<bool> answers_at_peer_address(const NodeRecord& node);
 
   NodeContext& context_;
+  PeerClient& peer_client_;
   MetadataCache& cache_;
   MetadataClient& client_;
 };

@@ -146,28 +146,34 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId n
   return dependent_shards;
 }
 
-StatusCollector::StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip)
-    : context_(context), cache_(cache), gossip_(gossip) {
-  context.set_handler(report_method, [this](NodeId, std::monostate) { return create_report(); });
-  context.set_handler(delegation_method, [this](NodeId, std::vector<NodeId> nodes) {
+StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
+                                 ReactorStores& stores, MetadataCache& cache, Gossip& gossip)
+    : context_(context),
+      peer_client_(peer_client),
+      stores_(stores),
+      cache_(cache),
+      gossip_(gossip) {
+  peer_client.set_handler(report_method,
+                          [this](NodeId, std::monostate) { return create_report(); });
+  peer_client.set_handler(delegation_method, [this](NodeId, std::vector<NodeId> nodes) {
     return serve_delegation(std::move(nodes));
   });
 }
 
 ResultTask<ReplicaReport> StatusCollector::create_report() {
   if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
-  std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   std::erase_if(replicas, [this](const kv::ShardStatus& replica) {
     const NodeId leader = replica.route.leader;
     return leader != NodeId{} && leader != context_.self.id && !has_long_replay(replica) &&
-           !replica.is_damaged && !context_.endpoint.is_peer_down(leader);
+           !replica.is_damaged && !peer_client_.endpoint.is_peer_down(leader);
   });
   co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas), context_.self};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {
   auto responses = co_await run_concurrently<absl::StatusOr<ReplicaReport>>(
-      nodes, [this](NodeId node) { return context_.call_peer(node, report_method, {}); });
+      nodes, [this](NodeId node) { return peer_client_.call_peer(node, report_method, {}); });
   ReplicaReports reports;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (responses[index].ok()) reports.emplace(nodes[index], *std::move(responses[index]));
@@ -189,7 +195,7 @@ Task<ReplicaReports> StatusCollector::query_through_delegates(std::vector<NodeId
   std::erase_if(delegates, [&](NodeId delegate) { return !shares.contains(delegate); });
   auto responses =
       co_await run_concurrently<absl::StatusOr<ReplicaReports>>(delegates, [&](NodeId delegate) {
-        return context_.call_peer(delegate, delegation_method, shares[delegate]);
+        return peer_client_.call_peer(delegate, delegation_method, shares[delegate]);
       });
   ReplicaReports reports;
   for (absl::StatusOr<ReplicaReports>& response : responses) {

@@ -6,6 +6,9 @@
 
 #include "cluster/administration.h"
 #include "cluster/metadata_cache.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -31,7 +34,8 @@ class Gossip;
 // them.
 class StatusCollector {
  public:
-  StatusCollector(NodeContext& context, MetadataCache& cache, Gossip& gossip);
+  StatusCollector(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
+                  MetadataCache& cache, Gossip& gossip);
 
   Task<ReplicaReports> collect_reports();
   ClusterStatus create_status(const ReplicaReports& reports) const;
@@ -51,6 +55,8 @@ class StatusCollector {
   Task<ReplicaReports> query_known_nodes();
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   Gossip& gossip_;
 };

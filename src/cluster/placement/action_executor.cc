@@ -12,7 +12,7 @@ bool reserves_source(const PlacementAction& action) {
   return action.kind != ActionKind::RepairReplica;
 }
 
-StatusTask reserve_nodes(NodeContext& context, PlacementAction action,
+StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
                          const kv::ShardStatus& status, ShardWeight weight) {
   if (action.target == NodeId{}) co_return absl::OkStatus();
   const bool is_transfer = action.is_leader_transfer();
@@ -24,11 +24,11 @@ StatusTask reserve_nodes(NodeContext& context, PlacementAction action,
                              .size_bytes = status.size_bytes,
                              .requests_per_second = status.requests_per_second};
   CO_ASSIGN_OR_RETURN(const GroupLoad target,
-                      co_await context.call_peer(action.target, reserve_method, addition));
+                      co_await peer_client.call_peer(action.target, reserve_method, addition));
   if (!reserves_source(action)) co_return absl::OkStatus();
   const Reservation removal{shard, weight, {.is_voter = is_transfer}};
   CO_ASSIGN_OR_RETURN(const GroupLoad source,
-                      co_await context.call_peer(action.source, reserve_method, removal));
+                      co_await peer_client.call_peer(action.source, reserve_method, removal));
   const double gain =
       is_transfer
           ? compute_gain(source.leaders, target.leaders, weight.lane, weight.get_leader_weight())
@@ -37,42 +37,45 @@ StatusTask reserve_nodes(NodeContext& context, PlacementAction action,
   co_return absl::ResourceExhaustedError("another action has corrected the imbalance");
 }
 
-StatusTask change_shard(NodeContext& context, PlacementAction action, kv::ShardDescriptor shard) {
+StatusTask change_shard(ShardClient& shard_client, PlacementAction action,
+                        kv::ShardDescriptor shard) {
   if (action.is_leader_transfer()) {
     log_debug("transferring the leadership of shard {} to node {}", shard.id, action.target);
-    return transfer_leadership(context, shard, action.target);
+    return shard_client.transfer_leadership(shard, action.target);
   }
   log_info("{} shard {}: moving a replica from node {} to node {}",
            action.kind == ActionKind::RepairReplica ? "repairing" : "balancing", shard.id,
            action.source, action.target);
-  return change_voters(context, shard, replace_voter(shard, action.source, action.target));
+  return shard_client.change_voters(shard, replace_voter(shard, action.source, action.target));
 }
 
 }  // namespace
 
-StatusTask execute_action(NodeContext& context, PlacementAction action, PlacementShard shard) {
+StatusTask execute_action(PeerClient& peer_client, ShardClient& shard_client,
+                          PlacementAction action, PlacementShard shard) {
   const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
   if (action.kind == ActionKind::Split) {
-    co_return co_await split_at_key(context, descriptor, compute_middle_key(descriptor.range));
+    co_return co_await shard_client.split_at_key(descriptor, compute_middle_key(descriptor.range));
   }
-  absl::Status status = co_await reserve_nodes(context, action, shard.status, shard.weight);
-  if (status.ok()) status = co_await change_shard(context, action, descriptor);
+  absl::Status status = co_await reserve_nodes(peer_client, action, shard.status, shard.weight);
+  if (status.ok()) status = co_await change_shard(shard_client, action, descriptor);
   for (const NodeId node : {action.target, reserves_source(action) ? action.source : NodeId{}}) {
     if (node == NodeId{}) continue;
-    spawn_and_ignore_result(context.call_peer(node, release_method, {descriptor.id, status.ok()}));
+    spawn_and_ignore_result(
+        peer_client.call_peer(node, release_method, {descriptor.id, status.ok()}));
   }
   co_return status;
 }
 
-StatusTask try_merge(NodeContext& context, kv::ShardStatus left) {
+StatusTask try_merge(ShardClient& shard_client, kv::ShardStatus left) {
   const kv::ShardDescriptor& descriptor = left.route.descriptor;
   CO_ASSIGN_OR_RETURN(const kv::ShardStatus right,
-                      co_await describe_shard(context, descriptor.range.end));
+                      co_await shard_client.describe_shard(descriptor.range.end));
   if (!should_merge(left, right)) {
     co_return absl::FailedPreconditionError("the following shard is too large or busy");
   }
   log_info("merging shard {} into shard {}", right.route.descriptor.id, descriptor.id);
-  co_return co_await align_and_merge(context, descriptor, right.route.descriptor);
+  co_return co_await shard_client.align_and_merge(descriptor, right.route.descriptor);
 }
 
 }  // namespace hivegraph::cluster

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/containers.h"
+#include "cluster/shard_client.h"
 #include "cluster/shard_operations.h"
 #include "kv/transfer_weight.h"
 
@@ -24,18 +25,20 @@ constexpr double min_busy_requests_per_second = 1000;
 
 }  // namespace
 
-LoadTracker::LoadTracker(NodeContext& context) : context_(context) {
-  context.set_handler(report_load_method,
-                      [this](NodeId, uint64_t fingerprint) { return report_load(fingerprint); });
-  context.set_handler(reserve_method, std::bind_front(&LoadTracker::reserve_capacity, this));
-  context.set_handler(release_method, std::bind_front(&LoadTracker::release_capacity, this));
+LoadTracker::LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores)
+    : context_(context), peer_client_(peer_client), stores_(stores) {
+  peer_client.set_handler(report_load_method, [this](NodeId, uint64_t fingerprint) {
+    return report_load(fingerprint);
+  });
+  peer_client.set_handler(reserve_method, std::bind_front(&LoadTracker::reserve_capacity, this));
+  peer_client.set_handler(release_method, std::bind_front(&LoadTracker::release_capacity, this));
 }
 
 Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
-  std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   absl::erase_if(grants_, [this](const auto& entry) {
     return entry.second.expiry_time < context_.reactor.get_time() ||
-           context_.endpoint.is_peer_down(entry.second.owner);
+           peer_client_.endpoint.is_peer_down(entry.second.owner);
   });
   load_ = {.reactor_count = context_.self.reactor_count, .disk_headroom = context_.disk_headroom};
   fingerprint_.reset();
@@ -57,7 +60,8 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
     load_.add_role(grant.reservation.weight, grant.reservation.role);
   }
   load_.peers.erase(context_.self.id);
-  for (const NodeId peer : load_.peers) load_.is_disturbed |= context_.endpoint.is_peer_down(peer);
+  for (const NodeId peer : load_.peers)
+    load_.is_disturbed |= peer_client_.endpoint.is_peer_down(peer);
   co_return replicas;
 }
 

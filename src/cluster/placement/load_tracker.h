@@ -5,7 +5,9 @@
 
 #include "cluster/message_types.h"
 #include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 #include "cluster/placement/node_load.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -41,7 +43,7 @@ inline constexpr PeerMethod<ReservationRelease, std::monostate> release_method{
 // so leaders that decide concurrently do not all correct the same imbalance.
 class LoadTracker {
  public:
-  explicit LoadTracker(NodeContext& context);
+  LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores);
 
   // Recomputes the reported load, and returns the local replicas.
   Task<std::vector<kv::ShardStatus>> measure_load();
@@ -70,6 +72,8 @@ class LoadTracker {
   void add_replica(const kv::ShardStatus& replica);
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  ReactorStores& stores_;
   NodeLoad load_;
   bool has_measured_ = false;
   MonotonicTime measurement_expiry_;

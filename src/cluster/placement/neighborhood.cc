@@ -32,7 +32,7 @@ Task<absl::btree_map<NodeId, PlacementNode>> Neighborhood::query_nodes(
   const std::vector<NodeId> ids(voters.begin(), voters.end());
   absl::erase_if(neighbors_, [&](const auto& entry) { return !voters.contains(entry.first); });
   auto reports = co_await run_concurrently<absl::StatusOr<LoadReport>>(ids, [this](NodeId id) {
-    return context_.call_peer(id, report_load_method, neighbors_[id].fingerprint);
+    return peer_client_.call_peer(id, report_load_method, neighbors_[id].fingerprint);
   });
 
   absl::btree_map<NodeId, PlacementNode> nodes;

@@ -3,6 +3,8 @@
 #include <optional>
 
 #include "cluster/metadata_cache.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 #include "cluster/placement/policy.h"
 
 namespace hivegraph::cluster {
@@ -11,7 +13,8 @@ namespace hivegraph::cluster {
 // grows only with the logarithm of the cluster size.
 class Neighborhood {
  public:
-  Neighborhood(NodeContext& context, MetadataCache& cache) : context_(context), cache_(cache) {}
+  Neighborhood(NodeContext& context, PeerClient& peer_client, MetadataCache& cache)
+      : context_(context), peer_client_(peer_client), cache_(cache) {}
 
   // Queries `voters` and the candidate targets, which include random nodes if `is_widened`.
   Task<absl::btree_map<NodeId, PlacementNode>> query_nodes(absl::btree_set<NodeId> voters,
@@ -31,6 +34,7 @@ class Neighborhood {
   PlacementNode describe_node(NodeId id, const Neighbor& neighbor) const;
 
   NodeContext& context_;
+  PeerClient& peer_client_;
   MetadataCache& cache_;
   absl::btree_map<NodeId, Neighbor> neighbors_;
   MonotonicTime last_change_time_;

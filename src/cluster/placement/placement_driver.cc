@@ -36,8 +36,15 @@ double compute_load_ratio(const PlacementShard& shard, PlacementInput& input) {
 
 }  // namespace
 
-PlacementDriver::PlacementDriver(NodeContext& context, MetadataCache& cache)
-    : context_(context), cache_(cache), tracker_(context), neighborhood_(context, cache) {}
+PlacementDriver::PlacementDriver(NodeContext& context, PeerClient& peer_client,
+                                 ReactorStores& stores, ShardClient& shard_client,
+                                 MetadataCache& cache)
+    : context_(context),
+      peer_client_(peer_client),
+      shard_client_(shard_client),
+      cache_(cache),
+      tracker_(context, peer_client, stores),
+      neighborhood_(context, peer_client, cache) {}
 
 Task<> PlacementDriver::run_rounds() {
   while (context_.phase == NodePhase::Running) {
@@ -168,16 +175,17 @@ void PlacementDriver::start_action(std::list<PlannedAction>::iterator planned) {
   const size_t weight =
       kv::get_transfer_weight(action.is_leader_transfer() ? 0 : shard.status.size_bytes);
   running_weight_ += weight;
-  spawn_task(
-      track_operation(shard.status.route.descriptor.id, execute_action(context_, action, shard)),
-      [=, this](const absl::Status& status) {
-        running_weight_ -= weight;
-        if (!status.ok() || !can_start_action()) return;
-        const auto next = std::ranges::find_if(planned_actions_, [&](const PlannedAction& other) {
-          return other.action.target == action.target;
-        });
-        if (next != planned_actions_.end()) start_action(next);
-      });
+  spawn_task(track_operation(shard.status.route.descriptor.id,
+                             execute_action(peer_client_, shard_client_, action, shard)),
+             [=, this](const absl::Status& status) {
+               running_weight_ -= weight;
+               if (!status.ok() || !can_start_action()) return;
+               const auto next =
+                   std::ranges::find_if(planned_actions_, [&](const PlannedAction& other) {
+                     return other.action.target == action.target;
+                   });
+               if (next != planned_actions_.end()) start_action(next);
+             });
 }
 
 void PlacementDriver::start_merges(const PlacementInput& input) {
@@ -197,7 +205,7 @@ void PlacementDriver::start_merges(const PlacementInput& input) {
     // The jitter separates the attempts of adjacent shards, which exclude each other.
     const auto percentage = static_cast<int64_t>(10 + context_.reactor.generate_random() % 50);
     history.next_merge_time = now + context_.options.merge_delay * percentage / 100;
-    spawn_and_ignore_result(track_operation(left.id, try_merge(context_, shard.status)));
+    spawn_and_ignore_result(track_operation(left.id, try_merge(shard_client_, shard.status)));
   }
 }
 

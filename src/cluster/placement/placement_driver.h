@@ -4,9 +4,13 @@
 #include <vector>
 
 #include "cluster/metadata_cache.h"
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
 #include "cluster/placement/load_tracker.h"
 #include "cluster/placement/neighborhood.h"
 #include "cluster/placement/policy.h"
+#include "cluster/reactor_stores.h"
+#include "cluster/shard_client.h"
 
 namespace hivegraph::cluster {
 
@@ -14,7 +18,8 @@ namespace hivegraph::cluster {
 // of an action starts the next planned one, so the period does not limit their rate.
 class PlacementDriver {
  public:
-  PlacementDriver(NodeContext& context, MetadataCache& cache);
+  PlacementDriver(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
+                  ShardClient& shard_client, MetadataCache& cache);
 
   Task<> run_rounds();
 
@@ -44,6 +49,8 @@ class PlacementDriver {
   StatusTask track_operation(ShardId shard, StatusTask operation);
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  ShardClient& shard_client_;
   MetadataCache& cache_;
   LoadTracker tracker_;
   Neighborhood neighborhood_;

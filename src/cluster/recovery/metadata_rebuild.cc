@@ -12,11 +12,12 @@ namespace {
 constexpr Duration join_timeout = 5s;
 constexpr Duration invitation_interval = 100ms;
 
-StatusTask invite_until_joined(NodeContext& context, Discovery& discovery, std::string address,
-                               MonotonicTime deadline) {
+StatusTask invite_until_joined(NodeContext& context, PeerClient& peer_client, Discovery& discovery,
+                               std::string address, MonotonicTime deadline) {
   while (context.reactor.get_time() < deadline) {
     co_await sleep_for(context.reactor, invitation_interval);
-    CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity, co_await context.identify_peer(address));
+    CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity,
+                        co_await peer_client.identify_peer(address));
     if (identity.cluster_id != 0) break;
     CO_RETURN_IF_ERROR((co_await discovery.contact_address(address)).status());
   }
@@ -52,11 +53,12 @@ absl::StatusOr<Metadata> replay_replica(const kv::StoredReplica& replica,
   return metadata;
 }
 
-absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context) {
-  ASSIGN_OR_RETURN(const auto paths, context.directory.list_retired_stores());
+absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context,
+                                               const NodeFiles& node_files) {
+  ASSIGN_OR_RETURN(const auto paths, node_files.directory.list_retired_stores());
   Metadata newest;
   for (const std::string& path : paths) {
-    const auto page = read_record_file<ChangePage>(context.runtime.get_file_system(),
+    const auto page = read_record_file<ChangePage>(node_files.file_system,
                                                    fmt::format("{}/{}", path, metadata_file_name));
     if (!page.ok()) continue;
     Metadata metadata;
@@ -87,16 +89,17 @@ absl::Status rebuild_metadata_file(FileSystem& file_system, const DataDirectory&
   return write_record_file(file_system, path, encode(metadata.list_all_changes()));
 }
 
-StatusTask resume_retired_cluster(NodeContext& context, Discovery& discovery) {
+StatusTask resume_retired_cluster(NodeContext& context, PeerClient& peer_client,
+                                  NodeFiles& node_files, Discovery& discovery) {
   CO_ASSIGN_OR_RETURN(const Metadata metadata,
-                      co_await run_job(context.file_executor, context.reactor,
-                                       [&] { return read_retired_metadata(context); }));
+                      co_await run_job(node_files.executor, context.reactor,
+                                       [&] { return read_retired_metadata(context, node_files); }));
   discovery.resume_cluster(metadata);
   const MonotonicTime deadline = context.reactor.get_time() + join_timeout;
   std::vector<NodeRecord> nodes = metadata.create_view().nodes;
   nodes.push_back(context.self);
   const auto wait_until_joined = [&](const NodeRecord& node) {
-    return invite_until_joined(context, discovery, node.peer_address, deadline);
+    return invite_until_joined(context, peer_client, discovery, node.peer_address, deadline);
   };
   co_await run_concurrently<absl::Status>(std::move(nodes), wait_until_joined);
   co_return absl::OkStatus();

@@ -2,6 +2,9 @@
 
 #include "cluster/data_directory.h"
 #include "cluster/discovery.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
 #include "kv/node_store.h"
 
 namespace hivegraph::cluster {
@@ -13,6 +16,7 @@ absl::Status rebuild_metadata_file(FileSystem& file_system, const DataDirectory&
 
 // For a node without a cluster, when every member has retired its store. Makes it a member of its
 // previous store's cluster, and invites the successors of the other members.
-StatusTask resume_retired_cluster(NodeContext& context, Discovery& discovery);
+StatusTask resume_retired_cluster(NodeContext& context, PeerClient& peer_client,
+                                  NodeFiles& node_files, Discovery& discovery);
 
 }  // namespace hivegraph::cluster

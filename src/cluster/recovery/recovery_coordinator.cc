@@ -17,9 +17,14 @@ constexpr int max_attempt_count = 4;
 
 class RecoveryCoordinator {
  public:
-  RecoveryCoordinator(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                      RecoveryFence& fence)
-      : context_(context), cache_(cache), client_(client), fence_(fence) {}
+  RecoveryCoordinator(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
+                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence)
+      : context_(context),
+        peer_client_(peer_client),
+        stores_(stores),
+        cache_(cache),
+        client_(client),
+        fence_(fence) {}
 
   ResultTask<std::vector<kv::ShardDescriptor>> recover_shards() {
     // The first change of a recovered metadata shard can overwrite records that only caches have.
@@ -51,7 +56,7 @@ class RecoveryCoordinator {
 
   StatusTask survey_nodes(std::vector<NodeId> nodes) {
     auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
-        nodes, [this](NodeId node) { return context_.call_peer(node, survey_method, {}); });
+        nodes, [this](NodeId node) { return peer_client_.call_peer(node, survey_method, {}); });
     for (size_t index = 0; index < nodes.size(); ++index) {
       if (absl::IsUnavailable(responses[index].status())) continue;
       CO_ASSIGN_OR_RETURN(survey_[nodes[index]], std::move(responses[index]));
@@ -76,7 +81,7 @@ class RecoveryCoordinator {
     }
     const auto identities = co_await run_concurrently<absl::StatusOr<NodeId>>(
         std::vector(addresses.begin(), addresses.end()),
-        [this](const std::string& address) { return identify_member(context_, address); });
+        [this](const std::string& address) { return identify_member(peer_client_, address); });
     nodes.clear();
     for (const absl::StatusOr<NodeId>& node : identities) {
       if (node.ok() && !survey_.contains(*node)) nodes.insert(*node);
@@ -128,7 +133,7 @@ class RecoveryCoordinator {
       if (status.ok()) {
         co_await spread_recovered_routes();
         std::vector<LostRange> lost_ranges =
-            find_lost_ranges(context_.get_router().get_routes().list_routes(), survey_);
+            find_lost_ranges(stores_.get_router().get_routes().list_routes(), survey_);
         bool may_change = has_replaying_survivor(lost_ranges, now >= replay_deadline);
         auto previous_loss_times = std::exchange(first_loss_times, {});
         for (const LostRange& lost : lost_ranges) {
@@ -154,7 +159,7 @@ class RecoveryCoordinator {
     }
     const auto responses = co_await run_concurrently<absl::StatusOr<std::vector<Survivor>>>(
         list_live_nodes(),
-        [this](NodeId node) { return context_.call_peer(node, retired_survey_method, {}); });
+        [this](NodeId node) { return peer_client_.call_peer(node, retired_survey_method, {}); });
     for (const auto& response : responses) {
       CO_RETURN_IF_ERROR(response.status());
       std::ranges::copy_if(*response, std::back_inserter(survivors), [&](const Survivor& retired) {
@@ -171,7 +176,7 @@ class RecoveryCoordinator {
     CO_ASSIGN_OR_RETURN(const std::vector<Survivor> survivors, co_await list_survivors());
     // The time orders two recoveries of which the later has no record of the earlier.
     const auto age_seconds =
-        static_cast<uint64_t>(context_.endpoint.get_cluster_time().time_since_epoch() / 1s);
+        static_cast<uint64_t>(peer_client_.endpoint.get_cluster_time().time_since_epoch() / 1s);
     co_return plan_recovery(lost_ranges, survivors, age_seconds * recovery_epoch_increment, [this] {
       return kv::make_shard_id(context_.reactor.generate_random());
     });
@@ -184,7 +189,7 @@ class RecoveryCoordinator {
       used_survivors_.emplace(step.node, step.retired_store, step.recovery.source.id);
     }
     for (const auto& entry : steps_by_store) {
-      CO_ASSIGN_OR_RETURN(const auto shards, co_await context_.call_peer(
+      CO_ASSIGN_OR_RETURN(const auto shards, co_await peer_client_.call_peer(
                                                  entry.first.first, recover_method, entry.second));
       std::ranges::copy(shards, std::back_inserter(recovered_shards_));
     }
@@ -202,6 +207,8 @@ class RecoveryCoordinator {
   }
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   MetadataClient& client_;
   RecoveryFence& fence_;
@@ -213,13 +220,11 @@ class RecoveryCoordinator {
 
 }  // namespace
 
-ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(NodeContext& context,
-                                                                 MetadataCache& cache,
-                                                                 MetadataClient& client,
-                                                                 StatusCollector& collector,
-                                                                 RecoveryFence& fence) {
+ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(
+    NodeContext& context, PeerClient& peer_client, ReactorStores& stores, MetadataCache& cache,
+    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence) {
   co_await collector.collect_reports();  // Updates `cache` from the node with the newest metadata.
-  RecoveryCoordinator coordinator(context, cache, client, fence);
+  RecoveryCoordinator coordinator(context, peer_client, stores, cache, client, fence);
   co_return co_await coordinator.recover_shards();
 }
 

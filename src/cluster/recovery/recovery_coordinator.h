@@ -2,16 +2,17 @@
 
 #include <vector>
 
+#include "cluster/node_context.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 #include "cluster/recovery/recovery_fence.h"
 #include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
 
 // See Administration::recover_shards. The arguments must outlive the task.
-ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(NodeContext& context,
-                                                                 MetadataCache& cache,
-                                                                 MetadataClient& client,
-                                                                 StatusCollector& collector,
-                                                                 RecoveryFence& fence);
+ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(
+    NodeContext& context, PeerClient& peer_client, ReactorStores& stores, MetadataCache& cache,
+    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence);
 
 }  // namespace hivegraph::cluster

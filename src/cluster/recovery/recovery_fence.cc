@@ -27,19 +27,25 @@ constexpr size_t max_join_address_count = 8;
 
 }  // namespace
 
-RecoveryFence::RecoveryFence(NodeContext& context, MetadataCache& cache, MetadataClient& client)
-    : context_(context), cache_(cache), client_(client) {
-  const absl::StatusOr<Record> record = context.load_record<Record>(record_file_name);
+RecoveryFence::RecoveryFence(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                             ReactorStores& stores, MetadataCache& cache, MetadataClient& client)
+    : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
+      stores_(stores),
+      cache_(cache),
+      client_(client) {
+  const absl::StatusOr<Record> record = node_files.load_record<Record>(record_file_name);
   if (record.ok()) {
     for (const kv::Route& route : record->routes) routes_.update_route(route);
     needs_reconciliation_ = record->needs_metadata_reconciliation;
   } else {
     log_warning("the peers must supply the recovered routes: {}", record.status().ToString());
   }
-  context.set_handler(exchange_method, [this](NodeId, ExchangeRequest request) {
+  peer_client.set_handler(exchange_method, [this](NodeId, ExchangeRequest request) {
     return serve_exchange(request.cluster_id, std::move(request.routes));
   });
-  context.endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
+  peer_client.endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
     if (event == rpc::PeerEvent::Up && cache_.is_member()) start_exchange(exchange_routes(node));
   });
 }
@@ -47,7 +53,7 @@ RecoveryFence::RecoveryFence(NodeContext& context, MetadataCache& cache, Metadat
 void RecoveryFence::start_exchanges() {
   const std::vector<NodeId> gossip_peers = list_gossip_peers(*cache_.get_view(), context_.self.id);
   absl::btree_set<NodeId> peers(gossip_peers.begin(), gossip_peers.end());
-  for (const NodeId node : context_.stores.get_recovered_peers()) peers.insert(node);
+  for (const NodeId node : stores_.node_store.get_recovered_peers()) peers.insert(node);
   for (const NodeId node : peers) start_exchange(exchange_routes(node));
   // Every node that this one knows can have been replaced while it was down.
   const std::vector<std::string>& addresses = context_.options.join_addresses;
@@ -72,14 +78,16 @@ void RecoveryFence::start_exchange(StatusTask exchange) {
 }
 
 StatusTask RecoveryFence::exchange_with_address(std::string address) {
-  CO_ASSIGN_OR_RETURN(const NodeId node, co_await identify_member(context_, std::move(address)));
+  CO_ASSIGN_OR_RETURN(const NodeId node,
+                      co_await identify_member(peer_client_, std::move(address)));
   co_return co_await exchange_routes(node);
 }
 
 StatusTask RecoveryFence::exchange_routes(NodeId node) {
   if (node == context_.self.id) co_return absl::OkStatus();
   const ExchangeRequest request{cache_.get_view()->cluster_id, routes_.list_routes()};
-  CO_ASSIGN_OR_RETURN(Routes routes, co_await context_.call_peer(node, exchange_method, request));
+  CO_ASSIGN_OR_RETURN(Routes routes,
+                      co_await peer_client_.call_peer(node, exchange_method, request));
   co_await add_routes(std::move(routes));
   co_return absl::OkStatus();
 }
@@ -112,7 +120,7 @@ Task<> RecoveryFence::add_routes(Routes routes) {
 // Such a store can hold the only copy of the writes that the recovery has lost.
 Task<> RecoveryFence::keep_stores_retired_before(Routes routes) {
   const auto lacks_route = [&](const std::string& path) {
-    const auto record = read_record_file<Record>(context_.runtime.get_file_system(),
+    const auto record = read_record_file<Record>(node_files_.file_system,
                                                  fmt::format("{}/{}", path, record_file_name));
     if (!record.ok()) return true;
     kv::RouteTable known_routes;
@@ -120,7 +128,7 @@ Task<> RecoveryFence::keep_stores_retired_before(Routes routes) {
     return std::ranges::any_of(
         routes, [&](const kv::Route& route) { return known_routes.update_route(route); });
   };
-  const auto paths = co_await keep_retired_stores(context_, lacks_route);
+  const auto paths = co_await keep_retired_stores(node_files_, lacks_route);
   if (!paths.ok()) log_warning("cannot mark a retired store: {}", paths.status().ToString());
 }
 
@@ -129,13 +137,13 @@ Task<> RecoveryFence::apply_routes(Routes routes) {
   // The descending order ends on the calling reactor.
   for (size_t index = context_.runtime.get_reactor_count(); index-- > 0;) {
     co_await switch_to(context_.runtime.get_reactor(index));
-    context_.stores.get_store(index).fence_replicas(routes);
+    stores_.node_store.get_store(index).fence_replicas(routes);
   }
 }
 
 Task<> RecoveryFence::save_record() {
   const Record record{routes_.list_routes(), needs_reconciliation_ || is_reconciling_};
-  const absl::Status status = co_await context_.save_record(record_file_name, record);
+  const absl::Status status = co_await node_files_.save_record(record_file_name, record);
   if (!status.ok()) log_warning("cannot save the recovered routes: {}", status.ToString());
 }
 
@@ -156,23 +164,24 @@ Task<> RecoveryFence::reconcile_metadata() {
 }
 
 ResultTask<std::vector<std::string>> keep_retired_stores(
-    NodeContext& context, std::function<bool(const std::string& path)> is_selected) {
+    NodeFiles& node_files, std::function<bool(const std::string& path)> is_selected) {
   const auto mark_stores = [&]() -> absl::StatusOr<std::vector<std::string>> {
-    ASSIGN_OR_RETURN(auto paths, context.directory.list_retired_stores());
+    ASSIGN_OR_RETURN(auto paths, node_files.directory.list_retired_stores());
     std::erase_if(paths, std::not_fn(is_selected));
     for (const std::string& path : paths) {
-      RETURN_IF_ERROR(context.runtime.get_file_system().write_file(
+      RETURN_IF_ERROR(node_files.file_system.write_file(
           fmt::format("{}/{}", path, kept_store_file_name),
           "This store can hold writes that `hivegraph shard recover` has lost.\n"));
     }
     return paths;
   };
-  co_return co_await run_job(context.file_executor, context.reactor, mark_stores);
+  co_return co_await run_job(node_files.executor, node_files.reactor, mark_stores);
 }
 
-ResultTask<NodeId> identify_member(NodeContext& context, std::string address) {
-  CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity, co_await context.identify_peer(address));
-  if (identity.cluster_id != context.transport.get_cluster_id()) {
+ResultTask<NodeId> identify_member(PeerClient& peer_client, std::string address) {
+  CO_ASSIGN_OR_RETURN(const rpc::PeerIdentity identity,
+                      co_await peer_client.identify_peer(address));
+  if (identity.cluster_id != peer_client.transport.get_cluster_id()) {
     co_return absl::FailedPreconditionError(fmt::format("{} is not in this cluster", address));
   }
   co_return identity.node;

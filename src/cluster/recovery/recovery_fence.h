@@ -5,6 +5,10 @@
 #include <vector>
 
 #include "cluster/metadata_client.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 
 namespace hivegraph::cluster {
 
@@ -17,7 +21,8 @@ namespace hivegraph::cluster {
 class RecoveryFence {
  public:
   // Reads the persisted routes. Blocks.
-  RecoveryFence(NodeContext& context, MetadataCache& cache, MetadataClient& client);
+  RecoveryFence(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                ReactorStores& stores, MetadataCache& cache, MetadataClient& client);
 
   // For a member that is starting.
   void start_exchanges();
@@ -46,6 +51,9 @@ class RecoveryFence {
   Task<> reconcile_metadata();
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   MetadataClient& client_;
   kv::RouteTable routes_;
@@ -58,9 +66,9 @@ class RecoveryFence {
 // Exempts the retired stores that `is_selected` accepts from automatic deletion, and returns their
 // paths. `is_selected` runs off the reactor.
 ResultTask<std::vector<std::string>> keep_retired_stores(
-    NodeContext& context, std::function<bool(const std::string& path)> is_selected);
+    NodeFiles& node_files, std::function<bool(const std::string& path)> is_selected);
 
 // Returns the node of this cluster that listens at the peer address `address`.
-ResultTask<NodeId> identify_member(NodeContext& context, std::string address);
+ResultTask<NodeId> identify_member(PeerClient& peer_client, std::string address);
 
 }  // namespace hivegraph::cluster

@@ -24,16 +24,22 @@ ResultTask<Result> RecoveryService::run_exclusively(ResultTask<Result> operation
   co_return result;
 }
 
-RecoveryService::RecoveryService(NodeContext& context, MetadataCache& cache, RecoveryFence& fence)
+RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
+                                 NodeFiles& node_files, ReactorStores& stores, MetadataCache& cache,
+                                 RecoveryFence& fence)
     : context_(context),
+
+      node_files_(node_files),
+      stores_(stores),
       cache_(cache),
       fence_(fence),
       executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)) {
-  context.set_handler(survey_method, [this](NodeId, std::monostate) { return survey_replicas(); });
-  context.set_handler(retired_survey_method, [this](NodeId, std::monostate) {
+  peer_client.set_handler(survey_method,
+                          [this](NodeId, std::monostate) { return survey_replicas(); });
+  peer_client.set_handler(retired_survey_method, [this](NodeId, std::monostate) {
     return run_exclusively(survey_retired_replicas());
   });
-  context.set_handler(recover_method, [this](NodeId, std::vector<RecoveryStep> steps) {
+  peer_client.set_handler(recover_method, [this](NodeId, std::vector<RecoveryStep> steps) {
     return run_exclusively(run_steps(std::move(steps)));
   });
 }
@@ -43,7 +49,7 @@ ResultTask<std::vector<kv::ShardStatus>> RecoveryService::survey_replicas() {
     co_return absl::FailedPreconditionError(
         fmt::format("node {} is still starting", context_.self.client_address));
   }
-  std::vector<kv::ShardStatus> replicas = co_await context_.list_local_replicas();
+  std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   std::erase_if(replicas, [](const kv::ShardStatus& replica) { return replica.is_damaged; });
   co_return replicas;
 }
@@ -52,7 +58,7 @@ ResultTask<std::vector<kv::RetiredReplica>> RecoveryService::open_retired_store(
   using Result = absl::StatusOr<std::vector<kv::RetiredReplica>>;
   return run_job(executor_, context_.reactor, [this, path = std::move(path)]() -> Result {
     // Opening a missing engine would create one.
-    RETURN_IF_ERROR(context_.runtime.get_file_system().list_directory(path + "/engine").status());
+    RETURN_IF_ERROR(node_files_.file_system.list_directory(path + "/engine").status());
     ASSIGN_OR_RETURN(const std::shared_ptr<storage::Engine> engine,
                      context_.options.open_engine(path + "/engine"));
     storage::LogOptions log_options = context_.options.log;
@@ -71,10 +77,10 @@ Task<> RecoveryService::close_retired_store(std::vector<kv::RetiredReplica> repl
 ResultTask<std::vector<Survivor>> RecoveryService::survey_retired_replicas() {
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> paths,
-      co_await keep_retired_stores(context_, [](const std::string&) { return true; }));
+      co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));
   std::vector<Survivor> survivors;
   if (paths.empty()) co_return survivors;
-  const std::vector<kv::ShardStatus> current_replicas = co_await context_.list_local_replicas();
+  const std::vector<kv::ShardStatus> current_replicas = co_await stores_.list_local_replicas();
   for (const std::string& path : paths) {
     auto replicas = co_await open_retired_store(path);
     if (!replicas.ok()) {
@@ -136,8 +142,8 @@ StatusTask RecoveryService::run_step(const RecoveryStep& step,
       get_reactor_index(step.recovery.source.lane, context_.runtime.get_reactor_count());
   co_await switch_to(context_.runtime.get_reactor(index));
   const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
-    context_.stores.get_store(index).recover_replica(step.recovery, retired_replica,
-                                                     std::move(on_done));
+    stores_.node_store.get_store(index).recover_replica(step.recovery, retired_replica,
+                                                        std::move(on_done));
   });
   co_await switch_to(context_.reactor);
   co_return status;

@@ -3,6 +3,10 @@
 #include <vector>
 
 #include "cluster/message_types.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
+#include "cluster/reactor_stores.h"
 #include "cluster/recovery/recovery_fence.h"
 #include "cluster/recovery/recovery_plan.h"
 #include "kv/persistence/retired_store.h"
@@ -23,7 +27,8 @@ inline constexpr PeerMethod<std::vector<RecoveryStep>, std::vector<kv::ShardDesc
 // A surviving node's side of `shard recover`: it answers the three methods above.
 class RecoveryService {
  public:
-  RecoveryService(NodeContext& context, MetadataCache& cache, RecoveryFence& fence);
+  RecoveryService(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                  ReactorStores& stores, MetadataCache& cache, RecoveryFence& fence);
 
  private:
   ResultTask<std::vector<kv::ShardStatus>> survey_replicas();
@@ -37,6 +42,8 @@ class RecoveryService {
   ResultTask<Result> run_exclusively(ResultTask<Result> operation);
 
   NodeContext& context_;
+  NodeFiles& node_files_;
+  ReactorStores& stores_;
   MetadataCache& cache_;
   RecoveryFence& fence_;
   Executor& executor_;

@@ -3,16 +3,19 @@
 #include <absl/container/btree_set.h>
 
 #include "cluster/metadata_client.h"
+#include "cluster/node_context.h"
+#include "cluster/node_files.h"
+#include "cluster/peer_client.h"
 #include "cluster/registrar.h"
 #include "cluster/status_collector.h"
 
 namespace hivegraph::cluster {
 
 // Keeps a member's record in the metadata current, and acts on the removal of nodes.
-class MembershipKeeper {
+class MembershipManager {
  public:
-  MembershipKeeper(NodeContext& context, MetadataCache& cache, MetadataClient& client,
-                   StatusCollector& collector);
+  MembershipManager(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
+                    MetadataCache& cache, MetadataClient& client, StatusCollector& collector);
 
   Task<> maintain_membership();
   // Publishes a change of a registered node's record before the next periodic check.
@@ -27,6 +30,8 @@ class MembershipKeeper {
   Task<> remove_retired_stores();
 
   NodeContext& context_;
+  PeerClient& peer_client_;
+  NodeFiles& node_files_;
   MetadataCache& cache_;
   MetadataClient& client_;
   StatusCollector& collector_;

@@ -1,4 +1,4 @@
-#include "cluster/membership_keeper.h"
+#include "cluster/membership_manager.h"
 
 #include "base/logging.h"
 #include "cluster/metadata_state_machine.h"
@@ -22,28 +22,31 @@ bool is_fully_rebuilt(const ClusterStatus& status) {
 
 }  // namespace
 
-MembershipKeeper::MembershipKeeper(NodeContext& context, MetadataCache& cache,
-                                   MetadataClient& client, StatusCollector& collector)
+MembershipManager::MembershipManager(NodeContext& context, PeerClient& peer_client,
+                                     NodeFiles& node_files, MetadataCache& cache,
+                                     MetadataClient& client, StatusCollector& collector)
     : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
       cache_(cache),
       client_(client),
       collector_(collector),
-      registrar_(context, cache, client),
-      has_retired_stores_(context.directory.has_retired_stores()) {
+      registrar_(context, peer_client, cache, client),
+      has_retired_stores_(node_files.directory.has_retired_stores()) {
   cache.add_listener([this](bool /*has_view_changed*/) { update_serving_state(); });
 }
 
-void MembershipKeeper::update_serving_state() {
+void MembershipManager::update_serving_state() {
   const NodeRecord* record = cache_.get_view()->find_node(context_.self.id);
   context_.is_serving =
       context_.phase == NodePhase::Running && record && record->state != NodeState::Removed;
 }
 
-void MembershipKeeper::publish_record() {
+void MembershipManager::publish_record() {
   if (context_.is_serving) spawn_and_ignore_result(registrar_.register_node());
 }
 
-Task<> MembershipKeeper::maintain_membership() {
+Task<> MembershipManager::maintain_membership() {
   while (true) {
     refresh_if_metadata_voter();
     const absl::Status status = co_await registrar_.register_node();
@@ -56,7 +59,7 @@ Task<> MembershipKeeper::maintain_membership() {
 }
 
 // A writer reads its update back and gossips it, unless it fails first.
-void MembershipKeeper::refresh_if_metadata_voter() {
+void MembershipManager::refresh_if_metadata_voter() {
   const kv::Route* route = cache_.get_metadata().get_routes().find_route(metadata_key);
   if (route && route->descriptor.configuration.find_member(context_.self.id)) {
     spawn_and_ignore_result(client_.refresh_cache());
@@ -65,7 +68,7 @@ void MembershipKeeper::refresh_if_metadata_voter() {
 
 // A replaced identity runs again if its data directory is restored, or if a new node took its
 // address while it was down. Its replicas can still be needed for a majority.
-Task<> MembershipKeeper::leave_if_replaced() {
+Task<> MembershipManager::leave_if_replaced() {
   const NodeRecord* record = cache_.get_view()->find_node(context_.self.id);
   if (!record || !record->is_replaced) co_return;
   const ClusterStatus status = co_await collector_.collect_status();
@@ -75,7 +78,7 @@ Task<> MembershipKeeper::leave_if_replaced() {
 }
 
 // A removed node's log position is kept while a shard counts on that node.
-void MembershipKeeper::forget_removed_nodes() {
+void MembershipManager::forget_removed_nodes() {
   const MetadataVersion version = cache_.get_metadata().get_version();
   if (!context_.is_serving || std::exchange(checked_version_, version) == version) return;
   absl::btree_set<NodeId> removed_nodes;
@@ -89,12 +92,12 @@ void MembershipKeeper::forget_removed_nodes() {
   const absl::btree_set<NodeId> voters = cache_.get_metadata().select_voters(removed_nodes);
   has_removed_voter_ = !voters.empty();
   for (const NodeId voter : voters) removed_nodes.erase(voter);
-  for (const NodeId node : removed_nodes) context_.transport.forget_peer(node);
+  for (const NodeId node : removed_nodes) peer_client_.transport.forget_peer(node);
   forgotten_nodes_.merge(removed_nodes);
 }
 
 // The cached routes are only hints, so the leaders must confirm that the replicas were rebuilt.
-Task<> MembershipKeeper::remove_retired_stores() {
+Task<> MembershipManager::remove_retired_stores() {
   if (!has_retired_stores_ || !context_.is_serving || has_removed_voter_) co_return;
   const std::shared_ptr<const ClusterView> view = cache_.get_view();
   // Otherwise the retired store is of another cluster, and can be the last copy of its data.
@@ -105,8 +108,8 @@ Task<> MembershipKeeper::remove_retired_stores() {
   const ClusterStatus cluster = co_await collector_.collect_status();
   if (!is_fully_rebuilt(cluster)) co_return;
   has_retired_stores_ = false;
-  const absl::Status status = co_await run_job(context_.file_executor, context_.reactor, [&] {
-    return context_.directory.remove_retired_stores(*view);
+  const absl::Status status = co_await run_job(node_files_.executor, context_.reactor, [&] {
+    return node_files_.directory.remove_retired_stores(*view);
   });
   if (!status.ok()) log_warning("cannot remove a retired store: {}", status.ToString());
 }
