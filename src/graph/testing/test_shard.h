@@ -77,6 +77,7 @@ class TestShard final : public kv::Shard {
   struct QueuedRequest {
     rpc::Address source;
     std::string message;
+    raft::Index read_index = 0;
   };
 
   void process_queues() {
@@ -98,6 +99,8 @@ class TestShard final : public kv::Shard {
       machine->receive_write(received.request);
       return true;
     }
+    if (queued.read_index == 0) queued.read_index = applied_index_;
+    received.request.read_index = queued.read_index;
     return machine->execute_read(received.request) == kv::Progress::Done;
   }
 
