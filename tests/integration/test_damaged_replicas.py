@@ -18,11 +18,20 @@ def flip_bit_in_tables(node, marker: str):
     assert flipped_count > 0
 
 
+def wait_for_checkpoints(cluster):
+    def has_saved_values(node):
+        metrics = node.connect().info()
+        return metrics["cache_dirty_bytes"] < 100_000 and metrics["engine_disk_bytes"] > 1_500_000
+
+    wait_until(lambda: all(map(has_saved_values, cluster.nodes)), "the tables hold the values")
+
+
 def get_node_ids(cluster):
     return [node["id"] for node in cluster.run_json("status")["nodes"]]
 
 
-def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(cluster):
+def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster):
+    cluster = start_cluster(server_arguments=["--checkpoint-interval-ms=500"])
     values = [secrets.token_urlsafe(600) for _ in range(1000)]
     keys = [f"key{index:04}" for index in range(len(values))]
     commands = [("KV.PUT", *row) for row in zip(keys, values, strict=True)]
@@ -31,7 +40,7 @@ def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(cluster):
         for target, value in enumerate(values)
     ]
     execute_pipeline(cluster.connect(), commands)
-    cluster.run("verify")  # Its checkpoints write the tables.
+    wait_for_checkpoints(cluster)
     node_ids = get_node_ids(cluster)
 
     flip_bit_in_tables(cluster.nodes[0], values[500][:16])
