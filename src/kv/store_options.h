@@ -12,7 +12,15 @@ namespace hivegraph::kv {
 struct StoreOptions {
   std::map<char, StateMachineFactory> key_spaces;  // By the first byte of their keys.
 
+  // Optional hints for a cache that the data exceeds. Given a key that is not worth warming, the
+  // second returns a greater one up to which none is. It runs on any thread.
+  storage::KeyGroup (*get_key_group)(std::string_view key) = nullptr;
+  std::optional<std::string> (*skip_rarely_read_keys)(std::string_view key) = nullptr;
+
+  // The initial capacity, from which the limits of dirty values derive.
   size_t cache_size_bytes = 512 * mebibyte;
+  // Optional. The receiver may change the cache's capacity, on its reactor, until the node stops.
+  std::function<void(Reactor& reactor, storage::Cache& cache)> on_cache_created;
   // Memory for Raft entries. A follower that needs a discarded entry receives a snapshot.
   size_t raft_log_size_bytes = 64 * mebibyte;
 

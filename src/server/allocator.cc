@@ -104,8 +104,14 @@ Task<> decay_periodically(Reactor& reactor) {
 
 }  // namespace
 
+bool can_release_pages() { return &mallctl != nullptr; }
+
+void release_free_pages() {
+  if (can_release_pages()) run_on_all_arenas("purge");
+}
+
 void configure_allocator(size_t memory_mib) {
-  if (&mallctl == nullptr) return;
+  if (!can_release_pages()) return;
   const ssize_t decay_ms =
       defers_purges(memory_mib) ? unlimited_decay_ms : static_cast<ssize_t>(memory_mib / 2);
   set_allocator_option("arenas.dirty_decay_ms", decay_ms);
@@ -113,7 +119,7 @@ void configure_allocator(size_t memory_mib) {
 }
 
 void start_page_release(Runtime& runtime, size_t memory_mib) {
-  if (&mallctl == nullptr) return;
+  if (!can_release_pages()) return;
   Reactor& reactor = runtime.get_reactor(runtime.get_reactor_count() - 1);
   if (!defers_purges(memory_mib)) {
     spawn_task(decay_periodically(reactor));

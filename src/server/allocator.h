@@ -12,6 +12,11 @@ namespace hivegraph::server {
 // Call it before any thread starts.
 void configure_allocator(size_t memory_mib);
 
+// False if the program is not linked with jemalloc. The other functions then do nothing.
+bool can_release_pages();
+// Returns all free pages now. Thread-safe.
+void release_free_pages();
+
 // Keeps returning pages until `runtime` stops.
 void start_page_release(Runtime& runtime, size_t memory_mib);
 

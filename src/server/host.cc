@@ -9,6 +9,8 @@
 #include <sys/utsname.h>
 #include <unistd.h>
 
+#include <array>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
 #include <thread>
@@ -45,17 +47,22 @@ bool is_loopback_address(const addrinfo& address) {
 
 }  // namespace
 
+uint64_t measure_resident_bytes() {
+  static const int descriptor = open("/proc/self/statm", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  const ssize_t size_bytes = pread(descriptor, text.data(), text.size() - 1, 0);
+  const char* second_field = size_bytes > 0 ? std::strchr(text.data(), ' ') : nullptr;
+  return second_field != nullptr ? std::strtoull(second_field, nullptr, 10) * getpagesize() : 0;
+}
+
 ProcessUsage measure_process_usage(const std::string& data_directory) {
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
-  uint64_t virtual_page_count = 0;
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> virtual_page_count >> resident_page_count;
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(data_directory, error).available;
   return {.user_cpu_seconds = convert_to_seconds(usage.ru_utime),
           .system_cpu_seconds = convert_to_seconds(usage.ru_stime),
-          .resident_bytes = resident_page_count * getpagesize(),
+          .resident_bytes = measure_resident_bytes(),
           .used_disk_bytes = measure_directory_size(data_directory),
           .free_disk_bytes = error ? 0 : free_bytes};
 }

@@ -19,6 +19,9 @@ struct ProcessUsage {
 
 ProcessUsage measure_process_usage(const std::string& data_directory);
 
+// Takes a few microseconds, so a reactor may call it. Returns 0 without /proc.
+uint64_t measure_resident_bytes();
+
 std::string get_host_name();
 
 // Returns an empty string if the kernel does not provide one.

@@ -7,11 +7,11 @@ namespace hivegraph::server {
 inline constexpr size_t min_memory_mib = 128;
 inline constexpr size_t min_memory_mib_per_reactor = 32;
 
-// The division of --memory-mib. Sizes are those of the whole node. What they leave is for the
-// program, thread stacks, the state of recent writes, idle connections and the allocator's
-// fragmentation.
+// The limits of the parts of a node. They are rarely all reached, so the cache holds whatever
+// memory is unused (see MemoryController).
 struct MemoryBudget {
-  size_t cache_bytes = 0;
+  size_t cache_bytes = 0;  // Its initial capacity, from which the limits of dirty values derive.
+  size_t write_state_bytes = 0;
   size_t engine_bytes = 0;
   size_t raft_log_bytes = 0;
   size_t transport_bytes = 0;

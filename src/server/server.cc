@@ -5,6 +5,7 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
+#include "graph/layout/cache_hints.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
@@ -13,6 +14,7 @@
 #include "server/data_directory_setup.h"
 #include "server/frontend/frontend.h"
 #include "server/memory_budget.h"
+#include "server/memory_controller.h"
 #include "server/monitoring/http_routes.h"
 #include "server/monitoring/monitor.h"
 
@@ -24,9 +26,9 @@ constexpr Duration drain_poll_interval = 2ms;
 // A reactor replays about 10 MiB a second. See journal/failover.md.
 constexpr size_t max_replay_bytes_per_reactor = 28 * mebibyte;
 
-graph::GraphOptions make_graph_options(const ServerOptions& options) {
+graph::GraphOptions make_graph_options(const ServerOptions& options, const MemoryBudget& budget) {
   graph::GraphOptions graph = options.graph;
-  graph.write_state_bytes = options.memory_mib * mebibyte / 12;
+  graph.write_state_bytes = budget.write_state_bytes;
   return graph;
 }
 
@@ -37,8 +39,9 @@ class Server {
       : runtime_(runtime),
         options_(options),
         budget_(divide_memory(options.memory_mib, options.reactor_count, options.uses_tls())),
+        memory_controller_(runtime, options.memory_mib * mebibyte),
         authenticator_(runtime, options.users),
-        graph_(options.reactor_count, make_graph_options(options)) {}
+        graph_(options.reactor_count, make_graph_options(options, budget_)) {}
 
   absl::Status run() {
     // Running a stopped runtime joins its threads, which must precede the layers' destruction.
@@ -86,6 +89,10 @@ class Server {
     node.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
     node.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                         graph::get_spread_group};
+    node.store.on_cache_created =
+        std::bind_front(&MemoryController::add_cache, &memory_controller_);
+    node.store.get_key_group = graph::get_key_group;
+    node.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
     node.store.cache_size_bytes = budget_.cache_bytes;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
     // Exceeding it resets the connection, so it must hold the largest message.
@@ -154,6 +161,7 @@ class Server {
   SystemRuntime& runtime_;
   const ServerOptions& options_;
   const MemoryBudget budget_;
+  MemoryController memory_controller_;
   Authenticator authenticator_;
   graph::GraphNode graph_;
   storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.

@@ -12,6 +12,9 @@ namespace {
 
 // The entries that one maintenance step may free, beyond a share for each new allocation.
 constexpr size_t base_maintenance_entry_count = 256;
+constexpr size_t swept_slots_per_entry = 256;
+constexpr size_t shrink_step_entry_count = 16 * 1024;
+constexpr size_t max_shrink_step_count = 16;
 constexpr Duration maintenance_interval = 200us;
 
 // A smaller cache would lose too much of its memory to partly used and prefaulted huge pages.
@@ -20,18 +23,21 @@ constexpr size_t min_huge_page_capacity_bytes = 64 * mebibyte;
 // Values are mostly read at their start, and read or extended at their end.
 constexpr size_t prefetched_head_line_count = 8;
 constexpr size_t prefetched_tail_line_count = 24;
+constexpr size_t max_tail_prefetch_size_bytes = 8 * kibibyte;  // A size class hides a later end.
 
 Executor* choose_prefault_executor(Executor& executor, size_t capacity_bytes) {
   return capacity_bytes >= min_huge_page_capacity_bytes ? &executor : nullptr;
 }
 
 void prefetch_value(const CacheSlot& slot) {
-  const size_t line_count = slot.line_count;
+  const size_t size_bytes = size_class_bytes[slot.size_class_index];
+  const size_t line_count =
+      (((slot.get_address() % cache_line_size_bytes) + size_bytes - 1) / cache_line_size_bytes) + 1;
   if (line_count <= prefetched_head_line_count + prefetched_tail_line_count) {
     return slot.get_entry().prefetch_lines(line_count);
   }
   slot.get_entry().prefetch_lines(prefetched_head_line_count);
-  if (line_count == CacheSlot::max_line_count) return;  // The end is unknown.
+  if (size_bytes > max_tail_prefetch_size_bytes) return;
   slot.get_entry().prefetch_lines(prefetched_tail_line_count,
                                   line_count - prefetched_tail_line_count);
 }
@@ -43,13 +49,14 @@ Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_
     : reactor_(reactor),
       engine_(engine),
       hash_seed_(reactor.generate_random()),
-      capacity_bytes_(capacity_bytes),
+      max_capacity_bytes_(capacity_bytes * max_capacity_ratio),
       max_pending_load_count_(std::clamp<size_t>(capacity_bytes / (32 * kibibyte), 256, 4096)),
       on_loaded_(std::move(on_loaded)),
+      statistics_{.capacity_bytes = capacity_bytes},
       heap_(capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
       table_(heap_, capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
       dirty_tracker_(capacity_bytes),
-      eviction_policy_(table_, dirty_tracker_, capacity_bytes),
+      eviction_policy_(table_, dirty_tracker_),
       loader_(runtime, reactor, engine, load_executor, std::max(capacity_bytes / 32, mebibyte),
               [this](const LoadBatch& batch) { install_values(batch); }),
       maintenance_timer_(reactor.create_timer([this] { request_maintenance(); })) {}
@@ -74,6 +81,11 @@ std::optional<std::string_view> Cache::find(std::string_view key, CacheGeneratio
   return handle_miss(key, hash);
 }
 
+bool Cache::is_loading(std::string_view key) const {
+  const CacheSlot* slot = table_.find_slot(key, hash_key(key));
+  return slot != nullptr && slot->is_loading;
+}
+
 void Cache::prefetch(std::span<const std::string_view> keys) {
   // A software pipeline: a slot has arrived by the time that its entry's address is needed.
   constexpr size_t depth = 16;
@@ -96,18 +108,19 @@ void Cache::prefetch(std::span<const std::string_view> keys) {
 bool Cache::preload(std::string_view key, std::string_view value, CacheVersion version) {
   if (version.checkpoint_count != checkpoint_count_) return false;
   const uint64_t hash = hash_key(key);
-  if (dirty_tracker_.may_have_patches(hash)) return true;
+  // The patches can be for the value of a later generation.
+  if (version.generation != generation_ && dirty_tracker_.may_have_patches(hash)) return true;
   if (CacheSlot* slot = table_.find_slot(key, hash)) {
-    const CacheEntry& entry = slot->get_entry();
-    if (slot->is_loading || entry.generation >= version.generation ||
-        !dirty_tracker_.is_clean(entry)) {
+    if (slot->is_loading || is_current(slot->get_entry(), version.generation)) {
+      eviction_policy_.assign_key_group(*slot);
       return true;
     }
     table_.erase_entry(*slot);
   }
-  CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), version.generation);
-  store_bytes(entry->get_mutable_value().data(), value);
-  table_.insert_entry(hash, std::move(entry));
+  CacheEntryPointer entry = create_loaded_entry(key, hash, value, version.generation);
+  if (!entry) return true;
+  eviction_policy_.record_preload(table_.insert_entry(hash, std::move(entry)));
+  ++allocation_count_;
   ++statistics_.preload_count;
   update_memory_statistics();
   return true;
@@ -130,17 +143,23 @@ void Cache::put(std::string_view key, std::string_view value) {
     ++allocation_count_;
   } else if (slot->is_loading) {
     slot->is_loading = false;
-    slot->get_entry().sequence = 0;
+    table_.replace_entry(*slot, heap_.allocate_entry(key, 0, generation_));
   }
+  eviction_policy_.record_access(*slot);
   apply_splice(*slot, Splice::replace_value(value));
 }
 
 void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
   visit_changes(change_list, [&](std::string_view key, const Splice& splice) {
-    if (splice.replaces_value()) return put(key, splice.inserted);
-    if (observer_) observer_->on_write(key);
     const uint64_t hash = hash_key(key);
     CacheSlot* slot = table_.find_slot(key, hash);
+    if (splice.replaces_value()) {
+      put(key, splice.inserted);
+      if (slot == nullptr && is_full())
+        EvictionPolicy::mark_disposable(*table_.find_slot(key, hash));
+      return;
+    }
+    if (observer_) observer_->on_write(key);
     if (slot != nullptr && !slot->is_loading && is_current(slot->get_entry(), min_generation)) {
       return apply_splice(*slot, splice);
     }
@@ -166,7 +185,22 @@ UnsavedChange Cache::read_unsaved_change(std::string_view key) const {
   return change;
 }
 
-CacheGeneration Cache::advance_generation() { return ++generation_; }
+CacheGeneration Cache::advance_generation() {
+  dirty_tracker_.begin_generation();
+  return ++generation_;
+}
+
+void Cache::set_capacity(size_t capacity_bytes) {
+  statistics_.capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
+  if (statistics_.used_bytes > statistics_.capacity_bytes) request_maintenance();
+}
+
+void Cache::shrink_to_capacity() {
+  for (size_t step_count = 0; step_count < max_shrink_step_count; ++step_count) {
+    eviction_policy_.advance_round();
+    if (!free_memory(shrink_step_entry_count)) return;
+  }
+}
 
 DirtySet& Cache::begin_checkpoint(const WriteBackLimits& limits) {
   DirtySet& dirty_set = dirty_tracker_.begin_checkpoint(limits);
@@ -191,7 +225,8 @@ std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_
   request_maintenance();
   if (!engine_.may_contain(key)) {
     CacheSlot& slot = table_.insert_entry(hash, heap_.allocate_entry(key, 0, generation_));
-    eviction_policy_.record_load(slot, hash);
+    eviction_policy_.record_access(slot);
+    EvictionPolicy::mark_disposable(slot);
     ++allocation_count_;
     return slot.get_entry().get_value();
   }
@@ -202,49 +237,66 @@ std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_
   }
   ++statistics_.pending_load_count;
   ++statistics_.load_count;
-  CacheEntryPointer placeholder = heap_.allocate_entry(key, 0, generation_);
-  placeholder->sequence = loader_.add_key(key);
+  const uint64_t batch_id = loader_.add_key(key);
+  CacheEntryPointer placeholder = heap_.allocate_entry(key, sizeof(batch_id), generation_);
+  store_value(placeholder->get_mutable_value().data(), batch_id);
   table_.insert_entry(hash, std::move(placeholder)).is_loading = true;
   return std::nullopt;
 }
 
 CacheSlot* Cache::find_loading_slot(std::string_view key, uint64_t hash, const LoadBatch& batch) {
   CacheSlot* slot = table_.find_slot(key, hash);
-  return slot != nullptr && slot->is_loading && slot->get_entry().sequence == batch.id ? slot
-                                                                                       : nullptr;
+  return slot != nullptr && slot->is_loading &&
+                 slot->get_entry().get_value() == view_bytes(batch.id)
+             ? slot
+             : nullptr;
 }
 
 void Cache::install_values(const LoadBatch& batch) {
-  for (ByteReader rows(batch.rows.view()); !rows.empty(); --statistics_.pending_load_count) {
+  request_maintenance();
+  round_loaded_bytes_ += batch.rows.size();
+  for (ByteReader rows(batch.rows.view()); !rows.empty();) {
     const std::string_view key = rows.read_string();
-    std::string_view value = rows.read_string();
-    const uint64_t hash = hash_key(key);
-    CacheSlot* slot = find_loading_slot(key, hash, batch);
-    if (slot == nullptr) continue;
-    std::string patched_value;
-    if (dirty_tracker_.may_have_patches(hash)) {
-      if (dirty_tracker_.is_committing_patches(hash)) {
-        table_.erase_entry(*slot);
-        continue;
-      }
-      dirty_tracker_.apply_patches(key, hash, patched_value.assign(value));
-      value = patched_value;
-    }
-    CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), slot->get_entry().generation);
-    store_bytes(entry->get_mutable_value().data(), value);
-    table_.replace_entry(*slot, std::move(entry));
-    slot->is_loading = false;
-    eviction_policy_.record_load(*slot, hash);
-    ++allocation_count_;
+    install_value(key, rows.read_string(), batch);
+    finish_load(key);
   }
   if (const std::optional<std::string_view> key = batch.damaged_key) {
-    --statistics_.pending_load_count;
     if (CacheSlot* slot = find_loading_slot(*key, hash_key(*key), batch)) table_.erase_entry(*slot);
     if (damage_listener_) damage_listener_();
+    finish_load(*key);
   }
-  has_installed_values_ = true;
-  request_maintenance();
   on_loaded_();
+}
+
+void Cache::install_value(std::string_view key, std::string_view value, const LoadBatch& batch) {
+  const uint64_t hash = hash_key(key);
+  CacheSlot* slot = find_loading_slot(key, hash, batch);
+  if (slot == nullptr) return;
+  CacheEntryPointer entry = create_loaded_entry(key, hash, value, slot->get_entry().sequence);
+  if (!entry) return table_.erase_entry(*slot);
+  table_.replace_entry(*slot, std::move(entry));
+  slot->is_loading = false;
+  eviction_policy_.record_load(*slot);
+  ++allocation_count_;
+}
+
+void Cache::finish_load(std::string_view key) {
+  --statistics_.pending_load_count;
+  if (remaining_round_load_count_ > 0) --remaining_round_load_count_;
+  if (load_listener_) load_listener_(key);
+}
+
+CacheEntryPointer Cache::create_loaded_entry(std::string_view key, uint64_t hash,
+                                             std::string_view value, CacheGeneration generation) {
+  std::string patched_value;
+  if (dirty_tracker_.may_have_patches(hash)) {
+    if (dirty_tracker_.is_committing_patches(hash)) return nullptr;
+    dirty_tracker_.apply_patches(key, hash, patched_value.assign(value));
+    value = patched_value;
+  }
+  CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), generation);
+  store_bytes(entry->get_mutable_value().data(), value);
+  return entry;
 }
 
 void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
@@ -254,24 +306,21 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
       splice.replaces_value() ? "" : value.substr(splice.offset + splice.erased_size_bytes);
   const size_t size_bytes = splice.offset + splice.inserted.size() + suffix.size();
   const auto get_stored_size = [&](size_t value_size) {
-    return static_cast<int64_t>(value_size == 0 ? 0 : entry.key_size + value_size);
+    return static_cast<int64_t>(value_size == 0 ? 0 : entry.get_key().size() + value_size);
   };
   statistics_.net_written_bytes += get_stored_size(size_bytes) - get_stored_size(value.size());
 
-  EvictionPolicy::record_write(slot);
+  if (value.empty()) eviction_policy_.assign_key_group(slot);
   const bool is_clean = dirty_tracker_.is_clean(entry);
-  if ((is_clean || dirty_tracker_.is_dirty(entry)) &&
-      CacheEntry::get_allocation_size(entry.key_size, size_bytes) == entry.get_allocation_size()) {
+  if ((is_clean || dirty_tracker_.is_dirty(entry)) && entry.can_resize_value(size_bytes)) {
     char* start = entry.get_mutable_value().data() + splice.offset;
     if (size_bytes != value.size()) {
       std::memmove(start + splice.inserted.size(), suffix.data(), suffix.size());
-      entry.value_size = size_bytes;
-      slot.update_line_count();
+      entry.resize_value(size_bytes);
     }
     // The argument of put() may be part of the current value.
     if (!splice.inserted.empty())
       std::memmove(start, splice.inserted.data(), splice.inserted.size());
-    entry.generation = generation_;
     if (is_clean) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
     CacheEntryPointer copy = heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
@@ -291,22 +340,28 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
 void Cache::update_memory_statistics() {
   statistics_.dirty_bytes = dirty_tracker_.get_dirty_bytes();
   statistics_.checkpoint_bytes = dirty_tracker_.get_frozen_bytes();
-  statistics_.used_bytes = table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
-                           statistics_.dirty_bytes + statistics_.checkpoint_bytes +
-                           dirty_tracker_.get_garbage_bytes() + eviction_policy_.get_used_bytes() +
-                           heap_.get_unused_bytes() + (observer_ ? observer_->get_used_bytes() : 0);
+  statistics_.used_bytes = get_required_bytes() + dirty_tracker_.get_garbage_bytes() +
+                           heap_.get_unused_bytes() -
+                           heap_.get_expected_unused_bytes(statistics_.capacity_bytes);
   if (get_excess_bytes() > 0) request_maintenance();
 }
 
+// Maintenance removes garbage and fragmentation without evicting anything.
+size_t Cache::get_required_bytes() const {
+  return table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
+         dirty_tracker_.get_dirty_bytes() + dirty_tracker_.get_frozen_bytes() +
+         (observer_ ? observer_->get_used_bytes() : 0) + heap_.get_padding_bytes() +
+         heap_.get_expected_unused_bytes(statistics_.capacity_bytes);
+}
+
 size_t Cache::get_excess_bytes() const {
-  // Maintenance removes garbage and fragmentation without evicting anything.
-  const size_t needed_bytes = statistics_.used_bytes - dirty_tracker_.get_garbage_bytes() -
-                              heap_.get_unused_bytes() + heap_.get_expected_unused_bytes();
-  if (needed_bytes <= capacity_bytes_) return 0;
+  const size_t required_bytes = get_required_bytes();
+  const size_t capacity_bytes = statistics_.capacity_bytes;
+  if (required_bytes <= capacity_bytes) return 0;
   // When dirty values fill the cache, a sweep for the last clean ones would only waste time.
   const size_t clean_bytes = table_.get_entry_bytes() - dirty_tracker_.get_pinned_entry_bytes();
-  return std::min(needed_bytes - capacity_bytes_,
-                  clean_bytes - std::min(clean_bytes, capacity_bytes_ / 8));
+  return std::min(required_bytes - capacity_bytes,
+                  clean_bytes - std::min(clean_bytes, capacity_bytes / 8));
 }
 
 void Cache::request_maintenance() {
@@ -321,28 +376,42 @@ void Cache::request_maintenance() {
 
 void Cache::run_maintenance() {
   loader_.submit_open_batch();
-  // A blocked operation renews its values only when a load completes, so rounds wait for that.
-  const bool has_pending_loads = statistics_.pending_load_count > 0;
-  if (std::exchange(has_installed_values_, false) || !has_pending_loads) {
+  // A blocked operation renews its values only when its load ends, so rounds wait for that.
+  if (remaining_round_load_count_ == 0 ||
+      round_loaded_bytes_ >= std::max(statistics_.capacity_bytes / 64, mebibyte)) {
     eviction_policy_.advance_round();
+    remaining_round_load_count_ = statistics_.pending_load_count;
+    round_loaded_bytes_ = 0;
   }
-
-  const size_t max_entry_count = base_maintenance_entry_count + (2 * allocation_count_);
-  const bool has_garbage = dirty_tracker_.free_garbage(max_entry_count);
-  update_memory_statistics();
-  has_evicted_ |= get_excess_bytes() > 0;
-  const bool has_progressed = eviction_policy_.evict_entries(get_excess_bytes(), max_entry_count);
-  const bool is_fragmented = compact_heap(max_entry_count);
-  update_memory_statistics();
-  const bool can_evict = get_excess_bytes() > 0 && (has_progressed || !has_pending_loads);
-  if ((has_garbage || can_evict || is_fragmented) && !maintenance_timer_->is_scheduled()) {
+  if (free_memory(base_maintenance_entry_count + (2 * allocation_count_)) &&
+      !maintenance_timer_->is_scheduled()) {
     maintenance_timer_->schedule_after(maintenance_interval);
   }
 }
 
+bool Cache::free_memory(size_t max_entry_count) {
+  const bool has_garbage = dirty_tracker_.free_garbage(max_entry_count);
+  const size_t max_slot_count = max_entry_count * swept_slots_per_entry;
+  bool can_evict = statistics_.pending_load_count == 0;
+  if (const size_t excess_bytes = get_excess_bytes(); excess_bytes > 0) {
+    has_evicted_ = true;
+    can_evict |= eviction_policy_.evict_entries(excess_bytes, max_slot_count);
+  } else {
+    eviction_policy_.age_entries(statistics_.capacity_bytes, max_slot_count);
+  }
+  const bool is_fragmented = compact_heap(max_entry_count);
+  update_memory_statistics();
+  return has_garbage || is_fragmented || (can_evict && get_excess_bytes() > 0);
+}
+
 bool Cache::compact_heap(size_t max_entry_count) {
+  // Fragmentation costs no hits while the cache has free space.
+  const size_t capacity_bytes = statistics_.capacity_bytes;
+  const size_t free_bytes = capacity_bytes - std::min(capacity_bytes, get_required_bytes());
+  const size_t max_unused_bytes = heap_.get_expected_unused_bytes(capacity_bytes) +
+                                  std::min(free_bytes / 2, capacity_bytes / 16);
   for (size_t entry_count = 0; entry_count < max_entry_count;) {
-    const std::vector<const CacheEntry*> cells = heap_.begin_evacuation();
+    const std::vector<const CacheEntry*> cells = heap_.begin_evacuation(max_unused_bytes);
     if (cells.empty()) return false;
     entry_count += cells.size();
     for (const CacheEntry* cell : cells) table_.prefetch_slot(hash_key(cell->get_key()));
@@ -350,8 +419,7 @@ bool Cache::compact_heap(size_t max_entry_count) {
       CacheSlot* slot = table_.find_slot(cell->get_key(), hash_key(cell->get_key()));
       if (slot == nullptr || &slot->get_entry() != cell) continue;
       CacheEntryPointer copy =
-          heap_.allocate_entry(cell->get_key(), cell->value_size, cell->generation);
-      copy->sequence = cell->sequence;
+          heap_.allocate_entry(cell->get_key(), cell->get_value().size(), cell->sequence);
       store_bytes(copy->get_mutable_value().data(), cell->get_value());
       CacheEntryPointer previous_entry = table_.replace_entry(*slot, std::move(copy));
       if (!slot->is_loading)

@@ -18,6 +18,7 @@
 namespace hivegraph::storage {
 
 struct CacheStatistics {
+  size_t capacity_bytes = 0;
   size_t used_bytes = 0;        // Includes all overhead.
   size_t dirty_bytes = 0;       // Of the values that no checkpoint has begun to write back.
   size_t checkpoint_bytes = 0;  // Held by the checkpoint in progress.
@@ -63,14 +64,18 @@ class CacheObserver {
 //
 // Eviction runs in callbacks of its own and skips dirty values. A returned view is therefore valid
 // until its key is written or the caller returns to the reactor. It also skips the values found
-// or loaded during the last few load batches, even if they exceed the capacity, so an operation
-// that is retried after every batch completes with a cache of any size.
+// or loaded within a few times the duration of a load, even if they exceed the capacity, so an
+// operation that is retried after each of its loads completes with a cache of any size.
 class Cache {
  public:
-  // Loads run in batches on `load_executor`; `on_loaded` runs after each batch. A failed load stops
-  // the node, unless it returned DataLoss.
+  // Loads run on `load_executor`. `on_loaded` runs after each batch. A failed load stops the node,
+  // unless it returned DataLoss.
   Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_executor,
         size_t capacity_bytes, Callback<> on_loaded);
+  // `listener` receives the key of each load that has ended, whether or not its value was cached.
+  void set_load_listener(Callback<std::string_view> listener) {
+    load_listener_ = std::move(listener);
+  }
   // `listener` runs before `on_loaded` if a load has returned DataLoss. The key stays uncached.
   void set_damage_listener(Callback<> listener) { damage_listener_ = std::move(listener); }
 
@@ -79,6 +84,8 @@ class Cache {
   // while too many are pending: repeat the call after `on_loaded` and after each checkpoint. A key
   // that Engine::may_contain() excludes needs no load.
   std::optional<std::string_view> find(std::string_view key, CacheGeneration min_generation);
+  // Whether the load listener will receive `key`.
+  bool is_loading(std::string_view key) const;
 
   // Brings the cached values of `keys` into the processor's cache, overlapping the memory accesses.
   // Of a value above 2 KiB, it covers the first 512 bytes and, up to 8 KiB, the last 1,536.
@@ -123,20 +130,39 @@ class Cache {
   DirtySet& begin_checkpoint(const WriteBackLimits& limits = {});
   void finish_checkpoint();
 
-  // Whether a load is likely to evict another value.
-  bool is_full() const { return statistics_.used_bytes >= capacity_bytes_ / 2 && has_evicted_; }
+  void set_eviction_hints(EvictionHints hints) { eviction_policy_.set_hints(std::move(hints)); }
+  // Has no effect beyond `max_capacity_ratio` times the initial capacity. The cache shrinks in
+  // short steps, unless shrink_to_capacity() does so at once, which invalidates all views.
+  void set_capacity(size_t capacity_bytes);
+  void shrink_to_capacity();
+  // The least capacity that needs no eviction.
+  size_t get_required_bytes() const;
+  bool has_free_space() const { return get_required_bytes() < statistics_.capacity_bytes / 8 * 7; }
+
+  // `size_bytes` is that of all the keys and values that this cache is used for.
+  void set_stored_size(uint64_t size_bytes) { stored_size_bytes_ = size_bytes; }
+  // Whether they do not all fit.
+  bool is_full() const {
+    return stored_size_bytes_ > statistics_.capacity_bytes / 8 * 7 ||
+           (has_evicted_ && statistics_.used_bytes >= statistics_.capacity_bytes / 2);
+  }
   const CacheStatistics& get_statistics() const { return statistics_; }
 
  private:
   uint64_t hash_key(std::string_view key) const;
   bool is_current(const CacheEntry& entry, CacheGeneration min_generation) const {
-    return entry.generation >= min_generation || !dirty_tracker_.is_clean(entry);
+    return dirty_tracker_.has_generation(entry, min_generation) || !dirty_tracker_.is_clean(entry);
   }
 
   std::optional<std::string_view> handle_miss(std::string_view key, uint64_t hash);
   // Returns null if a write has superseded the load, even if the key is loading again.
   CacheSlot* find_loading_slot(std::string_view key, uint64_t hash, const LoadBatch& batch);
   void install_values(const LoadBatch& batch);
+  void install_value(std::string_view key, std::string_view value, const LoadBatch& batch);
+  void finish_load(std::string_view key);
+  // Applies the key's patches to a value of the engine. Returns null if the value may include some.
+  CacheEntryPointer create_loaded_entry(std::string_view key, uint64_t hash, std::string_view value,
+                                        CacheGeneration generation);
 
   // Gives `slot` a dirty entry with the changed value.
   void apply_splice(CacheSlot& slot, const Splice& splice);
@@ -145,15 +171,18 @@ class Cache {
   size_t get_excess_bytes() const;
   void request_maintenance();
   void run_maintenance();
+  // Returns true if there may be more to free.
+  bool free_memory(size_t max_entry_count);
   // Moves about `max_entry_count` entries. Returns true if there may be more to move.
   bool compact_heap(size_t max_entry_count);
 
   Reactor& reactor_;
   const Engine& engine_;
   uint64_t hash_seed_;  // Random, so that clients cannot choose keys that collide.
-  size_t capacity_bytes_;
+  size_t max_capacity_bytes_;
   size_t max_pending_load_count_;
   Callback<> on_loaded_;
+  Callback<std::string_view> load_listener_;
   Callback<> damage_listener_;
   CacheObserver* observer_ = nullptr;
   CacheGeneration generation_ = 0;
@@ -169,11 +198,16 @@ class Cache {
   // The keys with patches whose loads began since the last finished checkpoint.
   std::vector<std::string> patched_load_keys_;
   bool has_evicted_ = false;
+  uint64_t stored_size_bytes_ = 0;
+
+  // A round of the eviction policy lasts until as many loads have ended as were pending at its
+  // start, or until they have added so many bytes that protecting them would exceed the capacity.
+  size_t remaining_round_load_count_ = 0;
+  size_t round_loaded_bytes_ = 0;
 
   std::unique_ptr<Timer> maintenance_timer_;
   bool is_maintenance_deferred_ = false;
-  bool has_installed_values_ = false;  // Since the last maintenance.
-  size_t allocation_count_ = 0;        // Since maintenance was requested.
+  size_t allocation_count_ = 0;  // Since maintenance was requested.
 };
 
 }  // namespace hivegraph::storage

@@ -181,8 +181,10 @@ TEST_F(CacheTest, KeepsReusedValuesDuringScan) {
   const auto read_keys = [&](size_t start, size_t end) {
     for (size_t index = start; index < end; ++index) load_value(make_key(index));
   };
-  for (int round = 0; round < 3; ++round) read_keys(0, hot_key_count);
-  read_keys(hot_key_count, key_count);
+  // An access soon after a load is no reuse, so other loads separate the two.
+  read_keys(0, 2 * hot_key_count);
+  read_keys(0, hot_key_count);
+  read_keys(2 * hot_key_count, key_count);
   simulation_.run_for(1ms);
   EXPECT_LE(get_statistics().used_bytes, mebibyte);
   read_keys(0, hot_key_count);

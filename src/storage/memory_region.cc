@@ -65,7 +65,7 @@ void GrowingRegion::set_used_size(size_t used_bytes) {
                   size());
   const bool needs_prefault = prefault_executor_ != nullptr && used_bytes >= small_page_step_bytes;
   const size_t step_bytes = needs_prefault ? huge_page_bytes : small_page_step_bytes;
-  const size_t margin_bytes = std::clamp(used_bytes / 32, step_bytes, max_prefault_bytes);
+  const size_t margin_bytes = std::clamp(used_bytes / 128, step_bytes, max_prefault_bytes);
   const size_t target_bytes = std::min(size(), align_up(used_bytes + margin_bytes, step_bytes));
   if (target_bytes > resident_bytes_) {
     if (needs_prefault) prepare_pages({data() + resident_bytes_, data() + target_bytes});

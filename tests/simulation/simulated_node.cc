@@ -1,6 +1,7 @@
 #include "simulation/simulated_node.h"
 
 #include "base/logging.h"
+#include "graph/layout/cache_hints.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -31,6 +32,8 @@ cluster::NodeOptions SimulatedNode::make_options() {
   };
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
   options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+  options.store.get_key_group = graph::get_key_group;
+  options.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                          graph::get_spread_group};
   options.initial_names = {"follow"};

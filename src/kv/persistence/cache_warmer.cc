@@ -1,62 +1,181 @@
 #include "kv/persistence/cache_warmer.h"
 
-#include "kv/persistence/shard_scanner.h"
+#include <boost/container/static_vector.hpp>
+
+#include "runtime/core_scheduler.h"
 
 namespace hivegraph::kv {
 namespace {
 
+constexpr Duration busy_check_interval = 100ms;
+constexpr Duration idle_check_interval = 1s;
 // Each scan seeks in every sorted run and starts its readahead anew.
 constexpr size_t max_scan_size_bytes = 4 * mebibyte;
-constexpr size_t bytes_per_iteration = 32 * kibibyte;
-constexpr size_t urgent_bytes_per_iteration = mebibyte;
-// Sending and storing a snapshot costs about this many times as much as warming its rows.
-constexpr size_t snapshot_cost_ratio = 2;
+constexpr size_t min_seek_distance_bytes = 128 * kibibyte;
+constexpr size_t prefetch_group_size = 32;
+// An awaited step grows with the reactor's iteration, of which it takes about a third.
+constexpr size_t min_step_size_bytes = 64 * kibibyte;
+constexpr size_t step_bytes_per_iteration_us = 256;
+// Beyond this multiple of the cache, most scanned rows would only be evicted again.
+constexpr uint64_t max_led_size_ratio = 8;
 
 }  // namespace
 
-size_t CacheWarmer::get_cache_size_bytes() const {
-  return context_.get_reactor_share(context_.options.cache_size_bytes);
+CacheWarmer::CacheWarmer(StoreContext& context, ReplicaSet& replicas)
+    : context_(context),
+      replicas_(replicas),
+      executor_(context.runtime.create_executor("warming", 1, Runtime::JobPriority::Background)) {
+  const auto is_key_served = [&context](std::string_view key) {
+    const Route* route = context.router.get_routes().find_route(key);
+    return !route || route->leader == NodeId{} || route->leader == context.get_node();
+  };
+  context.cache.set_eviction_hints({context.options.get_key_group, is_key_served});
+  if (context.options.on_cache_created)
+    context.options.on_cache_created(context.reactor, context.cache);
+  context.reactor.post([this] { spawn_task(check_replicas_periodically()); });
+}
+
+Task<> CacheWarmer::check_replicas_periodically() {
+  while (true) {
+    check_replicas();
+    const bool is_busy =
+        context_.cache.is_full() &&
+        (context_.is_replaying || context_.reactor.get_scheduler().has_interactive_load());
+    co_await sleep_for(context_.reactor, is_busy ? busy_check_interval : idle_check_interval);
+  }
+}
+
+void CacheWarmer::check_replicas() {
+  uint64_t stored_size_bytes = 0;
+  led_size_bytes_ = 0;
+  for (Replica* replica : replicas_.list_replicas()) {
+    stored_size_bytes += replica->get_size_bytes();
+    if (replica->get_raft().is_leader()) {
+      led_size_bytes_ += replica->get_size_bytes();
+      warm_new_leader(*replica);
+    } else if (context_.cache.is_full() && replica->get_raft().get_leader_node() != NodeId{}) {
+      uncached_shards_.insert(replica->get_name().shard);
+    }
+  }
+  absl::erase_if(uncached_shards_, [&](ShardId shard) { return !replicas_.find_replica(shard); });
+  context_.cache.set_stored_size(stored_size_bytes);
 }
 
 Task<> CacheWarmer::warm_shard(ShardId shard, Runtime::JobPriority priority) {
   mark_cold(shard);
-  const Replica* replica = replicas_.find_replica(shard);
-  KeyRange range = replica ? replica->get_descriptor().range : KeyRange{};
-  while (range.start != range.end && replicas_.find_replica(shard) &&
-         context_.cache.get_statistics().used_bytes < get_cache_size_bytes() / 4 * 3) {
-    range.start = co_await preload_rows(range, priority);
+  const bool is_paced = priority == Runtime::JobPriority::Background;
+  Replica* replica = replicas_.find_replica(shard);
+  Scan scan{.range = replica ? replica->get_descriptor().range : KeyRange{}, .is_paced = is_paced};
+  for (; replica && scan.range.start < scan.range.end; replica = replicas_.find_replica(shard)) {
+    const bool is_full = context_.cache.is_full();
+    if (is_full && (is_paced || !context_.cache.has_free_space())) {
+      uncached_shards_.insert(shard);
+      break;
+    }
+    scan.skips_rarely_read_keys = is_full;
+    scan.is_awaited = !is_paced || replica->get_raft().is_leader();
+    co_await warm_first_rows(scan);
   }
   cold_shards_.erase(shard);
 }
 
-Task<std::string> CacheWarmer::preload_rows(KeyRange range, Runtime::JobPriority priority) {
-  const bool is_urgent = priority == Runtime::JobPriority::Foreground;
-  const storage::CacheVersion version = context_.cache.get_version();
-  const size_t size_bytes = std::min((get_cache_size_bytes() / 128) + 1, max_scan_size_bytes);
-  ByteBuffer rows;
-  Executor& executor = is_urgent ? context_.scan_executor : context_.bulk_executor;
-  const absl::Status status = co_await context_.run_read_job(executor, /*is_paced=*/true, [&] {
-    return read_first_rows(*context_.engine.create_snapshot(), size_bytes, range, rows);
-  });
-  if (!status.ok()) co_return range.end;
-  size_t preloaded_bytes = 0;
-  for (ByteReader reader(rows.view()); !reader.empty();) {
-    const std::string_view key = reader.read_string();
-    const std::string_view value = reader.read_string();
-    if (!context_.cache.preload(key, value, version)) {
-      // Skipping the key guarantees progress however frequent checkpoints are.
-      co_return std::string(key) + '\0';
+void CacheWarmer::warm_new_leader(Replica& leader) {
+  if (uncached_shards_.erase(leader.get_name().shard) == 0) return;
+  const KeyRange& range = leader.get_descriptor().range;
+  if (std::ranges::count(queued_ranges_, range) > 0) return;
+  queued_ranges_.push_back(range);
+  if (queued_ranges_.size() == 1) spawn_task(warm_queued_ranges());
+}
+
+Task<> CacheWarmer::warm_queued_ranges() {
+  const auto should_warm = [this](std::string_view key) {
+    const Route* route = context_.router.get_routes().find_route(key);
+    const size_t capacity_bytes = context_.cache.get_statistics().capacity_bytes;
+    return route && replicas_.find_replica(route->descriptor.id) &&
+           (context_.cache.has_free_space() ||
+            led_size_bytes_ / max_led_size_ratio < capacity_bytes);
+  };
+  for (; !queued_ranges_.empty(); queued_ranges_.pop_front()) {
+    Scan scan{.range = queued_ranges_.front()};
+    while (scan.range.start < scan.range.end && should_warm(scan.range.start)) {
+      co_await warm_first_rows(scan);
     }
-    preloaded_bytes += key.size() + value.size();
-    if (preloaded_bytes < (is_urgent ? urgent_bytes_per_iteration : bytes_per_iteration)) continue;
-    // A reactor without busy leaders warms as fast as it can, so that it can take some.
-    if (!is_urgent && context_.transfer_pacer.is_busy()) {
-      co_await context_.transfer_pacer.reserve_bytes(preloaded_bytes / snapshot_cost_ratio);
-    }
-    preloaded_bytes = 0;
-    co_await switch_to(context_.reactor);
   }
-  co_return range.start;
+}
+
+Task<> CacheWarmer::warm_first_rows(Scan& scan) {
+  CoreScheduler& scheduler = context_.reactor.get_scheduler();
+  // The log grows until the followers of a restarted node are warm.
+  const bool is_awaited = scan.is_awaited || context_.is_replaying;
+  scheduler.set_backlog(WorkClass::Warming, is_awaited ? 1 : 0);
+  const storage::CacheVersion version = context_.cache.get_version();
+  ByteBuffer rows;
+  Executor& executor = scan.is_paced ? executor_ : context_.scan_executor;
+  const auto work_class = scan.is_paced ? std::optional(WorkClass::Warming) : std::nullopt;
+  const absl::Status status =
+      co_await context_.run_read_job(executor, work_class, [&] { return read_rows(scan, rows); });
+  std::optional<std::string_view> outdated_key;
+  for (ByteReader reader(rows.view()); status.ok() && !reader.empty() && !outdated_key;) {
+    if (scan.is_paced) co_await scheduler.wait_for_turn(WorkClass::Warming);
+    const MonotonicTime start_time = context_.reactor.get_time();
+    co_await scheduler.run_step(WorkClass::Warming, [&] {
+      const size_t iteration_us =
+          scan.is_awaited ? (context_.reactor.get_time() - start_time) / 1us : 0;
+      outdated_key = preload_rows(
+          reader, min_step_size_bytes + (iteration_us * step_bytes_per_iteration_us), version);
+    });
+  }
+  // Skipping the key guarantees progress however frequent checkpoints are.
+  if (outdated_key) scan.range.start = std::string(*outdated_key) + '\0';
+  scheduler.set_backlog(WorkClass::Warming, 0);
+}
+
+absl::Status CacheWarmer::read_rows(Scan& scan, ByteBuffer& rows) const {
+  const StoreOptions& options = context_.options;
+  const size_t max_size_bytes =
+      std::min(context_.get_reactor_share(options.cache_size_bytes) / 128, max_scan_size_bytes);
+  const auto skip_keys = scan.skips_rarely_read_keys ? options.skip_rarely_read_keys : nullptr;
+  const KeyRange range{std::exchange(scan.range.start, scan.range.end), scan.range.end};
+  size_t visited_bytes = 0;
+  size_t skipped_bytes = 0;  // Since the last row.
+  const auto add_row = [&](std::string_view key, std::string_view value) {
+    if (rows.size() > max_size_bytes || visited_bytes > max_scan_size_bytes) {
+      scan.range.start = key;
+      return false;
+    }
+    visited_bytes += key.size() + value.size();
+    // A split turns the first key of a shard into a header.
+    const bool may_skip = !std::exchange(scan.is_at_shard_start, false) && skip_keys;
+    if (std::optional<std::string> next_key = may_skip ? skip_keys(key) : std::nullopt) {
+      skipped_bytes += key.size() + value.size();
+      if (skipped_bytes < min_seek_distance_bytes) return true;
+      scan.range.start = *std::move(next_key);
+      return false;
+    }
+    skipped_bytes = 0;
+    rows.append_string(key);
+    rows.append_string(value);
+    return true;
+  };
+  return context_.engine.create_snapshot()->scan(range, add_row);
+}
+
+std::optional<std::string_view> CacheWarmer::preload_rows(ByteReader& rows, size_t size_bytes,
+                                                          storage::CacheVersion version) {
+  for (size_t preloaded_bytes = 0; !rows.empty() && preloaded_bytes < size_bytes;) {
+    boost::container::static_vector<std::string_view, prefetch_group_size> keys;
+    boost::container::static_vector<std::string_view, prefetch_group_size> values;
+    while (!rows.empty() && keys.size() < prefetch_group_size) {
+      keys.push_back(rows.read_string());
+      values.push_back(rows.read_string());
+      preloaded_bytes += keys.back().size() + values.back().size();
+    }
+    context_.cache.prefetch({keys.data(), keys.size()});
+    for (size_t index = 0; index < keys.size(); ++index) {
+      if (!context_.cache.preload(keys[index], values[index], version)) return keys[index];
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace hivegraph::kv

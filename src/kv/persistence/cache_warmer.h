@@ -2,32 +2,54 @@
 
 #include <absl/container/btree_set.h>
 
+#include <deque>
+
 #include "kv/replica/replica_set.h"
 
 namespace hivegraph::kv {
 
-// Fills the cache with the keys of replicas that were recovered or installed from a snapshot. Its
-// scans take a fraction of the processor time of loading the same keys on demand. It
-// evicts nothing. See journal/failover.md.
+// Fills the cache by scanning shards, which takes a fraction of the processor time of loading the
+// same keys on demand. If the reactor's replicas fit in the cache, all of their keys are warmed.
+// Otherwise a shard is warmed when its replica becomes the leader, without its rarely read keys.
+// See journal/failover.md and journal/cache-policy.md.
 class CacheWarmer {
  public:
-  CacheWarmer(StoreContext& context, ReplicaSet& replicas)
-      : context_(context), replicas_(replicas) {}
+  CacheWarmer(StoreContext& context, ReplicaSet& replicas);
 
+  // For a replica that was recovered or installed from a snapshot.
   void mark_cold(ShardId shard) { cold_shards_.insert(shard); }
   bool is_cold(ShardId shard) const { return cold_shards_.contains(shard); }
-
-  // The shard is cold until this returns, which it does early if the cache is nearly full.
+  // The shard is cold until this returns. With Foreground, the work is not paced, and a follower's
+  // shard is warmed like a leader's.
   Task<> warm_shard(ShardId shard, Runtime::JobPriority priority);
 
  private:
-  size_t get_cache_size_bytes() const;
-  // Caches the first rows of `range`, and returns the key from which to continue.
-  Task<std::string> preload_rows(KeyRange range, Runtime::JobPriority priority);
+  struct Scan {
+    KeyRange range;  // What remains to be read.
+    bool skips_rarely_read_keys = true;
+    bool is_paced = true;
+    bool is_awaited = true;  // Requests miss the cache until it ends.
+    bool is_at_shard_start = true;
+  };
+
+  Task<> check_replicas_periodically();
+  void check_replicas();
+  void warm_new_leader(Replica& leader);
+  Task<> warm_queued_ranges();
+  // Caches the first rows of `scan.range`, and advances its start.
+  Task<> warm_first_rows(Scan& scan);
+  absl::Status read_rows(Scan& scan, ByteBuffer& rows) const;
+  // Consumes about `size_bytes` of `rows`. Returns the first key that `version` is too old for.
+  std::optional<std::string_view> preload_rows(ByteReader& rows, size_t size_bytes,
+                                               storage::CacheVersion version);
 
   StoreContext& context_;
   ReplicaSet& replicas_;
+  Executor& executor_;  // Its own, because other background scans can queue for many seconds.
   absl::btree_set<ShardId> cold_shards_;
+  absl::btree_set<ShardId> uncached_shards_;  // Followed while the data exceeds the cache.
+  std::deque<KeyRange> queued_ranges_;        // A shard can split before its turn.
+  uint64_t led_size_bytes_ = 0;
 };
 
 }  // namespace hivegraph::kv

@@ -12,7 +12,6 @@ constexpr Duration follower_election_delay = 300ms;
 constexpr Duration urgent_election_delay = 50ms;
 constexpr Duration first_voter_election_timeout = 200ms;
 constexpr Duration first_voter_transfer_timeout = 1s;
-constexpr Duration max_leader_warming_duration = 5s;  // In the foreground.
 // Replaying a byte with a cold cache costs about as much as warming this many.
 constexpr size_t cold_replay_cost_ratio = 48;
 // No checkpoint starts during the replay, so this bounds the growth of the log.
@@ -153,12 +152,9 @@ Task<> ReplayScheduler::warm_cold_shards() {
       co_await sleep_for(context_.reactor, poll_interval);
       continue;
     }
-    // The loads of a cold leader would starve a background scan.
-    const bool is_serving =
-        replica.get_raft().is_leader() && get_running_duration() < max_leader_warming_duration;
     using enum Runtime::JobPriority;
     co_await warmer_.warm_shard(replica.get_name().shard,
-                                precedes_replay || is_serving ? Foreground : Background);
+                                precedes_replay ? Foreground : Background);
   }
   is_warming_ = false;
 }

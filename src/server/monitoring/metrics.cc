@@ -42,6 +42,7 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
       {"partial_checkpoints_total", store.partial_checkpoint_count, "Partial checkpoints written."},
       {"shard_refusals_total", store.refused_request_count, "Requests refused by a full shard."},
       {"cache_bytes", store.cache.used_bytes, "Memory of the cache."},
+      {"cache_capacity_bytes", store.cache.capacity_bytes, "Memory that the cache may use now."},
       {"cache_preloads_total", store.cache.preload_count, "Values read to warm the cache."},
       {"cache_patches_total", store.cache.patch_count, "Changes applied without a load."},
       {"cache_dirty_bytes", store.cache.dirty_bytes, "Cached changes that await a checkpoint."},

@@ -12,38 +12,37 @@ namespace hivegraph::storage {
 
 // Holds all state that a read changes, so entries stay immutable while a checkpoint reads them.
 struct [[gnu::packed]] alignas(4) CacheSlot {
-  static constexpr size_t address_shift = 4;
-  static constexpr size_t max_line_count = 127;
+  static constexpr size_t address_shift = 3;
 
   uint32_t hash = 0;  // The low half of the key's hash: a resize reads no entry.
-  uint64_t shifted_address : 44 = 0;
-  uint64_t line_count : 7 = 0;  // The cache lines that the header, key and value occupy.
+  uint64_t shifted_address : 45 = 0;
+  uint64_t size_class_index : 7 = 0;
   uint64_t is_loading : 1 = 0;
   // The state of EvictionPolicy.
-  uint64_t is_probationary : 1 = 0;
-  uint64_t frequency : 2 = 0;
-  uint64_t access_round : 9 = 0;
+  uint64_t key_group : 3 = 0;
+  uint64_t is_reused : 1 = 0;
+  uint64_t age : 3 = 0;
+  uint64_t access_round : 4 = 0;
 
   bool is_empty() const { return shifted_address == 0; }
   uintptr_t get_address() const { return uintptr_t{shifted_address} << address_shift; }
   CacheEntry& get_entry() const { return *reinterpret_cast<CacheEntry*>(get_address()); }
-
-  // Must follow each change of the entry's address or size.
-  void update_line_count() {
-    const size_t end_offset = (get_address() % cache_line_size_bytes) + get_entry().get_used_size();
-    line_count =
-        std::min(max_line_count, (end_offset + cache_line_size_bytes - 1) / cache_line_size_bytes);
-  }
 };
 
 // A hash table that owns cache entries. It is one array of equal segments, each with linear
-// probing. It grows and shrinks by one segment at a time (linear hashing), so a resize moves only a
-// few thousand slots and a lookup reads no directory. Hashes must be unpredictable, and removals
-// spread evenly, because the number of segments follows their mean load. An insertion or a removal
-// invalidates all pointers to slots.
+// probing. Keys are divided among groups of four to seven segments, which gain one segment in turn
+// and split at eight (linear hashing with partial expansions). A resize thus moves one group, a
+// lookup reads no directory, and all segments have similar loads. Hashes must be unpredictable, and
+// removals spread evenly, because the number of segments follows their mean load. An insertion or a
+// removal invalidates all pointers to slots.
 class CacheTable {
  public:
-  static constexpr size_t slots_per_chunk = 8;
+  static constexpr size_t slots_per_chunk = 32;
+
+  struct ChunkPosition {
+    size_t segment_index = 0;
+    size_t slot_offset = 0;
+  };
 
   CacheTable(EntryHeap& heap, size_t capacity_bytes, Executor* prefault_executor);
   CacheTable(const CacheTable&) = delete;
@@ -71,18 +70,31 @@ class CacheTable {
   void erase_entry(CacheSlot& slot);
 
   size_t get_chunk_count() const { return slots_.size() / slots_per_chunk; }
-  // Consecutive values of `step` cycle through all chunks, evenly over and within the segments.
-  std::span<CacheSlot> get_chunk(uint64_t step) const;
+  // Cycles through all chunks, evenly over and within the segments.
+  ChunkPosition get_next_position(ChunkPosition position) const;
+  // Accepts a position from before a resize.
+  std::span<CacheSlot> get_chunk(ChunkPosition position) const;
 
   size_t get_entry_bytes() const { return entry_bytes_; }
   size_t get_used_bytes() const { return entry_bytes_ + slots_.size_bytes(); }
 
  private:
+  // At the highest load factor, a full segment is 9 standard deviations above the mean.
+  static constexpr size_t max_slots_per_segment = 2048;
+  static constexpr size_t min_segments_per_group = 4;
+
+  static size_t get_group_count(size_t segment_count) {
+    return std::max<size_t>(1, std::bit_floor(segment_count) / min_segments_per_group);
+  }
   size_t get_home_index(uint32_t hash) const {
-    const size_t segment_index = hash & segment_mask_;
-    return ((segment_index < segment_count_ ? segment_index : hash & (segment_mask_ / 2)) *
-            slots_per_segment_) +
-           ((hash * slots_per_segment_) >> 32);
+    const size_t segment_count =
+        segments_per_group_ + ((hash & (group_count_ - 1)) < expanded_group_count_ ? 1 : 0);
+    const size_t split_shift = segment_count / (2 * min_segments_per_group);
+    const size_t group_count = group_count_ << split_shift;
+    const size_t offset = (hash * (segment_count >> split_shift) * slots_per_segment_) >> 32;
+    const size_t segment_index =
+        (hash & (group_count - 1)) + (offset / max_slots_per_segment * group_count);
+    return (segment_index * max_slots_per_segment) + (offset % max_slots_per_segment);
   }
   size_t get_next_index(size_t index) const {
     return ((index + 1) & (slots_per_segment_ - 1)) == 0 ? index + 1 - slots_per_segment_
@@ -101,18 +113,21 @@ class CacheTable {
 
   void grow_table();
   void shrink_table();
-  // The new dimensions may change the home of the slots of one segment only.
-  void resize_table(size_t segment_count, size_t slots_per_segment, size_t moved_segment_index);
+  // `segment_count` may differ from the current one by one.
+  void resize_table(size_t segment_count, size_t slots_per_segment);
 
   void attach_entry(CacheSlot& slot, CacheEntryPointer entry);
   CacheEntryPointer detach_entry(CacheSlot& slot);
 
   EntryHeap& heap_;
+  size_t max_sparse_size_bytes_;
   GrowingRegion region_;
   std::span<CacheSlot> slots_;
   size_t slots_per_segment_ = 0;  // A power of two. Constant while there are several segments.
   size_t segment_count_ = 0;
-  size_t segment_mask_ = 0;
+  size_t group_count_ = 1;
+  size_t segments_per_group_ = 0;
+  size_t expanded_group_count_ = 0;  // These first groups have one more segment.
   size_t entry_count_ = 0;
   size_t max_entry_count_ = 0;
   size_t entry_bytes_ = 0;

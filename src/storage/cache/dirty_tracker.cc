@@ -49,8 +49,15 @@ DirtyTracker::DirtyTracker(size_t cache_capacity_bytes)
 
 DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
   Sequences boundaries;
-  boundaries.fill(dirty_partition_count);
+  boundaries.fill(CacheEntry::first_write_sequence);
   return boundaries;
+}
+
+void DirtyTracker::begin_generation() {
+  Sequences& starts = generation_starts_.emplace_back(first_dirty_sequences_);
+  for (size_t index = 0; index < dirty_partition_count; ++index) {
+    starts[index] += partitions_[index].values.entries.size() * dirty_partition_count;
+  }
 }
 
 void DirtyTracker::mark_dirty(CacheEntry& entry, uint32_t hash) {

@@ -46,6 +46,14 @@ class DirtyTracker {
     return entry.sequence >= first_dirty_sequences_[get_partition_index(entry)];
   }
 
+  void begin_generation();
+  // Whether the load of `entry` began, or it last became dirty, in `generation` or later.
+  bool has_generation(const CacheEntry& entry, CacheGeneration generation) const {
+    return entry.sequence >= (entry.sequence < CacheEntry::first_write_sequence
+                                  ? generation
+                                  : generation_starts_[generation][get_partition_index(entry)]);
+  }
+
   // `entry` must be clean. `hash` is that of its key.
   void mark_dirty(CacheEntry& entry, uint32_t hash);
   // Makes `entry` dirty, and frees its predecessor as soon as no checkpoint needs it.
@@ -132,6 +140,7 @@ class DirtyTracker {
   uint64_t first_patch_number_ = 0;  // The total key count of all earlier values of `patches_`.
   Sequences first_frozen_sequences_ = make_initial_boundaries();
   Sequences first_dirty_sequences_ = make_initial_boundaries();
+  std::vector<Sequences> generation_starts_{make_initial_boundaries()};
   MemorySize dirty_size_;
   MemorySize frozen_size_;
   std::array<Partition, dirty_partition_count> partitions_;

@@ -9,8 +9,7 @@ namespace hivegraph::storage {
 namespace {
 
 void push_cell(CacheEntry*& first_cell, CacheEntry* cell) {
-  *cell = {.sequence = reinterpret_cast<uintptr_t>(first_cell)};
-  first_cell = cell;
+  first_cell = new (cell) CacheEntry(reinterpret_cast<uintptr_t>(first_cell), 0, 0);
 }
 
 CacheEntry* pop_cell(CacheEntry*& first_cell) {
@@ -27,22 +26,25 @@ void CacheEntryDeleter::operator()(CacheEntry* entry) const { heap->free_entry(e
 EntryHeap::EntryHeap(size_t capacity_bytes, Executor* prefault_executor)
     : region_(capacity_bytes < min_slab_capacity_bytes
                   ? 0
-                  : capacity_bytes / slab_size_bytes * slab_size_bytes,
+                  : capacity_bytes / slab_size_bytes * slab_size_bytes * max_capacity_ratio,
               prefault_executor) {}
 
+size_t EntryHeap::get_expected_unused_bytes(size_t capacity_bytes) const {
+  if (region_.size() == 0) return 0;
+  return (capacity_bytes / 128) + (size_classes_.size() * slab_size_bytes / 2);
+}
+
 CacheEntryPointer EntryHeap::allocate_entry(std::string_view key, size_t value_size,
-                                            CacheGeneration generation) {
+                                            uint64_t sequence) {
   HIVEGRAPH_CHECK(key.size() <= UINT16_MAX && value_size <= UINT32_MAX,
                   "cannot cache a key of {} bytes with a value of {} bytes", key.size(),
                   value_size);
   const size_t size_bytes = CacheEntry::get_allocation_size(key.size(), value_size);
   void* memory = allocate_cell(size_bytes);
   if (memory == nullptr) memory = ::operator new(size_bytes);
-  store_bytes(static_cast<char*>(memory) + sizeof(CacheEntry), key);
-  const CacheEntry header{.key_size = key.size(),
-                          .generation = generation,
-                          .value_size = static_cast<uint32_t>(value_size)};
-  return {new (memory) CacheEntry(header), {this}};
+  CacheEntryPointer entry(new (memory) CacheEntry(sequence, key.size(), value_size), {this});
+  store_bytes(entry->get_mutable_key().data(), key);
+  return entry;
 }
 
 void EntryHeap::free_entry(CacheEntry* entry) {
@@ -81,10 +83,10 @@ void EntryHeap::return_cell_to_slab(CacheEntry* cell) {
   if (slab.free_bytes + size_bytes > slab_size_bytes) release_slab(slab_index);
 }
 
-std::vector<const CacheEntry*> EntryHeap::begin_evacuation() {
-  if (get_unused_bytes() <= get_expected_unused_bytes()) return {};
+std::vector<const CacheEntry*> EntryHeap::begin_evacuation(size_t max_unused_bytes) {
+  if (get_unused_bytes() <= max_unused_bytes) return {};
   for (SizeClass& size_class : size_classes_) return_recent_cells(size_class);
-  const std::optional<uint32_t> slab_index = choose_slab_to_evacuate();
+  const std::optional<uint32_t> slab_index = choose_slab_to_evacuate(max_unused_bytes);
   if (!slab_index) return {};
   close_slab(*slab_index);
   const Slab& slab = slabs_[*slab_index];
@@ -131,6 +133,7 @@ bool EntryHeap::open_slab(size_t cell_size_bytes) {
   }
   Slab& slab = slabs_[slab_index] = {.cell_size_bytes = static_cast<uint16_t>(cell_size_bytes)};
   slab.free_bytes = slab_size_bytes - (slab_size_bytes % cell_size_bytes);
+  padding_bytes_ += slab_size_bytes % cell_size_bytes;
   SizeClass& size_class = get_size_class(cell_size_bytes);
   size_class.open_slab_indexes.insert(slab_index);
   size_class.free_bytes += slab.free_bytes;
@@ -149,19 +152,21 @@ void EntryHeap::close_slab(uint32_t slab_index) {
 void EntryHeap::release_slab(uint32_t slab_index) {
   if (!slabs_[slab_index].is_closed) close_slab(slab_index);
   --evacuating_slab_count_;
+  padding_bytes_ -= slab_size_bytes % slabs_[slab_index].cell_size_bytes;
   free_slab_indexes_.insert(slab_index);
   while (free_slab_indexes_.erase(slabs_.size() - 1) > 0) slabs_.pop_back();
   region_.set_used_size(slabs_.size() * slab_size_bytes);
 }
 
-std::optional<uint32_t> EntryHeap::choose_slab_to_evacuate() const {
-  const size_t spare_slab_count = get_expected_unused_bytes() / slab_size_bytes / 2;
+std::optional<uint32_t> EntryHeap::choose_slab_to_evacuate(size_t max_unused_bytes) const {
+  const size_t spare_slab_count = max_unused_bytes / slab_size_bytes / 2;
   const bool has_excess_slabs = free_slab_indexes_.size() > spare_slab_count;
   // A slab with frozen entries stays until their checkpoint finishes, in addition to their copies.
   if (!has_excess_slabs && evacuating_slab_count_ > spare_slab_count) return std::nullopt;
 
   const SizeClass& sparsest = *std::ranges::max_element(size_classes_, {}, &SizeClass::free_bytes);
-  if (sparsest.free_bytes >= std::max(slab_size_bytes, get_expected_unused_bytes() / 16)) {
+  if (sparsest.free_bytes >=
+      std::max(slab_size_bytes, max_unused_bytes / 2 / size_classes_.size())) {
     return *sparsest.open_slab_indexes.rbegin();
   }
   if (!has_excess_slabs) return std::nullopt;

@@ -13,6 +13,9 @@
 
 namespace hivegraph::storage {
 
+// A cache reserves address space for this multiple of its initial capacity.
+inline constexpr size_t max_capacity_ratio = 4;
+
 class EntryHeap;
 
 struct CacheEntryDeleter {
@@ -34,21 +37,24 @@ class EntryHeap {
   EntryHeap(const EntryHeap&) = delete;
 
   // The value is uninitialized.
-  CacheEntryPointer allocate_entry(std::string_view key, size_t value_size,
-                                   CacheGeneration generation);
+  CacheEntryPointer allocate_entry(std::string_view key, size_t value_size, uint64_t sequence);
   void free_entry(CacheEntry* entry);
 
-  // If too much memory is unused, stops allocating from one slab and returns its cells, including
+  // Above `max_unused_bytes`, stops allocating from one slab and returns its cells, including
   // free ones, which have empty keys. The caller must replace the entries with copies.
-  std::vector<const CacheEntry*> begin_evacuation();
+  std::vector<const CacheEntry*> begin_evacuation(size_t max_unused_bytes);
 
-  // Resident memory that holds no entry, and the amount of it that evacuation aims for.
-  size_t get_unused_bytes() const { return (slabs_.size() * slab_size_bytes) - allocated_bytes_; }
-  size_t get_expected_unused_bytes() const { return region_.size() / 16; }
+  // Resident memory that holds no entry: what evacuation can free, and the ends of slabs that are
+  // too short for a cell.
+  size_t get_unused_bytes() const {
+    return (slabs_.size() * slab_size_bytes) - allocated_bytes_ - padding_bytes_;
+  }
+  size_t get_padding_bytes() const { return padding_bytes_; }
+  // The unused memory that evacuation can maintain at a low cost.
+  size_t get_expected_unused_bytes(size_t capacity_bytes) const;
 
  private:
   static constexpr size_t slab_size_bytes = 32 * kibibyte;
-  static constexpr size_t max_cell_size_bytes = 4 * kibibyte;
   static constexpr size_t max_recent_cell_count = 64;
 
   struct Slab {
@@ -69,7 +75,7 @@ class EntryHeap {
   };
 
   SizeClass& get_size_class(size_t cell_size_bytes) {
-    return size_classes_[(cell_size_bytes / sizeof(CacheEntry)) - 1];
+    return size_classes_[get_size_class_index(cell_size_bytes)];
   }
 
   // Returns null if no slab can hold the cell.
@@ -82,13 +88,14 @@ class EntryHeap {
   bool open_slab(size_t cell_size_bytes);
   void close_slab(uint32_t slab_index);
   void release_slab(uint32_t slab_index);
-  std::optional<uint32_t> choose_slab_to_evacuate() const;
+  std::optional<uint32_t> choose_slab_to_evacuate(size_t max_unused_bytes) const;
 
   GrowingRegion region_;
   std::vector<Slab> slabs_;  // Ends with a slab that is in use.
   absl::btree_set<uint32_t> free_slab_indexes_;
-  std::array<SizeClass, max_cell_size_bytes / sizeof(CacheEntry)> size_classes_;
+  std::array<SizeClass, get_size_class_index(max_cell_size_bytes) + 1> size_classes_;
   size_t allocated_bytes_ = 0;
+  size_t padding_bytes_ = 0;
   size_t evacuating_slab_count_ = 0;
 };
 

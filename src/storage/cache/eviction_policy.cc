@@ -1,102 +1,232 @@
 #include "storage/cache/eviction_policy.h"
 
+#include <optional>
+#include <utility>
+
+#include "base/mix_bits.h"
+
 namespace hivegraph::storage {
 namespace {
 
-constexpr size_t capacity_bytes_per_ghost = 512;
 // Reading an entry misses the processor's cache, whereas slots are read in chunks.
-constexpr int64_t slots_per_entry_read = 16;
-constexpr size_t prefetch_distance = 16;
+constexpr size_t slots_per_entry_read = 16;
+constexpr size_t table_bytes_per_entry = 16;
+constexpr size_t min_bucket_size_bytes = 32;
+
+constexpr size_t max_chunks_per_ranking = 1024;
+constexpr size_t min_chunks_per_decay = 4096;
+constexpr size_t revolutions_per_decay = 8;
+
+// The hand checks the keys of all chunks while this share is unserved, and else those of a sample.
+constexpr float min_purged_share = 1.0F / 32;
+constexpr size_t chunks_per_key_sample = 64;
+constexpr float key_sample_weight = 1.0F / 1024;
+
+// One of this many values reaches the last age in any case, so that every class has a measured
+// rate.
+constexpr uint32_t values_per_exemption = 251;
+// For the classes of a family that has no hits.
+constexpr float default_reused_hit_rate = 1.0F / 8;
+constexpr float negligible_hit_rate = 1e-12F;
+
+size_t get_footprint_bytes(const CacheSlot& slot) {
+  return size_class_bytes[slot.size_class_index] + table_bytes_per_entry;
+}
+
+constexpr size_t get_bucket_start_bytes(size_t bucket) {
+  return (min_bucket_size_bytes / 2 * (2 + (bucket % 2))) << (bucket / 2);
+}
 
 }  // namespace
 
-EvictionPolicy::EvictionPolicy(CacheTable& table, const DirtyTracker& dirty_tracker,
-                               size_t capacity_bytes)
-    : table_(table),
-      dirty_tracker_(dirty_tracker),
-      probation_capacity_bytes_(capacity_bytes / 10),
-      ghosts_((capacity_bytes / capacity_bytes_per_ghost) + 1) {}
+constexpr std::array<uint8_t, size_class_count> EvictionPolicy::size_buckets = [] {
+  std::array<uint8_t, size_class_count> buckets{};
+  for (size_t index = 0, bucket = 0; index < size_class_count; ++index) {
+    while (bucket + 1 < size_bucket_count &&
+           get_bucket_start_bytes(bucket + 1) <= size_class_bytes[index] + table_bytes_per_entry) {
+      ++bucket;
+    }
+    buckets[index] = bucket;
+  }
+  return buckets;
+}();
 
-void EvictionPolicy::record_load(CacheSlot& slot, uint64_t hash) {
-  slot.access_round = round_;
-  if (has_ghosts_ && get_ghost(hash) == static_cast<uint16_t>(hash)) {
-    slot.frequency = 1;
+void EvictionPolicy::assign_key_group(CacheSlot& slot) const {
+  slot.key_group = hints_.get_key_group ? hints_.get_key_group(slot.get_entry().get_key()) : 0;
+}
+
+void EvictionPolicy::record_load(CacheSlot& slot) {
+  assign_key_group(slot);
+  record_access(slot);
+  unaged_load_bytes_ += static_cast<double>(get_footprint_bytes(slot));
+}
+
+void EvictionPolicy::record_preload(CacheSlot& slot) const {
+  assign_key_group(slot);
+  slot.age = age_count - 1;
+}
+
+bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_slot_count) {
+  const size_t target_entry_bytes = table_.get_entry_bytes() - size_bytes;
+  target_share_ = std::max(min_target_share, static_cast<float>(size_bytes) /
+                                                 static_cast<float>(table_.get_entry_bytes()));
+  unaged_load_bytes_ = 0;
+  has_found_candidate_ = false;
+  size_t cost = 0;
+  for (size_t chunk_count = table_.get_chunk_count();
+       chunk_count > 0 && cost < max_slot_count && table_.get_entry_bytes() > target_entry_bytes;
+       --chunk_count) {
+    cost += sweep_chunk(/*may_evict=*/true);
+  }
+  return has_found_candidate_;
+}
+
+// The hand moves as fast as it would if each load needed an eviction.
+void EvictionPolicy::age_entries(size_t capacity_bytes, size_t max_slot_count) {
+  const double revolution_bytes = static_cast<double>(capacity_bytes) * min_target_share;
+  const double chunk_bytes = revolution_bytes / static_cast<double>(table_.get_chunk_count());
+  unaged_load_bytes_ = std::min(unaged_load_bytes_, revolution_bytes);
+  for (size_t cost = 0; cost < max_slot_count && unaged_load_bytes_ > chunk_bytes;) {
+    cost += sweep_chunk(/*may_evict=*/false);
+    unaged_load_bytes_ -= chunk_bytes;
+  }
+}
+
+size_t EvictionPolicy::sweep_chunk(bool may_evict) {
+  hand_ = table_.get_next_position(hand_);
+  const std::span<const CacheSlot> later_chunk =
+      table_.get_chunk(table_.get_next_position(table_.get_next_position(hand_)));
+  prefetch_bytes(later_chunk.data(), later_chunk.size_bytes());
+  const uint64_t multiplier = mix_bits(++step_count_) | 1;
+
+  std::span<CacheSlot> chunk = table_.get_chunk(hand_);
+  size_t cost = chunk.size();
+  const bool checks_keys =
+      may_evict && hints_.is_key_served &&
+      (unserved_share_ > min_purged_share || (multiplier >> 1) % chunks_per_key_sample == 0);
+  if (checks_keys) {
+    for (const CacheSlot& slot : chunk) {
+      if (!slot.is_empty()) slot.get_entry().prefetch_lines(1);
+    }
+    cost *= slots_per_entry_read;
+  }
+  // Descending, because a removal moves the following slots.
+  for (size_t index = chunk.size(); index-- > 0;) {
+    CacheSlot& slot = chunk[index];
+    if (slot.is_empty() || slot.is_loading || is_protected(slot)) continue;
+    has_found_candidate_ = true;
+    const bool is_unneeded = is_disposable(slot) || (checks_keys && sample_unserved_key(slot));
+    if (!is_unneeded && slot.age == 0) {
+      slot.age = 1;
+      continue;
+    }
+    const bool is_victim = is_unneeded || visit_value(slot, slot.hash * multiplier);
+    if (!may_evict) continue;
+    candidate_bytes_ += get_footprint_bytes(slot);
+    if (!is_victim) continue;
+    cost += slots_per_entry_read;
+    if (!dirty_tracker_.is_clean(slot.get_entry())) continue;
+    evicted_bytes_ += get_footprint_bytes(slot);
+    table_.erase_entry(slot);
+    chunk = table_.get_chunk(hand_);  // The table can have shrunk.
+  }
+  if (step_count_ - ranking_step_ >= std::min(table_.get_chunk_count(), max_chunks_per_ranking)) {
+    rank_classes();
+  }
+  return cost;
+}
+
+bool EvictionPolicy::sample_unserved_key(const CacheSlot& slot) {
+  const CacheEntry& entry = slot.get_entry();
+  const bool is_unserved = dirty_tracker_.is_clean(entry) && !hints_.is_key_served(entry.get_key());
+  unserved_share_ += ((is_unserved ? 1.0F : 0.0F) - unserved_share_) * key_sample_weight;
+  return is_unserved;
+}
+
+bool EvictionPolicy::visit_value(CacheSlot& slot, uint64_t random) {
+  const size_t class_index = get_class_index(slot);
+  ValueClass& value_class = classes_[class_index];
+  ++value_class.visit_count;
+  if (value_class.sampled_bytes == 0) sampled_classes_.emplace_back(0, class_index);
+  value_class.sampled_bytes += static_cast<float>(get_footprint_bytes(slot));
+
+  const bool is_oldest = slot.age == age_count - 1;
+  slot.age += !is_oldest && random >> (64 - slot.age) == 0;
+  const float fraction = static_cast<float>(static_cast<uint16_t>(random >> 40)) / 65536;
+  return fraction < value_class.eviction_probability &&
+         (is_oldest || slot.hash % values_per_exemption != 0);
+}
+
+void EvictionPolicy::rank_classes() {
+  ranking_step_ = step_count_;
+  if (const size_t candidate_bytes = std::exchange(candidate_bytes_, 0); candidate_bytes > 0) {
+    const float evicted_share =
+        static_cast<float>(std::exchange(evicted_bytes_, 0)) / static_cast<float>(candidate_bytes);
+    victim_share_ = std::clamp(victim_share_ + target_share_ - evicted_share, 0.0F, 1.0F);
+  }
+
+  std::array<std::optional<float>, family_count> family_hit_rates;
+  float victim_bytes = 0;
+  for (auto& [hit_density, class_index] : sampled_classes_) {
+    const size_t family_index = class_index / classes_per_family;
+    std::optional<float>& family_hit_rate = family_hit_rates[family_index];
+    if (!family_hit_rate) family_hit_rate = estimate_family_hit_rate(family_index);
+    hit_density = estimate_hit_density(class_index, *family_hit_rate);
+    victim_bytes += classes_[class_index].sampled_bytes * victim_share_;
+  }
+  std::ranges::sort(sampled_classes_);
+  for (const auto& [hit_density, class_index] : sampled_classes_) {
+    ValueClass& value_class = classes_[class_index];
+    value_class.eviction_probability =
+        std::clamp(victim_bytes / value_class.sampled_bytes, 0.0F, 1.0F);
+    victim_bytes -= std::exchange(value_class.sampled_bytes, 0);
+  }
+  sampled_classes_.clear();
+
+  if (step_count_ - decay_step_ <
+      std::max(table_.get_chunk_count() * revolutions_per_decay, min_chunks_per_decay)) {
     return;
   }
-  // The queue grows this long only while the cache has free space.
-  while (probation_bytes_ > 2 * probation_capacity_bytes_) end_probation(/*may_evict=*/false);
-  slot.is_probationary = true;
-  slot.frequency = 0;
-  probation_queue_.push_back({hash, slot.get_entry().get_allocation_size()});
-  probation_bytes_ += probation_queue_.back().size_bytes;
-}
-
-bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_entry_count) {
-  const size_t target_entry_bytes = table_.get_entry_bytes() - size_bytes;
-  for (; max_entry_count > 0 && table_.get_entry_bytes() > target_entry_bytes; --max_entry_count) {
-    if (probation_bytes_ <= probation_capacity_bytes_) {
-      return sweep_table(target_entry_bytes, max_entry_count);
-    }
-    end_probation(/*may_evict=*/true);
-  }
-  return true;
-}
-
-void EvictionPolicy::end_probation(bool may_evict) {
-  if (probation_queue_.size() > prefetch_distance) {
-    table_.prefetch_slot(probation_queue_[prefetch_distance].hash);
-    const CacheSlot* later_slot =
-        may_evict ? table_.find_slot_by_hash(probation_queue_[prefetch_distance / 2].hash)
-                  : nullptr;
-    if (later_slot != nullptr) later_slot->get_entry().prefetch_lines(1);
-  }
-  const auto [hash, size_bytes] = probation_queue_.front();
-  probation_queue_.pop_front();
-  probation_bytes_ -= size_bytes;
-  CacheSlot* slot = table_.find_slot_by_hash(hash);
-  if (slot == nullptr || !slot->is_probationary) return;
-  slot->is_probationary = false;
-  if (may_evict && slot->frequency == 0 && is_evictable(*slot)) {
-    get_ghost(hash) = static_cast<uint16_t>(hash);
-    has_ghosts_ = true;
-    table_.erase_entry(*slot);
+  decay_step_ = step_count_;
+  for (ValueClass& value_class : classes_) {
+    value_class.hit_count /= 2;
+    value_class.visit_count /= 2;
   }
 }
 
-bool EvictionPolicy::sweep_table(size_t target_entry_bytes, size_t max_entry_count) {
-  bool has_progressed = false;
-  int64_t remaining_cost = static_cast<int64_t>(max_entry_count) * slots_per_entry_read;
-  for (size_t chunk_count = table_.get_chunk_count();
-       chunk_count > 0 && remaining_cost > 0 && table_.get_entry_bytes() > target_entry_bytes;
-       --chunk_count, ++hand_step_) {
-    prefetch_ahead_of_hand();
-    std::span<CacheSlot> chunk = table_.get_chunk(hand_step_);
-    // Descending, because a removal moves the following slots.
-    for (size_t index = chunk.size(); index-- > 0; --remaining_cost) {
-      CacheSlot& slot = chunk[index];
-      if (slot.is_empty() || slot.is_probationary) continue;
-      if (slot.frequency > 0) {
-        --slot.frequency;
-        has_progressed = true;
-        continue;
-      }
-      remaining_cost -= slots_per_entry_read;
-      if (!is_evictable(slot)) continue;
-      table_.erase_entry(slot);
-      chunk = table_.get_chunk(hand_step_);  // The table can have shrunk.
-      has_progressed = true;
-    }
+float EvictionPolicy::estimate_family_hit_rate(size_t family_index) const {
+  uint64_t hit_count = 0;
+  uint64_t visit_count = 0;
+  for (const ValueClass& value_class :
+       std::span(classes_).subspan(family_index * classes_per_family, classes_per_family)) {
+    hit_count += value_class.hit_count;
+    visit_count += value_class.visit_count;
   }
-  return has_progressed;
+  return static_cast<float>(hit_count) / static_cast<float>(visit_count);
 }
 
-void EvictionPolicy::prefetch_ahead_of_hand() const {
-  const std::span<const CacheSlot> distant_chunk = table_.get_chunk(hand_step_ + 6);
-  __builtin_prefetch(&distant_chunk.front());
-  __builtin_prefetch(&distant_chunk.back());
-  for (const CacheSlot& slot : table_.get_chunk(hand_step_ + 3)) {
-    if (!slot.is_empty() && slot.frequency == 0) slot.get_entry().prefetch_lines(1);
+// A value that is kept can reach an age with more hits, as in a loop over many keys. Its rate is
+// therefore the best mean over the ages from its own to any later one.
+float EvictionPolicy::estimate_hit_density(size_t class_index, float family_hit_rate) const {
+  const size_t age = class_index % age_count;
+  float hit_count = 0;
+  float visit_count = 0;
+  float hit_rate = 0;
+  for (const ValueClass& value_class : std::span(classes_).subspan(class_index, age_count - age)) {
+    hit_count += static_cast<float>(value_class.hit_count);
+    visit_count += static_cast<float>(value_class.visit_count);
+    // Adds one hit at the family's rate, which dominates in a class with few visits.
+    hit_rate = std::max(hit_rate,
+                        (hit_count + 1) * family_hit_rate / ((visit_count * family_hit_rate) + 1));
   }
+  // Without any hit, new values do not displace old or reused ones, so a scan displaces only
+  // itself.
+  if (family_hit_rate == 0) {
+    const bool is_reused = class_index / classes_per_family % 2 != 0;
+    hit_rate = is_reused ? default_reused_hit_rate : negligible_hit_rate * static_cast<float>(age);
+  }
+  return hit_rate /
+         static_cast<float>(get_bucket_start_bytes(class_index % classes_per_family / age_count));
 }
 
 }  // namespace hivegraph::storage

@@ -1,75 +1,120 @@
 #pragma once
 
-#include <deque>
+#include <absl/functional/any_invocable.h>
+
 #include <vector>
 
 #include "storage/cache/cache_table.h"
 #include "storage/cache/dirty_tracker.h"
+#include "storage/cache/key_group.h"
 
 namespace hivegraph::storage {
 
-// A variant of S3-FIFO that needs no links between entries. A loaded value passes through a
-// probation queue, and stays only if it is used again there or was evicted from it recently, so a
-// scan displaces a tenth of the cache. A CLOCK hand that sweeps the table evicts the other values.
+// What the owner of a cache knows about its keys. Either member can be null.
+struct EvictionHints {
+  KeyGroup (*get_key_group)(std::string_view key) = nullptr;
+  // The keys for which this returns false are evicted first. Its result may change at any time.
+  absl::AnyInvocable<bool(std::string_view key)> is_key_served;
+};
+
+// Evicts the values with the fewest hits per byte. Values are classified by key group, size, reuse
+// and time since their last use, and each class's hit rate is measured. A CLOCK hand that sweeps
+// the table ages the values, counts them, and evicts those of the worst classes. See
+// journal/cache-policy.md.
 class EvictionPolicy {
  public:
-  EvictionPolicy(CacheTable& table, const DirtyTracker& dirty_tracker, size_t capacity_bytes);
+  EvictionPolicy(CacheTable& table, const DirtyTracker& dirty_tracker)
+      : table_(table), dirty_tracker_(dirty_tracker) {}
 
-  void record_access(CacheSlot& slot) const {
-    // The retries of the operation that loaded a value are no evidence of reuse.
-    const bool is_retry = slot.is_probationary && is_protected(slot);
-    slot.frequency += !is_retry && slot.frequency < max_frequency;
+  void set_hints(EvictionHints hints) { hints_ = std::move(hints); }
+
+  void record_access(CacheSlot& slot) {
+    // Accesses in quick succession, such as the retries of one operation, count once.
+    if (slot.age != 0) {
+      ++classes_[get_class_index(slot)].hit_count;
+      slot.is_reused = true;
+      slot.age = 0;
+    }
     slot.access_round = round_;
   }
-  void record_load(CacheSlot& slot, uint64_t hash);
-  // The probation queue counts sizes as loaded, so it must not hold a value that has grown.
-  static void record_write(CacheSlot& slot) { slot.is_probationary = false; }
+  void record_load(CacheSlot& slot);
+  void record_preload(CacheSlot& slot) const;
+  // For a value that is cheap to restore or unlikely to be read. The hand evicts it when it passes.
+  static void mark_disposable(CacheSlot& slot) { slot.key_group = disposable_group; }
+  static bool is_disposable(const CacheSlot& slot) { return slot.key_group == disposable_group; }
+  // Also ends the effect of mark_disposable().
+  void assign_key_group(CacheSlot& slot) const;
 
   // A value is not evicted in the round of its last access, nor in the next few.
   void advance_round() { ++round_; }
 
-  // Evicts about `size_bytes`, reading at most `max_entry_count` entries. Returns false if it found
-  // nothing to evict or to age.
-  bool evict_entries(size_t size_bytes, size_t max_entry_count);
-
-  size_t get_used_bytes() const {
-    return (probation_queue_.size() * sizeof(ProbationItem)) + (ghosts_.size() * sizeof(uint16_t));
-  }
+  // Evicts about `size_bytes` and visits about `max_slot_count` slots at most. Returns false if it
+  // found nothing that is or can become evictable.
+  bool evict_entries(size_t size_bytes, size_t max_slot_count);
+  // Replaces evict_entries() while the cache has free space, so that the first evictions can tell
+  // reused values from others.
+  void age_entries(size_t capacity_bytes, size_t max_slot_count);
 
  private:
-  static constexpr unsigned max_frequency = 3;
-  static constexpr unsigned round_modulus = 512;  // The range of CacheSlot::access_round.
-  static constexpr unsigned protected_round_count = 4;
+  static constexpr KeyGroup disposable_group = key_group_count;
+  static constexpr unsigned round_modulus = 16;  // The range of CacheSlot::access_round.
+  static constexpr unsigned protected_round_count = 3;
+  static constexpr size_t age_count = 8;  // Each age above zero lasts twice as long as the last.
+  static constexpr size_t size_bucket_count = 32;  // Two for each doubling.
+  // The classes of a family have the same key group and reuse.
+  static constexpr size_t family_count = size_t{2} * key_group_count;
+  static constexpr size_t classes_per_family = size_bucket_count * age_count;
 
-  struct ProbationItem {
-    uint64_t hash;
-    size_t size_bytes;
+  struct ValueClass {
+    // Their ratio is the hits of one value in one revolution of the hand. Both decay.
+    uint32_t hit_count = 0;
+    uint32_t visit_count = 0;
+    float sampled_bytes = 0;  // Visited since the last ranking.
+    float eviction_probability = 0;
   };
 
-  bool is_protected(const CacheSlot& slot) const {
-    return (round_ - slot.access_round) % round_modulus < protected_round_count;
-  }
-  bool is_evictable(const CacheSlot& slot) const {
-    return !slot.is_loading && !is_protected(slot) && dirty_tracker_.is_clean(slot.get_entry());
-  }
-  uint16_t& get_ghost(uint64_t hash) { return ghosts_[(hash >> 16) % ghosts_.size()]; }
+  static const std::array<uint8_t, size_class_count> size_buckets;
 
-  // Ends the probation of the oldest loaded value.
-  void end_probation(bool may_evict);
-  bool sweep_table(size_t target_entry_bytes, size_t max_entry_count);
-  void prefetch_ahead_of_hand() const;
+  static size_t get_class_index(const CacheSlot& slot) {
+    return (((size_t{slot.key_group} * 2) + slot.is_reused) * classes_per_family) +
+           (size_buckets[slot.size_class_index] * age_count) + slot.age;
+  }
+  bool is_protected(const CacheSlot& slot) const {
+    return slot.age == 0 && (round_ - slot.access_round) % round_modulus < protected_round_count;
+  }
+
+  // Returns its cost, in visits of slots.
+  size_t sweep_chunk(bool may_evict);
+  bool sample_unserved_key(const CacheSlot& slot);
+  // Ages and counts the value, and returns whether it is a victim.
+  bool visit_value(CacheSlot& slot, uint64_t random);
+  void rank_classes();
+  float estimate_family_hit_rate(size_t family_index) const;
+  float estimate_hit_density(size_t class_index, float family_hit_rate) const;
 
   CacheTable& table_;
   const DirtyTracker& dirty_tracker_;
+  EvictionHints hints_;
   unsigned round_ = 0;
 
-  size_t probation_capacity_bytes_;
-  size_t probation_bytes_ = 0;
-  std::deque<ProbationItem> probation_queue_;
-  std::vector<uint16_t> ghosts_;  // Fingerprints of keys that were evicted from probation.
-  bool has_ghosts_ = false;       // Saves a cache miss for each load until the first eviction.
+  CacheTable::ChunkPosition hand_;
+  uint64_t step_count_ = 0;
+  uint64_t ranking_step_ = 0;
+  uint64_t decay_step_ = 0;
+  bool has_found_candidate_ = false;
+  double unaged_load_bytes_ = 0;
 
-  uint64_t hand_step_ = 0;
+  std::vector<ValueClass> classes_ = std::vector<ValueClass>(family_count * classes_per_family);
+  std::vector<std::pair<float, uint16_t>> sampled_classes_;  // Hit densities and indexes.
+  // Since the last ranking: the bytes that the hand could have evicted, and those that it did.
+  size_t candidate_bytes_ = 0;
+  size_t evicted_bytes_ = 0;
+  // A revolution should evict `target_share_` of the candidates. Dirty victims stay and disposable
+  // values are no victims, so feedback sets the share that rank_classes() selects.
+  static constexpr float min_target_share = 1.0F / 32;
+  float target_share_ = min_target_share;
+  float victim_share_ = min_target_share;
+  float unserved_share_ = 0;  // A moving average over the keys that the hand has sampled.
 };
 
 }  // namespace hivegraph::storage

@@ -6,7 +6,7 @@ namespace hivegraph::storage {
 namespace {
 
 TEST(CompactionMonitorTest, SuppressesFullDiskButNotCorruption) {
-  CompactionMonitor monitor(/*trigger_run_count=*/16);
+  CompactionMonitor monitor(/*trigger_run_count=*/16, /*schedulers=*/{});
   rocksdb::Status error = rocksdb::Status::NoSpace();
   monitor.OnBackgroundError(rocksdb::BackgroundErrorReason::kCompaction, &error);
   EXPECT_TRUE(error.ok());
