@@ -10,27 +10,25 @@ from typing import NamedTuple
 import redis
 from connection import connect_client
 
-FOLLOWEE_PAGE_SIZE = 1000
+FOLLOWEE_PAGE_SIZE = 10_000  # The maximum vertex count of EDGE.MERGE.
 
 
 class FeedItem(NamedTuple):
+    """The fields are in the sort order of EDGE.MERGE."""
+
     time_ms: int
-    account_id: int
     item_id: int
+    account_id: int
 
 
 def read_likes(client: redis.Redis, accounts: list[str], item_count: int) -> set[FeedItem]:
-    """Returns the newest `item_count` likes of each account, in one round trip."""
-    pipeline = client.pipeline(transaction=False)
-    for account in accounts:
-        pipeline.execute_command(
-            "EDGE.PAGE", "like", "OUT", account, "LIMIT", item_count, "WITHTIMES"
-        )
-    return {
-        FeedItem(int(time_ms), int(account), int(item_id))
-        for account, (_, likes) in zip(accounts, pipeline.execute(), strict=True)
-        for item_id, time_ms in likes
-    }
+    """Returns the newest `item_count` likes among those of all `accounts`."""
+    if not accounts:
+        return set()
+    _, likes = client.execute_command(
+        "EDGE.MERGE", "like", "OUT", len(accounts), *accounts, "LIMIT", item_count
+    )
+    return {FeedItem(time_ms, int(item_id), int(account)) for account, item_id, time_ms in likes}
 
 
 def build_feed(client: redis.Redis, account_id: int, item_count: int) -> list[FeedItem]:

@@ -1,5 +1,5 @@
-// Scans all followers of an account in parallel, and prints those that are on a block list.
-// Usage: moderation_scan HOST:PORT ACCOUNT_ID < blocked_ids.txt
+// Scans the followers of an account in parallel, and prints those that are on a block list.
+// Usage: moderation_scan HOST:PORT ACCOUNT_ID [SINCE_MS] < blocked_ids.txt
 #include <hivegraph/graph.h>
 
 #include <future>
@@ -16,6 +16,7 @@ constexpr uint32_t thread_count = 8;
 struct Scan {
   client::ClientOptions connection;
   uint64_t account_id = 0;
+  uint64_t since_ms = 0;
   std::unordered_set<uint64_t> blocked_ids;
 };
 
@@ -39,8 +40,8 @@ void print_blocked_followers(const Scan& scan) {
   client::Client connection(scan.connection);
   client::Graph follows(connection, "follow");
   std::vector<std::future<std::vector<uint64_t>>> results;
-  for (const std::string& cursor :
-       follows.get_scan_cursors(client::Direction::In, scan.account_id, thread_count)) {
+  for (const std::string& cursor : follows.get_scan_cursors(
+           client::Direction::In, scan.account_id, thread_count, {.since_ms = scan.since_ms})) {
     results.push_back(
         std::async(std::launch::async, find_blocked_followers, std::cref(scan), cursor));
   }
@@ -52,14 +53,15 @@ void print_blocked_followers(const Scan& scan) {
 }  // namespace
 
 int main(int argument_count, char** arguments) {
-  if (argument_count != 3) {
-    std::cerr << "usage: moderation_scan HOST:PORT ACCOUNT_ID < blocked_ids.txt\n";
+  if (argument_count != 3 && argument_count != 4) {
+    std::cerr << "usage: moderation_scan HOST:PORT ACCOUNT_ID [SINCE_MS] < blocked_ids.txt\n";
     return 2;
   }
   try {
     using IdIterator = std::istream_iterator<uint64_t>;
     print_blocked_followers({.connection = {.addresses = {arguments[1]}},
                              .account_id = std::stoull(arguments[2]),
+                             .since_ms = argument_count == 4 ? std::stoull(arguments[3]) : 0,
                              .blocked_ids{IdIterator(std::cin), IdIterator()}});
   } catch (const std::exception& error) {
     std::cerr << "error: " << error.what() << '\n';

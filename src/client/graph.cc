@@ -9,6 +9,16 @@ void append_option(const char* keyword, std::optional<uint64_t> value, Command& 
   if (value) command.insert(command.end(), {keyword, std::to_string(*value)});
 }
 
+void append_window(const TimeWindow& window, Command& command) {
+  append_option("SINCE", window.since_ms, command);
+  append_option("UNTIL", window.until_ms, command);
+}
+
+void append_paging_options(uint32_t limit, const std::string& cursor, Command& command) {
+  append_option("LIMIT", limit, command);
+  if (cursor != initial_cursor) command.insert(command.end(), {"CURSOR", cursor});
+}
+
 std::vector<std::string> decode_strings(const Reply& reply) {
   std::vector<std::string> strings;
   for (const Reply& element : reply.get_array()) strings.push_back(element.get_string());
@@ -50,15 +60,30 @@ Page Graph::read_page(Direction direction, uint64_t vertex, const PageOptions& o
       client_->execute(build_page_command(direction, vertex, options), Retry::Always));
 }
 
-uint64_t Graph::get_degree(Direction direction, uint64_t vertex) {
-  return client_->execute(build_degree_command(direction, vertex), Retry::Always).get_unsigned();
+uint64_t Graph::get_degree(Direction direction, uint64_t vertex, const TimeWindow& window) {
+  return client_->execute(build_degree_command(direction, vertex, window), Retry::Always)
+      .get_unsigned();
 }
 
 std::vector<std::string> Graph::get_scan_cursors(Direction direction, uint64_t vertex,
-                                                 uint32_t cursor_count) {
+                                                 uint32_t cursor_count, const TimeWindow& window) {
   Command command = build_list_command("EDGE.CURSORS", direction, vertex);
   command.push_back(std::to_string(cursor_count));
+  append_window(window, command);
   return decode_strings(client_->execute(command, Retry::Always));
+}
+
+MergePage Graph::merge_lists(Direction direction, std::span<const uint64_t> vertices,
+                             const MergeOptions& options) {
+  if (vertices.empty()) return {.next_cursor = std::string(initial_cursor)};
+  return decode_merge_page(
+      client_->execute(build_merge_command(direction, vertices, options), Retry::Always));
+}
+
+IntersectionPage Graph::intersect_lists(Direction direction, uint64_t vertex, const ListName& other,
+                                        const IntersectionOptions& options) {
+  return decode_intersection_page(
+      client_->execute(build_intersect_command(direction, vertex, other, options), Retry::Always));
 }
 
 Command Graph::build_add_command(uint64_t source, uint64_t target,
@@ -94,19 +119,38 @@ Command Graph::build_has_link_command(Direction direction, uint64_t vertex, uint
 Command Graph::build_page_command(Direction direction, uint64_t vertex,
                                   const PageOptions& options) const {
   Command command = build_list_command("EDGE.PAGE", direction, vertex);
-  append_option("LIMIT", options.limit, command);
-  append_option("SINCE", options.since_ms, command);
-  append_option("UNTIL", options.until_ms, command);
-  if (options.cursor != initial_cursor) {
-    command.insert(command.end(), {"CURSOR", options.cursor});
-  }
+  append_paging_options(options.limit, options.cursor, command);
+  append_window({options.since_ms, options.until_ms}, command);
   command.insert(command.end(), {"WITHTIMES", options.with_properties ? "WITHPROPS" : "PACKED"});
   if (options.with_all_links) command.emplace_back("ALLLINKS");
+  if (options.is_ascending) command.emplace_back("ASC");
   return command;
 }
 
-Command Graph::build_degree_command(Direction direction, uint64_t vertex) const {
-  return build_list_command("EDGE.DEGREE", direction, vertex);
+Command Graph::build_degree_command(Direction direction, uint64_t vertex,
+                                    const TimeWindow& window) const {
+  Command command = build_list_command("EDGE.DEGREE", direction, vertex);
+  append_window(window, command);
+  return command;
+}
+
+Command Graph::build_merge_command(Direction direction, std::span<const uint64_t> vertices,
+                                   const MergeOptions& options) const {
+  Command command{"EDGE.MERGE", edge_type_, get_direction_name(direction),
+                  std::to_string(vertices.size())};
+  for (const uint64_t vertex : vertices) command.push_back(std::to_string(vertex));
+  append_paging_options(options.limit, options.cursor, command);
+  append_window(options.window, command);
+  return command;
+}
+
+Command Graph::build_intersect_command(Direction direction, uint64_t vertex, const ListName& other,
+                                       const IntersectionOptions& options) const {
+  Command command = build_list_command("EDGE.INTERSECT", direction, vertex);
+  command.insert(command.end(), {other.edge_type, get_direction_name(other.direction),
+                                 std::to_string(other.vertex)});
+  append_paging_options(options.limit, options.cursor, command);
+  return command;
 }
 
 Command Graph::build_edge_command(const char* name, uint64_t source, uint64_t target) const {
@@ -134,6 +178,24 @@ Page decode_page(const Reply& reply) {
     page.links.push_back({.neighbor = element.get_element(0).get_unsigned(),
                           .time_ms = element.get_element(1).get_unsigned(),
                           .properties = element.get_element(2).get_string()});
+  }
+  return page;
+}
+
+MergePage decode_merge_page(const Reply& reply) {
+  MergePage page{.next_cursor = reply.get_element(0).get_string()};
+  for (const Reply& element : reply.get_element(1).get_array()) {
+    page.links.push_back({.vertex = element.get_element(0).get_unsigned(),
+                          .neighbor = element.get_element(1).get_unsigned(),
+                          .time_ms = element.get_element(2).get_unsigned()});
+  }
+  return page;
+}
+
+IntersectionPage decode_intersection_page(const Reply& reply) {
+  IntersectionPage page{.next_cursor = reply.get_element(0).get_string()};
+  for (const Reply& element : reply.get_element(1).get_array()) {
+    page.neighbors.push_back(element.get_unsigned());
   }
   return page;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <optional>
 #include <span>
 #include <string>
@@ -18,6 +19,7 @@ inline constexpr uint32_t max_page_limit = 10'000;
 inline constexpr size_t max_page_properties_size_bytes = 4 * mebibyte;
 inline constexpr size_t max_exists_neighbor_count = 1000;
 inline constexpr uint32_t max_scan_range_count = 1024;
+inline constexpr size_t max_merge_vertex_count = 10'000;
 inline constexpr size_t max_bulk_edge_count = 16'384;
 
 // The result, and any memory that it points to, is valid during the call.
@@ -43,18 +45,49 @@ struct PageRequest {
   const void* callback_object = nullptr;  // Prefetched before the callback runs.
   // Keeps every link of a neighbor, which a repair needs. Excludes `with_properties`.
   bool with_all_links = false;
+  ScanOrder order = ScanOrder::Descending;
 };
 
 struct Page {
-  LinkSpan oldest_first_links;
-  // Newest first, like get_link(). Empty unless properties were requested.
+  LinkSpan reversed_links;  // The last link of the page comes first.
+  // In the order of get_link(). Empty unless properties were requested.
   std::span<const std::string_view> properties;
   // The rest of the scan, for encode_cursor(), or nullopt at its end.
   std::optional<LinkRange> remaining_range;
 
-  size_t size() const { return oldest_first_links.size(); }
-  // Index 0 is the newest link.
-  Link get_link(size_t index) const { return oldest_first_links[size() - 1 - index]; }
+  size_t size() const { return reversed_links.size(); }
+  // Indexes follow the order of the scan.
+  Link get_link(size_t index) const { return reversed_links[size() - 1 - index]; }
+};
+
+struct MergeRequest {
+  EdgeType type{};
+  Direction direction{};
+  std::span<const VertexId> vertices;  // A repeated vertex counts once.
+  LinkRange range;
+  std::optional<VertexLink> last_link;  // Of the previous page.
+  uint32_t limit = 100;
+};
+
+struct MergePage {
+  std::vector<VertexLink> links;  // In descending order. Full if `has_more`.
+  bool has_more = false;
+};
+
+struct IntersectionPosition {
+  size_t scanned_list_index = 0;
+  LinkRange remaining_range;
+};
+
+struct IntersectionRequest {
+  std::array<ListId, 2> lists;
+  std::optional<IntersectionPosition> position;  // Nullopt starts a scan.
+  uint32_t limit = 100;
+};
+
+struct IntersectionPage {
+  std::vector<VertexId> neighbors;                    // Can be short or empty before the end.
+  std::optional<IntersectionPosition> next_position;  // Nullopt at the end.
 };
 
 struct SubPartition {
@@ -134,9 +167,22 @@ class GraphService {
   virtual void get_degree(const ListId& list, MonotonicTime deadline,
                           ResultCallback<uint64_t> on_done) = 0;
 
-  // Returns 1 to `range_count` disjoint ranges of similar size that cover the list, newest first.
-  virtual void get_scan_ranges(const ListId& list, uint32_t range_count, MonotonicTime deadline,
+  // Sums one linearizable count for each sub-partition that overlaps `range`.
+  virtual void count_links(const ListId& list, const LinkRange& range, MonotonicTime deadline,
+                           ResultCallback<uint64_t> on_done) = 0;
+
+  // Returns up to `range_count` disjoint ranges of similar size that cover `range`, newest first.
+  virtual void get_scan_ranges(const ListId& list, const LinkRange& range, uint32_t range_count,
+                               MonotonicTime deadline,
                                ResultCallback<std::vector<LinkRange>> on_done) = 0;
+
+  // Returns the newest links of several lists. Each edge is linearizable by itself.
+  virtual void merge_lists(const MergeRequest& request, MonotonicTime deadline,
+                           ResultCallback<MergePage> on_done) = 0;
+
+  // Scans a bounded part of the shorter list, and returns its neighbors that are in the other too.
+  virtual void intersect_lists(const IntersectionRequest& request, MonotonicTime deadline,
+                               ResultCallback<IntersectionPage> on_done) = 0;
 
   // Returns the sub-partitions, newest first.
   virtual void locate_list(const ListId& list, MonotonicTime deadline,

@@ -92,6 +92,35 @@ TEST_P(HubTest, PagesAcrossSubPartitionsWithAnyLimit) {
   EXPECT_EQ(scan_list(hub, 7, LinkRange::from_times(3, 11)), links);
 }
 
+TEST_P(HubTest, AscendingScanIsReverseOfDescendingScan) {
+  create_gap();
+  std::ranges::reverse(links);
+  for (const uint32_t limit : {1, 3, 49, 50, 10'000}) {
+    evict_keys();
+    EXPECT_EQ(scan_list(hub, limit, LinkRange{}, ScanOrder::Ascending), links);
+  }
+}
+
+TEST_P(HubTest, CountsDividesAndScansTimeWindows) {
+  for (const auto& [since_ms, until_ms] : {std::pair(0, 99), {3, 17}, {5, 5}, {9, 8}, {50, 60}}) {
+    const LinkRange window = LinkRange::from_times(since_ms, until_ms);
+    std::vector<Link> expected(links.rbegin(), links.rend());
+    std::erase_if(expected, [&](Link link) { return !window.contains(link); });
+    evict_keys();
+    EXPECT_EQ(call_service<uint64_t>(&GraphService::count_links, hub, window).value(),
+              expected.size());
+    const auto ranges =
+        call_service<std::vector<LinkRange>>(&GraphService::get_scan_ranges, hub, window, 5);
+    std::vector<Link> scanned;
+    for (const LinkRange& range : ranges.value()) {
+      const std::vector<Link> part = scan_list(hub, 7, range, ScanOrder::Ascending);
+      EXPECT_LE(part.size(), expected.size() / 5 + small_options.max_block_link_count);
+      scanned.insert(scanned.begin(), part.begin(), part.end());
+    }
+    EXPECT_EQ(scanned, expected);
+  }
+}
+
 TEST_P(HubTest, ChecksNeighborsInOrder) {
   const std::vector neighbors{VertexId{0}, VertexId{1}, VertexId{201}, VertexId{200}, VertexId{1}};
   const auto check_result = [](const auto& result) {
@@ -110,9 +139,9 @@ TEST_P(HubTest, BulkAddKeepsFirstOfDuplicates) {
 
 TEST_P(HubTest, ScanRangesTileListWithSimilarSizes) {
   for (const uint32_t range_count : {1, 5, 1024}) {
-    const auto ranges =
-        call_service<std::vector<LinkRange>>(&GraphService::get_scan_ranges, hub, range_count)
-            .value();
+    const auto ranges = call_service<std::vector<LinkRange>>(&GraphService::get_scan_ranges, hub,
+                                                             LinkRange{}, range_count)
+                            .value();
     EXPECT_LE(ranges.size(), range_count);
     std::vector<Link> scanned;
     for (const LinkRange& range : ranges) {

@@ -15,7 +15,7 @@ namespace hivegraph::graph {
 // The first byte of a request. The comments give the body of the reply.
 enum class ReadKind : uint8_t {
   Page,       // Links, oldest first.
-  Count,      // The 64-bit link count of the sub-partition.
+  Count,      // The 64-bit count of the sub-partition's links in the range.
   Describe,   // An encoded PartDescription.
   CheckEdge,  // Nothing if the edge is absent, or else its 64-bit time.
   GetEdge,    // Like CheckEdge, followed by the properties.
@@ -29,7 +29,12 @@ enum class ReadKind : uint8_t {
   GetEdges,    // Like CheckEdges. The time and a string of properties follow each Present.
   // The request is followed by the holder's key. Nothing; `next` is set if the seal is granted.
   Seal,
-  RevokeSeal,  // Sent to a holder by the sub-partition that starts at `range.newest`. Nothing.
+  RevokeSeal,     // Sent to a holder by the sub-partition that starts at `range.newest`. Nothing.
+  AscendingPage,  // Reads from `range.oldest` up. Links, newest first.
+  // The request is followed by a VertexLink for each list, with the link from which to read it down
+  // to `range.oldest`. One string with the greatest `limit` VertexLinks that were read, in any
+  // order, then a VertexLink for each list that must be read further.
+  MergePage,
 };
 
 enum class EdgePresence : uint8_t {
@@ -38,7 +43,10 @@ enum class EdgePresence : uint8_t {
   Undetermined,  // The edge is in another shard, or its read must wait: read it by itself.
 };
 
-// Reads the sub-partition that holds `range.newest`, or the edge to `range.newest.neighbor`.
+// A MergePage request reads at most this many links, which bounds its duration and its reply.
+inline constexpr size_t max_merge_read_link_count = 1024;
+
+// Reads the sub-partition that holds get_start(), or the edge to `range.newest.neighbor`.
 struct ReadRequest {
   ReadKind kind{};
   Direction direction{};
@@ -54,24 +62,35 @@ struct ReadRequest {
                               size_t limit = 0) {
     return {kind, list.direction, list.type, static_cast<uint16_t>(limit), 0, list.vertex, range};
   }
+  static ReadRequest for_page(const PageRequest& page) {
+    return for_list(page.order == ScanOrder::Ascending ? ReadKind::AscendingPage : ReadKind::Page,
+                    page.list, page.range, page.limit);
+  }
   static ReadRequest for_edge(ReadKind kind, const EdgeId& edge) {
     return for_list(kind, edge.get_forward_list(), {.newest = {.neighbor = edge.target}});
   }
 
   ListId get_list() const { return {type, direction, vertex}; }
+  ScanOrder get_order() const {
+    return kind == ReadKind::AscendingPage ? ScanOrder::Ascending : ScanOrder::Descending;
+  }
+  Link get_start() const { return range.get_start(get_order()); }
+  bool starts_at_list_end() const {
+    return kind == ReadKind::AscendingPage ? range.oldest == min_link : range.newest == max_link;
+  }
   EdgeId get_edge() const { return {type, vertex, range.newest.neighbor}; }
   Key get_key() const {
     if (kind == ReadKind::CheckEdge || kind == ReadKind::GetEdge || kind == ReadKind::Index) {
       return get_edge_key(get_edge(), /*time_ms=*/0, SectionKind::Index);
     }
-    return Section(get_list()).get_position_key(range.newest);
+    return Section(get_list()).get_position_key(get_start());
   }
 };
 
 struct ReadReplyHeader {
   uint8_t relay_count = 0;  // Set if the request had a fetch count.
   uint8_t has_next = 0;
-  // The reply covered the range down to this link, which it excludes.
+  // The reply covered the range from its start to this link, which it excludes.
   std::array<char, link_size_bytes> next{};
 };
 
@@ -90,7 +109,7 @@ struct ReadReply {
 struct PartDescription {
   struct Sample {
     Link bound;
-    uint64_t newer_link_count = 0;  // The links of the sub-partition above `bound`.
+    uint64_t newer_link_count = 0;  // The counted links above `bound`.
   };
 
   SubPartition sub_partition;

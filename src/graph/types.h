@@ -76,6 +76,25 @@ inline Link get_successor(Link link) {
   return {link.time_ms, VertexId{static_cast<uint64_t>(link.neighbor) + 1}};
 }
 
+enum class ScanOrder : uint8_t { Descending, Ascending };
+
+inline bool is_before(Link left, Link right, ScanOrder order) {
+  return order == ScanOrder::Ascending ? left < right : left > right;
+}
+
+// Returns the link that follows `link` in `order`. `link` must not be the last possible one.
+inline Link get_next_link(Link link, ScanOrder order) {
+  return order == ScanOrder::Ascending ? get_successor(link) : get_predecessor(link);
+}
+
+// A link with the vertex of its list. A merge of lists is read from its greatest element down.
+struct VertexLink {
+  Link link;
+  VertexId vertex{};
+
+  auto operator<=>(const VertexLink&) const = default;
+};
+
 // A stored or transmitted link is its little-endian neighbor followed by 48 bits of time.
 inline constexpr size_t link_size_bytes = 14;
 
@@ -126,6 +145,11 @@ struct LinkRange {
 
   bool empty() const { return newest < oldest; }
   bool contains(Link link) const { return oldest <= link && link <= newest; }
+  Link get_start(ScanOrder order) const { return order == ScanOrder::Ascending ? oldest : newest; }
+  // Returns the range from `start` to the bound at which a scan in `order` ends.
+  LinkRange get_remainder(Link start, ScanOrder order) const {
+    return order == ScanOrder::Ascending ? LinkRange{newest, start} : LinkRange{start, oldest};
+  }
   auto operator<=>(const LinkRange&) const = default;
 };
 

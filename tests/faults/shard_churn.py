@@ -3,19 +3,21 @@
 import random
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 # The hubs of data_set.cc.
-HUBS = (("OUT", 2**64 - 1), ("IN", 2**64 - 2))
+HUBS = (("follow", "OUT", 2**64 - 1), ("follow", "IN", 2**64 - 2))
 
 
-def choose_command(generator: random.Random, node, addresses: list[str]) -> tuple | None:
+def choose_command(
+    generator: random.Random, node, addresses: list[str], hubs: Sequence[tuple]
+) -> tuple | None:
     """Returns a random change, half of the time of a shard that holds a part of a hub."""
     shards = node.query_json("ADMIN.SHARDS") or []
     if generator.random() < 0.5:
-        parts = node.try_command("EDGE.LOCATE", "follow", *generator.choice(HUBS)) or []
+        parts = node.try_command("EDGE.LOCATE", *generator.choice(hubs)) or []
         shards = [shard for shard in shards if shard["id"] in {int(part[0]) for part in parts}]
     if not shards:
         return None
@@ -30,7 +32,7 @@ def choose_command(generator: random.Random, node, addresses: list[str]) -> tupl
 
 
 @contextmanager
-def churn_shards(run) -> Iterator[None]:
+def churn_shards(run, hubs: Sequence[tuple] = HUBS) -> Iterator[None]:
     """Changes shards in the background during the block. A change may fail because of a fault."""
     stop_event = threading.Event()
 
@@ -38,7 +40,9 @@ def churn_shards(run) -> Iterator[None]:
         totals = Counter()
         while not stop_event.wait(0.2):
             node = generator.choice(run.nodes)
-            command = choose_command(generator, node, [member.address for member in run.nodes])
+            command = choose_command(
+                generator, node, [member.address for member in run.nodes], hubs
+            )
             if command and node.try_command(*command):
                 totals[f"completed {command[0]}"] += 1
         return totals

@@ -25,6 +25,18 @@ def test_feed_merges_likes_of_followed_accounts(shared_cluster):
     ]
 
 
+def test_account_summary_counts_orders_and_intersects_followers(shared_cluster):
+    edges = {(source, 500): (source, b"") for source in range(510, 520)}
+    import_edges(shared_cluster, "follow", edges | {(501, 515): (1, b""), (501, 600): (1, b"")})
+    arguments = (500, "--viewer-id", 501, "--since-ms", 516)
+    command = build_example_command("account_summary.py", shared_cluster.nodes[0], *arguments)
+    assert run_program(*command).stdout.splitlines() == [
+        "Recent followers: 4",
+        "First followers: 510 511 512",
+        "Followed by: 515",
+    ]
+
+
 def test_notification_job_resumes_on_another_node_after_crash(shared_cluster, tmp_path):
     followers = range(2**63, 2**63 + 20_000)
     import_edges(shared_cluster, "follow", {(source, HUB_ID): (5, b"") for source in followers})

@@ -45,6 +45,8 @@ def test_moderation_scan_example_finds_blocked_followers(shared_cluster, prefix)
     blocked_ids = "\n".join(map(str, range(0, 40_000, 7)))
     result = run_program(program, shared_cluster.nodes[0].address, HUB_ID, input=blocked_ids)
     assert sorted(map(int, result.stdout.split())) == list(range(0, 30_000, 7))
+    result = run_program(program, shared_cluster.nodes[0].address, HUB_ID, 7000, input=blocked_ids)
+    assert sorted(map(int, result.stdout.split())) == list(range(7000, 30_000, 7))
 
 
 def test_typed_client_calls(shared_cluster, edge_type, prefix):

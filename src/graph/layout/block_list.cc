@@ -158,6 +158,17 @@ std::optional<size_t> BlockList::count_links_up_to(Link newest) const {
   return link_count;
 }
 
+LinkRange BlockList::narrow_to_oldest(LinkRange range, size_t limit) const {
+  size_t link_count = 0;
+  // The directory does not tell how many links of a partly covered block are in the range.
+  const size_t first_index = range.oldest == min_link ? 0 : find_block(range.oldest) + 1;
+  for (size_t index = first_index; index < get_directory_size(); ++index) {
+    link_count += get_block_link_count(index);
+    if (link_count >= limit) return {std::min(range.newest, get_block_bound(index)), range.oldest};
+  }
+  return range;
+}
+
 std::optional<size_t> BlockList::read_links(const LinkRange& range, size_t limit,
                                             Spans& spans) const {
   const size_t first_index = find_block(range.newest);

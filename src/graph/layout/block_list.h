@@ -85,6 +85,8 @@ class BlockList {
   [[nodiscard]] bool set_presence(Link link, bool is_present);
 
   std::optional<size_t> count_links_up_to(Link newest) const;
+  // Returns a part of `range` that holds its oldest `limit` links, and under two blocks of others.
+  LinkRange narrow_to_oldest(LinkRange range, size_t limit) const;
   // Appends the newest `limit` links of `range` to `spans` and returns their number.
   std::optional<size_t> read_links(const LinkRange& range, size_t limit, Spans& spans) const;
 

@@ -51,17 +51,27 @@ void DegreeReader::handle_first_reply(Operation& operation, const ReadReply& rep
       std::make_shared<Sum>(operation.start_time + reuse_duration, operation.deadline, link_count);
   sum->waiters.push_back(&operation);
   sums_[list] = sum;
+  count_links(list, {.newest = *reply.next}, operation.deadline,
+              [this, list, sum](const absl::StatusOr<uint64_t>& older_link_count) {
+                sum->link_count += older_link_count.value_or(0);
+                finish_sum(list, *sum, older_link_count.status());
+              });
+}
+
+void DegreeReader::count_links(const ListId& list, const LinkRange& range, MonotonicTime deadline,
+                               ResultCallback<uint64_t> on_done) {
+  const auto link_count = std::make_shared<uint64_t>(0);
+  const auto add_count = [link_count](const ReadReply& reply) {
+    *link_count += load_value<uint64_t>(reply.body.data());
+    return true;
+  };
+  auto finish_walk = [link_count,
+                      on_done = std::move(on_done)](const absl::Status& status) mutable {
+    on_done(status.ok() ? absl::StatusOr<uint64_t>(*link_count) : status);
+  };
   walk_list(fetcher_, context_.router.get_routes(),
-            {.request = ReadRequest::for_list(ReadKind::Count, list, {.newest = *reply.next}),
-             .deadline = operation.deadline,
-             .initial_width = max_walk_width,
-             .visit_reply =
-                 [sum](const ReadReply& part) {
-                   sum->link_count += load_value<uint64_t>(part.body.data());
-                   return true;
-                 },
-             .on_done = [this, list,
-                         sum](const absl::Status& status) { finish_sum(list, *sum, status); }});
+            {ReadRequest::for_list(ReadKind::Count, list, range), deadline, max_walk_width,
+             add_count, std::move(finish_walk)});
 }
 
 void DegreeReader::finish_sum(const ListId& list, Sum& sum, const absl::Status& status) {

@@ -17,6 +17,9 @@ class DegreeReader {
   DegreeReader(ReactorContext& context, Fetcher& fetcher) : context_(context), fetcher_(fetcher) {}
 
   void read_degree(const ListId& list, MonotonicTime deadline, ResultCallback<uint64_t> on_done);
+  // Never reuses a sum. `range` must not be empty.
+  void count_links(const ListId& list, const LinkRange& range, MonotonicTime deadline,
+                   ResultCallback<uint64_t> on_done);
 
  private:
   struct Operation {

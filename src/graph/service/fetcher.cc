@@ -66,8 +66,7 @@ void Fetcher::fetch(const ReadRequest& request, MonotonicTime deadline,
 
 void Fetcher::send_to_leader(const ReadRequest& request, MonotonicTime deadline,
                              kv::ResponseCallback on_reply, kv::CallbackObjects objects) {
-  const bool is_deep_scan =
-      request.limit > max_interactive_limit && request.range.newest != max_link;
+  const bool is_deep_scan = request.limit > max_interactive_limit && !request.starts_at_list_end();
   const kv::Priority priority = is_deep_scan ? kv::Priority::Bulk : kv::Priority::Interactive;
   context_.router.send_request(request.get_key().view(), view_bytes(request),
                                {kv::RequestKind::Read, priority, deadline, objects},
@@ -116,8 +115,7 @@ void Fetcher::start_fetch(Group& group) {
   request.fetch_count = static_cast<uint16_t>(
       std::clamp<size_t>(std::exchange(group.waiting_fetch_count, 0), 1, UINT16_MAX));
   // A read that no other shares, such as a page of one scan, gains nothing from a relay.
-  group.is_common =
-      group.is_relayed || request.range.newest == max_link || group.sharing.size() > 1;
+  group.is_common = group.is_relayed || request.starts_at_list_end() || group.sharing.size() > 1;
   if (!group.is_common) request.fetch_count = 0;
   const std::optional<rpc::Address> relay = group.is_common && !group.is_relayed
                                                 ? relays_.choose_relay(request.get_list())

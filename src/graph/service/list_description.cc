@@ -8,7 +8,7 @@
 namespace hivegraph::graph {
 
 void describe_list(Fetcher& fetcher, const kv::RouteTable& routes, const ListId& list,
-                   size_t sample_count, MonotonicTime deadline,
+                   const LinkRange& range, size_t sample_count, MonotonicTime deadline,
                    ResultCallback<ListDescription> on_done) {
   const auto parts = std::make_shared<ListDescription>();
   const auto add_part = [parts](const ReadReply& reply) {
@@ -19,15 +19,16 @@ void describe_list(Fetcher& fetcher, const kv::RouteTable& routes, const ListId&
     on_done(status.ok() ? absl::StatusOr<ListDescription>(std::move(*parts)) : status);
   };
   walk_list(fetcher, routes,
-            {ReadRequest::for_list(ReadKind::Describe, list, {}, sample_count), deadline,
+            {ReadRequest::for_list(ReadKind::Describe, list, range, sample_count), deadline,
              max_walk_width, add_part, std::move(finish_walk)});
 }
 
-std::vector<LinkRange> divide_list(const ListDescription& description, size_t range_count) {
+std::vector<LinkRange> divide_list(const ListDescription& description, const LinkRange& range,
+                                   size_t range_count) {
   uint64_t total_count = 0;
   for (const PartDescription& part : description) total_count += part.sub_partition.link_count;
 
-  std::vector<LinkRange> ranges(1);
+  std::vector<LinkRange> ranges{range};
   uint64_t part_offset = 0;   // The links in earlier sub-partitions.
   uint64_t range_offset = 0;  // The links before the last range.
   for (const PartDescription& part : description) {
@@ -36,7 +37,7 @@ std::vector<LinkRange> divide_list(const ListDescription& description, size_t ra
       const bool is_range_full = offset * range_count >= total_count * ranges.size();
       if (!is_range_full || offset == range_offset || offset == total_count) continue;
       ranges.back().oldest = get_successor(bound);
-      ranges.push_back({.newest = bound});
+      ranges.push_back({bound, range.oldest});
       range_offset = offset;
     }
     part_offset += part.sub_partition.link_count;

@@ -9,12 +9,14 @@ namespace hivegraph::graph {
 
 using ListDescription = std::vector<PartDescription>;  // Newest first.
 
-// Each sub-partition returns its start and up to `sample_count` block bounds as samples.
+// Describes the links in `range`, which must not be empty. Each sub-partition returns its start and
+// up to `sample_count` block bounds as samples.
 void describe_list(Fetcher& fetcher, const kv::RouteTable& routes, const ListId& list,
-                   size_t sample_count, MonotonicTime deadline,
+                   const LinkRange& range, size_t sample_count, MonotonicTime deadline,
                    ResultCallback<ListDescription> on_done);
 
-// Returns 1 to `range_count` ranges of similar size that tile the list, newest first.
-std::vector<LinkRange> divide_list(const ListDescription& description, size_t range_count);
+// Returns 1 to `range_count` ranges of similar size that tile the described `range`, newest first.
+std::vector<LinkRange> divide_list(const ListDescription& description, const LinkRange& range,
+                                   size_t range_count);
 
 }  // namespace hivegraph::graph

@@ -17,7 +17,7 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
       : fetcher_(fetcher),
         routes_(routes),
         walk_(std::move(walk)),
-        position_(walk_.request.range.newest),
+        position_(walk_.request.get_start()),
         width_(walk_.initial_width) {}
 
   void start_walk() {
@@ -32,20 +32,29 @@ class ListWalker : public std::enable_shared_from_this<ListWalker> {
     width_ =
         std::min({width_, max_walk_width, max_speculative_link_count / (walk_.request.limit + 1)});
     std::optional<Link> start = position_;
-    for (size_t count = 0; count < width_ && start && *start >= walk_.request.range.oldest;
+    for (size_t count = 0; count < width_ && start && walk_.request.range.contains(*start);
          ++count) {
       request_part(*start);
       const kv::Route* route = routes_.find_route(section.get_position_key(*start).view());
       if (route == nullptr) break;
-      start = section.parse_position_key(route->descriptor.range.end);
+      start = find_next_start(section, route->descriptor.range);
     }
     width_ *= width_growth_factor;
   }
 
+  // Returns where the walk enters the sub-partition after the one with `range`.
+  std::optional<Link> find_next_start(const Section& section, const KeyRange& range) const {
+    if (walk_.request.get_order() == ScanOrder::Descending) {
+      return section.parse_position_key(range.end);
+    }
+    const Link bound = section.parse_position_key(range.start).value_or(max_link);
+    return bound == max_link ? std::nullopt : std::optional(get_successor(bound));
+  }
+
   void request_part(Link start) {
-    if (start < walk_.request.range.oldest || !replies_.try_emplace(start).second) return;
+    if (!walk_.request.range.contains(start) || !replies_.try_emplace(start).second) return;
     ReadRequest request = walk_.request;
-    request.range.newest = start;
+    request.range = request.range.get_remainder(start, request.get_order());
     fetcher_.fetch(
         request, walk_.deadline,
         [self = shared_from_this(), start](const absl::StatusOr<std::string_view>& reply) {

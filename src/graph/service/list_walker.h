@@ -9,12 +9,12 @@
 namespace hivegraph::graph {
 
 struct ListWalk {
-  // Sent to each sub-partition with that one's start as `range.newest`.
+  // Sent to each sub-partition with the remainder of the range that starts there.
   ReadRequest request;
   MonotonicTime deadline;
   // The number of sub-partitions that the first round reads. Later rounds read more.
   size_t initial_width = 1;
-  // Receives the replies, newest first, and returns whether to continue.
+  // Receives the replies in the order of `request`, and returns whether to continue.
   absl::AnyInvocable<bool(const ReadReply&)> visit_reply;
   Callback<const absl::Status&> on_done;
   // If not empty, the first round reads only from these links. Valid during walk_list().

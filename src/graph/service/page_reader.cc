@@ -3,18 +3,24 @@
 #include "graph/service/list_walker.h"
 
 namespace hivegraph::graph {
+namespace {
+
+bool is_newest_page(const ReadRequest& request) {
+  return request.kind == ReadKind::Page && request.range.newest == max_link;
+}
+
+}  // namespace
 
 void PageReader::read_page(const PageRequest& request, MonotonicTime deadline,
                            ResultCallback<Page> on_done) {
   Operation& operation = *operations_.acquire();
-  operation.request =
-      ReadRequest::for_list(ReadKind::Page, request.list, request.range, request.limit);
+  operation.request = ReadRequest::for_page(request);
   operation.deadline = deadline;
   operation.with_all_links = request.with_all_links;
   operation.on_done = std::move(on_done);
   const SpanHint& hint = get_span_hint(request.list);
   if (hint.list == request.list && hint.part_starts.size() > 1 &&
-      request.range.newest == max_link) {
+      is_newest_page(operation.request)) {
     operation.next = max_link;
     walk_parts(operation, hint.part_starts);
     return;
@@ -37,14 +43,14 @@ void PageReader::handle_first_reply(Operation& operation, const ReadReply& reply
     return;
   }
   operation.links = reply.body;
-  operation.part_starts = {operation.request.range.newest};
+  operation.part_starts = {operation.request.get_start()};
   operation.next = reply.next;
   walk_parts(operation, {});
 }
 
 void PageReader::walk_parts(Operation& operation, std::span<const Link> expected_starts) {
   ReadRequest rest = operation.request;
-  rest.range.newest = *operation.next;
+  rest.range = rest.range.get_remainder(*operation.next, rest.get_order());
   rest.limit -= LinkSpan(operation.links).size();
   walk_list(
       fetcher_, routes_,
@@ -56,7 +62,7 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
        .on_done =
            [this, &operation](const absl::Status& status) {
              if (status.ok()) {
-               if (operation.request.range.newest == max_link) {
+               if (is_newest_page(operation.request)) {
                  const ListId list = operation.request.get_list();
                  get_span_hint(list) = {list, operation.part_starts};
                }
@@ -70,15 +76,15 @@ void PageReader::walk_parts(Operation& operation, std::span<const Link> expected
 
 bool PageReader::add_links(Operation& operation, const ReadReply& reply,
                            absl::flat_hash_set<VertexId>& neighbors) {
-  const LinkSpan newer_links(operation.links);
-  const size_t missing_count = operation.request.limit - newer_links.size();
+  const LinkSpan earlier_links(operation.links);
+  const size_t missing_count = operation.request.limit - earlier_links.size();
   LinkSpan links(reply.body);
   std::string distinct_links;
-  if (!newer_links.empty() && !links.empty() && !operation.with_all_links) {
+  if (!earlier_links.empty() && !links.empty() && !operation.with_all_links) {
     if (neighbors.empty()) {
-      neighbors.reserve(newer_links.size() + links.size());
-      for (size_t index = 0; index < newer_links.size(); ++index) {
-        neighbors.insert(newer_links[index].neighbor);
+      neighbors.reserve(earlier_links.size() + links.size());
+      for (size_t index = 0; index < earlier_links.size(); ++index) {
+        neighbors.insert(earlier_links[index].neighbor);
       }
     }
     distinct_links.reserve(reply.body.size());
@@ -92,15 +98,16 @@ bool PageReader::add_links(Operation& operation, const ReadReply& reply,
   operation.next = reply.next;
   if (links.size() > missing_count) {
     links = links.slice(links.size() - missing_count, links.size());
-    operation.next = get_predecessor(links[0]);
+    operation.next = get_next_link(links[0], operation.request.get_order());
   }
   operation.links.insert(0, links.get_bytes());
   return links.size() < missing_count;
 }
 
 void PageReader::complete_page(Operation& operation, LinkSpan links, std::optional<Link> next) {
-  Page page{.oldest_first_links = links};
-  if (next) page.remaining_range = LinkRange{*next, operation.request.range.oldest};
+  Page page{.reversed_links = links};
+  const ReadRequest& request = operation.request;
+  if (next) page.remaining_range = request.range.get_remainder(*next, request.get_order());
   finish_operation(operation, page);
 }
 

@@ -16,7 +16,7 @@ namespace hivegraph::graph {
 // Reads pages of links. A page that one shard fills is passed on without being copied.
 //
 // Sub-partitions are read at different times, so an edge that is removed and added again can be in
-// two of their replies. A page keeps only the link with the newer time.
+// two of their replies. A page keeps only the link that comes first in its order.
 class PageReader {
  public:
   PageReader(Fetcher& fetcher, const kv::RouteTable& routes) : fetcher_(fetcher), routes_(routes) {}
@@ -46,7 +46,7 @@ class PageReader {
   SpanHint& get_span_hint(const ListId& list) {
     return span_hints_[hash_vertex(list.vertex) % span_hints_.size()];
   }
-  // Reads the links that `operation` lacks, from `operation.next` down.
+  // Reads the links that `operation` lacks, from `operation.next` on.
   void walk_parts(Operation& operation, std::span<const Link> expected_starts);
   void handle_first_reply(Operation& operation, const ReadReply& reply);
   // Returns whether the page needs more links. `neighbors` is empty until a second reply has links,

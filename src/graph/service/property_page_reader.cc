@@ -24,7 +24,7 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
       : reader_(reader), request_(request), deadline_(deadline), on_done_(std::move(on_done)) {}
 
   void read_page() {
-    if (request_.list.direction == Direction::In) {
+    if (request_.list.direction == Direction::In || request_.order == ScanOrder::Ascending) {
       start_round(request_.range);
       return;
     }
@@ -62,7 +62,11 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
 
   void start_round(const LinkRange& range) {
     const size_t limit = std::min(request_.limit - elements_.size(), max_round_link_count);
-    reader_.pages_.read_page({request_.list, range, static_cast<uint32_t>(limit)}, deadline_,
+    reader_.pages_.read_page({.list = request_.list,
+                              .range = range,
+                              .limit = static_cast<uint32_t>(limit),
+                              .order = request_.order},
+                             deadline_,
                              [self = shared_from_this()](const absl::StatusOr<Page>& page) {
                                if (page.ok()) {
                                  self->read_properties(*page);
@@ -107,11 +111,11 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
     }
     for (Element& element : round_) {
       if (size_bytes_ >= max_page_properties_size_bytes) {
-        remaining_range_ = LinkRange{element.link, request_.range.oldest};
+        remaining_range_ = request_.range.get_remainder(element.link, request_.order);
         break;
       }
       if (!element.is_present) continue;
-      // An edge of an earlier round can have been removed and added with an older time.
+      // An edge of an earlier round can have been removed and added with another time.
       if (earlier_neighbors_.contains(element.link.neighbor)) continue;
       size_bytes_ += element.properties.size();
       elements_.push_back(std::move(element));
@@ -138,7 +142,7 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
   PageRequest request_;
   MonotonicTime deadline_;
   ResultCallback<Page> on_done_;
-  std::vector<Element> elements_;  // Newest first.
+  std::vector<Element> elements_;  // In the order of the page.
   size_t size_bytes_ = 0;          // Of their properties.
   std::optional<LinkRange> remaining_range_;
   std::vector<Element> round_;
@@ -151,8 +155,7 @@ void PropertyPageReader::read_page(const PageRequest& request, MonotonicTime dea
     std::make_shared<Operation>(*this, request, deadline, std::move(on_done))->read_page();
     return;
   }
-  const auto key = std::bit_cast<decltype(waiters_)::key_type>(
-      ReadRequest::for_list(ReadKind::PropertyPage, request.list, request.range, request.limit));
+  const auto key = std::bit_cast<decltype(waiters_)::key_type>(ReadRequest::for_page(request));
   std::vector<Waiter>& waiters = waiters_[key];
   waiters.push_back({deadline, std::move(on_done)});
   if (waiters.size() > 1) return;

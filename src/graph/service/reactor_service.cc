@@ -6,6 +6,8 @@
 #include "graph/service/edge_reader.h"
 #include "graph/service/edge_writer.h"
 #include "graph/service/list_description.h"
+#include "graph/service/list_intersection.h"
+#include "graph/service/list_merge.h"
 #include "graph/service/property_page_reader.h"
 
 namespace hivegraph::graph {
@@ -117,19 +119,46 @@ class ReactorService final : public GraphService {
     degrees_.read_degree(list, deadline, std::move(on_done));
   }
 
-  void get_scan_ranges(const ListId& list, uint32_t range_count, MonotonicTime deadline,
+  void count_links(const ListId& list, const LinkRange& range, MonotonicTime deadline,
+                   ResultCallback<uint64_t> on_done) override {
+    if (range.empty()) return complete_later<uint64_t>(on_done, 0);
+    fetcher_.record_read(list);
+    degrees_.count_links(list, range, deadline, std::move(on_done));
+  }
+
+  void merge_lists(const MergeRequest& request, MonotonicTime deadline,
+                   ResultCallback<MergePage> on_done) override {
+    if (validate_argument("limit", request.limit, 1, max_page_limit, on_done) &&
+        validate_argument("vertex count", request.vertices.size(), 1, max_merge_vertex_count,
+                          on_done)) {
+      read_merge_page(context_, request, deadline, std::move(on_done));
+    }
+  }
+
+  void intersect_lists(const IntersectionRequest& request, MonotonicTime deadline,
+                       ResultCallback<IntersectionPage> on_done) override {
+    if (!validate_argument("limit", request.limit, 1, max_page_limit, on_done)) return;
+    for (const ListId& list : request.lists) fetcher_.record_read(list);
+    read_intersection_page({fetcher_, pages_, context_.router}, request, deadline,
+                           std::move(on_done));
+  }
+
+  void get_scan_ranges(const ListId& list, const LinkRange& range, uint32_t range_count,
+                       MonotonicTime deadline,
                        ResultCallback<std::vector<LinkRange>> on_done) override {
     if (!validate_argument("range_count", range_count, 1, max_scan_range_count, on_done)) return;
-    describe_list(fetcher_, context_.router.get_routes(), list,
+    if (range.empty())
+      return complete_later<std::vector<LinkRange>>(on_done, std::vector<LinkRange>());
+    describe_list(fetcher_, context_.router.get_routes(), list, range,
                   samples_per_scan_range * range_count, deadline,
                   map_result(std::move(on_done), [=](const ListDescription& description) {
-                    return divide_list(description, range_count);
+                    return divide_list(description, range, range_count);
                   }));
   }
 
   void locate_list(const ListId& list, MonotonicTime deadline,
                    ResultCallback<std::vector<SubPartition>> on_done) override {
-    describe_list(fetcher_, context_.router.get_routes(), list, /*sample_count=*/0, deadline,
+    describe_list(fetcher_, context_.router.get_routes(), list, {}, /*sample_count=*/0, deadline,
                   map_result(std::move(on_done), [](const ListDescription& description) {
                     std::vector<SubPartition> parts;
                     for (const auto& part : description) parts.push_back(part.sub_partition);
@@ -169,7 +198,7 @@ class ReactorService final : public GraphService {
     request.limit = static_cast<uint16_t>(limit);
     const auto parse_page = [](std::string_view bytes) {
       const ReadReply reply(bytes);
-      Page page{.oldest_first_links = LinkSpan(reply.body)};
+      Page page{.reversed_links = LinkSpan(reply.body)};
       if (reply.next) page.remaining_range = LinkRange{.newest = *reply.next};
       return page;
     };

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "graph/newest_links.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -21,10 +22,13 @@ std::vector<Link> undo_intents(const BlockList::Spans& spans,
                                std::span<const Intent* const> intents) {
   std::vector<Link> stored;
   for (const LinkSpan& span : spans) span.append_reversed(stored);
+  if (intents.empty()) return stored;
   std::vector<Link> changed;
   for (const Intent* intent : intents) {
     const Link link = intent->get_link();
-    if (!intent->is_add || (!stored.empty() && link >= stored.back())) changed.push_back(link);
+    if (!intent->is_add || (!stored.empty() && stored.back() <= link && link <= stored.front())) {
+      changed.push_back(link);
+    }
   }
   std::sort(changed.begin(), changed.end(), std::greater());
   std::vector<Link> links;
@@ -58,9 +62,11 @@ ReadResult ReadExecutor::execute_read() {
     return read_edges();
   if (request_.kind == ReadKind::Index) return read_index();
   if (request_.kind == ReadKind::RevokeSeal) return revoke_seal();
+  if (request_.kind == ReadKind::MergePage) return merge_pages();
   BlockList list(storage_, Section(request_.get_list()));
   if (!list.load_header()) return ReadResult::NeedsLoad;
   if (request_.kind == ReadKind::Page) return read_page(list);
+  if (request_.kind == ReadKind::AscendingPage) return send_copied_page(list);
   if (request_.kind == ReadKind::Seal) return seal_part(list);
   return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
 }
@@ -88,6 +94,12 @@ std::optional<Link> ReadExecutor::find_part_after_gap(const BlockList& list) con
   if (!sealer_.is_sealable(list)) gap_tracker_.extend_gap(request_.get_list(), *gap_start);
   const Link gap_end = gap_tracker_.get_gap_end(*gap_start);
   return gap_end >= request_.range.oldest ? std::optional(gap_end) : std::nullopt;
+}
+
+std::optional<Link> ReadExecutor::find_newer_part(const BlockList& list) const {
+  const std::optional<Link> start = list.get_section().parse_position_key(storage_.range.start);
+  if (!start || *start >= request_.range.newest) return std::nullopt;
+  return get_successor(*start);
 }
 
 ReadResult ReadExecutor::seal_part(const BlockList& list) {
@@ -143,9 +155,7 @@ bool ReadExecutor::find_page(const BlockList& list, StoredPage& page) const {
 }
 
 ReadResult ReadExecutor::read_page(const BlockList& list) {
-  if (const UndecidedIntents intents = find_undecided_intents(); !intents.empty()) {
-    return read_page_with_intents(list, intents);
-  }
+  if (!find_undecided_intents().empty()) return send_copied_page(list);
   StoredPage page;
   if (!find_page(list, page)) return ReadResult::NeedsLoad;
   page.store_links(allocate_reply(page.next, page.size_bytes));
@@ -180,52 +190,136 @@ ReadResult ReadExecutor::read_property_page() {
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::read_page_with_intents(const BlockList& list,
-                                                const UndecidedIntents& intents) {
-  BlockList::Spans spans;
+ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) const {
+  const UndecidedIntents intents = find_undecided_intents();
+  const ScanOrder order = request_.get_order();
+  const bool is_ascending = order == ScanOrder::Ascending;
   const size_t limit = request_.limit;
-  if (!list.read_links(request_.range, limit + 1 + intents.size(), spans))
-    return ReadResult::NeedsLoad;
-  std::vector<Link> links = undo_intents(spans, intents);
+  const size_t stored_limit = limit + 1 + intents.size();
+  BlockList::Spans spans;
+  const std::optional<size_t> stored_count =
+      is_ascending
+          ? list.read_links(list.narrow_to_oldest(request_.range, stored_limit), SIZE_MAX, spans)
+          : list.read_links(request_.range, stored_limit, spans);
+  if (!stored_count) return ReadResult::NeedsLoad;
+  std::vector<Link>& links = page.links;
+  links = undo_intents(spans, intents);
+  if (is_ascending) std::ranges::reverse(links);
   bool has_more = links.size() > limit;
   if (has_more) links.resize(limit);
   for (const Intent* intent : intents) {
     if (!must_wait_for(*intent)) continue;
-    if (links.size() < limit || intent->get_link() >= links.back()) return ReadResult::NeedsOutcome;
+    if (links.size() < limit || !is_before(links.back(), intent->get_link(), order)) {
+      return ReadResult::NeedsOutcome;
+    }
     has_more = true;
   }
-  const auto next = has_more ? get_predecessor(links.back()) : find_part_after_gap(list);
-  return send_links(next, std::move(links));
+  if (has_more) {
+    page.next = get_next_link(links.back(), order);
+  } else {
+    page.next = is_ascending ? find_newer_part(list) : find_part_after_gap(list);
+  }
+  return ReadResult::Replied;
 }
 
-// The range starts inside the sub-partition if that has merged with one that was already counted.
+ReadResult ReadExecutor::send_copied_page(const BlockList& list) {
+  CopiedPage page;
+  const ReadResult result = copy_page(list, page);
+  return result == ReadResult::Replied ? send_links(page.next, std::move(page.links)) : result;
+}
+
+// The request waits only if none of its lists can be read. Waiting for all of them could starve,
+// because a small cache may never hold them at once.
+ReadResult ReadExecutor::merge_pages() {
+  std::vector<VertexLink> starts;
+  std::vector<Key> keys;
+  for (ByteReader input(request_suffix_); !input.empty();) {
+    const VertexLink start = starts.emplace_back(input.read_value<VertexLink>());
+    request_.vertex = start.vertex;
+    keys.push_back(Section(request_.get_list()).get_position_key(start.link));
+  }
+  std::vector<std::string_view> header_keys;
+  header_keys.reserve(keys.size());
+  for (const Key& key : keys) header_keys.push_back(key.view().substr(0, section_key_size_bytes));
+  storage_.data.prefetch(header_keys);
+
+  const size_t limit = request_.limit;
+  NewestLinks newest(limit, request_.range.oldest);
+  ByteBuffer unread_starts;
+  size_t remaining_link_count = max_merge_read_link_count;
+  ReadResult result = ReadResult::NeedsLoad;
+  for (size_t index = 0; index < starts.size(); ++index) {
+    request_.vertex = starts[index].vertex;
+    request_.range = {starts[index].link, newest.get_min_link()};
+    request_.limit = static_cast<uint16_t>(std::min(limit, remaining_link_count));
+    if (request_.range.empty()) continue;
+    CopiedPage page{.next = request_.range.newest};
+    BlockList list(storage_, Section(request_.get_list()));
+    if (request_.limit > 0 && storage_.range.contains(keys[index].view()) && list.load_header()) {
+      const ReadResult list_result = copy_page(list, page);
+      if (result != ReadResult::Replied) result = list_result;
+      if (list_result == ReadResult::Replied) {
+        for (const Link link : page.links) newest.add_link({link, request_.vertex});
+        remaining_link_count -= page.links.size();
+      } else {
+        remaining_link_count -= request_.limit;  // Bounds the blocks that load at once.
+      }
+    }
+    if (page.next) unread_starts.append_value(VertexLink{*page.next, request_.vertex});
+  }
+  if (result != ReadResult::Replied) return result;
+  const std::span<const VertexLink> links = newest.get_links();
+  char* output =
+      allocate_reply(std::nullopt, sizeof(uint32_t) + links.size_bytes() + unread_starts.size());
+  output = store_value(output, static_cast<uint32_t>(links.size_bytes()));
+  for (const VertexLink& link : links) output = store_value(output, link);
+  store_bytes(output, unread_starts.view());
+  return ReadResult::Replied;
+}
+
+// The range also starts inside the sub-partition if that has merged with one already counted.
+std::optional<ReadExecutor::LinkInterval> ReadExecutor::find_link_interval(
+    const BlockList& list) const {
+  const auto [newest, oldest] = request_.range;
+  const std::optional<size_t> end = list.count_links_up_to(newest);
+  const std::optional<size_t> begin = oldest == min_link || find_next_part(list)
+                                          ? 0
+                                          : list.count_links_up_to(get_predecessor(oldest));
+  if (!begin || !end) return std::nullopt;
+  return LinkInterval{*begin, *end};
+}
+
 ReadResult ReadExecutor::count_links(const BlockList& list) {
-  std::optional<uint64_t> link_count = list.count_links_up_to(request_.range.newest);
-  if (!link_count) return ReadResult::NeedsLoad;
+  const std::optional<LinkInterval> interval = find_link_interval(list);
+  if (!interval) return ReadResult::NeedsLoad;
+  uint64_t link_count = interval->end - interval->begin;
   for (const Intent* intent : find_undecided_intents()) {
     if (must_wait_for(*intent)) return ReadResult::NeedsOutcome;
-    *link_count = intent->is_add ? *link_count - 1 : *link_count + 1;
+    link_count = intent->is_add ? link_count - 1 : link_count + 1;
   }
-  store_value(allocate_reply(find_next_part(list), sizeof(uint64_t)), *link_count);
+  store_value(allocate_reply(find_next_part(list), sizeof(uint64_t)), link_count);
   return ReadResult::Replied;
 }
 
 ReadResult ReadExecutor::describe_part(const BlockList& list) {
-  const std::optional<uint64_t> link_count = list.count_links_up_to(request_.range.newest);
-  if (!link_count) return ReadResult::NeedsLoad;
+  const std::optional<LinkInterval> interval = find_link_interval(list);
+  if (!interval) return ReadResult::NeedsLoad;
+  const auto [begin, end] = *interval;
   const kv::ShardDescriptor& descriptor = state_.shard.get_descriptor();
-  PartDescription description{{descriptor.id, *link_count, local_node_}};
+  PartDescription description{{descriptor.id, end - begin, local_node_}};
   for (const raft::Member& member : descriptor.configuration.members) {
     if (member.role == raft::MemberRole::Learner) continue;
     description.sub_partition.replicas.push_back(member.peer.node);
   }
-  const size_t stride = list.get_directory_size() / (request_.limit + 1) + 1;
-  uint64_t older_link_count = 0;
+  const size_t min_sample_distance = (end - begin) / (request_.limit + 1) + 1;
+  size_t next_sample_index = begin + min_sample_distance;
+  size_t older_link_count = 0;
   for (size_t index = 0; index < list.get_directory_size(); ++index) {
     older_link_count += list.get_block_link_count(index);
-    if (older_link_count >= *link_count) break;
-    if ((index + 1) % stride != 0) continue;
-    description.samples.push_back({list.get_block_bound(index), *link_count - older_link_count});
+    if (older_link_count >= end) break;
+    if (older_link_count < next_sample_index) continue;
+    next_sample_index = older_link_count + min_sample_distance;
+    description.samples.push_back({list.get_block_bound(index), end - older_link_count});
   }
   description.samples.push_back({request_.range.newest, 0});
   std::reverse(description.samples.begin(), description.samples.end());

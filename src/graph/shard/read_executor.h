@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <optional>
+#include <vector>
 
 #include "graph/read_messages.h"
 #include "graph/shard/gap_tracker.h"
@@ -43,10 +44,27 @@ class ReadExecutor {
     char* store_links(char* output) const;
   };
 
+  struct CopiedPage {
+    std::vector<Link> links;  // In the order of the request.
+    std::optional<Link> next;
+  };
+
+  // The indexes of the stored links that are in the requested range, counted from the oldest link.
+  struct LinkInterval {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   // Returns false while blocks load.
   bool find_page(const BlockList& list, StoredPage& page) const;
   ReadResult read_page(const BlockList& list);
-  ReadResult read_page_with_intents(const BlockList& list, const UndecidedIntents& intents);
+  // Slower than find_page(), but supports intents and both orders. Fills `page` if it returns
+  // Replied.
+  ReadResult copy_page(const BlockList& list, CopiedPage& page) const;
+  ReadResult send_copied_page(const BlockList& list);
+  ReadResult merge_pages();
+  // Returns nullopt while blocks load.
+  std::optional<LinkInterval> find_link_interval(const BlockList& list) const;
   ReadResult count_links(const BlockList& list);
   ReadResult describe_part(const BlockList& list);
   ReadResult read_edge();
@@ -57,7 +75,7 @@ class ReadExecutor {
   ReadResult read_index();
   ReadResult seal_part(const BlockList& list);
   ReadResult revoke_seal();
-  // `links` are in descending order.
+  // `links` are in the order of the request.
   ReadResult send_links(std::optional<Link> next, std::vector<Link> links);
   ReadResult send_empty_reply();
 
@@ -72,6 +90,8 @@ class ReadExecutor {
   std::optional<Link> find_next_part(const BlockList& list) const;
   // Like find_next_part(), but skips the gap, and starts to extend it.
   std::optional<Link> find_part_after_gap(const BlockList& list) const;
+  // Returns the least position of the preceding sub-partition if the range reaches into it.
+  std::optional<Link> find_newer_part(const BlockList& list) const;
   // Returns the body of the reply.
   char* allocate_reply(std::optional<Link> next, size_t body_size_bytes);
 

@@ -81,17 +81,19 @@ class GraphFixture : public testing::Test, public TestCluster {
     return stored;
   }
 
-  // Returns the links newest first.
   std::vector<Link> scan_list(const ListId& list, uint32_t limit = 7,
-                              std::optional<LinkRange> range = LinkRange{}) {
+                              std::optional<LinkRange> range = LinkRange{},
+                              ScanOrder order = ScanOrder::Descending) {
     std::vector<Link> links;
     const auto append_page = [&](const absl::StatusOr<Page>& page) {
       range = page.value().remaining_range;
       EXPECT_TRUE(page->size() == limit || !range) << "only the last page may be short";
       for (size_t index = 0; index < page->size(); ++index) links.push_back(page->get_link(index));
     };
-    while (range)
-      visit_result(append_page, &GraphService::read_page, PageRequest{list, *range, limit});
+    while (range) {
+      visit_result(append_page, &GraphService::read_page,
+                   PageRequest{.list = list, .range = *range, .limit = limit, .order = order});
+    }
     return links;
   }
 

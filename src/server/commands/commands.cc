@@ -8,14 +8,16 @@ namespace {
 using enum CommandKind;
 
 constexpr CommandSpec commands[] = {
-    {"EDGE.PAGE", 3, 14, Role::Read, Keyed, read_page},
+    {"EDGE.PAGE", 3, 15, Role::Read, Keyed, read_page},
     {"EDGE.ADD", 3, 10, Role::Write, Keyed, add_edge},
     {"EDGE.REMOVE", 3, 5, Role::Write, Keyed, remove_edge},
     {"EDGE.GET", 3, 3, Role::Read, Keyed, get_edge},
     {"EDGE.EXISTS", 4, max_argument_count, Role::Read, Keyed, check_edges},
     {"EDGE.HASLINK", 5, 5, Role::Read, Keyed, check_link},
-    {"EDGE.DEGREE", 3, 3, Role::Read, Keyed, get_degree},
-    {"EDGE.CURSORS", 4, 4, Role::Read, Keyed, get_cursors},
+    {"EDGE.DEGREE", 3, 7, Role::Read, Keyed, get_degree},
+    {"EDGE.CURSORS", 4, 8, Role::Read, Keyed, get_cursors},
+    {"EDGE.MERGE", 3, max_argument_count, Role::Read, Keyed, merge_lists, /*is_wide_read=*/true},
+    {"EDGE.INTERSECT", 6, 10, Role::Read, Keyed, intersect_lists},
     {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
     {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
     {"EDGE.INDEX", 4, 4, Role::Read, Keyed, read_index},

@@ -104,4 +104,22 @@ std::optional<graph::ListId> claim_list_for_read(Request& request, const Argumen
   return graph::ListId{*type, list.direction, list.vertex};
 }
 
+std::optional<std::array<graph::ListId, 2>> claim_lists_for_read(Request& request,
+                                                                 const ArgumentReader& arguments,
+                                                                 const ListName& first,
+                                                                 const ListName& second) {
+  if (!arguments.ok()) return std::nullopt;
+  if (hash_list(first) != hash_list(second) &&
+      !request.acquire_claims(
+          {{hash_list(first), ClaimMode::Read}, {hash_list(second), ClaimMode::Read}})) {
+    return std::nullopt;
+  }
+  // A request acquires claims only once, so this claims `first` only if the lists are equal.
+  const auto first_list = claim_list_for_read(request, arguments, first);
+  if (!first_list) return std::nullopt;
+  const auto second_type = resolve_type(request, arguments, second.type);
+  if (!second_type) return std::nullopt;
+  return std::array{*first_list, graph::ListId{*second_type, second.direction, second.vertex}};
+}
+
 }  // namespace hivegraph::server

@@ -1,6 +1,7 @@
 // Reads the edge or list that a command names, orders the command, and resolves its type.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "graph/types.h"
@@ -34,5 +35,9 @@ std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const Argumen
                                                  const EdgeName& edge);
 std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,
                                                  const ListName& list);
+std::optional<std::array<graph::ListId, 2>> claim_lists_for_read(Request& request,
+                                                                 const ArgumentReader& arguments,
+                                                                 const ListName& first,
+                                                                 const ListName& second);
 
 }  // namespace hivegraph::server

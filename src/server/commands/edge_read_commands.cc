@@ -1,10 +1,10 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
-#include "graph/cursor.h"
 #include "graph/vertex_routes.h"
 #include "server/commands/commands.h"
 #include "server/commands/edge_arguments.h"
+#include "server/commands/scan_arguments.h"
 #include "server/monitoring/cluster_json.h"
 #include "server/protocol/page_writer.h"
 #include "server/services.h"
@@ -12,31 +12,20 @@
 namespace hivegraph::server {
 namespace {
 
-// Starts a scan in a request, and ends it in a reply.
-constexpr std::string_view terminal_cursor = "0";
 constexpr size_t estimated_link_reply_bytes = 40;
 
-struct PageOptions {
-  uint32_t limit = graph::PageRequest().limit;
-  std::string_view cursor = terminal_cursor;
-  uint64_t since_ms = 0;
-  uint64_t until_ms = UINT64_MAX;
+struct PageOptions : ScanOptions {
   PageFormat format;
   bool with_all_links = false;
+  graph::ScanOrder order = graph::ScanOrder::Descending;
 };
 
 PageOptions read_page_options(ArgumentReader& arguments) {
   PageOptions options;
   while (!arguments.empty()) {
-    if (arguments.consume_keyword("LIMIT")) {
-      options.limit = arguments.read_integer("LIMIT", 1, graph::max_page_limit);
-    } else if (arguments.consume_keyword("CURSOR")) {
-      options.cursor = arguments.read_string("CURSOR");
-    } else if (arguments.consume_keyword("SINCE")) {
-      options.since_ms = arguments.read_integer("SINCE");
-    } else if (arguments.consume_keyword("UNTIL")) {
-      options.until_ms = arguments.read_integer("UNTIL");
-    } else if (arguments.consume_keyword("WITHTIMES")) {
+    if (options.consume_paging_option(arguments) || options.consume_time_option(arguments))
+      continue;
+    if (arguments.consume_keyword("WITHTIMES")) {
       options.format.with_times = true;
     } else if (arguments.consume_keyword("WITHPROPS")) {
       options.format.with_properties = true;
@@ -44,6 +33,8 @@ PageOptions read_page_options(ArgumentReader& arguments) {
       options.format.is_packed = true;
     } else if (arguments.consume_keyword("ALLLINKS")) {
       options.with_all_links = true;
+    } else if (arguments.consume_keyword("ASC")) {
+      options.order = graph::ScanOrder::Ascending;
     } else {
       arguments.reject_option();
     }
@@ -62,13 +53,8 @@ struct PageContext {
   graph::EdgeType type;
   graph::Direction direction;
   PageFormat format;
+  graph::CursorKind cursor_kind;
 };
-
-void write_cursor(ReplyWriter& writer, const graph::ListId& list,
-                  const std::optional<graph::LinkRange>& range) {
-  graph::CursorBuffer buffer;
-  writer.write_bulk_string(range ? graph::encode_cursor(list, *range, buffer) : terminal_cursor);
-}
 
 void complete_page(Request& request, PageContext context, const absl::StatusOr<graph::Page>& page) {
   if (!page.ok()) return request.complete_with_status(page.status());
@@ -76,7 +62,11 @@ void complete_page(Request& request, PageContext context, const absl::StatusOr<g
     const graph::ListId list{context.type, context.direction,
                              graph::VertexId{request.get_vertex()}};
     writer.write_array_header(2);
-    write_cursor(writer, list, page->remaining_range);
+    if (const std::optional<graph::LinkRange>& range = page->remaining_range) {
+      write_cursor(writer, get_page_scope(list), {context.cursor_kind, *range});
+    } else {
+      writer.write_bulk_string(terminal_cursor);
+    }
     write_page_links(writer, *page, context.format);
   });
 }
@@ -97,22 +87,27 @@ void write_sub_partition(ReplyWriter& writer, const cluster::ClusterView& view,
 
 void read_page(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
-  const PageOptions options = read_page_options(arguments);
+  PageOptions options = read_page_options(arguments);
   request.reserve_window(options.format.with_properties
                              ? Request::variable_size
                              : options.limit * estimated_link_reply_bytes);
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
-  auto range = graph::LinkRange::from_times(options.since_ms, options.until_ms);
-  if (options.cursor != terminal_cursor) {
-    const auto remaining = graph::decode_cursor(*list, options.cursor);
-    if (!remaining.ok()) return request.complete_with_status(remaining.status());
-    range = {std::min(range.newest, remaining->newest), std::max(range.oldest, remaining->oldest)};
+  if (options.has_cursor() && !options.apply_cursor(request, get_page_scope(*list))) return;
+  const auto kind = options.cursor ? options.cursor->kind : graph::CursorKind::Unordered;
+  if (kind == graph::CursorKind::Ascending) options.order = graph::ScanOrder::Ascending;
+  if (kind == graph::CursorKind::Descending && options.order == graph::ScanOrder::Ascending) {
+    return request.fail(ErrorKind::Invalid,
+                        fmt::format("cursor {} continues a newest-first scan, which excludes ASC",
+                                    quote_argument(options.cursor_text)));
   }
-  const PageContext context{list->type, list->direction, options.format};
+  const PageContext context{list->type, list->direction, options.format,
+                            options.order == graph::ScanOrder::Ascending
+                                ? graph::CursorKind::Ascending
+                                : graph::CursorKind::Descending};
   request.get_services().graph.read_page(
-      {*list, range, options.limit, options.format.with_properties, &request,
-       options.with_all_links},
+      {*list, options.range, options.limit, options.format.with_properties, &request,
+       options.with_all_links, options.order},
       request.get_deadline(), [&request, context](const absl::StatusOr<graph::Page>& page) {
         complete_page(request, context, page);
       });
@@ -167,23 +162,33 @@ void check_link(Request& request, ArgumentReader& arguments) {
 }
 
 void get_degree(Request& request, ArgumentReader& arguments) {
-  const auto list = claim_list_for_read(request, arguments, read_list_name(arguments));
+  const ListName name = read_list_name(arguments);
+  const bool has_window = !arguments.empty();
+  const graph::LinkRange window = read_time_window(arguments);
+  const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
-  request.get_services().graph.get_degree(*list, request.get_deadline(),
-                                          request.make_integer_completion());
+  graph::GraphService& service = request.get_services().graph;
+  if (has_window) {
+    service.count_links(*list, window, request.get_deadline(), request.make_integer_completion());
+  } else {
+    service.get_degree(*list, request.get_deadline(), request.make_integer_completion());
+  }
 }
 
 void get_cursors(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
   const uint32_t count = arguments.read_integer("count", 1, graph::max_scan_range_count);
+  const graph::LinkRange window = read_time_window(arguments);
   request.reserve_window(count * sizeof(graph::CursorBuffer));
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
   const auto write_cursors = [list](ReplyWriter& writer, std::span<const graph::LinkRange> ranges) {
     writer.write_array_header(ranges.size());
-    for (const graph::LinkRange& range : ranges) write_cursor(writer, *list, range);
+    for (const graph::LinkRange& range : ranges) {
+      write_cursor(writer, get_page_scope(*list), {graph::CursorKind::Unordered, range});
+    }
   };
-  request.get_services().graph.get_scan_ranges(*list, count, request.get_deadline(),
+  request.get_services().graph.get_scan_ranges(*list, window, count, request.get_deadline(),
                                                request.make_completion(write_cursors));
 }
 

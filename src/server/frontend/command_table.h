@@ -30,6 +30,8 @@ struct CommandSpec {
   Role required_role;
   CommandKind kind;
   CommandHandler handler;
+  // A Keyed read of too many resources to claim. It is ordered with every write of its connection.
+  bool is_wide_read = false;
 
   bool is_write() const { return required_role >= Role::Write; }
   bool is_refusable() const { return kind == CommandKind::Keyed || kind == CommandKind::Bulk; }

@@ -175,6 +175,10 @@ Connection::Admission Connection::decide_admission(const CommandSpec* command) {
     return Admission::Wait;
   }
   const bool is_refusable = command != nullptr && command->is_refusable();
+  if (is_refusable && ((executing_wide_read_count_ != 0 && command->is_write()) ||
+                       (command->is_wide_read && executing_write_count_ != 0))) {
+    return Admission::Wait;
+  }
   if (is_ordered(command) && !is_refusable && window_bytes_ != 0) return Admission::Wait;
   if (memory_bytes_ == 0) {
     return is_refusable && frontend_.is_memory_exhausted() ? Admission::Refuse : Admission::Start;
@@ -253,6 +257,8 @@ Request& Connection::append_request(const CommandSpec* command, size_t size_byte
   if (is_ordered(command)) {
     executing_kind_ = command->kind;
     ++executing_kind_count_;
+    executing_write_count_ += command->is_write();
+    executing_wide_read_count_ += command->is_wide_read;
   }
   reserve_window(request, min_reservation_bytes + (size_bytes > kibibyte ? 4 * size_bytes : 0));
   set_request_memory(request, request_overhead_bytes + size_bytes);
@@ -264,8 +270,17 @@ void Connection::reserve_window(Request& request, size_t size_bytes) {
   window_bytes_ += size_bytes - std::exchange(request.window_bytes_, size_bytes);
 }
 
+void Connection::reserve_memory(Request& request, size_t size_bytes) {
+  reserve_window(request, size_bytes);
+  if (size_bytes > request.memory_bytes_) set_request_memory(request, size_bytes);
+}
+
 void Connection::finish_request(Request& request) {
-  if (is_ordered(request.command_)) --executing_kind_count_;
+  if (is_ordered(request.command_)) {
+    --executing_kind_count_;
+    executing_write_count_ -= request.command_->is_write();
+    executing_wide_read_count_ -= request.command_->is_wide_read;
+  }
   window_bytes_ -= request.window_bytes_;
   const size_t retained_bytes = request.retained_arguments_ ? request.memory_bytes_ : 0;
   set_request_memory(request, sizeof(Request) + retained_bytes);

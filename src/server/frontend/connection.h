@@ -24,6 +24,7 @@ class Connection {
   ReplyArena& get_replies() { return replies_; }
 
   void reserve_window(Request& request, size_t size_bytes);
+  void reserve_memory(Request& request, size_t size_bytes);
   void finish_request(Request& request);
 
   void schedule_flush();
@@ -77,6 +78,8 @@ class Connection {
   bool is_in_transaction_ = false;  // Between a refused MULTI and its EXEC or DISCARD.
   CommandKind executing_kind_ = CommandKind::Keyed;
   uint32_t executing_kind_count_ = 0;  // Requests in progress, except those of kind Local.
+  uint32_t executing_write_count_ = 0;
+  uint32_t executing_wide_read_count_ = 0;
   size_t window_bytes_ = 0;
   size_t memory_bytes_ = 0;
   std::vector<std::unique_ptr<Request>> requests_;  // Oldest first.

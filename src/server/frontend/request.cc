@@ -26,6 +26,8 @@ void Request::reserve_window(size_t size_bytes) {
       *this, has_variable_size_ ? get_session().variable_reply_size_bytes : size_bytes);
 }
 
+void Request::reserve_memory(size_t size_bytes) { connection_->reserve_memory(*this, size_bytes); }
+
 bool Request::acquire_claims(std::initializer_list<Claim> claims) {
   const uint64_t scope = get_session().id;
   if (has_claims() || frontend_.conflicts_.acquire_claims(*this, scope, claims)) return true;

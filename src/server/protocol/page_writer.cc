@@ -32,7 +32,7 @@ void write_page_links(ReplyWriter& writer, const graph::Page& page, PageFormat f
   if (format.with_times || format.with_properties) return write_link_arrays(writer, page, format);
   ByteBuffer& buffer = writer.get_buffer();
   const char* end = store_neighbor_array(buffer.extend(get_max_neighbor_array_size(page.size())),
-                                         page.oldest_first_links);
+                                         page.reversed_links);
   buffer.resize(end - buffer.data());
 }
 

@@ -11,7 +11,7 @@ struct PageFormat {
   bool is_packed = false;  // Excludes `with_properties`.
 };
 
-// Writes the second element of an EDGE.PAGE reply: the links of `page`, newest first.
+// Writes the second element of an EDGE.PAGE reply: the links of `page`, in its order.
 void write_page_links(ReplyWriter& writer, const graph::Page& page, PageFormat format);
 
 }  // namespace hivegraph::server

@@ -41,6 +41,35 @@ TEST_F(GraphTest, PagesWithinTimeBounds) {
   EXPECT_TRUE(last_page.is_last());
 }
 
+TEST_F(GraphTest, QueriesTimeWindowOldestFirst) {
+  for (uint64_t source = 1; source <= 5; ++source)
+    graph_.add_edge(100 + source, 8, {.time_ms = source});
+  const TimeWindow window{.since_ms = 2, .until_ms = 3};
+  EXPECT_EQ(graph_.get_degree(Direction::In, 8, window), 2);
+  const PageOptions options{.cursor = graph_.get_scan_cursors(Direction::In, 8, 1, window).at(0),
+                            .is_ascending = true};
+  EXPECT_EQ(graph_.read_page(Direction::In, 8, options).links, (Links{{102, 2}, {103, 3}}));
+}
+
+TEST_F(GraphTest, MergesAndIntersectsLists) {
+  graph_.add_edge(20, 30, {.time_ms = 1});
+  graph_.add_edge(21, 31, {.time_ms = 2});
+  graph_.add_edge(20, 31, {.time_ms = 3});
+  const std::vector<uint64_t> sources{20, 21};
+  const MergePage first_page = graph_.merge_lists(Direction::Out, sources, {.limit = 2});
+  EXPECT_EQ(first_page.links, (std::vector<MergedLink>{{20, 31, 3}, {21, 31, 2}}));
+  const MergePage last_page =
+      graph_.merge_lists(Direction::Out, sources, {.cursor = first_page.next_cursor});
+  EXPECT_EQ(last_page.links, (std::vector<MergedLink>{{20, 30, 1}}));
+  EXPECT_TRUE(last_page.is_last());
+  EXPECT_TRUE(graph_.merge_lists(Direction::Out, {}).is_last());
+
+  const IntersectionPage page =
+      graph_.intersect_lists(Direction::Out, 20, {command_line.at(2), Direction::Out, 21});
+  EXPECT_EQ(page.neighbors, std::vector<uint64_t>{31});
+  EXPECT_TRUE(page.is_last());
+}
+
 TEST_F(GraphTest, RoutesMostVerticesToTheirLeaders) {
   RoutingClient router(client_.get_options());
   int match_count = 0;

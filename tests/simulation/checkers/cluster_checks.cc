@@ -2,6 +2,7 @@
 
 #include "simulation/workloads/edge_workload.h"
 #include "simulation/workloads/enumeration_workload.h"
+#include "simulation/workloads/query_workload.h"
 #include "simulation/workloads/scan_workload.h"
 
 namespace hivegraph::simulation {
@@ -54,6 +55,34 @@ Task<> check_degree(SimulatedCluster& cluster, const TrackedList& list) {
                   format_list(list.id), *degree.result, *link_count);
 }
 
+Task<> check_window_count(SimulatedCluster& cluster, GraphModel& model, const TrackedList& list) {
+  const graph::LinkRange window = draw_window(cluster, model);
+  const std::optional<uint64_t> link_count = co_await scan_list(cluster, list, {.range = window});
+  const auto count = co_await count_links(cluster, list, window);
+  if (!link_count || !count.result.ok()) co_return;
+  HIVEGRAPH_CHECK(*count.result == *link_count, "a window of list {} has count {} but {} links",
+                  format_list(list.id), *count.result, *link_count);
+}
+
+Task<> check_intersection(SimulatedCluster& cluster, GraphModel& model, const TrackedList& first,
+                          const TrackedList& second) {
+  std::map<graph::VertexId, int> list_counts;
+  std::vector<graph::VertexId> expected;
+  const ScanOptions options{.with_properties = true, .visit_link = [&](graph::Link link, uint64_t) {
+                              if (++list_counts[link.neighbor] == 2)
+                                expected.push_back(link.neighbor);
+                            }};
+  for (const TrackedList* list : {&first, &second}) {
+    if (!co_await scan_list(cluster, *list, options)) co_return;
+  }
+  auto actual =
+      co_await scan_intersection(cluster, model, {.lists = {first.id, second.id}, .limit = 20});
+  if (!actual) co_return;
+  HIVEGRAPH_CHECK(std::ranges::is_permutation(*actual, expected),
+                  "the intersection of lists {} and {} differs from their scans",
+                  format_list(first.id), format_list(second.id));
+}
+
 }  // namespace
 
 Task<> wait_for_repair(SimulatedCluster& cluster) {
@@ -70,6 +99,17 @@ Task<> wait_for_repair(SimulatedCluster& cluster) {
 Task<> check_settled_state(SimulatedCluster& cluster, Workload& workload) {
   for (const auto& [id, list] : workload.get_graph().get_lists()) {
     co_await expect_success(cluster, "a list read", check_degree(cluster, list));
+  }
+  GraphModel& model = workload.get_graph();
+  const TrackedList* previous_list = nullptr;
+  for (const auto& [id, list] : model.get_lists()) {
+    if (list.edges.size() < model.get_hub_size()) continue;
+    co_await expect_success(cluster, "a count", check_window_count(cluster, model, list));
+    const TrackedList& other =
+        previous_list != nullptr ? *previous_list : model.draw_list_of(model.draw_edge());
+    co_await expect_success(cluster, "an intersection",
+                            check_intersection(cluster, model, list, other));
+    previous_list = &list;
   }
   for (TrackedEdge& edge : workload.get_graph().get_edges()) {
     co_await expect_success(cluster, "an edge read", get_edge(cluster, edge));

@@ -19,10 +19,15 @@ struct PageCopy {
 
 PageCopy copy_page(const graph::Page& page);
 
+// Records that the links of `outcome` are all that `list` has in `range`.
+void record_links(const TrackedList& list, std::string_view name, const graph::LinkRange& range,
+                  const Outcome<PageCopy>& outcome);
+
 struct ScanOptions {
   graph::LinkRange range;
   uint32_t page_limit = 100;
   bool with_properties = false;
+  graph::ScanOrder order = graph::ScanOrder::Descending;
   size_t max_request_count = 40;  // A failed page is requested again with the same cursor.
   Duration max_page_delay{};
   // Optional. Called only `with_properties`.
@@ -37,7 +42,8 @@ Task<std::optional<uint64_t>> scan_list(SimulatedCluster& cluster, const Tracked
 Task<std::optional<graph::SubPartition>> draw_sub_partition(SimulatedCluster& cluster,
                                                             const TrackedList& list);
 
-// Checks that the ranges for a parallel scan tile the list, and scans one of them.
-Task<> scan_parallel_range(SimulatedCluster& cluster, const TrackedList& list);
+// Checks that the ranges for a parallel scan tile `window`, and scans one of them.
+Task<> scan_parallel_range(SimulatedCluster& cluster, const TrackedList& list,
+                           graph::LinkRange window);
 
 }  // namespace hivegraph::simulation

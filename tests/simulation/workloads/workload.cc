@@ -2,6 +2,7 @@
 
 #include "simulation/workloads/edge_workload.h"
 #include "simulation/workloads/enumeration_workload.h"
+#include "simulation/workloads/query_workload.h"
 #include "simulation/workloads/scan_workload.h"
 
 namespace hivegraph::simulation {
@@ -77,6 +78,7 @@ Task<> Workload::run_operation() {
     return cluster_.draw_boolean(0.02) ? back_up_edges(cluster_, graph_)
                                        : scan_vertices(cluster_, graph_, graph_.draw_list_of(edge));
   }
+  if (cluster_.draw_boolean(0.08)) return run_query(edge);
   TrackedKey& key = draw_element(cluster_, key_value_.get_keys());
   const uint64_t percentile = cluster_.draw_below(100);
   if (percentile < 37) return write_edge(edge);
@@ -84,6 +86,25 @@ Task<> Workload::run_operation() {
   if (percentile < 90) return key_value_.write_key(key);
   if (percentile < 97) return key_value_.read_key(key);
   return key_value_.scan_keys();
+}
+
+Task<> Workload::run_query(TrackedEdge& edge) {
+  const TrackedList& list = graph_.draw_list_of(edge);
+  const uint64_t percentile = cluster_.draw_below(100);
+  if (percentile < 25) {
+    co_await merge_lists(cluster_, graph_, list);
+  } else if (percentile < 40) {
+    co_await intersect_lists(cluster_, graph_, list);
+  } else if (percentile < 65) {
+    co_await count_edge_link(cluster_, list, edge);
+  } else {
+    co_await scan_list(cluster_, list,
+                       {.range = draw_window(cluster_, graph_),
+                        .page_limit = draw_choice(cluster_, {3U, 30U, 1000U}),
+                        .with_properties = cluster_.draw_boolean(0.2),
+                        .order = graph::ScanOrder::Ascending,
+                        .max_page_delay = draw_choice<Duration>(cluster_, {1ms, 300ms})});
+  }
 }
 
 Task<> Workload::read_edge(TrackedEdge& edge) {
@@ -94,7 +115,7 @@ Task<> Workload::read_edge(TrackedEdge& edge) {
   } else if (percentile < 27) {
     co_await check_edges(cluster_, list);
   } else if (percentile < 30) {
-    co_await scan_parallel_range(cluster_, list);
+    co_await scan_parallel_range(cluster_, list, draw_window(cluster_, graph_));
   } else if (percentile < 40) {
     // A slow scan stays open across splits, merges and restarts.
     co_await scan_list(cluster_, list,

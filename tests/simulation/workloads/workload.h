@@ -34,6 +34,7 @@ class Workload {
   void start_operation(Task<> operation);
   Task<> run_operation();
   Task<> read_edge(TrackedEdge& edge);
+  Task<> run_query(TrackedEdge& edge);
 
   SimulatedCluster& cluster_;
   GraphModel graph_;

@@ -45,10 +45,56 @@ struct PageOptions {
   bool with_properties = false;
   // Returns every link of a neighbor instead of its newest. Excludes `with_properties`.
   bool with_all_links = false;
+  bool is_ascending = false;  // Oldest first. A cursor keeps the order of its scan.
 };
 
 struct Page {
-  std::vector<Link> links;  // Newest first.
+  std::vector<Link> links;  // In the order of the scan.
+  std::string next_cursor;
+
+  bool is_last() const { return next_cursor == initial_cursor; }
+};
+
+// Inclusive bounds.
+struct TimeWindow {
+  std::optional<uint64_t> since_ms = std::nullopt;
+  std::optional<uint64_t> until_ms = std::nullopt;
+};
+
+struct MergeOptions {
+  uint32_t limit = 100;
+  std::string cursor{initial_cursor};
+  TimeWindow window = {};  // A cursor keeps it for the rest of its scan.
+};
+
+struct MergedLink {
+  uint64_t vertex = 0;
+  uint64_t neighbor = 0;
+  uint64_t time_ms = 0;
+
+  bool operator==(const MergedLink&) const = default;
+};
+
+struct MergePage {
+  std::vector<MergedLink> links;  // By time, neighbor and vertex, all descending.
+  std::string next_cursor;
+
+  bool is_last() const { return next_cursor == initial_cursor; }
+};
+
+struct ListName {
+  std::string edge_type;
+  Direction direction = Direction::Out;
+  uint64_t vertex = 0;
+};
+
+struct IntersectionOptions {
+  uint32_t limit = 100;
+  std::string cursor{initial_cursor};
+};
+
+struct IntersectionPage {
+  std::vector<uint64_t> neighbors;  // Can be short or empty before the last page.
   std::string next_cursor;
 
   bool is_last() const { return next_cursor == initial_cursor; }
@@ -70,10 +116,16 @@ class Graph {
   std::vector<bool> check_neighbors(Direction direction, uint64_t vertex,
                                     std::span<const uint64_t> neighbors);
   Page read_page(Direction direction, uint64_t vertex, const PageOptions& options = {});
-  uint64_t get_degree(Direction direction, uint64_t vertex);
-  // Returns up to `cursor_count` cursors whose scans are disjoint and cover the list.
+  uint64_t get_degree(Direction direction, uint64_t vertex, const TimeWindow& window = {});
+  // Returns up to `cursor_count` cursors whose scans are disjoint and cover `window`.
   std::vector<std::string> get_scan_cursors(Direction direction, uint64_t vertex,
-                                            uint32_t cursor_count);
+                                            uint32_t cursor_count, const TimeWindow& window = {});
+  // Returns the newest links of the lists of up to 10,000 vertices.
+  MergePage merge_lists(Direction direction, std::span<const uint64_t> vertices,
+                        const MergeOptions& options = {});
+  // Returns neighbors of the list of `vertex` that are in `other` too.
+  IntersectionPage intersect_lists(Direction direction, uint64_t vertex, const ListName& other,
+                                   const IntersectionOptions& options = {});
 
   // The same requests as commands, for Client::execute_pipeline().
   Command build_add_command(uint64_t source, uint64_t target, const AddOptions& options = {}) const;
@@ -86,7 +138,12 @@ class Graph {
                                  uint64_t time_ms) const;
   Command build_page_command(Direction direction, uint64_t vertex,
                              const PageOptions& options = {}) const;
-  Command build_degree_command(Direction direction, uint64_t vertex) const;
+  Command build_degree_command(Direction direction, uint64_t vertex,
+                               const TimeWindow& window = {}) const;
+  Command build_merge_command(Direction direction, std::span<const uint64_t> vertices,
+                              const MergeOptions& options = {}) const;
+  Command build_intersect_command(Direction direction, uint64_t vertex, const ListName& other,
+                                  const IntersectionOptions& options = {}) const;
 
  private:
   Command build_edge_command(const char* name, uint64_t source, uint64_t target) const;
@@ -98,6 +155,10 @@ class Graph {
 
 // Decodes the reply to Graph::build_page_command().
 Page decode_page(const Reply& reply);
+// Decodes the reply to Graph::build_merge_command().
+MergePage decode_merge_page(const Reply& reply);
+// Decodes the reply to Graph::build_intersect_command().
+IntersectionPage decode_intersection_page(const Reply& reply);
 
 // Returns the names of the cluster's edge types.
 std::vector<std::string> get_edge_types(Client& client);

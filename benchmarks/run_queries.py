@@ -1,0 +1,153 @@
+#!/usr/bin/env python3
+"""Times the list queries through redis-py, unloaded and beside the standard workload."""
+
+import argparse
+import os
+import statistics
+import time
+from collections import Counter
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from typing import Any
+
+import redis
+from deployment import HOST, plan_layout, start_hivegraph
+from measurement import create_data_directory, create_parser, load_graph, run_workload
+
+Command = tuple[object, ...]
+# A type of its own keeps the viewer's edges out of the lists that the workload checks.
+VIEWER_LIST = ("viewer", "OUT", 1)
+ROUND_COUNT = 3
+
+
+def parse_options() -> argparse.Namespace:
+    parser = create_parser(__doc__)
+    parser.add_argument("--rate", type=float, required=True, help="of the standard workload")
+    parser.set_defaults(hub_followers=60_000_000)
+    return parser.parse_args()
+
+
+def sample_vertices(client: redis.Redis) -> list[int]:
+    """Returns 7,000 accounts, from all parts of the hash space."""
+    vertices: list[int] = []
+    partition_count = 70
+    for index in range(partition_count):
+        partition = ("PARTITION", index, partition_count)
+        end_index = 100 * (index + 1)
+        cursor = None
+        while len(vertices) < end_index:
+            if cursor == b"0":
+                raise SystemExit("--scale gives too few accounts")
+            cursor, ids = client.execute_command(
+                "EDGE.VERTICES", "like", "OUT", cursor or 0, *partition
+            )
+            vertices += memoryview(ids).cast("Q")
+        del vertices[end_index:]
+    return vertices
+
+
+def find_hub(client: redis.Redis, accounts: list[int]) -> bytes:
+    follower_counts: Counter[bytes] = Counter()
+    for account in accounts:
+        follower_counts.update(client.execute_command("EDGE.PAGE", "follow", "OUT", account)[1])
+    return max(
+        (vertex for vertex, _ in follower_counts.most_common(100)),
+        key=lambda vertex: int(client.execute_command("EDGE.DEGREE", "follow", "IN", vertex)),
+    )
+
+
+def prepare_queries(client: redis.Redis) -> dict[str, Command]:
+    """Adds the viewer's edges, and returns the commands by their description."""
+    accounts = sample_vertices(client)
+    client.execute_command("EDGE.CREATETYPE", VIEWER_LIST[0])
+    for account in accounts[::7]:
+        client.execute_command("EDGE.ADD", VIEWER_LIST[0], VIEWER_LIST[2], account)
+    hub = ("follow", "IN", find_hub(client, accounts[:200]))
+    small = ("follow", "OUT", accounts[0])
+    newest_ms, oldest_ms = (
+        client.execute_command("EDGE.PAGE", *hub, "WITHTIMES", *order)[1][0][1]
+        for order in ((), ("ASC",))
+    )
+    since_ms = (oldest_ms + newest_ms) // 2
+    degree = client.execute_command("EDGE.DEGREE", *hub)
+    window = ("SINCE", since_ms, "UNTIL", since_ms + (newest_ms - oldest_ms) * 10**6 // degree)
+    print(
+        f"The hub has {degree} links in {len(client.execute_command('EDGE.LOCATE', *hub))}"
+        f" sub-partitions, {client.execute_command('EDGE.DEGREE', *hub, *window)} in the window"
+    )
+    merge = ("EDGE.MERGE", "follow", "OUT")
+    return {
+        "newest page, small list": ("EDGE.PAGE", *small),
+        "oldest page, small list": ("EDGE.PAGE", *small, "ASC"),
+        "newest page, hub": ("EDGE.PAGE", *hub),
+        "oldest page, hub": ("EDGE.PAGE", *hub, "ASC"),
+        "window count, small list": ("EDGE.DEGREE", *small, *window),
+        "window count, hub": ("EDGE.DEGREE", *hub, *window),
+        "window count, whole hub": ("EDGE.DEGREE", *hub, "SINCE", 0),
+        "16 window cursors, hub": ("EDGE.CURSORS", *hub, 16, *window),
+        "newest 20 of 100 lists": (*merge, 100, *accounts[::70], "LIMIT", 20),
+        "newest 20 of 7,000 lists": (*merge, len(accounts), *accounts, "LIMIT", 20),
+        "newest 10,000 of 7,000 lists": (*merge, len(accounts), *accounts, "LIMIT", 10_000),
+        "intersect small list, hub": ("EDGE.INTERSECT", *small, *hub),
+        "intersect 1,000, small list": ("EDGE.INTERSECT", *VIEWER_LIST, *small),
+        "intersect 1,000, hub": ("EDGE.INTERSECT", *VIEWER_LIST, *hub, "LIMIT", 1000),
+    }
+
+
+def measure_latencies_ms(send_request: Callable[[], object], duration_seconds: float) -> str:
+    latencies_ms = []
+    end_time = time.monotonic() + duration_seconds
+    while (start_time := time.monotonic()) < end_time:
+        send_request()
+        latencies_ms.append((time.monotonic() - start_time) * 1000)
+    return f"{statistics.median(latencies_ms):8.2f} {max(latencies_ms):8.2f}"
+
+
+def send_encoded_command(connection: Any, encoded_command: bytes) -> None:
+    connection.send_packed_command([encoded_command])
+    connection.read_response()
+
+
+def time_queries(port: int, queries: dict[str, Command], duration_seconds: float) -> None:
+    """The second pair of columns excludes the time that redis-py takes to encode the command."""
+    client, connection = redis.Redis(HOST, port), redis.Connection(HOST, port)
+    print(f"{'ms':30}   median      max  encoded      max")
+    for description, command in queries.items():
+        client.execute_command(*command)
+        senders = (
+            partial(client.execute_command, *command),
+            partial(send_encoded_command, connection, b"".join(connection.pack_command(*command))),
+        )
+        step_seconds = duration_seconds / len(queries) / len(senders)
+        columns = [measure_latencies_ms(sender, step_seconds) for sender in senders]
+        print(f"{description:30}", *columns, flush=True)
+
+
+def main() -> None:
+    options = parse_options()
+    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
+    os.sched_setaffinity(0, layout.driver_cpus)
+    with (
+        create_data_directory(options.data_parent) as directory,
+        start_hivegraph(options.binary, layout, directory, options.base_port) as deployment,
+        ThreadPoolExecutor() as executor,
+    ):
+        load_graph(options, layout, deployment)
+        queries = prepare_queries(redis.Redis(HOST, options.base_port))
+        run_standard_workload = partial(
+            run_workload, options, layout, deployment, f"--rate={options.rate}"
+        )
+        for _ in range(ROUND_COUNT):
+            print("The standard workload alone:")
+            run_standard_workload()
+            print("Queries alone:")
+            time_queries(options.base_port, queries, options.duration)
+            print("Both:")
+            report = executor.submit(run_standard_workload)
+            time_queries(options.base_port, queries, options.duration)
+            report.result()
+
+
+if __name__ == "__main__":
+    main()
