@@ -24,7 +24,7 @@ MemoryController::MemoryController(Runtime& runtime, size_t limit_bytes)
       reactor_count_(static_cast<int64_t>(runtime.get_reactor_count())),
       reserve_bytes_(compute_reserve_bytes(limit_bytes, runtime.get_reactor_count())),
       target_bytes_(static_cast<int64_t>(limit_bytes) - reserve_bytes_),
-      required_bytes_(runtime.get_reactor_count()) {}
+      cache_sizes_(runtime.get_reactor_count()) {}
 
 void MemoryController::add_cache(Reactor& reactor, storage::Cache& cache) {
   // A sanitizer's allocator holds much memory that no eviction returns.
@@ -47,7 +47,7 @@ Task<> MemoryController::control_cache(Reactor& reactor, storage::Cache& cache) 
         std::cmp_greater(cache.get_statistics().capacity_bytes, min_capacity_bytes_)) {
       // Blocking the reactor also stops its allocations.
       release_free_pages();
-      resize_cache(reactor, cache, measure_free_bytes());
+      set_capacity(cache, cache.get_required_bytes(), measure_free_bytes());
       cache.shrink_to_capacity();
     } else if (free_bytes >= 0) {
       resize_cache(reactor, cache, free_bytes);
@@ -67,15 +67,18 @@ Task<> MemoryController::control_cache(Reactor& reactor, storage::Cache& cache) 
   }
 }
 
-// All caches converge to one capacity, so those that need less leave the rest to the others.
+// All caches converge to one capacity, so those that need less leave the rest to the others. A
+// cache's size includes what it has yet to return, so repeating a cut does not deepen it.
 void MemoryController::resize_cache(Reactor& reactor, storage::Cache& cache, int64_t free_bytes) {
-  required_bytes_[reactor.get_index()] = static_cast<int64_t>(cache.get_required_bytes());
-  int64_t max_required_bytes = 0;
-  for (const std::atomic<int64_t>& size_bytes : required_bytes_) {
-    max_required_bytes = std::max(max_required_bytes, size_bytes.load());
-  }
-  cache.set_capacity(
-      std::max(min_capacity_bytes_, max_required_bytes + (free_bytes / reactor_count_)));
+  cache_sizes_[reactor.get_index()] =
+      std::max(cache.get_required_bytes(), cache.get_statistics().used_bytes);
+  set_capacity(cache, *std::max_element(cache_sizes_.begin(), cache_sizes_.end()), free_bytes);
+}
+
+void MemoryController::set_capacity(storage::Cache& cache, size_t size_bytes,
+                                    int64_t free_bytes) const {
+  cache.set_capacity(std::max(min_capacity_bytes_,
+                              static_cast<int64_t>(size_bytes) + (free_bytes / reactor_count_)));
 }
 
 }  // namespace hivegraph::server

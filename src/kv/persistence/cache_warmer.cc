@@ -10,7 +10,9 @@ namespace {
 constexpr Duration busy_check_interval = 100ms;
 constexpr Duration idle_check_interval = 1s;
 // Each scan seeks in every sorted run and starts its readahead anew.
-constexpr size_t max_scan_size_bytes = 4 * mebibyte;
+constexpr size_t max_scan_size_bytes = 8 * mebibyte;
+constexpr size_t cache_bytes_per_worker = 32 * mebibyte;
+constexpr size_t worker_count_limit = 4;
 constexpr size_t min_seek_distance_bytes = 128 * kibibyte;
 constexpr size_t prefetch_group_size = 32;
 // An awaited step grows with the reactor's iteration, of which it takes about a third.
@@ -19,12 +21,20 @@ constexpr size_t step_bytes_per_iteration_us = 256;
 // Beyond this multiple of the cache, most scanned rows would only be evicted again.
 constexpr uint64_t max_led_size_ratio = 8;
 
+bool has_remote_leader(Replica& replica) {
+  return !replica.get_raft().is_leader() && replica.get_raft().get_leader_node() != NodeId{};
+}
+
 }  // namespace
 
 CacheWarmer::CacheWarmer(StoreContext& context, ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
-      executor_(context.runtime.create_executor("warming", 1, Runtime::JobPriority::Background)) {
+      max_worker_count_(std::clamp<size_t>(
+          context.get_reactor_share(context.options.cache_size_bytes) / cache_bytes_per_worker, 1,
+          worker_count_limit)),
+      executor_(context.runtime.create_executor("warming", max_worker_count_,
+                                                Runtime::JobPriority::Background)) {
   const auto is_key_served = [&context](std::string_view key) {
     const Route* route = context.router.get_routes().find_route(key);
     return !route || route->leader == NodeId{} || route->leader == context.get_node();
@@ -53,7 +63,7 @@ void CacheWarmer::check_replicas() {
     if (replica->get_raft().is_leader()) {
       led_size_bytes_ += replica->get_size_bytes();
       warm_new_leader(*replica);
-    } else if (context_.cache.is_full() && replica->get_raft().get_leader_node() != NodeId{}) {
+    } else if (context_.cache.is_full() && has_remote_leader(*replica)) {
       uncached_shards_.insert(replica->get_name().shard);
     }
   }
@@ -84,30 +94,34 @@ void CacheWarmer::warm_new_leader(Replica& leader) {
   const KeyRange& range = leader.get_descriptor().range;
   if (std::ranges::count(queued_ranges_, range) > 0) return;
   queued_ranges_.push_back(range);
-  if (queued_ranges_.size() == 1) spawn_task(warm_queued_ranges());
+  if (worker_count_ < max_worker_count_) spawn_task(warm_queued_ranges());
 }
 
 Task<> CacheWarmer::warm_queued_ranges() {
   const auto should_warm = [this](std::string_view key) {
     const Route* route = context_.router.get_routes().find_route(key);
     const size_t capacity_bytes = context_.cache.get_statistics().capacity_bytes;
-    return route && replicas_.find_replica(route->descriptor.id) &&
+    Replica* replica = route ? replicas_.find_replica(route->descriptor.id) : nullptr;
+    return replica && !has_remote_leader(*replica) &&
            (context_.cache.has_free_space() ||
             led_size_bytes_ / max_led_size_ratio < capacity_bytes);
   };
-  for (; !queued_ranges_.empty(); queued_ranges_.pop_front()) {
-    Scan scan{.range = queued_ranges_.front()};
+  ++worker_count_;
+  while (!queued_ranges_.empty()) {
+    Scan scan{.range = std::move(queued_ranges_.front())};
+    queued_ranges_.pop_front();
     while (scan.range.start < scan.range.end && should_warm(scan.range.start)) {
       co_await warm_first_rows(scan);
     }
   }
+  --worker_count_;
 }
 
 Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   CoreScheduler& scheduler = context_.reactor.get_scheduler();
   // The log grows until the followers of a restarted node are warm.
   const bool is_awaited = scan.is_awaited || context_.is_replaying;
-  scheduler.set_backlog(WorkClass::Warming, is_awaited ? 1 : 0);
+  if (is_awaited && awaited_scan_count_++ == 0) scheduler.set_backlog(WorkClass::Warming, 1);
   const storage::CacheVersion version = context_.cache.get_version();
   ByteBuffer rows;
   Executor& executor = scan.is_paced ? executor_ : context_.scan_executor;
@@ -127,15 +141,16 @@ Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   }
   // Skipping the key guarantees progress however frequent checkpoints are.
   if (outdated_key) scan.range.start = std::string(*outdated_key) + '\0';
-  scheduler.set_backlog(WorkClass::Warming, 0);
+  if (is_awaited && --awaited_scan_count_ == 0) scheduler.set_backlog(WorkClass::Warming, 0);
 }
 
 absl::Status CacheWarmer::read_rows(Scan& scan, ByteBuffer& rows) const {
   const StoreOptions& options = context_.options;
   const size_t max_size_bytes =
-      std::min(context_.get_reactor_share(options.cache_size_bytes) / 128, max_scan_size_bytes);
+      std::min(context_.get_reactor_share(options.cache_size_bytes) / 48, max_scan_size_bytes);
   const auto skip_keys = scan.skips_rarely_read_keys ? options.skip_rarely_read_keys : nullptr;
   const KeyRange range{std::exchange(scan.range.start, scan.range.end), scan.range.end};
+  rows.reserve(max_size_bytes + (max_size_bytes / 8));
   size_t visited_bytes = 0;
   size_t skipped_bytes = 0;  // Since the last row.
   const auto add_row = [&](std::string_view key, std::string_view value) {

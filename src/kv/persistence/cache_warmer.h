@@ -45,10 +45,13 @@ class CacheWarmer {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
+  const size_t max_worker_count_;  // Concurrent scans overlap their waits for the disk.
   Executor& executor_;  // Its own, because other background scans can queue for many seconds.
   absl::btree_set<ShardId> cold_shards_;
   absl::btree_set<ShardId> uncached_shards_;  // Followed while the data exceeds the cache.
   std::deque<KeyRange> queued_ranges_;        // A shard can split before its turn.
+  size_t worker_count_ = 0;
+  size_t awaited_scan_count_ = 0;
   uint64_t led_size_bytes_ = 0;
 };
 

@@ -211,8 +211,6 @@ void ReplayScheduler::limit_urgent_replicas(const std::vector<Replica*>& replica
 }
 
 void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
-  // Without the key filter, each new list would need a load.
-  const bool are_all_cold = !running_time_ || context_.engine.is_building_key_filter();
   std::vector<Replica*> lagging_followers;
   for (Replica* follower : followers) {
     // If its leader fails too, another follower can serve sooner.
@@ -224,7 +222,7 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
     // It may have been replaced, and can be destroyed at once only until it applies an entry.
     const bool awaits_leader = follower->has_long_replay() && !follower->has_applied_entries() &&
                                raft.get_leader_node() == NodeId{};
-    if ((are_all_cold || awaits_leader || warmer_.is_cold(follower->get_name().shard)) &&
+    if ((!running_time_ || awaits_leader || warmer_.is_cold(follower->get_name().shard)) &&
         follower->get_catch_up_size_bytes() < context_.get_unapplied_limit_bytes() / 2) {
       follower->set_apply_limit(0);
     } else if (follower->get_unapplied_size_bytes() > follower_bytes_per_iteration) {
