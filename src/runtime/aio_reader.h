@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include <absl/container/inlined_vector.h>
 #include <linux/aio_abi.h>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/posix/stream_descriptor.hpp>
@@ -13,6 +14,7 @@
 
 #include "base/status.h"
 #include "runtime/async_reader.h"
+#include "runtime/file_window.h"
 
 namespace hivegraph {
 
@@ -25,8 +27,8 @@ class AioReader final : public AsyncReader {
   AioReader(const AioReader&) = delete;
   ~AioReader() override;
 
-  void read_at(int descriptor, uint64_t offset, std::span<char> buffer,
-               Callback<size_t> on_done) override;
+  void read_at(int descriptor, uint64_t offset, size_t size_bytes,
+               Callback<std::string_view> on_done) override;
 
   // One system call, and one notification of the device, serves all queued reads.
   void submit_reads();
@@ -40,25 +42,33 @@ class AioReader final : public AsyncReader {
   // All processes of a host share fs.aio-max-nr, which is 65,536 by default.
   static constexpr size_t slot_count = 64;
 
-  struct Read {
-    iocb control_block;
-    Callback<size_t> on_done;
-  };
-  struct Completion {
-    Callback<size_t> on_done;
+  struct Request {
+    uint64_t offset;
     size_t size_bytes;
+    Callback<std::string_view> on_done;
+  };
+  struct Read {
+    int descriptor = -1;
+    uint64_t offset = 0;
+    uint64_t end_offset = 0;
+    absl::InlinedVector<Request, 1> requests;
+    FileWindow window;
   };
 
+  // Returns the queued read that now covers the range.
+  Read& enqueue_range(int descriptor, uint64_t offset, uint64_t end_offset);
+  iocb prepare_control_block(Read& read, size_t slot);
   size_t get_submitted_count() const { return slot_count - free_slots_.size(); }
   void collect_completions(bool should_wait);
 
   aio_context_t context_ = 0;
   boost::asio::posix::stream_descriptor event_;
   bool is_awaiting_event_ = false;
-  std::deque<Read> queued_reads_;
-  std::array<Callback<size_t>, slot_count> submitted_callbacks_;
+  std::deque<std::unique_ptr<Read>> queued_reads_;
+  std::array<std::unique_ptr<Read>, slot_count> submitted_reads_;
   std::vector<size_t> free_slots_;
-  std::vector<Completion> completions_;
+  std::vector<std::unique_ptr<Read>> completed_reads_;
+  std::vector<std::unique_ptr<Read>> spare_reads_;  // They keep their buffers.
 };
 
 }  // namespace hivegraph

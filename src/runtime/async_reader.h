@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
+#include <string_view>
 
 #include "base/types.h"
 
@@ -12,11 +12,11 @@ class AsyncReader {
  public:
   virtual ~AsyncReader() = default;
 
-  // The file must use direct I/O, and `offset` and `buffer` need its alignment. `on_done` runs
-  // later with the number of bytes read, which is zero if the read failed or would have blocked.
-  // The descriptor and the buffer must stay valid until `on_done` runs or is destroyed.
-  virtual void read_at(int descriptor, uint64_t offset, std::span<char> buffer,
-                       Callback<size_t> on_done) = 0;
+  // The file must use direct I/O, and stay open until `on_done` runs or is destroyed. That happens
+  // after this returns. Its argument is valid during the call, and empty if the read failed, was
+  // short or would have blocked. Consecutive calls for adjacent ranges share one disk read.
+  virtual void read_at(int descriptor, uint64_t offset, size_t size_bytes,
+                       Callback<std::string_view> on_done) = 0;
 };
 
 }  // namespace hivegraph

@@ -9,7 +9,6 @@
 #include <sys/uio.h>
 #include <sys/vfs.h>
 #include <unistd.h>
-#include <boost/align/align_up.hpp>
 
 #include <system_error>
 
@@ -34,24 +33,6 @@ bool requires_larger_alignment(int descriptor) {
 }
 
 }  // namespace
-
-void FileWindow::Deleter::operator()(char* bytes) const {
-  ::operator delete(bytes, std::align_val_t{File::alignment_bytes});
-}
-
-std::span<char> FileWindow::prepare_read(uint64_t offset, size_t size_bytes) {
-  offset_ = offset - (offset % File::alignment_bytes);
-  size_bytes_ = 0;
-  const size_t aligned_bytes =
-      boost::alignment::align_up(offset + size_bytes - offset_, File::alignment_bytes);
-  if (aligned_bytes > capacity_bytes_) {
-    bytes_.reset();
-    bytes_.reset(
-        static_cast<char*>(::operator new(aligned_bytes, std::align_val_t{File::alignment_bytes})));
-    capacity_bytes_ = aligned_bytes;
-  }
-  return {bytes_.get(), aligned_bytes};
-}
 
 absl::StatusOr<std::unique_ptr<DirectFile>> DirectFile::open_path(std::string path) {
   const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC));

@@ -1,5 +1,7 @@
 #include "storage/engine/point_lookup.h"
 
+#include <array>
+
 #include "storage/patch.h"
 
 namespace hivegraph::storage {
@@ -12,10 +14,12 @@ constexpr size_t max_parallel_read_count = 8;
 }  // namespace
 
 PointLookup::Result PointLookup::read_value() {
+  std::array<FileWindow, max_parallel_read_count> windows;
   while (advance_search()) {
-    for (BlockRead& read : reads_) {
-      const DirectFile& file = *read.table->file;
-      file.read_range(read.handle.offset, read.handle.size_bytes, read.window).IgnoreError();
+    for (FileWindow* window = windows.data(); BlockRead& read : reads_) {
+      const auto [offset, size_bytes] = read.handle;
+      read.table->file->read_range(offset, size_bytes, *window).IgnoreError();
+      read.block = window++->find_range(offset, size_bytes);
     }
   }
   return compute_result();
@@ -38,20 +42,22 @@ void PointLookup::continue_reading(const std::shared_ptr<PointLookup>& lookup,
   }
   lookup->pending_read_count_ = lookup->reads_.size();
   for (BlockRead& read : lookup->reads_) {
-    const std::span pages = read.window.prepare_read(read.handle.offset, read.handle.size_bytes);
-    reader.read_at(read.table->file->get_descriptor(), read.window.get_offset(), pages,
-                   [lookup, &read, &reader](size_t size_bytes) {
-                     read.window.set_size(size_bytes);
-                     if (--lookup->pending_read_count_ == 0) continue_reading(lookup, reader);
-                   });
+    const auto on_read = [lookup, &read, &reader](std::string_view block) {
+      read.block = block;
+      if (--lookup->pending_read_count_ == 0) return continue_reading(lookup, reader);
+      read.block_copy.clear();
+      read.block_copy.append(block);
+      read.block = read.block_copy.view();
+    };
+    reader.read_at(read.table->file->get_descriptor(), read.handle.offset, read.handle.size_bytes,
+                   on_read);
   }
 }
 
 bool PointLookup::advance_search() {
   // A data block is read again if the index of a newer table was not in memory.
   for (auto* read = reads_.begin(); read != reads_.end();) {
-    const std::string_view block =
-        read->window.find_range(read->handle.offset, read->handle.size_bytes);
+    const std::string_view block = read->block;
     bool is_needed = true;
     if (!is_valid_block(block)) {
       state_ = State::Failed;

@@ -32,7 +32,8 @@ class PointLookup {
     uint64_t min_sequence = 0;  // A range deletion in the table covers the older entries.
     BlockHandle handle;
     bool is_index = true;
-    FileWindow window;
+    std::string_view block;  // Empty if the read has failed.
+    ByteBuffer block_copy;   // Holds the block while other reads are pending.
   };
   enum class State : uint8_t { Searching, Found, Failed };
 
