@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/prefetch.h"
 #include "storage/patch.h"
 
 namespace hivegraph::storage {
@@ -10,13 +11,14 @@ namespace {
 // These bound the memory of a lookup, and the time that one completion takes on a reactor.
 constexpr size_t max_async_block_bytes = 64 * kibibyte;
 constexpr size_t max_parallel_read_count = 8;
+constexpr size_t max_prefetched_index_bytes = 8 * kibibyte;
 
 }  // namespace
 
 PointLookup::Result PointLookup::read_value() {
   std::array<FileWindow, max_parallel_read_count> windows;
   while (advance_search()) {
-    for (FileWindow* window = windows.data(); BlockRead& read : reads_) {
+    for (FileWindow* window = windows.data(); BlockRead & read : reads_) {
       const auto [offset, size_bytes] = read.handle;
       read.table->file->read_range(offset, size_bytes, *window).IgnoreError();
       read.block = window++->find_range(offset, size_bytes);
@@ -108,6 +110,8 @@ void PointLookup::plan_read(const Table& table) {
 
 bool PointLookup::search_index_block(std::string_view block, BlockRead& read) {
   const BlockLayout layout = read.table->metadata->index_layout;
+  // A binary search would wait for one cache line after another.
+  if (block.size() <= max_prefetched_index_bytes) prefetch_bytes(block.data(), block.size());
   BlockCursor entry(block, layout);
   const bool has_block = entry.seek_key(key_);
   // Only an index with tags lets the versions of one key continue in the next block.
