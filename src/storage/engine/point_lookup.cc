@@ -1,7 +1,5 @@
 #include "storage/engine/point_lookup.h"
 
-#include <array>
-
 #include "base/prefetch.h"
 #include "storage/patch.h"
 
@@ -16,12 +14,11 @@ constexpr size_t max_prefetched_index_bytes = 8 * kibibyte;
 }  // namespace
 
 PointLookup::Result PointLookup::read_value() {
-  std::array<FileWindow, max_parallel_read_count> windows;
   while (advance_search()) {
-    for (FileWindow* window = windows.data(); BlockRead & read : reads_) {
+    for (BlockRead & read : reads_) {
       const auto [offset, size_bytes] = read.handle;
-      read.table->file->read_range(offset, size_bytes, *window).IgnoreError();
-      read.block = window++->find_range(offset, size_bytes);
+      read.table->file->read_range(offset, size_bytes, read.window).IgnoreError();
+      read.block = read.window.find_range(offset, size_bytes);
     }
   }
   return compute_result();

@@ -33,6 +33,7 @@ class PointLookup {
     BlockHandle handle;
     bool is_index = true;
     std::string_view block;  // Empty if the read has failed.
+    FileWindow window;       // Holds the block of a blocking read.
     ByteBuffer block_copy;   // Holds the block while other reads are pending.
   };
   enum class State : uint8_t { Searching, Found, Failed };
