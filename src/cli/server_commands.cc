@@ -82,6 +82,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                "Queueing delay that bulk writes may cause beside interactive requests");
   add_quantity("--snapshot-mib-per-second", store.snapshot_bytes_per_second, mebibyte,
                "Rate limit of replica transfers");
+  add_quantity("--log-retention-ms", store.log_retention, 1ms,
+               "Keep the entries that an absent replica lacks on disk for this long");
   add_quantity("--checkpoint-interval-ms", store.checkpoint_interval, 1ms,
                "Write changes to the storage engine after this time");
   add_quantity("--checkpoint-log-mib", store.checkpoint_log_size_bytes, mebibyte,

@@ -9,6 +9,7 @@
 #include "rpc/transport.h"
 #include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/simulation.h"
+#include "storage/log/segment_directory.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -62,6 +63,11 @@ class NodeStoreTest : public testing::Test {
       start_node(index);
       nodes_[index]->get_store().create_initial_replicas({descriptor}, [] {});
     }
+  }
+
+  void disable_log_catch_up() {
+    options_.raft_log_size_bytes = 4 * kibibyte;
+    options_.log_retention = 0s;
   }
 
   void start_node(size_t index, bool is_copy = false) {
@@ -205,13 +211,17 @@ class AppendingStateMachine final : public StateMachine {
   Shard& shard_;
 };
 
-TEST_F(NodeStoreTest, FollowersWithFullCachesApplyWritesWithoutLoads) {
-  options_.cache_size_bytes = 32 * kibibyte;
-  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
-    return std::make_unique<AppendingStateMachine>(shard);
-  };
-  start_cluster();
-  const auto append_to_keys = [&](size_t key_count) {
+class FullCacheTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    options_.cache_size_bytes = 32 * kibibyte;
+    options_.key_spaces[user_key_prefix] = [](Shard& shard) {
+      return std::make_unique<AppendingStateMachine>(shard);
+    };
+    start_cluster();
+  }
+
+  void append_to_keys(size_t key_count) {
     for (size_t index = 0; index < key_count; ++index) {
       const auto send_write = [&](TestNode& client, MonotonicTime deadline, auto on_done) {
         client.get_store().get_router().send_request(
@@ -220,7 +230,25 @@ TEST_F(NodeStoreTest, FollowersWithFullCachesApplyWritesWithoutLoads) {
       };
       ASSERT_TRUE(wait_for_result<bool>(send_write).value());
     }
-  };
+  }
+};
+
+TEST_F(FullCacheTest, ReturningFollowerAppliesRetainedEntriesWithoutLoads) {
+  append_to_keys(400);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  nodes_[2].reset();
+  append_to_keys(1);
+  simulation_.run_for(3s);
+  append_to_keys(500);
+  simulation_.run_for(3s);
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+  EXPECT_LT(get_statistics(2).cache.load_count, 20U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
+TEST_F(FullCacheTest, FollowersApplyWritesWithoutLoads) {
   append_to_keys(400);
   const uint64_t leader_load_count = get_statistics(0).cache.load_count;
   const uint64_t follower_load_count = get_statistics(1).cache.load_count;
@@ -355,7 +383,7 @@ TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
 }
 
 TEST_F(NodeStoreTest, CatchesUpBySnapshotAfterMissingSplit) {
-  options_.raft_log_size_bytes = 4 * kibibyte;
+  disable_log_catch_up();
   start_cluster();
   put_rows(10);
   nodes_[2].reset();
@@ -369,6 +397,138 @@ TEST_F(NodeStoreTest, CatchesUpBySnapshotAfterMissingSplit) {
   expect_all_rows();
 }
 
+// Node 2 misses a split, and many more entries than fit in memory.
+class AbsentReplicaTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    options_.raft_log_size_bytes = 16 * kibibyte;
+    options_.log_retention = 20s;
+    start_cluster();
+    put_rows(10);
+    nodes_[2].reset();
+    put_rows(100);
+    expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+    put_rows(500);
+    simulation_.run_for(2s);
+    ASSERT_GT(get_statistics(0).retained_log_size_bytes, 0U);
+    ASSERT_LE(get_statistics(0).raft_log_size_bytes, options_.raft_log_size_bytes);
+  }
+
+  std::vector<std::string> list_spool_files(size_t index) {
+    std::vector<std::string> names = *machines_[index]->disk.list_directory("/log");
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(".spool"); });
+    return names;
+  }
+
+  void expect_catch_up(uint64_t expected_snapshot_count) {
+    start_node(2);
+    put_rows(50);
+    simulation_.run_for(5s);
+    EXPECT_EQ(get_statistics(2).installed_snapshot_count, expected_snapshot_count);
+    for (const char* key : {"k", "km"}) {
+      expect_admin_success({.operation = AdminOperation::CompareReplicas}, key);
+    }
+    expect_all_rows();
+  }
+};
+
+TEST_F(AbsentReplicaTest, CatchesUpFromDisk) { expect_catch_up(/*expected_snapshot_count=*/0); }
+
+TEST_F(AbsentReplicaTest, CatchesUpFromFormerFollower) {
+  for (const char* key : {"k", "km"}) {
+    expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}},
+                         key);
+  }
+  expect_catch_up(/*expected_snapshot_count=*/0);
+}
+
+TEST_F(AbsentReplicaTest, IdleReplicasReleaseDiskSpaceAfterCatchUp) {
+  start_node(2);
+  simulation_.run_for(5s);
+  for (const size_t index : {0, 1, 2}) EXPECT_TRUE(list_spool_files(index).empty()) << index;
+}
+
+TEST_F(AbsentReplicaTest, ReceivesSnapshotsAfterLogRetention) {
+  simulation_.run_for(options_.log_retention);
+  EXPECT_TRUE(list_spool_files(0).empty());
+  expect_catch_up(/*expected_snapshot_count=*/2);
+}
+
+TEST_F(AbsentReplicaTest, ReleasesRetainedLogWhenDiskIsNearlyFull) {
+  for (const size_t index : {0, 1}) machines_[index]->disk.set_free_bytes(mebibyte);
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 1}) EXPECT_TRUE(list_spool_files(index).empty());
+}
+
+TEST_F(AbsentReplicaTest, ReceivesSnapshotsIfRetainedLogIsDamaged) {
+  for (const size_t index : {0, 1}) {
+    for (const std::string& name : list_spool_files(index)) {
+      const auto file = *machines_[index]->disk.open_file("/log/" + name);
+      ASSERT_EQ(storage::clear_file_range(*file, 0, *file->get_size()), absl::OkStatus());
+    }
+  }
+  expect_catch_up(/*expected_snapshot_count=*/2);
+}
+
+TEST_F(AbsentReplicaTest, RestartRemovesRetainedLog) {
+  simulation_.run_for(1s);
+  ASSERT_EQ(machines_[1]->disk.write_file("/log/7.9.spool", "x"), absl::OkStatus());
+  nodes_[1].reset();
+  options_.log_retention = 0s;
+  start_node(1);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(list_spool_files(1).empty());
+}
+
+TEST_F(NodeStoreTest, RetainsNoLogOnDiskWhileEveryReplicaIsCurrent) {
+  options_.raft_log_size_bytes = 16 * kibibyte;
+  start_cluster();
+  for (int round = 0; round < 10; ++round) {
+    put_rows(100);
+    simulation_.run_for(300ms);
+    for (const size_t index : {0, 1}) EXPECT_EQ(get_statistics(index).retained_log_size_bytes, 0U);
+  }
+}
+
+// Node 3 receives about 8 rows a second.
+class SlowSnapshotTest : public NodeStoreTest {
+ protected:
+  void start_move(size_t row_count) {
+    options_.raft_log_size_bytes = 16 * kibibyte;
+    options_.snapshot_chunk_size_bytes = 256;
+    options_.snapshot_bytes_per_second = 2 * kibibyte;
+    start_cluster();
+    put_rows(row_count);
+    start_admin({.operation = AdminOperation::ChangeReplicas,
+                 .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  }
+
+  void expect_move_within(Duration duration) {
+    simulation_.run_for(duration);
+    EXPECT_EQ(get_statistics(3).installed_snapshot_count, 1U);
+    EXPECT_EQ(get_statistics(2).replica_count, 0U);
+    expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  }
+};
+
+TEST_F(SlowSnapshotTest, ResumesAfterLostConnection) {
+  start_move(/*row_count=*/200);
+  simulation_.run_for(18s);
+  ASSERT_EQ(get_statistics(3).installed_snapshot_count, 0U);
+  simulation_.get_network().set_link_blocked(get_host(0), get_host(3), true);
+  simulation_.run_for(12s);
+  simulation_.get_network().heal_partitions();
+  expect_move_within(18s);
+}
+
+TEST_F(SlowSnapshotTest, CompletesMoveThatTakesMinutes) {
+  start_move(/*row_count=*/1500);
+  simulation_.run_for(150s);
+  ASSERT_EQ(get_statistics(3).installed_snapshot_count, 0U);
+  put_rows(100);
+  expect_move_within(150s);
+}
+
 // Node 2 runs on a copied store.
 class CopiedStoreTest : public NodeStoreTest {
  protected:
@@ -379,7 +539,7 @@ class CopiedStoreTest : public NodeStoreTest {
   }
 
   void start_with_stopped_copy() {
-    options_.raft_log_size_bytes = 4 * kibibyte;
+    disable_log_catch_up();
     start_cluster();
     put_rows(10);
     restart_as_copy();
@@ -425,7 +585,7 @@ TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesByLog) {
 }
 
 TEST_F(CopiedStoreTest, VotesInLaterSplitThatItReceivesBySnapshot) {
-  options_.raft_log_size_bytes = 4 * kibibyte;
+  disable_log_catch_up();
   expect_vote_in_later_split(/*missed_row_count=*/200);
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 2U);
 }
@@ -714,7 +874,7 @@ TEST_F(NodeStoreTest, PromotesLearnerOnlyAfterItsQuarantine) {
 }
 
 TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
-  options_.raft_log_size_bytes = 4 * kibibyte;
+  disable_log_catch_up();
   start_cluster();
   expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
   put_rows(30);
@@ -724,7 +884,7 @@ TEST_F(NodeStoreTest, FormsMajorityAfterMissingMergeAndSplitAtSameKey) {
 }
 
 TEST_F(NodeStoreTest, AppliesLoggedSplitBeforeInstallingLaterSnapshot) {
-  options_.raft_log_size_bytes = 4 * kibibyte;
+  disable_log_catch_up();
   start_cluster();
   put_rows(30);
   nodes_[2]->runtime.pause();

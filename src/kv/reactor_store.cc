@@ -41,9 +41,10 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       lineage_(replicas_, std::move(recovered.ancestors)),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
-      snapshot_sender_(context_, replicas_, scanner_),
-      snapshot_receiver_(context_, replicas_, checkpointer_, replacer_, collector_, warmer_),
-      log_batcher_(context_, replicas_, snapshot_sender_) {
+      log_retainer_(context_, replicas_),
+      transfer_sender_(context_, replicas_, scanner_, log_retainer_),
+      transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
+      log_batcher_(context_, replicas_, log_retainer_) {
   context_.is_copy = recovered.has_copy_flag;
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {
@@ -169,6 +170,7 @@ void ReactorStore::fence_replicas(const std::vector<Route>& routes) {
 
 StoreStatistics ReactorStore::get_statistics() const {
   StoreStatistics statistics = context_.statistics;
+  statistics.retained_log_size_bytes = log_retainer_.get_disk_size_bytes();
   statistics.cache = cache_.get_statistics();
   for (Replica* replica : replicas_.list_replicas()) {
     statistics.replica_count += replica->is_initialized() ? 1 : 0;
@@ -246,7 +248,7 @@ void ReactorStore::publish_route(const Route& route) {
 }
 
 void ReactorStore::send_snapshot(Replica& replica, raft::Peer receiver) {
-  snapshot_sender_.send_snapshot(replica, receiver);
+  transfer_sender_.add_transfer(replica, receiver);
 }
 
 void ReactorStore::scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) {

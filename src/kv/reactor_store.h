@@ -6,7 +6,8 @@
 #include "kv/persistence/log_batcher.h"
 #include "kv/persistence/recovery.h"
 #include "kv/persistence/replay_scheduler.h"
-#include "kv/rebalancing/snapshot_receiver.h"
+#include "kv/rebalancing/transfer_receiver.h"
+#include "kv/rebalancing/transfer_sender.h"
 #include "kv/replica/raft_transport.h"
 
 namespace hivegraph::kv {
@@ -87,8 +88,9 @@ class ReactorStore final : public Store, private ReplicaHost {
   ShardLineage lineage_;
   ReplicaReplacer replacer_;
   ReplicaCollector collector_;
-  SnapshotSender snapshot_sender_;
-  SnapshotReceiver snapshot_receiver_;
+  LogRetainer log_retainer_;
+  TransferSender transfer_sender_;
+  TransferReceiver transfer_receiver_;
   LogBatcher log_batcher_;
 
   // Recovered records without a state. Replayed splits claim theirs, and the rest become replicas.

@@ -21,8 +21,10 @@ struct StoreOptions {
   size_t cache_size_bytes = 512 * mebibyte;
   // Optional. The receiver may change the cache's capacity, on its reactor, until the node stops.
   std::function<void(Reactor& reactor, storage::Cache& cache)> on_cache_created;
-  // Memory for Raft entries. A follower that needs a discarded entry receives a snapshot.
+  // Memory for Raft entries.
   size_t raft_log_size_bytes = 64 * mebibyte;
+  // How long the entries that a member lacks are kept on disk. It then needs a snapshot.
+  Duration log_retention = 30min;
 
   // A partial checkpoint starts after at most this much log, which bounds the work of a restart. A
   // full one starts if a change has waited `checkpoint_interval` for either.

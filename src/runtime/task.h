@@ -20,6 +20,13 @@
 
 #include "runtime/runtime.h"
 
+// NOLINTBEGIN(bugprone-macro-parentheses): `target` can be a declaration.
+#define CO_ASSIGN_OR_RETURN(target, expression)                          \
+  auto HIVEGRAPH_CONCATENATE(result_, __LINE__) = (expression);          \
+  CO_RETURN_IF_ERROR(HIVEGRAPH_CONCATENATE(result_, __LINE__).status()); \
+  target = *std::move(HIVEGRAPH_CONCATENATE(result_, __LINE__))
+// NOLINTEND(bugprone-macro-parentheses)
+
 namespace hivegraph {
 namespace task_internal {
 

@@ -64,6 +64,18 @@ class PlacementTest : public ClusterFixture {
   }
 };
 
+TEST_F(PlacementTest, RebuildsManySmallReplicasWithinFewRounds) {
+  options_.merge_delay = 1h;
+  create_cluster(3);
+  create_spread_group(400);
+  ASSERT_TRUE(wait_until_stable(120s));
+  crash_node(2);
+  nodes_[2].machine.disk.wipe_files();
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_TRUE(wait_until_healthy(1s));
+}
+
 TEST_F(PlacementTest, NewClusterIsExactlyBalancedAndNothingMoves) {
   reactor_count_ = 3;
   create_cluster(6);

@@ -13,6 +13,7 @@ kv::StoreOptions draw_store_options(Scheduler& scheduler) {
   options.max_split_multiple = 1;
   options.snapshot_chunk_size_bytes = draw_choice<size_t>(scheduler, {256, 4096, 65536});
   options.snapshot_bytes_per_second = draw_choice<size_t>(scheduler, {256, 65536}) * kibibyte;
+  options.log_retention = draw_choice<Duration>(scheduler, {0s, 3s, 30min, 30min});
   return options;
 }
 

@@ -103,6 +103,7 @@ void SimulatedNode::add_event_counts() {
     count_event<"elections">(store.election_count);
     count_event<"applied splits">(store.split_count);
     count_event<"applied merges">(store.merge_count);
+    count_event<"received_log_bytes">(store.received_log_bytes);
     count_event<"snapshots">(store.installed_snapshot_count);
     count_event<"damaged replicas">(store.detected_damage_count);
     count_event<"partial checkpoints">(store.partial_checkpoint_count);

@@ -2,16 +2,15 @@
 
 #include <deque>
 
-#include "kv/rebalancing/snapshot_sender.h"
+#include "kv/persistence/log_retainer.h"
 
 namespace hivegraph::kv {
 
-// Turns the Raft writes of one reactor iteration into one record of the shared log, and keeps the
-// entries that the replicas retain in memory within their budget.
+// Turns the Raft writes of one reactor iteration into one record of the shared log.
 class LogBatcher {
  public:
-  LogBatcher(StoreContext& context, ReplicaSet& replicas, const SnapshotSender& snapshot_sender)
-      : context_(context), replicas_(replicas), snapshot_sender_(snapshot_sender) {}
+  LogBatcher(StoreContext& context, ReplicaSet& replicas, LogRetainer& retainer)
+      : context_(context), replicas_(replicas), retainer_(retainer) {}
 
   void add_record(const LogRecord& record, uint64_t write_sequence);
   // Appends the added records to the log, and returns their size.
@@ -25,15 +24,13 @@ class LogBatcher {
   };
 
   void complete_writes(size_t write_count);
-  void compact_raft_logs();
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  const SnapshotSender& snapshot_sender_;
+  LogRetainer& retainer_;
   ByteBuffer records_;
   size_t record_count_ = 0;
   std::deque<PendingWrite> pending_writes_;
-  size_t uncompacted_size_bytes_ = 0;
 };
 
 }  // namespace hivegraph::kv

@@ -4,6 +4,14 @@
 
 namespace hivegraph::kv {
 
+absl::Status put_rows(std::string_view rows, storage::BatchWriter& batch) {
+  for (ByteReader reader(rows); !reader.empty();) {
+    const std::string_view key = reader.read_string();
+    RETURN_IF_ERROR(batch.put(key, reader.read_string()));
+  }
+  return absl::OkStatus();
+}
+
 bool ReplicaReplacer::is_range_reserved(const KeyRange& range) const {
   return std::ranges::any_of(reserved_ranges_, [&](const std::vector<KeyRange>& ranges) {
     return std::ranges::any_of(ranges,
@@ -33,7 +41,7 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
   replica.mark_obsolete();
   // A checkpoint would make the whole replay urgent, and copy this replica's unapplied entries.
   if (context_.is_replaying && replica.has_applied_entries()) return;
-  Replacement replacement{.batch = context_.engine.create_batch()};
+  Replacement replacement;
   remove_replica(replica, tombstone, replacement);
   // No partial checkpoint precedes the end of the replay, so the engine holds all of this replica.
   if (context_.is_replaying) replacement.may_have_dirty_keys = false;
@@ -41,16 +49,14 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
 }
 
 void ReplicaReplacer::discard_range(const KeyRange& range) {
-  spawn_task(commit_replacement({.deleted_ranges = {range},
-                                 .may_have_dirty_keys = true,
-                                 .batch = context_.engine.create_batch()}));
+  spawn_task(commit_replacement({.deleted_ranges = {range}, .may_have_dirty_keys = true}));
 }
 
 Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*> merged_replicas,
                                          SnapshotHeader header, std::string machine_state,
-                                         std::shared_ptr<storage::BatchWriter> batch) {
+                                         ReplacementRows rows) {
   Replacement replacement{.deleted_ranges = {header.state.descriptor.range},
-                          .batch = std::move(batch)};
+                          .rows = std::move(rows)};
   for (Replica* merged : merged_replicas)
     remove_replica(*merged, merged_shard_tombstone, replacement);
   retire_replica(replica, replacement);
@@ -74,7 +80,7 @@ Task<> ReplicaReplacer::install_initial_replicas(std::vector<ShardDescriptor> de
     co_await checkpointer_.wait_for_checkpoint(0s);
   } while (!reserved_ranges_.empty());
 
-  Replacement replacement{.batch = context_.engine.create_batch()};
+  Replacement replacement;
   std::vector<ReplicaRecord> records;
   for (const ShardDescriptor& descriptor : descriptors) {
     const ReplicaName name{descriptor.id,
@@ -113,7 +119,7 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
       replica->get_descriptor() != recovery.source || replica->has_unapplied_split()) {
     co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
-  Replacement replacement{.batch = context_.engine.create_batch()};
+  Replacement replacement;
   remove_replica(*replica, replica->get_name().replica, replacement);
   replacement.deleted_ranges.clear();
   co_await install_recovered_replica(replica->export_record(),
@@ -125,9 +131,9 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
 Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recovery,
                                                             const RetiredReplica& retired) {
   const KeyRange& range = retired.descriptor.range;
-  Replacement replacement{.deleted_ranges = {range}, .batch = context_.engine.create_batch()};
+  Replacement replacement{.deleted_ranges = {range}, .rows = {context_.engine.create_batch()}};
   CO_RETURN_IF_ERROR(co_await run_job(context_.scan_executor, context_.reactor, [&] {
-    return copy_retired_keys(retired, *replacement.batch);
+    return copy_retired_keys(retired, *replacement.rows.batch);
   }));
   if (!context_.is_running || is_range_reserved(range) ||
       !replicas_.list_overlapping_replicas(range).empty()) {
@@ -153,18 +159,53 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
       reserved_ranges_.insert(reserved_ranges_.end(), replacement.deleted_ranges);
   // A later checkpoint must write neither the old replicas' keys nor their records.
   if (replacement.may_have_dirty_keys) co_await checkpointer_.wait_for_checkpoint(0s);
-  for (const ShardId shard : replacement.old_shards)
-    replicas_.find_replica(shard)->discard_changes();
-
-  co_await context_.run_storage_job(context_.commit_executor,
-                                    [&, batch = std::move(replacement.batch)] {
-                                      for (const KeyRange& range : replacement.deleted_ranges) {
-                                        RETURN_IF_ERROR(batch->delete_range(range));
-                                      }
-                                      return replacement.writes.commit(*batch);
-                                    });
-  for (const ShardId shard : replacement.old_shards) replicas_.erase_replica(shard);
+  const std::vector<ShardId> old_shards = replacement.old_shards;
+  co_await await_callback([&](auto on_committed) {
+    replacement.on_committed = std::move(on_committed);
+    queued_replacements_.push_back(std::move(replacement));
+    if (!is_committing_) spawn_task(commit_queued_replacements());
+  });
+  for (const ShardId shard : old_shards) replicas_.erase_replica(shard);
   reserved_ranges_.erase(reservation);
+}
+
+Task<> ReplicaReplacer::commit_queued_replacements() {
+  is_committing_ = true;
+  while (!queued_replacements_.empty()) {
+    std::vector<Replacement> group;
+    auto batch = std::move(queued_replacements_.front().rows.batch);
+    do {
+      group.push_back(std::move(queued_replacements_.front()));
+      queued_replacements_.pop_front();
+      for (const ShardId shard : group.back().old_shards) {
+        replicas_.find_replica(shard)->discard_changes();
+      }
+    } while (!batch && !queued_replacements_.empty() && !queued_replacements_.front().rows.batch);
+    if (!batch) batch = context_.engine.create_batch();
+    co_await context_.run_storage_job(context_.commit_executor, [&group, batch = std::move(batch)] {
+      return write_replacements(group, *batch);
+    });
+    for (Replacement& replacement : group) replacement.on_committed();
+  }
+  is_committing_ = false;
+}
+
+absl::Status ReplicaReplacer::write_replacements(std::span<Replacement> replacements,
+                                                 storage::BatchWriter& batch) {
+  LocalWrites writes;
+  std::vector<std::string_view> row_lists;
+  for (Replacement& replacement : replacements) {
+    for (const KeyRange& range : replacement.deleted_ranges) {
+      RETURN_IF_ERROR(batch.delete_range(range));
+    }
+    writes.add_writes(std::move(replacement.writes));
+    row_lists.push_back(replacement.rows.rows);
+  }
+  // The reservations keep their ranges disjoint.
+  std::ranges::sort(row_lists, {},
+                    [](std::string_view rows) { return ByteReader(rows).read_string(); });
+  for (const std::string_view rows : row_lists) RETURN_IF_ERROR(put_rows(rows, batch));
+  return writes.commit(batch);
 }
 
 }  // namespace hivegraph::kv

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <list>
 #include <memory>
 #include <vector>
@@ -8,13 +9,22 @@
 #include "kv/persistence/retired_store.h"
 #include "kv/rebalancing/shard_lineage.h"
 #include "kv/replica/forced_recovery.h"
-#include "kv/replica/replica_protocol.h"
+#include "kv/replica/transfer_protocol.h"
 
 namespace hivegraph::kv {
 
+// The keys of a new replica: staged in a batch or, if they are few, in memory.
+struct ReplacementRows {
+  std::shared_ptr<storage::BatchWriter> batch;
+  std::string rows;  // As in SnapshotChunk.
+};
+
+absl::Status put_rows(std::string_view rows, storage::BatchWriter& batch);
+
 // Creates and destroys replicas, and replaces them by snapshots. These are the only changes of the
-// engine that bypass the cache. Each is one atomic batch, and the old replicas stay suspended until
-// it commits.
+// engine that bypass the cache. Each is atomic, and the old replicas stay suspended until it
+// commits. Concurrent changes without a staged batch share one, because a commit takes several
+// syncs.
 class ReplicaReplacer {
  public:
   ReplicaReplacer(StoreContext& context, ReplicaHost& host, ReplicaSet& replicas,
@@ -34,11 +44,10 @@ class ReplicaReplacer {
   // Deletes keys that no replica owns.
   void discard_range(const KeyRange& range);
 
-  // `batch` holds the snapshot's keys. `merged_replicas` overlap it and have been merged away. None
+  // `merged_replicas` overlap it and have been merged away. None
   // of the replicas may be suspended.
   Task<> install_snapshot(Replica& replica, std::vector<Replica*> merged_replicas,
-                          SnapshotHeader header, std::string machine_state,
-                          std::shared_ptr<storage::BatchWriter> batch);
+                          SnapshotHeader header, std::string machine_state, ReplacementRows rows);
 
   // See Store::create_initial_replicas. `descriptors` are those with a replica on this reactor.
   Task<> install_initial_replicas(std::vector<ShardDescriptor> descriptors);
@@ -56,7 +65,8 @@ class ReplicaReplacer {
     std::vector<KeyRange> deleted_ranges;
     bool may_have_dirty_keys = false;
     LocalWrites writes;
-    std::shared_ptr<storage::BatchWriter> batch;
+    ReplacementRows rows;
+    Callback<> on_committed;
   };
 
   void retire_replica(Replica& replica, Replacement& replacement);
@@ -64,6 +74,9 @@ class ReplicaReplacer {
   Task<> install_recovered_replica(ReplicaRecord source, std::string machine_state,
                                    const ForcedRecovery& recovery, Replacement replacement);
   Task<> commit_replacement(Replacement replacement);
+  Task<> commit_queued_replacements();
+  static absl::Status write_replacements(std::span<Replacement> replacements,
+                                         storage::BatchWriter& batch);
 
   StoreContext& context_;
   ReplicaHost& host_;
@@ -71,6 +84,8 @@ class ReplicaReplacer {
   Checkpointer& checkpointer_;
   ShardLineage& lineage_;
   std::list<std::vector<KeyRange>> reserved_ranges_;
+  std::deque<Replacement> queued_replacements_;
+  bool is_committing_ = false;
 };
 
 }  // namespace hivegraph::kv

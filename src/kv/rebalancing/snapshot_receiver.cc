@@ -6,7 +6,7 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr size_t max_transfer_count = 6;
-constexpr Duration transfer_timeout = 10s;
+constexpr Duration expiry_interval = 5s;
 
 // A shard keeps its start key for life, so another, newer shard covers that key only after a merge.
 bool is_superseded(const ShardDescriptor& local, const ShardDescriptor& received,
@@ -35,54 +35,60 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
-                                   Checkpointer& checkpointer, ReplicaReplacer& replacer,
-                                   ReplicaCollector& collector, CacheWarmer& warmer)
+                                   ReplicaReplacer& replacer, ReplicaCollector& collector,
+                                   CacheWarmer& warmer)
     : context_(context),
       replicas_(replicas),
-      checkpointer_(checkpointer),
       replacer_(replacer),
       collector_(collector),
       warmer_(warmer),
-      expiry_timer_(context.reactor.create_timer([this] { discard_transfers(ShardId{}); })) {
-  context.endpoint.set_call_handler(
-      message_types::snapshot_chunk,
-      [this](rpc::Address, std::string_view request, rpc::CallResponder respond) {
-        spawn_task(receive_chunk(std::string(request)),
-                   [respond = std::move(respond)](const absl::Status& status) mutable {
-                     respond(status.ok() ? absl::StatusOr<std::string>("") : status);
-                   });
-      });
+      expiry_timer_(context.reactor.create_timer([this] { discard_transfers(ShardId{}); })) {}
+
+absl::Status SnapshotReceiver::check_offer(const TransferOffer& offer) {
+  RETURN_IF_ERROR(check_installation({.receiver = offer.receiver, .state = offer.state}).status());
+  const size_t other_count = std::ranges::count_if(transfers_, [&](const auto& entry) {
+    return entry.second.header.state.descriptor.id != offer.state.descriptor.id;
+  });
+  if (other_count < max_transfer_count) return absl::OkStatus();
+  return absl::ResourceExhaustedError("too many snapshots are being received");
 }
 
 Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   const auto chunk = decode_trusted<SnapshotChunk>(request);
-  if (chunk.header) co_return begin_transfer(chunk.transfer_id, *chunk.header);
+  if (chunk.header && !transfers_.contains(chunk.transfer_id)) {
+    CO_RETURN_IF_ERROR(begin_transfer(chunk.transfer_id, *chunk.header));
+  }
   const auto entry = transfers_.find(chunk.transfer_id);
-  if (entry == transfers_.end()) co_return absl::NotFoundError("the transfer was discarded");
-
+  if (entry == transfers_.end() || chunk.sequence > entry->second.next_sequence) {
+    co_return absl::NotFoundError("the transfer was discarded");
+  }
   Transfer& transfer = entry->second;
-  transfer.last_chunk_time = context_.reactor.get_time();
+  if (transfer.is_writing) co_return absl::UnavailableError("a chunk is still being written");
+  if (chunk.sequence < transfer.next_sequence) co_return absl::OkStatus();
+  ++transfer.next_sequence;
+
   transfer.machine_state.append(chunk.machine_state);
-  if (chunk.is_last)
-    co_return co_await finish_transfer(std::move(transfers_.extract(entry).mapped()));
-  co_await context_.run_paced_job(context_.bulk_executor, [&chunk, batch = transfer.batch] {
-    for (ByteReader rows(chunk.rows); !rows.empty();) {
-      const std::string_view key = rows.read_string();
-      RETURN_IF_ERROR(batch->put(key, rows.read_string()));
-    }
-    return absl::OkStatus();
-  });
-  co_return absl::OkStatus();
+  if (chunk.header && chunk.is_last) {
+    transfer.rows.rows = chunk.rows;
+  } else if (!chunk.rows.empty()) {
+    if (!transfer.rows.batch) transfer.rows.batch = context_.engine.create_batch();
+    transfer.is_writing = true;
+    co_await context_.run_background_job(context_.bulk_executor, WorkClass::Transfer, [&] {
+      return put_rows(chunk.rows, *transfer.rows.batch);
+    });
+    transfer.is_writing = false;
+  }
+  const MonotonicTime now = context_.reactor.get_time();
+  transfer.expiry_time = now + get_resumption_timeout(now - transfer.start_time) + expiry_interval;
+  if (!chunk.is_last) co_return absl::OkStatus();
+  co_return co_await finish_transfer(std::move(transfers_.extract(entry).mapped()));
 }
 
 absl::Status SnapshotReceiver::begin_transfer(uint64_t transfer_id, const SnapshotHeader& header) {
-  RETURN_IF_ERROR(check_installation(header).status());
+  RETURN_IF_ERROR(check_offer({.receiver = header.receiver, .state = header.state}));
   discard_transfers(header.state.descriptor.id);
-  if (transfers_.size() >= max_transfer_count) {
-    return absl::ResourceExhaustedError("too many snapshots are being received");
-  }
-  transfers_[transfer_id] = {header, context_.reactor.get_time(), context_.engine.create_batch()};
-  expiry_timer_->schedule_after(transfer_timeout);
+  transfers_[transfer_id] = {header, context_.reactor.get_time()};
+  expiry_timer_->schedule_after(expiry_interval);
   return absl::OkStatus();
 }
 
@@ -92,10 +98,10 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   Replica* receiver = replicas_.find_replica(descriptor.id);
   if (!context_.is_running || !receiver || receiver->get_name().replica != header.receiver ||
       receiver->is_suspended() || replacer_.is_range_reserved(descriptor.range)) {
-    return absl::UnavailableError("the receiving replica is not ready");
+    return absl::FailedPreconditionError("the receiving replica is not ready");
   }
   if (commit_logged_splits(*receiver, header.state)) {
-    return absl::UnavailableError("the receiving replica must first apply a split");
+    return absl::FailedPreconditionError("the receiving replica must first apply a split");
   }
   std::vector<Replica*> others = replicas_.list_overlapping_replicas(descriptor.range);
   std::erase(others, receiver);
@@ -105,7 +111,7 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
         is_superseded(overlapping, descriptor, replicas_))
       continue;
     collector_.check_replica(*other);
-    return absl::UnavailableError(fmt::format("shard {} still overlaps it", overlapping.id));
+    return absl::FailedPreconditionError(fmt::format("shard {} still overlaps it", overlapping.id));
   }
   return others;
 }
@@ -117,15 +123,13 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
   if (merged_replicas.ok() && receiver->get_raft().needs_snapshot(transfer.header.position)) {
     co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
                                         std::move(transfer.machine_state),
-                                        std::move(transfer.batch));
+                                        std::move(transfer.rows));
     // The leader sends entries only after the response.
     co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
     co_return absl::OkStatus();
   }
-  discard_batch(std::move(transfer.batch));
-  // Installing would drop acknowledged entries. The response still promises that the position is
-  // durable.
-  if (merged_replicas.ok()) co_await checkpointer_.wait_for_checkpoint(0s);
+  // Installing a position that the log contains would drop acknowledged entries.
+  discard_batch(std::move(transfer.rows.batch));
   co_return merged_replicas.status();
 }
 
@@ -136,15 +140,15 @@ void SnapshotReceiver::discard_batch(std::shared_ptr<storage::BatchWriter> batch
 void SnapshotReceiver::discard_transfers(ShardId shard) {
   for (auto entry = transfers_.begin(); entry != transfers_.end();) {
     Transfer& transfer = entry->second;
-    if (transfer.header.state.descriptor.id == shard ||
-        context_.reactor.get_time() - transfer.last_chunk_time >= transfer_timeout) {
-      discard_batch(std::move(transfer.batch));
+    if (!transfer.is_writing && (transfer.header.state.descriptor.id == shard ||
+                                 context_.reactor.get_time() >= transfer.expiry_time)) {
+      discard_batch(std::move(transfer.rows.batch));
       entry = transfers_.erase(entry);
     } else {
       ++entry;
     }
   }
-  if (!transfers_.empty()) expiry_timer_->schedule_after(transfer_timeout);
+  if (!transfers_.empty()) expiry_timer_->schedule_after(expiry_interval);
 }
 
 }  // namespace hivegraph::kv

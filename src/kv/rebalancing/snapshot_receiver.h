@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <map>
 
 #include "kv/persistence/cache_warmer.h"
 #include "kv/rebalancing/replica_collector.h"
@@ -10,18 +10,24 @@ namespace hivegraph::kv {
 // Stages incoming snapshots in engine batches, and installs each after its last chunk.
 class SnapshotReceiver {
  public:
-  SnapshotReceiver(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer,
-                   ReplicaReplacer& replacer, ReplicaCollector& collector, CacheWarmer& warmer);
+  SnapshotReceiver(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer,
+                   ReplicaCollector& collector, CacheWarmer& warmer);
+
+  // Returns why a snapshot would be refused now, which spares the leader from taking it.
+  absl::Status check_offer(const TransferOffer& offer);
+  Task<absl::Status> receive_chunk(std::string request);
 
  private:
   struct Transfer {
     SnapshotHeader header;
-    MonotonicTime last_chunk_time;
-    std::shared_ptr<storage::BatchWriter> batch;
+    MonotonicTime start_time;
+    MonotonicTime expiry_time;
+    uint64_t next_sequence = 0;
+    bool is_writing = false;
+    ReplacementRows rows;
     std::string machine_state;
   };
 
-  Task<absl::Status> receive_chunk(std::string request);
   absl::Status begin_transfer(uint64_t transfer_id, const SnapshotHeader& header);
   Task<absl::Status> finish_transfer(Transfer transfer);
   // Returns the other replicas that the snapshot supersedes, or why it cannot be installed now.
@@ -32,11 +38,10 @@ class SnapshotReceiver {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  Checkpointer& checkpointer_;
   ReplicaReplacer& replacer_;
   ReplicaCollector& collector_;
   CacheWarmer& warmer_;
-  absl::btree_map<uint64_t, Transfer> transfers_;
+  std::map<uint64_t, Transfer> transfers_;
   std::unique_ptr<Timer> expiry_timer_;
 };
 

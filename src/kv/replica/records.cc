@@ -77,6 +77,10 @@ void LocalWrites::put_change_extents(size_t reactor_index,
       extents.empty() ? "" : encode(extents);
 }
 
+void LocalWrites::add_writes(LocalWrites later) {
+  for (auto& [key, value] : later.values_) values_[key] = std::move(value);
+}
+
 absl::Cord LocalWrites::extract_machine_states() {
   absl::Cord changes;
   std::erase_if(values_, [&](const auto& row) {

@@ -95,6 +95,8 @@ class LocalWrites {
   void put_ancestor(const ShardDescriptor& descriptor);
   void remove_ancestor(ShardId shard);
   void put_change_extents(size_t reactor_index, const std::vector<storage::ChangeExtent>& extents);
+  // Those of `later` take precedence.
+  void add_writes(LocalWrites later);
 
   // Removes the states of state machines, and returns them as a change list.
   absl::Cord extract_machine_states();

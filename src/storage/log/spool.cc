@@ -84,6 +84,11 @@ void Spool::run_maintenance() {
   });
 }
 
+Task<absl::StatusOr<DiskSpace>> Spool::measure_disk_space() {
+  return run_job(executor_, reactor_,
+                 [this] { return runtime_.get_file_system().get_space(directory_); });
+}
+
 std::string Spool::get_segment_path(size_t reactor_index, uint32_t number) const {
   return fmt::format("{}/{}.{}.spool", directory_, reactor_index, number);
 }

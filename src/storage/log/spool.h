@@ -33,6 +33,7 @@ class Spool {
   // Writes the buffered blocks, and removes a few of the segments that no Block refers to.
   void run_maintenance();
 
+  Task<absl::StatusOr<DiskSpace>> measure_disk_space();
   uint64_t get_size_bytes() const { return size_bytes_; }
   // The memory of the blocks that await their write.
   size_t get_unwritten_bytes() const { return unwritten_bytes_; }

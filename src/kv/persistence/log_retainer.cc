@@ -1,0 +1,205 @@
+#include "kv/persistence/log_retainer.h"
+
+#include "base/codec.h"
+#include "base/logging.h"
+#include "kv/replica/transfer_protocol.h"
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr Duration update_interval = 500ms;
+constexpr size_t max_compacted_bytes_per_iteration = 256 * kibibyte;
+constexpr uint64_t min_free_disk_bytes = 1024 * mebibyte;
+constexpr size_t min_spool_memory_bytes = 8 * mebibyte;
+
+void abandon_log(Replica& replica, std::string_view cause) {
+  RetainedLog& log = *replica.get_retained_log();
+  if (log.is_abandoned()) return;
+  log_info("shard {}: a lagging replica will need a snapshot, because {}", replica.get_name().shard,
+           cause);
+  log.abandon_entries();
+}
+
+}  // namespace
+
+LogRetainer::LogRetainer(StoreContext& context, ReplicaSet& replicas)
+    : context_(context),
+      replicas_(replicas),
+      spool_(context.runtime, context.reactor, context.log.get_directory()) {
+  context.endpoint.set_message_handler(
+      message_types::catch_up_notice, [this](rpc::Address, std::string_view message) {
+        const auto notice = decode_trusted<CatchUpNotice>(message);
+        Replica* replica = replicas_.find_replica(notice.shard);
+        if (context_.is_running && replica) {
+          replica->discard_replicated_entries(notice.replicated_index);
+        }
+      });
+}
+
+size_t LogRetainer::get_memory_budget_bytes() const {
+  return context_.get_reactor_share(context_.options.raft_log_size_bytes);
+}
+
+void LogRetainer::on_entries_logged(size_t size_bytes) {
+  is_update_due_ = true;
+  if (!is_updating_) spawn_task(update_periodically());
+  logged_size_bytes_ += size_bytes;
+  if (logged_size_bytes_ <=
+      std::min(context_.get_queue_limit_bytes(), get_memory_budget_bytes()) / 4) {
+    return;
+  }
+  logged_size_bytes_ = 0;
+  limit_raft_logs();
+  limit_retained_logs();
+}
+
+std::shared_ptr<RetainedLog> LogRetainer::start_retention(Replica& replica) {
+  std::shared_ptr<RetainedLog>& log = replica.get_retained_log();
+  if (!log || log->is_abandoned()) {
+    log = std::make_shared<RetainedLog>(spool_, replica.get_raft(), context_.reactor.get_time());
+    is_update_due_ = true;
+    if (!is_updating_) spawn_task(update_periodically());
+  }
+  return log;
+}
+
+// Max-min fairness: short logs stay whole, and the long ones share the rest of the budget equally.
+void LogRetainer::limit_raft_logs() {
+  const auto get_size = [](Replica* replica) { return replica->get_raft().get_log_size_bytes(); };
+  std::vector<Replica*> replicas = replicas_.list_replicas();
+  size_t remaining_bytes = get_memory_budget_bytes();
+  size_t total_bytes = 0;
+  for (Replica* replica : replicas) total_bytes += get_size(replica);
+  if (total_bytes <= remaining_bytes) return;
+
+  std::ranges::sort(replicas, {}, get_size);
+  size_t remaining_count = replicas.size();
+  for (Replica* replica : replicas) {
+    const raft::Raft& raft = replica->get_raft();
+    const auto& log = replica->get_retained_log();
+    const size_t share_bytes = remaining_bytes / remaining_count--;
+    // A transfer ends only once its receiver has reached the entries in memory.
+    const size_t limit_bytes = log && log->transfer_count > 0
+                                   ? std::max(share_bytes, context_.get_queue_limit_bytes() / 8)
+                                   : share_bytes;
+    while (get_size(replica) > limit_bytes &&
+           raft.get_base_index() < replica->get_applied_index()) {
+      if (!log && context_.options.log_retention > 0s) start_retention(*replica);
+      replica->compact_log(raft.get_base_index() + 1);
+    }
+    remaining_bytes -= std::min(get_size(replica), share_bytes);
+  }
+}
+
+void LogRetainer::limit_retained_logs() {
+  std::vector<Replica*> replicas = replicas_.list_replicas();
+  std::erase_if(replicas, [](Replica* replica) { return !replica->get_retained_log(); });
+  size_t open_bytes = 0;
+  size_t index_bytes = 0;
+  for (Replica* replica : replicas) {
+    open_bytes += replica->get_retained_log()->get_open_block_bytes();
+    index_bytes += replica->get_retained_log()->get_index_bytes();
+  }
+  const size_t budget_bytes = get_memory_budget_bytes();
+  const size_t spool_budget_bytes = std::max(budget_bytes, min_spool_memory_bytes);
+  const size_t mean_open_bytes = open_bytes / (replicas.size() + 1);
+  const size_t mean_index_bytes = index_bytes / (replicas.size() + 1);
+  for (Replica* replica : replicas) {
+    RetainedLog& log = *replica->get_retained_log();
+    if (spool_.get_unwritten_bytes() > spool_budget_bytes) {
+      abandon_log(*replica, "the disk cannot keep up with the retained log");
+    } else if (index_bytes > spool_budget_bytes / 4 && log.get_index_bytes() > mean_index_bytes) {
+      index_bytes -= log.get_index_bytes();
+      abandon_log(*replica, "the index of the retained log exceeds its memory budget");
+    } else if (open_bytes > budget_bytes / 4 && log.get_open_block_bytes() > mean_open_bytes) {
+      open_bytes -= log.get_open_block_bytes();
+      log.close_block();
+    }
+  }
+}
+
+// Runs while entries are logged or retained, so an idle reactor has no timer.
+Task<> LogRetainer::update_periodically() {
+  is_updating_ = true;
+  absl::flat_hash_map<ShardId, raft::Index> applied_indexes;
+  while (std::exchange(is_update_due_, false) || spool_.get_size_bytes() > 0) {
+    co_await sleep_for(context_.reactor, update_interval);
+    const bool is_disk_full = co_await is_disk_space_low();
+    const auto previous_indexes = std::exchange(applied_indexes, {});
+    std::vector<ShardId> shards;
+    for (Replica* replica : replicas_.list_replicas()) {
+      update_retention(*replica, is_disk_full);
+      if (replica->get_retained_log()) shards.push_back(replica->get_name().shard);
+    }
+    // The entries of the last interval stay in memory for the members that are current.
+    size_t compacted_bytes = 0;
+    for (const ShardId shard : shards) {
+      Replica* replica = replicas_.find_replica(shard);
+      if (!replica) continue;
+      is_update_due_ = true;
+      applied_indexes[shard] = replica->get_applied_index();
+      const auto previous = previous_indexes.find(shard);
+      if (previous == previous_indexes.end()) continue;
+      compacted_bytes += replica->get_raft().get_log_size_bytes();
+      replica->compact_log(std::min(previous->second, replica->get_applied_index()));
+      compacted_bytes -= replica->get_raft().get_log_size_bytes();
+      if (compacted_bytes < max_compacted_bytes_per_iteration) continue;
+      compacted_bytes = 0;
+      co_await sleep_for(context_.reactor, 1ms);
+    }
+    spool_.run_maintenance();
+  }
+  is_updating_ = false;
+}
+
+// The threshold exceeds those at which the node moves replicas away and refuses writes.
+Task<bool> LogRetainer::is_disk_space_low() {
+  if (spool_.get_size_bytes() == 0) co_return false;
+  const absl::StatusOr<DiskSpace> space = co_await spool_.measure_disk_space();
+  if (!space.ok()) co_return true;
+  uint64_t data_bytes = 0;
+  for (const Replica* replica : replicas_.list_replicas()) data_bytes += replica->get_size_bytes();
+  data_bytes *= context_.runtime.get_reactor_count();
+  co_return space->free_bytes <
+      std::min(space->capacity_bytes / 2, min_free_disk_bytes + (data_bytes / 2));
+}
+
+void LogRetainer::update_retention(Replica& replica, bool is_disk_full) {
+  const raft::Raft& raft = replica.get_raft();
+  std::shared_ptr<RetainedLog>& log = replica.get_retained_log();
+  if (!log && raft.get_base_index() == replica.get_applied_index()) return;
+  const bool has_absent_member =
+      std::ranges::any_of(raft.get_configuration().members, [this](const raft::Member& member) {
+        return context_.endpoint.is_peer_down(member.peer.node);
+      });
+  if (!log && has_absent_member && context_.options.log_retention > 0s) start_retention(replica);
+  if (!log) return;
+  log->has_absent_member |= has_absent_member;
+  if (is_disk_full) abandon_log(replica, "the disk is nearly full");
+  if (log->transfer_count > 0) return;
+
+  if (!has_absent_member && log->replicated_index >= raft.get_base_index()) {
+    if (raft.is_leader()) announce_catch_up(replica);
+    return log.reset();
+  }
+  log->discard_blocks(log->replicated_index);
+  if (context_.reactor.get_time() - log->get_start_time() >= context_.options.log_retention) {
+    abandon_log(replica, "it has lagged for longer than log_retention");
+  } else if (!log->has_absent_member &&
+             log->get_spooled_bytes() > replica.get_size_bytes() + get_memory_budget_bytes()) {
+    abandon_log(replica, "the entries that it lacks are larger than the shard");
+  }
+}
+
+// An idle leader sends no Raft message that would carry the index.
+void LogRetainer::announce_catch_up(Replica& replica) {
+  const ReplicaName& name = replica.get_name();
+  for (const raft::Member& member : replica.get_raft().get_configuration().members) {
+    if (member.peer.replica == name.replica) continue;
+    context_.endpoint.send_message(
+        {member.peer.node, name.lane}, message_types::catch_up_notice,
+        encode(CatchUpNotice{name.shard, replica.get_replicated_index()}));
+  }
+}
+
+}  // namespace hivegraph::kv

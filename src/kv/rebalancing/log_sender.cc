@@ -1,0 +1,43 @@
+#include "kv/rebalancing/log_sender.h"
+
+#include "base/codec.h"
+#include "base/logging.h"
+
+namespace hivegraph::kv {
+
+Task<absl::StatusOr<raft::Index>> send_retained_log(const Transfer& transfer, raft::Index index) {
+  RetainedLog& log = *transfer.log;
+  // Raft sends no effects, so this continues past its base to the newest retained entry.
+  for (bool has_sent_newest = false;;) {
+    CO_ASSIGN_OR_RETURN(Replica* const replica, transfer.find_sender());
+    const bool has_next_entry =
+        !log.is_abandoned() && log.get_base().index <= index && index < log.get_last_index();
+    if (index >= replica->get_raft().get_base_index() && (has_sent_newest || !has_next_entry)) {
+      co_return index;
+    }
+    if (!has_next_entry) {
+      co_return absl::NotFoundError(fmt::format("entry {} is no longer retained", index + 1));
+    }
+    const RetainedLog::Excerpt excerpt =
+        log.get_excerpt(index, transfer.context.options.snapshot_chunk_size_bytes);
+    has_sent_newest = excerpt.last_index == log.get_last_index();
+    const auto blocks = co_await log.read_excerpt(excerpt);
+    if (!blocks.ok()) {
+      log_warning("shard {}: discarding the retained log: {}", transfer.sender.shard,
+                  blocks.status().ToString());
+      log.abandon_entries();
+      co_return blocks.status();
+    }
+    const std::string request =
+        encode(LogChunk{.shard = transfer.sender.shard,
+                        .leader = {transfer.sender.replica, transfer.context.get_node()},
+                        .receiver = transfer.receiver.replica,
+                        .term = transfer.term,
+                        .blocks = {blocks->begin(), blocks->end()}});
+    const auto response = co_await transfer.call_receiver(message_types::log_chunk, request);
+    CO_RETURN_IF_ERROR(response.status());
+    index = excerpt.last_index;
+  }
+}
+
+}  // namespace hivegraph::kv

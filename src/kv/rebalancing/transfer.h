@@ -1,0 +1,25 @@
+#pragma once
+
+#include "kv/replica/replica_set.h"
+#include "kv/replica/transfer_protocol.h"
+
+namespace hivegraph::kv {
+
+// A leader's attempt, within one term, to update one follower. See transfer_protocol.h.
+struct Transfer {
+  StoreContext& context;
+  const ReplicaSet& replicas;
+  MonotonicTime& next_send_time;  // Shared by the transfers of a reactor.
+  ReplicaName sender;
+  raft::Term term;
+  raft::Peer receiver;
+  std::shared_ptr<RetainedLog> log;
+
+  // Returns Cancelled if the transfer has become unnecessary.
+  absl::StatusOr<Replica*> find_sender() const;
+  // Waits for the reactor's rate limit, and calls the receiver unless find_sender() fails.
+  Task<absl::StatusOr<std::string>> call_receiver(rpc::MessageType type,
+                                                  std::string_view request) const;
+};
+
+}  // namespace hivegraph::kv

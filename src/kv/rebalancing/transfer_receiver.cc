@@ -1,0 +1,40 @@
+#include "kv/rebalancing/transfer_receiver.h"
+
+#include "base/codec.h"
+
+namespace hivegraph::kv {
+namespace {
+
+void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& receiver) {
+  endpoint.set_call_handler(
+      type, [&receiver](rpc::Address, std::string_view request, rpc::CallResponder respond) {
+        spawn_task(receiver.receive_chunk(std::string(request)),
+                   [respond = std::move(respond)](const absl::Status& status) mutable {
+                     respond(status.ok() ? absl::StatusOr<std::string>("") : status);
+                   });
+      });
+}
+
+}  // namespace
+
+TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
+                                   ReplicaReplacer& replacer, ReplicaCollector& collector,
+                                   CacheWarmer& warmer)
+    : log_receiver_(context, replicas),
+      snapshot_receiver_(context, replicas, replacer, collector, warmer) {
+  context.endpoint.set_call_handler(
+      message_types::transfer_offer,
+      [this](rpc::Address, std::string_view request, rpc::CallResponder respond) {
+        respond(answer_offer(decode_trusted<TransferOffer>(request)));
+      });
+  set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_);
+  set_chunk_handler(context.endpoint, message_types::snapshot_chunk, snapshot_receiver_);
+}
+
+absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
+  const TransferStart start{log_receiver_.find_start_index(offer)};
+  if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
+  return encode(start);
+}
+
+}  // namespace hivegraph::kv

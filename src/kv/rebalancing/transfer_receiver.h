@@ -1,0 +1,21 @@
+#pragma once
+
+#include "kv/rebalancing/log_receiver.h"
+#include "kv/rebalancing/snapshot_receiver.h"
+
+namespace hivegraph::kv {
+
+// Answers the calls of transfer_protocol.h on one reactor.
+class TransferReceiver {
+ public:
+  TransferReceiver(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer,
+                   ReplicaCollector& collector, CacheWarmer& warmer);
+
+ private:
+  absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
+
+  LogReceiver log_receiver_;
+  SnapshotReceiver snapshot_receiver_;
+};
+
+}  // namespace hivegraph::kv

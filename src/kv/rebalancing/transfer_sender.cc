@@ -1,0 +1,71 @@
+#include "kv/rebalancing/transfer_sender.h"
+
+#include "base/codec.h"
+#include "base/logging.h"
+#include "kv/rebalancing/log_sender.h"
+#include "kv/rebalancing/snapshot_sender.h"
+#include "kv/transfer_weight.h"
+
+namespace hivegraph::kv {
+
+TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
+                               LogRetainer& retainer)
+    : context_(context), replicas_(replicas), scanner_(scanner), retainer_(retainer) {
+  // A transfer restores redundancy and must outpace the writes, so it is never optional work.
+  constexpr double transfer_backlog = 0.6;
+  context.reactor.get_scheduler().set_backlog(WorkClass::Transfer, transfer_backlog);
+}
+
+void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
+  queued_transfers_.push_back({context_, replicas_, next_send_time_, replica.get_name(),
+                               replica.get_raft().get_hard_state().term, receiver,
+                               retainer_.start_retention(replica)});
+  ++queued_transfers_.back().log->transfer_count;
+  context_.reactor.post([this] { start_transfers(); });
+}
+
+void TransferSender::start_transfers() {
+  while (!queued_transfers_.empty() && running_weight_ < max_transfer_weight_per_reactor) {
+    const Transfer transfer = queued_transfers_.front();
+    queued_transfers_.pop_front();
+    const Replica* replica = transfer.find_sender().value_or(nullptr);
+    if (!replica) {
+      --transfer.log->transfer_count;
+      continue;
+    }
+    const size_t weight =
+        get_transfer_weight(replica->get_size_bytes() + transfer.log->get_spooled_bytes());
+    running_weight_ += weight;
+    spawn_task(run_transfer(transfer), [=, this](const absl::StatusOr<raft::Index>& index) {
+      running_weight_ -= weight;
+      --transfer.log->transfer_count;
+      log_debug("shard {}: transfer to node {}: {}", transfer.sender.shard, transfer.receiver.node,
+                index.status().ToString());
+      if (Replica* sender = transfer.find_sender().value_or(nullptr)) {
+        sender->deliver_to_raft([&](raft::Raft& raft) {
+          raft.on_snapshot_finished(transfer.receiver.replica,
+                                    index.ok() ? std::optional(*index) : std::nullopt);
+        });
+      }
+      start_transfers();
+    });
+  }
+}
+
+Task<absl::StatusOr<raft::Index>> TransferSender::run_transfer(Transfer transfer) {
+  CO_ASSIGN_OR_RETURN(Replica* const replica, transfer.find_sender());
+  const raft::Position log_base = transfer.log->is_abandoned()
+                                      ? replica->get_raft().get_base_position()
+                                      : transfer.log->get_base();
+  const std::string offer =
+      encode(TransferOffer{transfer.receiver.replica, log_base, replica->get_state()});
+  CO_ASSIGN_OR_RETURN(const std::string response,
+                      co_await transfer.call_receiver(message_types::transfer_offer, offer));
+  std::optional<raft::Index> index = decode_trusted<TransferStart>(response).log_index;
+  if (!index) {
+    CO_ASSIGN_OR_RETURN(index, co_await send_snapshot(transfer, scanner_));
+  }
+  co_return co_await send_retained_log(transfer, index.value_or(0));
+}
+
+}  // namespace hivegraph::kv
