@@ -15,7 +15,7 @@ constexpr size_t max_prefetched_index_bytes = 8 * kibibyte;
 
 PointLookup::Result PointLookup::read_value() {
   while (advance_search()) {
-    for (BlockRead & read : reads_) {
+    for (BlockRead& read : reads_) {
       const auto [offset, size_bytes] = read.handle;
       read.table->file->read_range(offset, size_bytes, read.window).IgnoreError();
       read.block = read.window.find_range(offset, size_bytes);
@@ -94,7 +94,7 @@ void PointLookup::plan_read(const Table& table) {
     state_ = State::Failed;
     return;
   }
-  if (!cursor_.has_filter_match() || table.metadata->index.get_handles().empty()) return;
+  if (!cursor_.has_filter_match()) return;
   read.handle = table.metadata->index.find_partition(key_);
   const std::string_view index_block =
       table.index_blocks

@@ -53,8 +53,13 @@ const Table* TableSet::Cursor::find_next_table() {
     if (!filter.may_contain(hash_) || key_ < table->smallest_key || key_ > table->largest_key) {
       continue;
     }
-    has_filter_match_ = table->find_filter(key_).may_contain(hash_);
-    if (has_filter_match_ || table->metadata->find_deletion_sequence(key_)) return table;
+    const bool has_rows = !table->metadata || !table->metadata->index.get_handles().empty();
+    has_filter_match_ = has_rows && table->find_filter(key_).may_contain(hash_);
+    if (has_filter_match_) return table;
+    // A range deletion matters only if an older table can hold the key.
+    if (table->metadata->find_deletion_sequence(key_)) {
+      return Cursor(*this).find_next_table() != nullptr ? table : nullptr;
+    }
   }
   return nullptr;
 }
