@@ -2,21 +2,25 @@
 
 import argparse
 import json
+import math
+import time
 import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-from deployment import REPLICA_COUNT, Deployment, Layout
-from deployment_cluster import Cluster
+from deployment import REPLICA_COUNT, Deployment, Layout, fetch_text
+from deployment_cluster import SETTLED_SECONDS, Cluster
 from deployment_driver import Driver, get_graph_arguments
 from deployment_modes import SCENARIO_MODES, STEADY_MODES, Measurement
 from peers import PEER_STARTERS, PeerLauncher
+from resource_monitor import read_process_counters
 from split_limits import SPLIT_DEFAULTS, compute_split_settings
 
 # Only the benchmark splits shards, and nothing merges them.
 MANUAL_SPLIT_SETTINGS = {"split-size-mib": 1 << 20, "merge-delay-ms": 86_400_000}
 # Of a peer's memory. The rest is for write buffers, connections and code.
 PEER_CACHE_SHARE = 0.7
+IDLE_CORE_COUNT = 0.5
 
 
 class HivegraphStore:
@@ -99,7 +103,19 @@ class PeerStore:
         driver.deployment.wait_for_replicas()
 
     def wait_until_settled(self) -> None:
-        """A peer's shards never split or move."""
+        """Waits for the compactions or flushes that follow a load, which would disturb a run."""
+        if self._options.store == "kvrocks":
+            for index in range(len(self._process_ids)):
+                fetch_text(self._options.base_port + index, "COMPACT")
+        previous_seconds = -math.inf
+        for _ in range(math.ceil(self._options.settle_timeout / SETTLED_SECONDS)):
+            counters = map(read_process_counters, self._process_ids)
+            cpu_seconds = sum(counter["cpu_seconds"] for counter in counters)
+            if cpu_seconds - previous_seconds < IDLE_CORE_COUNT * SETTLED_SECONDS:
+                return
+            previous_seconds = cpu_seconds
+            time.sleep(SETTLED_SECONDS)
+        print("Warning: the servers are still busy after --settle-timeout", flush=True)
 
     def run_measurement(self, driver: Driver) -> Measurement:
         return STEADY_MODES[self._options.mode](driver)

@@ -7,11 +7,11 @@ import sys
 import pytest
 from harness import BINARY_PATH, REPOSITORY_ROOT, reserve_port, run_program
 
-NODE_COUNT = 3
-PORT_OFFSETS = tuple(base + index for base in (0, 100, 200) for index in range(NODE_COUNT))
+SERVER_COUNT = 3
+PORT_OFFSETS = tuple(base + index for base in (0, 100, 200) for index in range(SERVER_COUNT))
 
 pytestmark = pytest.mark.skipif(
-    len(os.sched_getaffinity(0)) <= NODE_COUNT, reason="each node and the driver need a CPU"
+    len(os.sched_getaffinity(0)) <= SERVER_COUNT, reason="each node and the driver need a CPU"
 )
 
 
@@ -23,7 +23,7 @@ def run_deployment(directory, base_port, *arguments, **options):
         f"--base-port={base_port}",
         f"--data-dir={directory / 'data'}",
         f"--output={directory / 'result.json'}",
-        *(f"--nodes={NODE_COUNT}", "--cores-per-node=1", "--memory-mib=1024"),
+        *(f"--nodes={SERVER_COUNT}", "--cores-per-node=1", "--memory-mib=1024"),
         *("--size=0.002", "--ids=time-ordered", "--properties", "--split-scale=1000"),
         *("--warmup=0", "--duration=1", "--settle-timeout=0", "--rate-per-core=500"),
         *arguments,
