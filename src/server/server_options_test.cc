@@ -34,7 +34,9 @@ TEST(ServerOptionsTest, NamesTheInvalidOption) {
 }
 
 TEST(ServerOptionsTest, AdvertisesTheGivenHostWithEachPort) {
-  ServerOptions options{.advertised_host = "node1", .node = {"data", "127.0.0.1:7500"}};
+  ServerOptions options{
+      .advertised_host = "node1",
+      .node = {.data_directory = "data", .peer_listen_address = "127.0.0.1:7500"}};
   ASSERT_TRUE(resolve_options(options).ok());
   EXPECT_EQ(options.node.client_address, "node1:7400");
   EXPECT_EQ(options.node.peer_address, "node1:7500");
