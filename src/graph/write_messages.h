@@ -114,8 +114,7 @@ template <typename Elements, typename GetKey>
 auto group_by_shard(const kv::RouteTable& routes, const Elements& elements, GetKey get_key) {
   absl::btree_map<ShardId, std::vector<typename Elements::value_type>> groups;
   for (const auto& element : elements) {
-    const kv::Route* route = routes.find_route(get_key(element).view());
-    groups[route == nullptr ? ShardId{} : route->descriptor.id].push_back(element);
+    groups[routes.find_target(get_key(element).view()).shard].push_back(element);
   }
   return groups;
 }

@@ -9,7 +9,6 @@ namespace {
 
 constexpr Duration poll_interval = 5ms;
 constexpr Duration drain_timeout = 2s;
-constexpr size_t prefetched_replica_count = 8;
 
 }  // namespace
 
@@ -30,9 +29,10 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
           resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
       transport_(reactor, endpoint, resources.runtime.get_reactor_count(),
                  std::bind_front(&ReactorStore::receive_envelopes, this)),
-      read_confirmer_(reactor, endpoint, cache_, context_.get_request_limit_bytes(),
-                      std::bind_front(&ReactorStore::dispatch_request, this)),
       replicas_(std::move(recovered.tombstones)),
+      dispatcher_(context_, replicas_),
+      replica_scheduler_(reactor, replicas_, cache_,
+                         [this] { checkpointer_.on_changes(log_batcher_.flush_records()); }),
       damage_monitor_(context_, replicas_),
       checkpointer_(context_, replicas_),
       scanner_(context_, replicas_, checkpointer_),
@@ -58,8 +58,6 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
   const auto set_handler = [&](rpc::MessageType type, auto method) {
     endpoint.set_message_handler(type, std::bind_front(method, this));
   };
-  set_handler(message_types::request, &ReactorStore::receive_request);
-  set_handler(message_types::leader_query, &ReactorStore::receive_leader_query);
   set_handler(message_types::effects, &ReactorStore::receive_effects);
   set_handler(message_types::replica_removed, &ReactorStore::receive_removal);
   set_handler(message_types::checksum_report, &ReactorStore::receive_checksum);
@@ -181,36 +179,6 @@ StoreStatistics ReactorStore::get_statistics() const {
   return statistics;
 }
 
-void ReactorStore::schedule_replica(ShardId shard) {
-  if (scheduled_shards_.empty()) {
-    context_.reactor.defer(Phase::Process, [this] { process_replicas(); });
-  }
-  scheduled_shards_.push_back(shard);
-}
-
-void ReactorStore::process_replicas() {
-  // Processing a replica can schedule and destroy others.
-  for (size_t index = 0; index < scheduled_shards_.size();) {
-    const size_t count = std::min(prefetched_replica_count, scheduled_shards_.size() - index);
-    prefetch_replicas(std::span(scheduled_shards_).subspan(index, count));
-    for (const size_t end_index = index + count; index < end_index; ++index) {
-      if (Replica* replica = find_replica(scheduled_shards_[index])) replica->process_events();
-    }
-  }
-  scheduled_shards_.clear();
-  checkpointer_.on_changes(log_batcher_.flush_records());
-}
-
-void ReactorStore::prefetch_replicas(std::span<const ShardId> shards) {
-  for (const ShardId shard : shards) {
-    if (const Replica* replica = find_replica(shard)) {
-      replica->prefetch_raft_state();
-      replica->prefetch_applier_state();
-      replica->prefetch_leader_state();
-    }
-  }
-}
-
 void ReactorStore::append_log_record(const LogRecord& record, uint64_t write_sequence) {
   log_batcher_.add_record(record, write_sequence);
 }
@@ -271,42 +239,6 @@ void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId r
   });
 }
 
-Leader* ReactorStore::find_leader(ShardId shard, std::string_view key) {
-  Replica* replica = find_replica(shard);
-  if (!replica || !replica->is_initialized() || !context_.is_running) return nullptr;
-  if (Leader* leader = replica->get_leader()) [[likely]] {
-    return replica->get_descriptor().range.contains(key) ? leader : nullptr;
-  }
-  replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
-  router_.update_route(replica->get_route());
-  return nullptr;
-}
-
-void ReactorStore::receive_request(rpc::Address source, std::string_view message) {
-  const ReceivedRequest received = parse_request(source, message, get_time());
-  const bool is_queued = received.kind == RequestKind::Read && read_confirmer_.add_read(received);
-  if (!is_queued) dispatch_request(received);
-}
-
-void ReactorStore::dispatch_request(const ReceivedRequest& received) {
-  if (Leader* leader = find_leader(received.shard, received.request.key)) [[likely]] {
-    leader->receive_request(received);
-  } else {
-    context_.send_redirect(received.request.responder, received.request.key);
-  }
-}
-
-void ReactorStore::receive_leader_query(rpc::Address source, std::string_view message) {
-  const auto query = decode_trusted<LeaderQuery>(message);
-  Leader* leader = find_leader(query.shard, query.key);
-  LeaderReport report{query.shard, leader != nullptr, context_.find_route(query.key)};
-  rpc::Endpoint& endpoint = context_.endpoint;
-  const NodeId leader_node = report.route ? report.route->leader : NodeId{};
-  report.can_proxy = leader_node != NodeId{} && leader_node != endpoint.get_local_address().node &&
-                     !endpoint.is_peer_down(leader_node);
-  endpoint.send_message(source, message_types::leader_report, encode(report));
-}
-
 void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes) {
   for (const RaftEnvelope& envelope : envelopes) {
     Replica* replica = find_replica(envelope.shard);
@@ -317,6 +249,10 @@ void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope
     } else {
       replica->get_raft().prefetch_leader_state();
     }
+  }
+  for (const RaftEnvelope& envelope : envelopes) {
+    if (Replica* replica = find_replica(envelope.shard))
+      replica->get_raft().prefetch_oldest_payloads();
   }
   for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
 }

@@ -9,6 +9,8 @@
 #include "kv/rebalancing/transfer_receiver.h"
 #include "kv/rebalancing/transfer_sender.h"
 #include "kv/replica/raft_transport.h"
+#include "kv/replica/replica_scheduler.h"
+#include "kv/replica/request_dispatcher.h"
 
 namespace hivegraph::kv {
 
@@ -34,10 +36,10 @@ class ReactorStore final : public Store, private ReplicaHost {
 
  private:
   // ReplicaHost
-  void schedule_replica(ShardId shard) override;
+  void schedule_replica(ShardId shard) override { replica_scheduler_.schedule_replica(shard); }
   void append_log_record(const LogRecord& record, uint64_t write_sequence) override;
   void send_envelope(const RaftEnvelope& envelope) override { transport_.send_envelope(envelope); }
-  ReadConfirmer& get_read_confirmer() override { return read_confirmer_; }
+  ReadConfirmer& get_read_confirmer() override { return dispatcher_.get_read_confirmer(); }
   Replica* find_replica(ShardId shard) override { return replicas_.find_replica(shard); }
   ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;
   void add_split_replica(std::unique_ptr<Replica> replica) override;
@@ -53,23 +55,15 @@ class ReactorStore final : public Store, private ReplicaHost {
   MonotonicTime get_time() const override { return context_.reactor.get_time(); }
   uint64_t generate_random() override { return context_.reactor.generate_random(); }
   bool is_node_down(NodeId node) override { return context_.endpoint.is_peer_down(node); }
-  void on_term_ending() override { read_confirmer_.advance_vote_epoch(); }
+  void on_term_ending() override { get_read_confirmer().advance_vote_epoch(); }
 
-  void receive_request(rpc::Address source, std::string_view message);
-  void dispatch_request(const ReceivedRequest& received);
-  void receive_leader_query(rpc::Address source, std::string_view message);
   void receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes);
   void receive_envelope(rpc::Address source, RaftEnvelope& envelope);
   void receive_effects(rpc::Address source, std::string_view message);
   void receive_removal(rpc::Address source, std::string_view message);
   void receive_checksum(rpc::Address source, std::string_view message);
   void on_peer_event(NodeId node, rpc::PeerEvent event);
-  // Returns the local leader of `shard` if it owns `key`. Otherwise prompts an election if one is
-  // needed, and gives the router the local replica's route.
-  Leader* find_leader(ShardId shard, std::string_view key);
 
-  void process_replicas();
-  void prefetch_replicas(std::span<const ShardId> shards);
   Task<> start_replicas();
   Task<> finish_replay();
   Task<> wait_until_drained();
@@ -78,8 +72,9 @@ class ReactorStore final : public Store, private ReplicaHost {
   storage::Cache cache_;
   StoreContext context_;
   RaftTransport transport_;
-  ReadConfirmer read_confirmer_;
   ReplicaSet replicas_;
+  RequestDispatcher dispatcher_;
+  ReplicaScheduler replica_scheduler_;
   DamageMonitor damage_monitor_;
   Checkpointer checkpointer_;
   ShardScanner scanner_;
@@ -95,7 +90,6 @@ class ReactorStore final : public Store, private ReplicaHost {
 
   // Recovered records without a state. Replayed splits claim theirs, and the rest become replicas.
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
-  std::vector<ShardId> scheduled_shards_;
   Callback<const Route&> route_listener_;
 };
 

@@ -12,6 +12,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "kv/descriptor.h"
 #include "kv/request.h"
 #include "kv/shard_data.h"
@@ -82,6 +83,12 @@ class StateMachine {
 
   // Starts the loads that `commands` will need. Can be called when their entry is appended.
   virtual void prefetch_commands(std::span<const std::string_view> commands) = 0;
+  // Hints that overlap the CPU cache misses of several shards' small entries, which are about to be
+  // applied. The first appends the keys that `commands` will use to `keys`, each with its length.
+  // The second can read the memory that the first has requested. Neither starts a load.
+  virtual void begin_memory_prefetch(std::span<const std::string_view> /*commands*/,
+                                     ByteBuffer& /*keys*/) {}
+  virtual void finish_memory_prefetch(std::span<const std::string_view> /*commands*/) {}
   // apply_command follows for each of `commands` in order, until one blocks. The span is valid
   // until then.
   virtual void begin_commands(std::span<const std::string_view> commands) {
@@ -128,6 +135,12 @@ class StateMachine {
   // Merge policy. Two adjacent shards merge only if their total size is below the limit of each.
   virtual size_t get_merge_limit_bytes(size_t default_limit_bytes) { return default_limit_bytes; }
 };
+
+// Starts loading the members of `machine` into the CPU cache, without reading any of them.
+inline void prefetch_state_machine(const StateMachine& machine) {
+  constexpr size_t typical_size_bytes = 9 * cache_line_size_bytes;
+  prefetch_bytes(&machine, typical_size_bytes);
+}
 
 // Called on the shard's reactor. The state machine must not use `shard` in its destructor.
 using StateMachineFactory = std::function<std::unique_ptr<StateMachine>(Shard& shard)>;

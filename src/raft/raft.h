@@ -152,6 +152,8 @@ class Raft {
   // cache.
   void prefetch_common_state() const { prefetch_range(this, &read_rounds_); }
   void prefetch_leader_state() const { prefetch_range(&read_rounds_, &answered_nonces_); }
+  // For the entries that are compacted or applied next. Reads the common state.
+  void prefetch_oldest_payloads() const { log_.prefetch_oldest_payloads(); }
 
  private:
   // The leader's state for one member.

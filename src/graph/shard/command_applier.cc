@@ -37,7 +37,7 @@ CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPo
       storage_(state.get_storage()) {}
 
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
-  if (progress_.edge_index == 0) progress_.horizon = state_.get_horizon();
+  if (progress_.edge_index == 0) progress_.expiry_watermark = state_.get_expiry_watermark();
   if (const auto step = load_value<WriteStep>(bytes.data()); step == WriteStep::ConfirmById) {
     confirm_intents(bytes.substr(1));
   } else if (step == WriteStep::Seal) {
@@ -56,7 +56,7 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     state_.command_intents.clear();
   }
   loader_.finish_command();
-  state_.outcomes.remove_expired(progress_.horizon);
+  state_.outcomes.remove_expired(progress_.expiry_watermark);
   return kv::Progress::Done;
 }
 
@@ -114,10 +114,10 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
   const OutcomeKey request = get_outcome_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
-  if (header.expiry < progress_.horizon) return Outcome::Expired;
+  if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
 
   const IntentRecord intent{.edge = edge,
-                            .version = get_version_after(progress_.horizon),
+                            .version = get_version_after(progress_.expiry_watermark),
                             .time_ms = record.time_ms,
                             .request = request,
                             .is_add = header.is_add != 0,
@@ -198,7 +198,7 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
   if (!list.get_local_records(record.get_forward_link()).link) return Outcome::WrongShard;
   const OutcomeKey fence = get_outcome_key(header, record);
   if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
-  if (header.expiry < progress_.horizon) return Outcome::Expired;
+  if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
   if (state_.seals.is_sealed(Section(edge.get_forward_list()))) return Outcome::Busy;
 
   const IntentRecord intent{.edge = edge,
@@ -229,7 +229,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
 
   BlockList list(storage_, section);
   const bool is_add = header.is_add != 0;
-  const bool has_expired = header.expiry < progress_.horizon;
+  const bool has_expired = header.expiry < progress_.expiry_watermark;
   if (has_expired || header.is_restore != 0) {
     const std::optional<bool> is_found =
         storage_.data.read_keys([&] { return contains_link(list, link); });

@@ -32,6 +32,16 @@ Access make_access(const WriteHeader& header, const EdgeRecord& record) {
           header.is_add != 0};
 }
 
+void prefetch_tables(const ShardState& state, const WriteHeader& header, const EdgeRecord& record) {
+  state.outcomes.prefetch_outcome(get_outcome_key(header, record));
+  if (header.step == WriteStep::Begin) state.intents.prefetch_buckets(record.get_edge(header.type));
+}
+
+void visit_confirmed_ids(std::string_view command, auto visit) {
+  if (load_value<WriteStep>(command.data()) != WriteStep::ConfirmById) return;
+  for (ByteReader ids(command.substr(1)); !ids.empty();) visit(ids.read_value<IntentId>());
+}
+
 void load_reverse_header(const ListStorage& storage, const Access& access,
                          Batch<BlockAccess>& blocks) {
   if (!access.section.is_position_inside(access.link, storage.range)) return;
@@ -100,9 +110,7 @@ size_t CommandLoader::load_edges(const WriteCommand& command, size_t edge_index,
       if (header.step == WriteStep::Confirm) continue;
       if (batch.size() == batch_size) load_batch(storage, std::exchange(batch, {}));
       const EdgeRecord record = source.get_record(index);
-      state_.outcomes.prefetch_outcome(get_outcome_key(header, record));
-      if (header.step == WriteStep::Begin)
-        state_.intents.prefetch_buckets(record.get_edge(header.type));
+      prefetch_tables(state_, header, record);
       batch.push_back(make_access(header, record));
     }
   };
@@ -122,6 +130,25 @@ void CommandLoader::load_commands(std::span<const std::string_view> commands) {
     break;
   }
   commands_ = {};
+}
+
+void CommandLoader::begin_memory_prefetch(std::span<const std::string_view> commands,
+                                          ByteBuffer& keys) const {
+  for (const std::string_view bytes : commands) {
+    visit_confirmed_ids(bytes, [this](IntentId id) { state_.intents.prefetch_bucket(id); });
+    if (load_value<WriteStep>(bytes.data()) > WriteStep::Commit) continue;
+    const WriteCommand command(bytes);
+    if (command.get_header().edge_count == 0) continue;
+    const EdgeRecord record = command.get_record(0);
+    prefetch_tables(state_, command.get_header(), record);
+    keys.append_string(make_access(command.get_header(), record).section.get_start_key());
+  }
+}
+
+void CommandLoader::finish_memory_prefetch(std::span<const std::string_view> commands) const {
+  for (const std::string_view bytes : commands) {
+    visit_confirmed_ids(bytes, [this](IntentId id) { state_.intents.prefetch_intent(id); });
+  }
 }
 
 void CommandLoader::handle_blocked_edge(const WriteCommand& command, size_t edge_index) {

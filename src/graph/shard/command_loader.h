@@ -19,6 +19,10 @@ class CommandLoader {
   // Starts the loads of the first edges of `commands`, long before they are applied.
   void load_commands(std::span<const std::string_view> commands);
 
+  // See kv::StateMachine.
+  void begin_memory_prefetch(std::span<const std::string_view> commands, ByteBuffer& keys) const;
+  void finish_memory_prefetch(std::span<const std::string_view> commands) const;
+
   // `commands` are about to be applied, in order, until one blocks.
   void begin_commands(std::span<const std::string_view> commands) { commands_ = commands; }
   void finish_command() { commands_ = commands_.subspan(commands_.empty() ? 0 : 1); }

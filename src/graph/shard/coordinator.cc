@@ -307,7 +307,8 @@ void Coordinator::confirm_intents(IntentSpan intents) {
   if (intents.empty()) return;
   if (confirmations_.empty()) {
     confirmations_.append_value(WriteStep::ConfirmById);
-    schedule_retry();
+    confirmation_deadline_ = context_.common.reactor.get_time() + retry_interval / 2;
+    schedule_retry_timer();
   }
   IntentList remote_links;
   for (Intent* intent : intents) {
@@ -336,22 +337,33 @@ void Coordinator::propose_confirmations() {
 }
 
 void Coordinator::schedule_retry() {
-  if (!retry_timer_->is_scheduled()) retry_timer_->schedule_after(retry_interval);
+  has_intents_to_retry_ = true;
+  schedule_retry_timer();
+}
+
+// Asking a timer whether it is scheduled would take a cache miss for each write.
+void Coordinator::schedule_retry_timer() {
+  if (!std::exchange(is_retry_scheduled_, true)) retry_timer_->schedule_after(retry_interval);
 }
 
 void Coordinator::retry_intents() {
-  propose_confirmations();
-  resend_idle_intents();
+  is_retry_scheduled_ = false;
+  // Recent confirmations will probably share the entry of another write.
+  if (context_.common.reactor.get_time() >= confirmation_deadline_) propose_confirmations();
+  if (!confirmations_.empty()) schedule_retry_timer();
+  if (std::exchange(has_intents_to_retry_, false)) resend_idle_intents();
 }
 
 void Coordinator::schedule_expiry() {
-  if (!expiry_timer_->is_scheduled() && state_.outcomes.get_next_expiry()) {
+  if (!is_expiry_scheduled_ && state_.outcomes.get_next_expiry()) {
+    is_expiry_scheduled_ = true;
     expiry_timer_->schedule_after(expiry_interval);
   }
 }
 
 // Shard time advances only with the log, so an idle shard needs an entry to drop its outcomes.
 void Coordinator::expire_outcomes() {
+  is_expiry_scheduled_ = false;
   const std::optional<ClusterTime> expiry = state_.outcomes.get_next_expiry();
   if (expiry && *expiry <= context_.common.endpoint.get_cluster_time()) {
     state_.shard.propose_command(view_bytes(WriteStep::ConfirmById), nullptr);

@@ -58,6 +58,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void propose_confirmations();
 
   void schedule_retry();
+  void schedule_retry_timer();
   void retry_intents();
   void schedule_expiry();
   void expire_outcomes();
@@ -66,6 +67,10 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   LeaderContext& context_;
   ObjectPool<PendingReply> replies_;
   ByteBuffer confirmations_;  // A ConfirmById command that waits for the next entry, or empty.
+  MonotonicTime confirmation_deadline_;
+  bool has_intents_to_retry_ = false;
+  bool is_retry_scheduled_ = false;
+  bool is_expiry_scheduled_ = false;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
 };

@@ -41,6 +41,16 @@ void GraphStateMachine::prefetch_commands(std::span<const std::string_view> comm
   loader_.load_commands(commands);
 }
 
+void GraphStateMachine::begin_memory_prefetch(std::span<const std::string_view> commands,
+                                              ByteBuffer& keys) {
+  if (coordinator_) hivegraph::prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
+  loader_.begin_memory_prefetch(commands, keys);
+}
+
+void GraphStateMachine::finish_memory_prefetch(std::span<const std::string_view> commands) {
+  loader_.finish_memory_prefetch(commands);
+}
+
 void GraphStateMachine::begin_commands(std::span<const std::string_view> commands) {
   loader_.begin_commands(commands);
 }
@@ -105,7 +115,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   const auto& holder_keys = other.state_.seals.holder_keys;
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
-  state_.outcomes.remove_expired(state_.get_horizon());
+  state_.outcomes.remove_expired(state_.get_expiry_watermark());
   split_policy_.add_candidates(other.split_policy_, right_range);
   return kv::Progress::Done;
 }

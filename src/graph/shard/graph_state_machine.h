@@ -16,12 +16,15 @@ namespace hivegraph::graph {
 // One replica of a shard of the graph key space.
 class GraphStateMachine final : public kv::StateMachine {
  public:
-  // `context` must have been set by the time that the replica serves.
+  // `options` must outlive this object. `context` must have been set by the time that the replica
+  // serves.
   GraphStateMachine(kv::Shard& shard, const GraphOptions& options,
                     const std::unique_ptr<LeaderContext>& context,
                     const std::shared_ptr<ReactorMemory>& memory);
 
   void prefetch_commands(std::span<const std::string_view> commands) override;
+  void begin_memory_prefetch(std::span<const std::string_view> commands, ByteBuffer& keys) override;
+  void finish_memory_prefetch(std::span<const std::string_view> commands) override;
   void begin_commands(std::span<const std::string_view> commands) override;
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
   bool supports_effects() const override { return true; }

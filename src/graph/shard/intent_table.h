@@ -77,6 +77,11 @@ class IntentTable {
     if (buckets_.empty()) return;
     __builtin_prefetch(&buckets_[get_bucket_index(ByEdge, hash_edge(edge))]);
     __builtin_prefetch(&buckets_[get_bucket_index(BySource, hash_vertex(edge.source))]);
+    __builtin_prefetch(&buckets_[get_bucket_index(ById, last_id_ + 1)]);
+  }
+
+  void prefetch_bucket(IntentId id) const {
+    if (!empty()) __builtin_prefetch(&buckets_[get_bucket_index(ById, static_cast<uint64_t>(id))]);
   }
 
   void prefetch_intent(IntentId id) const {

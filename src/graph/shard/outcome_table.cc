@@ -25,7 +25,7 @@ ClusterTime get_generation_end(ClusterTime expiry) {
 // A fence records that a link has admitted a version, until that write expires. It need not refuse
 // lower versions: a write begins only after the previous write of its edge has been admitted, which
 // left a fence of its own, or has expired at the reverse shard. In the second case the new version
-// exceeds that expiry, and preparing it raises the horizon of the forward link's shard.
+// exceeds that expiry, and preparing it raises the expiry watermark of the forward link's shard.
 OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record) {
   if (header.step == WriteStep::Begin)
     return {header.expiry, header.version + record.ordinal, header.sender};
@@ -59,13 +59,21 @@ void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
   if (slot.outcome > destination.outcome) destination = slot;
 }
 
+OutcomeTable::RecentGeneration& OutcomeTable::get_recent_generation(ClusterTime end) const {
+  const auto number = static_cast<size_t>(end.time_since_epoch() / generation_duration);
+  RecentGeneration& recent = recent_generations_[number % recent_generations_.size()];
+  if (recent.generation == nullptr || recent.end != end) {
+    const auto entry = generations_.find(end);
+    recent = {};
+    if (entry != generations_.end()) recent = {end, &entry->second, entry->second.slots};
+  }
+  return recent;
+}
+
 OutcomeTable::Generation* OutcomeTable::find_generation(ClusterTime end) const {
-  if (recent_generation_ != nullptr && recent_end_ == end) return recent_generation_;
-  const auto entry = generations_.find(end);
-  if (entry == generations_.end()) return nullptr;
-  recent_end_ = end;
-  recent_generation_ = &entry->second;
-  return recent_generation_;
+  RecentGeneration& recent = get_recent_generation(end);
+  if (recent.generation != nullptr) recent.slots = recent.generation->slots;
+  return recent.generation;
 }
 
 OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
@@ -75,7 +83,7 @@ OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
 
 void OutcomeTable::remove_oldest_generation() {
   generations_.erase(generations_.begin());
-  recent_generation_ = nullptr;
+  recent_generations_ = {};
   next_expiry_ = generations_.empty() ? std::nullopt : std::optional(generations_.begin()->first);
 }
 
@@ -101,10 +109,10 @@ void OutcomeTable::reserve_slots(Generation& generation, size_t added_count) {
 }
 
 void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
-  if (const Generation* generation = find_generation(get_generation_end(key.expiry))) {
-    const Slots slots = generation->slots;
-    __builtin_prefetch(&slots[get_home_index(slots, make_slot(key, Outcome::Pending))]);
-  }
+  const auto& [end, generation, slots] = get_recent_generation(get_generation_end(key.expiry));
+  if (slots.empty()) return;
+  __builtin_prefetch(generation);
+  __builtin_prefetch(slots.data() + get_home_index(slots, make_slot(key, Outcome::Pending)));
 }
 
 std::optional<Outcome> OutcomeTable::find_outcome(const OutcomeKey& key) const {

@@ -2,6 +2,7 @@
 
 #include <absl/strings/cord.h>
 
+#include <array>
 #include <map>
 #include <memory>
 #include <optional>
@@ -68,20 +69,27 @@ class OutcomeTable {
     std::shared_ptr<void> memory_charge;
   };
 
+  struct RecentGeneration {
+    ClusterTime end;
+    Generation* generation = nullptr;
+    Slots slots;  // For prefetching only, because it can be outdated.
+  };
+
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
   static size_t get_home_index(Slots slots, const Slot& slot);
   static Slot& find_slot(Slots slots, const Slot& slot);
   static void insert_slot(Generation& generation, const Slot& slot);
 
+  RecentGeneration& get_recent_generation(ClusterTime end) const;
   Generation* find_generation(ClusterTime end) const;
   Generation& create_generation(ClusterTime end);
   void allocate_slots(Generation& generation, size_t slot_count);
   void reserve_slots(Generation& generation, size_t added_count);
   void remove_oldest_generation();
 
-  // Consecutive requests nearly always use one generation, and a search would miss the cache.
-  mutable ClusterTime recent_end_;
-  mutable Generation* recent_generation_ = nullptr;
+  // Requests nearly always use one of two consecutive generations, and a search would miss the
+  // cache.
+  mutable std::array<RecentGeneration, 2> recent_generations_;
   std::optional<ClusterTime> next_expiry_;
   // By the time at which all of a generation's outcomes have expired.
   mutable std::map<ClusterTime, Generation> generations_;

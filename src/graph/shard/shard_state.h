@@ -17,8 +17,8 @@ using IntentList = absl::InlinedVector<Intent*, 2>;
 // A command can block between two edges, so that the keys of a bulk command need not all be cached
 // at once. A checkpoint taken then holds the earlier edges and this record.
 struct CommandProgress {
-  uint32_t edge_index = 0;  // Of the next edge to apply. Zero between commands.
-  ClusterTime horizon;      // When the command began.
+  uint32_t edge_index = 0;       // Of the next edge to apply. Zero between commands.
+  ClusterTime expiry_watermark;  // When the command began.
 };
 
 // What the replicas of one reactor share.
@@ -30,7 +30,7 @@ struct ReactorMemory {
 // The state of one replica that its components share.
 struct ShardState {
   kv::Shard& shard;
-  GraphOptions options;
+  const GraphOptions& options;
 
   // Replicated, as are the shard's keys.
   IntentTable intents;
@@ -51,7 +51,7 @@ struct ShardState {
   }
 
   // Requests with an earlier expiry have expired. Deterministic, and never decreases for a key.
-  ClusterTime get_horizon() const {
+  ClusterTime get_expiry_watermark() const {
     return std::max(shard.get_shard_time(), ClusterTime(Duration(last_version)));
   }
 };

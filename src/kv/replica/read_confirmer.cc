@@ -48,6 +48,7 @@ void ReadConfirmer::add_witness(Replica& replica, rpc::Address source, uint64_t 
   Group& group = groups_[replica.get_name().shard];
   group.replica = &replica;
   group.leader = replica.get_leader();
+  group.machine = &replica.get_state_machine();
   const Link* first_link = group.witnesses[0].link;
   const size_t index = first_link == nullptr || first_link->address.node == source.node ? 0 : 1;
   group.witnesses[index] = {&link, vote_epoch};
@@ -149,6 +150,7 @@ void ReadConfirmer::execute_reads(const RequestQueue& reads, const Witness& witn
       if (const Group* group = find_confirmed_group(received.shard)) {
         group->replica->prefetch_read_state();
         group->leader->prefetch_read_state();
+        prefetch_state_machine(*group->machine);
       }
     }
     cache_.prefetch(keys);

@@ -16,6 +16,7 @@ namespace hivegraph::kv {
 
 class Leader;
 class Replica;
+class StateMachine;
 
 // Confirms the leadership of all groups that two reactors share with one probe. See
 // journal/read-protocol.md.
@@ -75,6 +76,7 @@ class ReadConfirmer {
   struct Group {
     Replica* replica = nullptr;
     Leader* leader = nullptr;
+    const StateMachine* machine = nullptr;
     std::array<Witness, 2> witnesses;
     MonotonicTime next_renewal_time;  // Of a read round that replaces a missing witness.
   };

@@ -337,7 +337,6 @@ void Replica::propose_command(std::string_view command, const Responder* respond
 }
 
 char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {
-  answered_attempt_id_ = responder.attempt_id;
   return kv::allocate_reply(context_.endpoint, responder, size_bytes);
 }
 

@@ -116,10 +116,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
 
   // For a leader. Stamps and proposes an entry.
   raft::Index propose_entry(PayloadKind kind, std::string_view body);
-  // Whether the last reply was to `responder`.
-  bool has_just_answered(const Responder& responder) const {
-    return responder.attempt_id == answered_attempt_id_;
-  }
 
   // Stops all activity for good, before the replica is destroyed or replaced.
   void suspend();
@@ -200,7 +196,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   StoreContext& context_;
   ReplicaHost& host_;
   const ReplicaName name_;
-  uint64_t answered_attempt_id_ = 0;
   std::unique_ptr<Leader> leader_;
   bool is_scheduled_ = false;
   bool is_suspended_ = false;

@@ -34,7 +34,6 @@ ShardServer::ShardServer(StoreContext& context, Replica& replica)
       reads_(context, replica.get_raft(), replica.get_state_machine()) {}
 
 void ShardServer::receive_request(const ReceivedRequest& received) {
-  record_sender(received);
   const bool is_read = received.kind == RequestKind::Read;
   const Priority priority = received.request.priority;
   count_request(received);
@@ -62,18 +61,7 @@ bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
   if (read_index > replica_.get_applied_index()) return false;
   count_request(received);
   if (!reads_.execute_read(received, read_index)) replica_.schedule_timer(reads_.get_deadline());
-  if (!replica_.has_just_answered(received.request.responder)) record_sender(received);
   return true;
-}
-
-void ShardServer::record_sender(const ReceivedRequest& received) {
-  const rpc::Address& sender = received.request.responder.address;
-  const auto [entry, is_new] = sender_deadlines_.try_emplace({sender.node, sender.lane});
-  entry->second = std::max(entry->second, received.deadline);
-  if (is_new && std::has_single_bit(sender_deadlines_.size())) {
-    absl::erase_if(sender_deadlines_,
-                   [&](const auto& other) { return other.second < received.arrival_time; });
-  }
 }
 
 void ShardServer::refuse_request(const ReceivedRequest& received) {
@@ -142,12 +130,7 @@ MonotonicTime ShardServer::get_deadline() const {
 }
 
 void ShardServer::announce_stop() {
-  std::vector<rpc::Address> senders;
-  for (const auto& [sender, deadline] : sender_deadlines_) {
-    if (deadline >= context_.reactor.get_time()) senders.push_back({sender.first, sender.second});
-  }
-  std::ranges::sort(senders);
-  for (const rpc::Address& sender : senders) {
+  for (const rpc::Address& sender : context_.senders.list_senders(context_.reactor.get_time())) {
     context_.endpoint.send_message(sender, message_types::serving_stopped,
                                    encode(replica_.get_name().shard));
   }

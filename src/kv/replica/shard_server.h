@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <vector>
@@ -56,7 +56,6 @@ class ShardServer {
     RequestQueue request;
   };
 
-  void record_sender(const ReceivedRequest& received);
   void refuse_request(const ReceivedRequest& received);
   bool can_admit_bulk_write() const;
   void admit_bulk_writes();
@@ -85,8 +84,6 @@ class ShardServer {
   std::deque<BulkWrite> bulk_writes_;
   size_t bulk_size_bytes_ = 0;
 
-  // The latest deadline among each router's requests.
-  absl::flat_hash_map<std::pair<NodeId, Lane>, MonotonicTime> sender_deadlines_;
   Lifetime lifetime_;
 };
 

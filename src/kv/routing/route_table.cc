@@ -10,8 +10,10 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr int hash_bit_count = 56;  // Of a prefix, after the byte that names the key space.
-constexpr size_t buckets_per_interval = 8;
+constexpr size_t buckets_per_interval = 4;
 constexpr size_t max_bucket_count = 65'536;
+
+uint32_t shorten_prefix(uint64_t prefix) { return static_cast<uint32_t>(prefix >> 32); }
 
 }  // namespace
 
@@ -64,24 +66,46 @@ void RouteTable::invalidate_buckets(const KeyRange& range) {
   const uint64_t first = make_bound<std::string_view>(range.start).prefix >> bucket_shift_;
   const uint64_t last = make_bound<std::string_view>(range.end).prefix >> bucket_shift_;
   for (uint64_t number = first; number <= std::min(last, first + buckets_.size()); ++number) {
-    buckets_[number & (buckets_.size() - 1)] = {};
+    get_bucket(number) = {};
   }
 }
 
 const Route* RouteTable::find_route(std::string_view key) const {
-  const auto bound = make_bound<std::string_view>(key);
-  const uint64_t number = bound.prefix >> bucket_shift_;
-  Bucket& bucket = buckets_[number & (buckets_.size() - 1)];
-  if (bucket.number == number && bucket.route) return bucket.route;
+  const auto interval = intervals_.upper_bound(make_bound<std::string_view>(key));
+  return interval == intervals_.end() ? nullptr : interval->second.get();
+}
 
-  const auto interval = intervals_.upper_bound(bound);
-  if (interval == intervals_.end() || !interval->second) return nullptr;
-  // The first interval has no route, so this one has a predecessor.
-  if (std::prev(interval)->first.prefix >> bucket_shift_ < number &&
-      number < interval->first.prefix >> bucket_shift_) {
-    bucket = {number, interval->second.get()};
+RouteTarget RouteTable::find_target(std::string_view key) const {
+  const auto bound = make_bound<std::string_view>(key);
+  const uint32_t prefix = shorten_prefix(bound.prefix);
+  Bucket& bucket = get_bucket(bound.prefix >> bucket_shift_);
+  for (const uint16_t index : bucket) {
+    const CachedTarget& cached = cached_targets_[index];
+    if (cached.lower_bound < prefix && prefix < cached.upper_bound) return cached.target;
   }
-  return interval->second.get();
+  return cache_target(bound, bucket);
+}
+
+RouteTarget RouteTable::cache_target(const Bound<std::string_view>& bound, Bucket& bucket) const {
+  const auto interval = intervals_.upper_bound(bound);
+  if (interval == intervals_.end() || !interval->second) return {};
+  const Route& route = *interval->second;
+  // The first interval has no route, so this one has a predecessor.
+  const CachedTarget cached{shorten_prefix(std::prev(interval)->first.prefix),
+                            shorten_prefix(interval->first.prefix),
+                            {route.descriptor.id, route.leader, route.descriptor.lane}};
+  const uint32_t prefix = shorten_prefix(bound.prefix);
+  if (prefix == cached.lower_bound || prefix == cached.upper_bound) return cached.target;
+  if (cached_targets_.size() > std::min<size_t>(2 * intervals_.size(), UINT16_MAX)) {
+    std::ranges::fill(buckets_, Bucket{});
+    cached_targets_.resize(1);
+    target_indexes_.clear();
+  }
+  const auto [entry, is_new] = target_indexes_.emplace(route.descriptor.id, cached_targets_.size());
+  if (is_new) cached_targets_.emplace_back();
+  cached_targets_[entry->second] = cached;
+  bucket = {entry->second, bucket.front()};
+  return cached.target;
 }
 
 std::vector<SharedRoute> RouteTable::list_shared_routes(size_t max_count) const {

@@ -1,7 +1,9 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <memory>
 #include <string>
 #include <string_view>
@@ -13,6 +15,13 @@ namespace hivegraph::kv {
 
 // The tables of a node's reactors and its directory share one copy of a route.
 using SharedRoute = std::shared_ptr<const Route>;
+
+// The part of a route that sending a request needs. All zero if there is no route.
+struct RouteTarget {
+  ShardId shard{};
+  NodeId leader{};
+  Lane lane{};
+};
 
 // The newest known route of each key. Updates commute, so they may arrive in any order. A route
 // that is superseded for part of its range stays the hint for the rest. Not thread-safe.
@@ -26,6 +35,8 @@ class RouteTable {
 
   // Returns null if no route covers `key`. The result is valid until the next update.
   const Route* find_route(std::string_view key) const;
+  // The same as a copy, which usually takes no cache miss.
+  RouteTarget find_target(std::string_view key) const;
 
   // Returns each route that is the newest for some key, in key order.
   std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
@@ -48,21 +59,28 @@ class RouteTable {
     }
   };
 
-  // The keys whose prefixes agree above `bucket_shift_`, if they all have one route.
-  struct Bucket {
-    uint64_t number = 0;
-    const Route* route = nullptr;
+  // The target of all keys whose first four bytes are strictly between the two bounds.
+  struct CachedTarget {
+    uint32_t lower_bound = 0;
+    uint32_t upper_bound = 0;
+    RouteTarget target;
   };
+  using Bucket = std::array<uint16_t, 2>;  // Indexes in `cached_targets_`.
 
   template <typename String>
   static Bound<String> make_bound(std::string_view key);
   void insert_boundary(std::string_view key);
+  Bucket& get_bucket(uint64_t number) const { return buckets_[number & (buckets_.size() - 1)]; }
+  RouteTarget cache_target(const Bound<std::string_view>& bound, Bucket& bucket) const;
   void invalidate_buckets(const KeyRange& range);
 
   // Maps the end of each interval, which starts at the previous end, to its route or null.
   absl::btree_map<Bound<std::string>, SharedRoute, BoundOrder> intervals_;
-  // A direct-mapped cache, because a search among many routes takes a cache miss at each level.
+  // A small cache by key prefix, because a search among many routes takes a cache miss at each
+  // level.
   mutable std::vector<Bucket> buckets_ = std::vector<Bucket>(1);
+  mutable std::vector<CachedTarget> cached_targets_ = std::vector<CachedTarget>(1);
+  mutable absl::flat_hash_map<ShardId, uint16_t> target_indexes_;
   int bucket_shift_ = 0;
 };
 

@@ -49,6 +49,7 @@ TEST(RouteTableTest, LookupsBetweenUpdatesReturnTheNewestRoute) {
       const Route* actual = table.find_route(key);
       ASSERT_EQ(actual ? actual->descriptor.epoch : 0,
                 expected == history.end() ? 0 : expected->descriptor.epoch);
+      ASSERT_EQ(table.find_target(key).shard, actual ? actual->descriptor.id : ShardId{});
     }
   }
 }

@@ -60,7 +60,8 @@ void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
   routed_interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
   // Reading the copy of the key instead would wait until its cache line has been loaded.
-  start_attempt(add_request(key, payload, options, std::move(on_response)), routes_.find_route(key),
+  start_attempt(add_request(key, payload, options, std::move(on_response)),
+                routes_.find_target(key),
                 /*was_redirected=*/false);
 }
 
@@ -96,18 +97,17 @@ Router::PendingRequest* Router::find_request(uint64_t attempt_id) {
 }
 
 void Router::start_attempt(PendingRequest& request, bool was_redirected) {
-  start_attempt(request, routes_.find_route(request.get_key()), was_redirected);
+  start_attempt(request, routes_.find_target(request.get_key()), was_redirected);
 }
 
-void Router::start_attempt(PendingRequest& request, const Route* route, bool was_redirected) {
-  const ShardId shard = route ? route->descriptor.id : ShardId{};
-  const NodeId leader = route ? route->leader : NodeId{};
+void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected) {
+  const auto [shard, leader, lane] = target;
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
   request.attempt_id += attempt_increment;
   request.shard = shard;
-  if (route && request.options.kind != RequestKind::Admin) {
-    if (const NodeId proxy = select_proxy(*route, request.proxy_count); proxy != NodeId{}) {
-      return send_attempt(request, {proxy, route->descriptor.lane}, message_types::proxy_request);
+  if (shard != ShardId{} && request.options.kind != RequestKind::Admin) {
+    if (const NodeId proxy = select_proxy(request, leader); proxy != NodeId{}) {
+      return send_attempt(request, {proxy, lane}, message_types::proxy_request);
     }
   }
   if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
@@ -121,21 +121,22 @@ void Router::start_attempt(PendingRequest& request, const Route* route, bool was
     request.options.deadline = reactor_.get_time();
     return schedule_expiry(request.options.deadline + 1ms);
   }
-  send_attempt(request, {leader, route->descriptor.lane}, message_types::request);
+  send_attempt(request, {leader, lane}, message_types::request);
 }
 
 void Router::resume_request(uint64_t attempt_id) {
   if (PendingRequest* request = find_request(attempt_id)) start_attempt(*request);
 }
 
-NodeId Router::select_proxy(const Route& route, uint8_t proxy_count) {
-  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(route.get_probable_leader());
-      proxies && proxy_count == 0) {
+NodeId Router::select_proxy(const PendingRequest& request, NodeId leader) {
+  const uint8_t proxy_count = request.proxy_count;
+  if (leader == NodeId{}) leader = routes_.find_route(request.get_key())->get_probable_leader();
+  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(leader); proxies && proxy_count == 0) {
     for (const NodeId proxy : *proxies) {
       if (!endpoint_.is_peer_down(proxy)) return proxy;
     }
   }
-  const ShardId shard = route.descriptor.id;
+  const ShardId shard = request.shard;
   if (leader_finder_.is_searching(shard) && proxy_count < max_proxy_count) [[unlikely]] {
     return leader_finder_.find_proxy(shard);
   }

@@ -97,10 +97,10 @@ class Router {
   PendingRequest* find_request(uint64_t attempt_id);
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
-  void start_attempt(PendingRequest& request, const Route* route, bool was_redirected);
+  void start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected);
   void resume_request(uint64_t attempt_id);
   // Returns zero if the request should go directly to the leader of `route`.
-  NodeId select_proxy(const Route& route, uint8_t proxy_count);
+  NodeId select_proxy(const PendingRequest& request, NodeId leader);
   void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
   void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);

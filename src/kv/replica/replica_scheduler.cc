@@ -1,0 +1,95 @@
+#include "kv/replica/replica_scheduler.h"
+
+#include <boost/container/static_vector.hpp>
+
+namespace hivegraph::kv {
+namespace {
+
+constexpr size_t group_size = 16;
+constexpr size_t max_entries_per_replica = 2;
+// The state machine overlaps the cache misses within a larger entry by itself.
+constexpr size_t max_small_entry_size_bytes = kibibyte;
+
+struct DueEntry {
+  StateMachine* machine;
+  const std::string* payload;
+  size_t first_command_index = 0;
+  size_t command_count = 0;
+};
+
+}  // namespace
+
+void ReplicaScheduler::schedule_replica(ShardId shard) {
+  if (scheduled_shards_.empty()) reactor_.defer(Phase::Process, [this] { process_replicas(); });
+  scheduled_shards_.push_back(shard);
+}
+
+// Processing a replica can schedule and destroy others.
+void ReplicaScheduler::process_replicas() {
+  for (size_t index = 0; index < scheduled_shards_.size();) {
+    const size_t count = std::min(group_size, scheduled_shards_.size() - index);
+    if (replicas_.exceeds_cpu_cache())
+      prefetch_replicas(std::span(scheduled_shards_).subspan(index, count));
+    for (const size_t end_index = index + count; index < end_index; ++index) {
+      if (Replica* replica = replicas_.find_replica(scheduled_shards_[index]))
+        replica->process_events();
+    }
+  }
+  scheduled_shards_.clear();
+  on_processed_();
+}
+
+// Applying a command follows a chain of six cache misses. Each loop reads what the previous one
+// requested, so the chains of the group overlap.
+void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
+  boost::container::static_vector<Replica*, group_size> replicas;
+  for (const ShardId shard : shards) {
+    Replica* replica = replicas_.find_replica(shard);
+    if (!replica) continue;
+    replicas.push_back(replica);
+    replica->prefetch_raft_state();
+    replica->prefetch_applier_state();
+  }
+
+  boost::container::static_vector<DueEntry, group_size * max_entries_per_replica> entries;
+  for (Replica* replica : replicas) {
+    replica->prefetch_leader_state();
+    if (!replica->has_unapplied_commits() || !replica->is_initialized()) continue;
+    prefetch_state_machine(replica->get_state_machine());
+    const raft::Raft& raft = replica->get_raft();
+    const raft::Index applied_index = replica->get_applied_index();
+    const raft::Index last_index =
+        std::min(raft.get_commit_index(), applied_index + max_entries_per_replica);
+    for (raft::Index index = applied_index + 1; index <= last_index; ++index) {
+      const raft::Entry& entry = raft.get_entry(index);
+      if (entry.kind != raft::EntryKind::Command) continue;
+      entries.push_back({&replica->get_state_machine(), entry.payload.get()});
+      __builtin_prefetch(entry.payload.get());
+    }
+  }
+  for (const DueEntry& entry : entries) {
+    const char* bytes = entry.payload->data();
+    prefetch_range(bytes, bytes + std::min(entry.payload->size(), max_small_entry_size_bytes));
+  }
+
+  const auto get_commands = [this](const DueEntry& entry) {
+    return std::span(commands_).subspan(entry.first_command_index, entry.command_count);
+  };
+  commands_.clear();
+  key_bytes_.clear();
+  for (DueEntry& entry : entries) {
+    const EntryPayload payload = parse_entry_payload(*entry.payload);
+    if (payload.kind != PayloadKind::Commands || payload.body.size() > max_small_entry_size_bytes)
+      continue;
+    entry.first_command_index = commands_.size();
+    for (ByteReader body(payload.body); !body.empty(); ++entry.command_count) {
+      commands_.push_back(body.read_string());
+    }
+    entry.machine->begin_memory_prefetch(get_commands(entry), key_bytes_);
+  }
+  parse_commands(key_bytes_.view(), keys_);
+  cache_.prefetch(keys_);
+  for (const DueEntry& entry : entries) entry.machine->finish_memory_prefetch(get_commands(entry));
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "kv/replica/replica_set.h"
+
+namespace hivegraph::kv {
+
+// Passes the requests that a reactor receives to its leaders, and redirects the others.
+class RequestDispatcher {
+ public:
+  RequestDispatcher(StoreContext& context, const ReplicaSet& replicas);
+
+  ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
+
+ private:
+  void receive_request(rpc::Address source, std::string_view message);
+  void dispatch_queued_writes();
+  void dispatch_request(const ReceivedRequest& received);
+  void receive_leader_query(rpc::Address source, std::string_view message);
+  // Returns the local leader of `shard` if it owns `key`. Otherwise prompts an election if one is
+  // needed, and gives the router the local replica's route.
+  Leader* find_leader(ShardId shard, std::string_view key);
+
+  StoreContext& context_;
+  const ReplicaSet& replicas_;
+  ReadConfirmer read_confirmer_;
+  // Small writes of this iteration, so that the cache misses of their leaders overlap.
+  RequestQueue queued_writes_;
+};
+
+}  // namespace hivegraph::kv
