@@ -17,15 +17,19 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
     : router_(reactor, endpoint),
       cache_(resources.runtime, reactor, resources.engine, resources.load_executor,
              resources.options.cache_size_bytes / resources.runtime.get_reactor_count(),
-             [this] {
-               for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
-             }),
+             [this] { load_waiters_.resume_refused_waiters(); }),
+      load_waiters_(cache_,
+                    [this](ShardId shard, LoadId load) {
+                      if (Replica* replica = replicas_.find_replica(shard))
+                        replica->resume_blocked_work(load);
+                    }),
       context_{
           resources,
           reactor,
           endpoint,
           router_,
           cache_,
+          load_waiters_,
           resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
       transport_(reactor, endpoint, resources.runtime.get_reactor_count(),
                  std::bind_front(&ReactorStore::receive_envelopes, this)),

@@ -70,6 +70,7 @@ class ReactorStore final : public Store, private ReplicaHost {
 
   Router router_;
   storage::Cache cache_;
+  LoadWaiters load_waiters_;
   StoreContext context_;
   RaftTransport transport_;
   ReplicaSet replicas_;

@@ -19,11 +19,16 @@ struct EntryEffects {
 // stands for an absent key. Only apply_command, split and merge may write.
 class ShardData {
  public:
-  explicit ShardData(storage::Cache& cache) : cache_(cache) {}
+  // `on_miss` receives each key for which find() returns nullopt.
+  explicit ShardData(storage::Cache& cache, Callback<std::string_view> on_miss = nullptr)
+      : cache_(cache), on_miss_(std::move(on_miss)) {}
 
   // Returns nullopt, and starts a load, if the key is not cached.
   std::optional<std::string_view> find(std::string_view key) {
-    return cache_.find(key, generation_);
+    const std::optional<std::string_view> value = cache_.find(key, generation_);
+    if (!value && on_miss_) [[unlikely]]
+      on_miss_(key);
+    return value;
   }
   void prefetch(std::span<const std::string_view> keys) { cache_.prefetch(keys); }
   std::string_view splice(std::string_view key, size_t offset, size_t erased_size_bytes,
@@ -83,6 +88,7 @@ class ShardData {
   storage::CacheGeneration generation_ = 0;
   EntryEffects* recorded_effects_ = nullptr;
   ByteReader* replayed_observations_ = nullptr;
+  Callback<std::string_view> on_miss_;
 };
 
 }  // namespace hivegraph::kv

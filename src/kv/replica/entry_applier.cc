@@ -27,7 +27,8 @@ bool holds_only_commands(const raft::Entry& entry) {
 
 EntryApplier::EntryApplier(StoreContext& context, Owner& owner, const ReplicaName& name,
                            const raft::Raft& raft, ShardState state)
-    : data_(context.cache),
+    : data_(context.cache, [&waiters = context.load_waiters, shard = name.shard](
+                               std::string_view key) { waiters.add_waiter(key, shard); }),
       applied_index_(raft.get_base_index()),
       state_(std::move(state)),
       context_(context),

@@ -49,6 +49,7 @@ void ReadPipeline::execute_batch(const Batch& batch) {
 
 bool ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_index) {
   received.request.read_index = read_index;
+  context_.load_waiters.take_last_load();
   if (machine_.execute_read(received.request) == Progress::Done) [[likely]]
     return true;
   block_read(received);
@@ -58,21 +59,40 @@ bool ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_inde
 void ReadPipeline::block_read(const ReceivedRequest& received) {
   const MonotonicTime now = context_.reactor.get_time();
   if (now >= received.deadline) return;  // The router has failed the request.
-  BlockedReads& reads =
+  const LoadId load = context_.load_waiters.take_last_load();
+  BlockedReads& polled_reads =
       now - received.arrival_time < stalled_read_age ? blocked_reads_ : stalled_reads_;
-  if (reads.get_size_bytes() > context_.get_request_limit_bytes()) {
+  if ((load != no_load ? loading_size_bytes_ : polled_reads.get_size_bytes()) >
+      context_.get_request_limit_bytes()) {
     send_error(context_.endpoint, received.request.responder,
                absl::ResourceExhaustedError("the shard has too many blocked reads"));
     return;
   }
+  const auto add_to = [&](BlockedReads& reads) {
+    const size_t previous_size_bytes = reads.get_size_bytes();
+    reads.push_request(received);
+    reads.read_indexes.push_back(received.request.read_index);
+    return reads.get_size_bytes() - previous_size_bytes;
+  };
+  if (load != no_load) {
+    loading_size_bytes_ += add_to(loading_reads_[load]);
+    return;
+  }
   if (get_deadline() == MonotonicTime::max()) next_repeat_time_ = now + stalled_read_interval;
-  reads.push_request(received);
-  reads.read_indexes.push_back(received.request.read_index);
+  add_to(polled_reads);
+}
+
+bool ReadPipeline::resume_reads(LoadId load) {
+  auto reads = loading_reads_.extract(load);
+  if (reads.empty()) return false;
+  loading_size_bytes_ -= reads.mapped().get_size_bytes();
+  repeat_reads(reads.mapped());
+  return true;
 }
 
 void ReadPipeline::repeat_reads(BlockedReads& reads) {
   if (reads.empty()) return;
-  const std::vector<raft::Index> read_indexes = std::exchange(reads.read_indexes, {});
+  const auto read_indexes = std::exchange(reads.read_indexes, {});
   size_t index = 0;
   reads.drain_requests(
       [&](ReceivedRequest received) { execute_read(received, read_indexes[index++]); });

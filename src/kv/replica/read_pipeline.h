@@ -17,7 +17,8 @@ class ReadPipeline {
 
   void add_read(const ReceivedRequest& received) { new_reads_.push_request(received); }
   size_t get_size_bytes() const {
-    return new_reads_.get_size_bytes() + batch_size_bytes_ + blocked_reads_.get_size_bytes();
+    return new_reads_.get_size_bytes() + batch_size_bytes_ + blocked_reads_.get_size_bytes() +
+           loading_size_bytes_;
   }
 
   bool has_new_reads() const { return !new_reads_.empty(); }
@@ -28,7 +29,9 @@ class ReadPipeline {
   // For a confirmed read whose `read_index` is applied. Returns false if it is queued as blocked.
   bool execute_read(ReceivedRequest& received, raft::Index read_index);
 
-  // Returns whether there are blocked reads for execute_reads() to repeat.
+  // Executes the reads that await `load`. Returns false if there are none.
+  bool resume_reads(LoadId load);
+  // Returns whether there are other blocked reads for execute_reads() to repeat.
   bool wake_reads();
   // When execute_reads() must run even if nothing else happens.
   MonotonicTime get_deadline() const;
@@ -41,7 +44,7 @@ class ReadPipeline {
   };
   // Blocked reads keep their read index, which bounds the writes that they can wait for.
   struct BlockedReads : RequestQueue {
-    std::vector<raft::Index> read_indexes;
+    absl::InlinedVector<raft::Index, 2> read_indexes;
   };
 
   void execute_batch(const Batch& batch);
@@ -57,6 +60,8 @@ class ReadPipeline {
   size_t batch_size_bytes_ = 0;
   RequestQueue spare_queue_;  // Keeps an executed batch's buffer for reuse.
 
+  absl::flat_hash_map<LoadId, BlockedReads> loading_reads_;  // By the last key that each missed.
+  size_t loading_size_bytes_ = 0;
   BlockedReads blocked_reads_;  // Repeated whenever they are woken.
   BlockedReads stalled_reads_;  // Blocked for long, and repeated only periodically.
   bool is_woken_ = false;

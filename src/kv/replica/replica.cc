@@ -145,9 +145,10 @@ void Replica::receive_retained_effects(raft::Position position, EffectsView effe
       context_.reactor.get_time(), /*max_size_bytes=*/SIZE_MAX);
 }
 
-void Replica::resume_blocked_work() {
+void Replica::resume_blocked_work(LoadId load) {
   if (has_unapplied_commits()) schedule_processing();
-  wake_reads();
+  if (load == no_load) return wake_reads();
+  if (ShardServer* server = find_server()) server->resume_reads(load);
 }
 
 void Replica::prefetch_leader_state() const {

@@ -91,8 +91,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void receive_effects(EffectsMessage message);
   // Unlike the effects of current entries, these are never dropped. The caller bounds their memory.
   void receive_retained_effects(raft::Position position, EffectsView effects);
-  // A load or a checkpoint has finished.
-  void resume_blocked_work();
+  // `load` has ended. Without one, a checkpoint has finished or the cache accepts loads again.
+  void resume_blocked_work(LoadId load = no_load);
 
   void schedule_processing() override {
     if (!std::exchange(is_scheduled_, true)) host_.schedule_replica(name_.shard);

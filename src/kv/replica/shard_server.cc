@@ -64,6 +64,10 @@ bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
   return true;
 }
 
+void ShardServer::resume_reads(LoadId load) {
+  if (reads_.resume_reads(load)) replica_.schedule_timer(reads_.get_deadline());
+}
+
 void ShardServer::refuse_request(const ReceivedRequest& received) {
   ++context_.statistics.refused_request_count;
   send_error(

@@ -39,6 +39,7 @@ class ShardServer {
   void on_entry_applied(raft::Index index);
 
   bool wake_reads() { return reads_.wake_reads(); }
+  void resume_reads(LoadId load);
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kv/node_store.h"
+#include "kv/replica/load_waiters.h"
 #include "kv/replica/sender_table.h"
 #include "kv/replica/transfer_pacer.h"
 #include "kv/routing/protocol.h"
@@ -30,6 +31,7 @@ struct StoreContext : NodeResources {
   rpc::Endpoint& endpoint;
   Router& router;
   storage::Cache& cache;
+  LoadWaiters& load_waiters;
   // Has one thread, so that this reactor's engine batches commit in the order of submission.
   Executor& commit_executor;
 
