@@ -51,6 +51,8 @@ Cache::Cache(Runtime& runtime, Reactor& reactor, Engine& engine, Executor& load_
       hash_seed_(reactor.generate_random()),
       max_capacity_bytes_(capacity_bytes * max_capacity_ratio),
       max_pending_load_count_(std::clamp<size_t>(capacity_bytes / (32 * kibibyte), 256, 4096)),
+      // Tiny caches patch small values too, which lets the simulator cover that.
+      min_patched_value_bytes_(std::clamp<size_t>(capacity_bytes / (8 * kibibyte), 32, kibibyte)),
       on_loaded_(std::move(on_loaded)),
       statistics_{.capacity_bytes = capacity_bytes},
       heap_(capacity_bytes, choose_prefault_executor(load_executor, capacity_bytes)),
@@ -211,6 +213,7 @@ DirtySet& Cache::begin_checkpoint(const WriteBackLimits& limits) {
 void Cache::finish_checkpoint() {
   if (observer_) observer_->on_checkpoint_committed();
   dirty_tracker_.finish_checkpoint();
+  frozen_copies_.clear();
   // These loads may have read the engine before or after it received the patches.
   for (const std::string& key : std::exchange(patched_load_keys_, {})) {
     CacheSlot* slot = table_.find_slot(key, hash_key(key));
@@ -299,6 +302,14 @@ CacheEntryPointer Cache::create_loaded_entry(std::string_view key, uint64_t hash
   return entry;
 }
 
+// A dirty value cannot be evicted, and is written whole. Each change makes a value dirty with a
+// probability that costs about as many bytes as a patch, so values that change often still coalesce.
+bool Cache::should_patch_value(size_t size_bytes) {
+  return size_bytes >= min_patched_value_bytes_ &&
+         (is_full() || statistics_.dirty_bytes > max_capacity_bytes_ / max_capacity_ratio / 4) &&
+         reactor_.generate_random() % size_bytes >= min_patched_value_bytes_ / 32;
+}
+
 void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
   CacheEntry& entry = slot.get_entry();
   const std::string_view value = entry.get_value();
@@ -312,7 +323,10 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
 
   if (value.empty()) eviction_policy_.assign_key_group(slot);
   const bool is_clean = dirty_tracker_.is_clean(entry);
-  if ((is_clean || dirty_tracker_.is_dirty(entry)) && entry.can_resize_value(size_bytes)) {
+  const bool is_dirty = dirty_tracker_.is_dirty(entry);
+  const bool is_patched =
+      !is_dirty && !splice.replaces_value() && should_patch_value(splice.offset + suffix.size());
+  if ((is_clean || is_dirty || (is_patched && frozen_copies_.contains(&entry))) && entry.can_resize_value(size_bytes)) {
     char* start = entry.get_mutable_value().data() + splice.offset;
     if (size_bytes != value.size()) {
       std::memmove(start + splice.inserted.size(), suffix.data(), suffix.size());
@@ -321,19 +335,29 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
     // The argument of put() may be part of the current value.
     if (!splice.inserted.empty())
       std::memmove(start, splice.inserted.data(), splice.inserted.size());
-    if (is_clean) dirty_tracker_.mark_dirty(entry, slot.hash);
+    if (is_clean && !is_patched) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
     CacheEntryPointer copy = heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
     char* output = store_bytes(copy->get_mutable_value().data(), value.substr(0, splice.offset));
     store_bytes(store_bytes(output, splice.inserted), suffix);
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
-    dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry(), slot.hash);
+    if (!is_patched) {
+      dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry(), slot.hash);
+    } else if (!is_clean) {
+      slot.get_entry().sequence = previous_entry->sequence;
+      dirty_tracker_.move_entry(std::move(previous_entry), slot.get_entry());
+      frozen_copies_.insert(&slot.get_entry());
+    }
     ++allocation_count_;
   }
   const CacheEntry& result = slot.get_entry();
-  dirty_tracker_.record_change(result, splice.replaces_value() || size_bytes == 0
-                                           ? Splice::replace_value(result.get_value())
-                                           : splice);
+  if (is_patched) {
+    dirty_tracker_.add_patch(result.get_key(), slot.hash, splice);
+  } else {
+    dirty_tracker_.record_change(result, splice.replaces_value() || size_bytes == 0
+                                             ? Splice::replace_value(result.get_value())
+                                             : splice);
+  }
   if (dirty_tracker_.get_dirty_bytes() != statistics_.dirty_bytes) update_memory_statistics();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <cstdint>
 #include <memory>
 #include <optional>
@@ -164,7 +166,9 @@ class Cache {
   CacheEntryPointer create_loaded_entry(std::string_view key, uint64_t hash, std::string_view value,
                                         CacheGeneration generation);
 
-  // Gives `slot` a dirty entry with the changed value.
+  // Whether a change should reach the engine as a patch, instead of making its value dirty.
+  bool should_patch_value(size_t size_bytes);
+  // Gives `slot` an entry with the changed value.
   void apply_splice(CacheSlot& slot, const Splice& splice);
 
   void update_memory_statistics();
@@ -181,6 +185,7 @@ class Cache {
   uint64_t hash_seed_;  // Random, so that clients cannot choose keys that collide.
   size_t max_capacity_bytes_;
   size_t max_pending_load_count_;
+  size_t min_patched_value_bytes_;
   Callback<> on_loaded_;
   Callback<std::string_view> load_listener_;
   Callback<> damage_listener_;
@@ -197,6 +202,8 @@ class Cache {
 
   // The keys with patches whose loads began since the last finished checkpoint.
   std::vector<std::string> patched_load_keys_;
+  // Patched copies of frozen entries. They stay pinned, but the checkpoint does not read them.
+  absl::flat_hash_set<const CacheEntry*> frozen_copies_;
   bool has_evicted_ = false;
   uint64_t stored_size_bytes_ = 0;
 

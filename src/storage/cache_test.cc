@@ -329,6 +329,27 @@ TEST_F(CacheTest, PatchesUncachedValueWithoutLoad) {
   EXPECT_EQ(get_statistics().load_count, 0);
 }
 
+TEST_F(CacheTest, PatchesLargeValuesUnlessTheyChangeOften) {
+  constexpr size_t row_count = 1000;
+  const std::string value(3000, 'v');
+  store_rows(row_count, value);
+  create_cache(16 * mebibyte);
+  cache_->set_stored_size(1024 * mebibyte);
+  for (size_t index = 0; index < row_count; ++index) {
+    load_value(make_key(index));
+    ASSERT_EQ(cache_->splice(make_key(index), Splice(0, 0, "p")), 'p' + value);
+  }
+  EXPECT_LT(get_statistics().dirty_bytes, row_count * value.size() / 6);
+  const CacheGeneration generation = cache_->advance_generation();
+  for (size_t index = 0; index < row_count; ++index) {
+    ASSERT_EQ(load_value(make_key(index), generation), 'p' + value);
+  }
+  for (int count = 0; count < 2000; ++count) cache_->splice(make_key(0), Splice(0, 1, "p"));
+  EXPECT_TRUE(cache_->read_unsaved_change(make_key(0)).value);
+  commit_checkpoint(cache_->begin_checkpoint());
+  EXPECT_THAT(scan_engine(), testing::Each(testing::Pair(testing::_, 'p' + value)));
+}
+
 TEST_F(CacheTest, AppliesPatchOnceWhenLoadOverlapsItsCommit) {
   // A load reads the engine after 1 s and completes after 2 s.
   const std::vector<std::pair<Duration, Duration>> commit_and_finish_times = {
