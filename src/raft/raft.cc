@@ -103,6 +103,7 @@ void Raft::dispatch_message(Message& message) {
 }
 
 void Raft::advance_term(Term term) {
+  environment_.on_term_ending();
   hard_state_.term = term;
   hard_state_.vote = {};
   mark_hard_state_changed();

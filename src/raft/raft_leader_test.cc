@@ -11,6 +11,12 @@ class LeaderTest : public testing::Test {
     return group_.run_until(timeout, [&] { return group_.is_idle(); });
   }
 
+  void count_empty_appends(size_t& count) {
+    group_.observe_message = [&count](const Message& message) {
+      count += message.kind == MessageKind::Append && message.entries.empty() ? 1 : 0;
+    };
+  }
+
   TestGroup group_{3, 3};
 };
 
@@ -18,6 +24,28 @@ TEST_F(LeaderTest, CommitTakesOneSyncAndReachesIdleFollowers) {
   ASSERT_TRUE(group_.commit_entry(0, group_.sync_delay + 3 * group_.network_delay));
   EXPECT_TRUE(wait_until_idle(4ms));
   EXPECT_EQ(group_.get_raft(2).get_commit_index(), group_.get_committed_index());
+}
+
+TEST_F(LeaderTest, BusyGroupSendsItsCommitIndexWithTheNextEntry) {
+  ASSERT_TRUE(group_.commit_entry(0));
+  size_t empty_append_count = 0;
+  count_empty_appends(empty_append_count);
+  for (int count = 0; count < 10; ++count) {
+    group_.propose_entry(0);
+    group_.run_for(20ms);
+  }
+  EXPECT_EQ(empty_append_count, 0);
+  EXPECT_TRUE(wait_until_idle(busy_commit_broadcast_delay));
+  EXPECT_EQ(group_.get_raft(2).get_commit_index(), group_.get_committed_index());
+}
+
+TEST_F(LeaderTest, RetransmissionTimeoutFollowsTheDelayOfAcknowledgments) {
+  group_.sync_delay = 2 * min_retransmission_timeout;
+  ASSERT_TRUE(group_.commit_entry(0, 1s));
+  size_t empty_append_count = 0;
+  count_empty_appends(empty_append_count);
+  for (int count = 0; count < 10; ++count) ASSERT_TRUE(group_.commit_entry(0, 1s));
+  EXPECT_EQ(empty_append_count, 0);
 }
 
 TEST_F(LeaderTest, RetransmitsLostEntries) {

@@ -1,0 +1,43 @@
+#include "kv/replica/raft_envelope.h"
+
+#include <gtest/gtest.h>
+
+#include "base/codec.h"
+
+namespace hivegraph::kv {
+namespace {
+
+TEST(RaftEnvelopeTest, RoundTripKeepsEveryFieldAndResetsAReusedEnvelope) {
+  const RaftEnvelope full{
+      .shard = ShardId{1},
+      .lane = Lane{300},
+      .message = {.kind = raft::MessageKind::Report,
+                  .is_quarantined = true,
+                  .report_token = UINT32_MAX,
+                  .from = {ReplicaId{2}},
+                  .to = {ReplicaId{3}},
+                  .term = 4,
+                  .position = {5, 1000},
+                  .commit_index = 6,
+                  .durable_index = 1000,
+                  .sequence = UINT64_MAX,
+                  .entries = {{{2, 7}},
+                              {{9, 8}, raft::EntryKind::Command, std::make_shared<std::string>()}}},
+      .replicated_index = 2000,
+      .requests_effects = true,
+      .vote_epoch = 10,
+      .descriptor = std::make_shared<ShardDescriptor>(ShardDescriptor{ShardId{11}})};
+  ByteBuffer bytes;
+  append_raft_envelope(bytes, full);
+  append_raft_envelope(bytes, {});
+  ByteReader input(bytes.view());
+  RaftEnvelope actual;
+  for (const RaftEnvelope& expected : {full, RaftEnvelope{}}) {
+    read_raft_envelope(input, actual);
+    EXPECT_EQ(encode(actual), encode(expected));
+  }
+  EXPECT_TRUE(input.ok() && input.empty());
+}
+
+}  // namespace
+}  // namespace hivegraph::kv
