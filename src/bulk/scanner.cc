@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <atomic>
 #include <deque>
+#include <mutex>
 
 #include "base/bytes.h"
 #include "base/types.h"
@@ -23,13 +24,54 @@ constexpr std::chrono::milliseconds max_latency_for_growth{500};
 constexpr size_t max_requested_link_count = 32'768;
 constexpr size_t max_pipeline_depth = 256;
 constexpr size_t target_properties_size_bytes = 4 * mebibyte;
+// A page with properties takes dependent reads within the cluster, which the ranges of a list
+// overlap.
+constexpr uint64_t min_divided_link_count = 30'000;
+constexpr uint32_t ranges_per_list = 64;
+constexpr uint32_t ranges_per_worker = 8;
+
+struct NeighborSet {
+  std::mutex mutex;
+  absl::flat_hash_set<uint64_t> neighbors;
+};
+
+  struct PendingList {
+    uint64_t vertex = 0;
+    client::PageOptions next_page;
+    uint64_t scanned_link_count = 0;
+    std::shared_ptr<NeighborSet> scanned_neighbors;  // By all of its ranges.
+    // For a range: the time and neighbor of the last link that was read before the division.
+    std::optional<std::pair<uint64_t, uint64_t>> division_link;
+  };
+
+// The ranges of long lists, which any worker may scan. Thread-safe.
+class RangeQueue {
+ public:
+  void add_range(PendingList range) {
+    const std::lock_guard lock(mutex_);
+    ranges_.push_back(std::move(range));
+  }
+
+  // Moves a few ranges to `output`, unless the queue has at most `kept_count`.
+  bool take_ranges(size_t kept_count, std::deque<PendingList>& output) {
+    const std::lock_guard lock(mutex_);
+    for (; ranges_.size() > kept_count && output.size() < ranges_per_worker; ranges_.pop_front()) {
+      output.push_back(std::move(ranges_.front()));
+    }
+    return !output.empty();
+  }
+
+ private:
+  std::mutex mutex_;
+  std::deque<PendingList> ranges_;
+};
 
 class ListScanner {
  public:
-  ListScanner(client::Client& client, size_t worker_index, const ScanRequest& request)
+  ListScanner(client::Client& client, size_t worker_index, const ScanRequest& request, RangeQueue& ranges)
       : client_(client),
         worker_index_(worker_index),
-        request_(request),
+        request_(request), ranges_(ranges),
         pipeline_depth_(request.with_properties ? 4 : max_pipeline_depth) {}
 
   void add_list(uint64_t vertex) {
@@ -39,8 +81,9 @@ class ListScanner {
                                .with_all_links = request_.with_all_links}});
   }
 
-  absl::Status scan_pending_lists(const BatchVisitor& visit_batch) {
-    while (!pending_lists_.empty()) {
+  // Also scans the queued ranges beyond `kept_range_count`.
+  absl::Status scan_pending_lists(const BatchVisitor& visit_batch, size_t kept_range_count = 0) {
+    while (!pending_lists_.empty() || ranges_.take_ranges(kept_range_count, pending_lists_)) {
       ScanBatch batch = read_batch();
       if (request_.with_properties) adapt_pipeline_depth(batch);
       RETURN_IF_ERROR(visit_batch(batch));
@@ -49,12 +92,30 @@ class ListScanner {
   }
 
  private:
-  struct PendingList {
-    uint64_t vertex = 0;
-    client::PageOptions next_page;
-    uint64_t scanned_link_count = 0;
-    absl::flat_hash_set<uint64_t> scanned_neighbors;
-  };
+
+  void remove_scanned_links(PendingList& list, std::vector<client::Link>& links) const {
+    if (list.division_link) {
+      std::erase_if(links, [&](const client::Link& link) { return std::pair(link.time_ms, link.neighbor) >= list.division_link; });
+    }
+    if (!request_.skips_repeated_edges) return;
+    if (!list.scanned_neighbors) list.scanned_neighbors = std::make_shared<NeighborSet>();
+    NeighborSet& scanned = *list.scanned_neighbors;
+    const std::lock_guard lock(scanned.mutex);
+    std::erase_if(links, [&](const client::Link& link) { return !scanned.neighbors.insert(link.neighbor).second; });
+  }
+
+  void divide_list(const PendingList& list, const client::Link& last_link) {
+    for (std::string& cursor :
+         client::Graph(client_, request_.edge_type)
+             .get_scan_cursors(request_.direction, list.vertex, ranges_per_list)) {
+      PendingList range = list;
+      range.division_link = {last_link.time_ms, last_link.neighbor};
+      range.scanned_link_count = 0;
+      range.next_page.cursor = std::move(cursor);
+      range.next_page.limit = std::min(list.next_page.limit, first_page_limit);
+      ranges_.add_range(std::move(range));
+    }
+  }
 
   client::Command build_page_command(const PendingList& list) const {
     if (request_.reads_index) {
@@ -100,11 +161,7 @@ class ListScanner {
       PendingList list = std::move(pending_lists_.front());
       pending_lists_.pop_front();
       client::Page page = client::decode_page(reply);
-      if (request_.skips_repeated_edges) {
-        std::erase_if(page.links, [&](const client::Link& link) {
-          return !list.scanned_neighbors.insert(link.neighbor).second;
-        });
-      }
+      remove_scanned_links(list, page.links);
       list.scanned_link_count += page.links.size();
       batch.link_count += page.links.size();
       batch.pages.push_back({list.vertex, request_.direction, std::move(page.links),
@@ -112,9 +169,17 @@ class ListScanner {
       if (page.is_last()) continue;
       list.next_page.cursor = std::move(page.next_cursor);
       if (uint32_t& limit = list.next_page.limit; is_fast || limit < first_page_limit) {
-        limit = std::min(page_limit_growth_factor * limit, graph::max_page_limit);
+        const uint32_t max_limit =
+            list.division_link ? max_requested_link_count / ranges_per_worker : graph::max_page_limit;
+        limit = std::min(page_limit_growth_factor * limit, max_limit);
       }
-      unfinished_lists.push_back(std::move(list));
+      const std::vector<client::Link>& links = batch.pages.back().links;
+      if (request_.with_properties && !list.division_link &&
+          list.scanned_link_count >= min_divided_link_count && !links.empty()) {
+        divide_list(list, links.back());
+      } else {
+        unfinished_lists.push_back(std::move(list));
+      }
     }
     // They continue before others start, so that few long lists are in progress.
     std::move(unfinished_lists.rbegin(), unfinished_lists.rend(),
@@ -135,19 +200,44 @@ class ListScanner {
   client::Client& client_;
   size_t worker_index_;
   const ScanRequest& request_;
+  RangeQueue& ranges_;
   size_t pipeline_depth_;
   std::deque<PendingList> pending_lists_;
 };
 
+client::Reply read_partition_page(client::Client& client, client::Command command,
+                                  Partition partition) {
+  command.insert(command.end(),
+                 {"PARTITION", std::to_string(partition.index), std::to_string(partition.count)});
+  return client.execute(command, client::Retry::Always);
+}
+
+// Adds a page of the partition's lists to `scanner`, and returns the next cursor or zero.
+uint64_t add_vertex_page(client::Client& client, const ScanRequest& request, Partition partition,
+                         uint64_t cursor, ListScanner& scanner) {
+  if (request.vertices) {
+    const std::span<const uint64_t> vertices = *request.vertices;
+    const size_t start =
+        std::max<size_t>(cursor, vertices.size() * partition.index / partition.count);
+    const size_t end = vertices.size() * (partition.index + 1) / partition.count;
+    const size_t count = std::min(end - start, 4 * max_pipeline_depth);
+    for (const uint64_t vertex : vertices.subspan(start, count)) scanner.add_list(vertex);
+    return start + count == end ? 0 : start + count;
+  }
+  const VertexPage page = read_vertex_page(client, request, cursor, partition);
+  for (const uint64_t vertex : page.vertices) scanner.add_list(vertex);
+  return page.next_cursor;
+}
+
 }  // namespace
 
 VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, uint64_t cursor,
-                            size_t partition_index, size_t partition_count) {
+                            Partition partition) {
   const client::Reply reply =
-      client.execute({"EDGE.VERTICES", request.edge_type, get_direction_name(request.direction),
-                      std::to_string(cursor), "PARTITION", std::to_string(partition_index),
-                      std::to_string(partition_count)},
-                     client::Retry::Always);
+      read_partition_page(client,
+                          {"EDGE.VERTICES", request.edge_type,
+                           get_direction_name(request.direction), std::to_string(cursor)},
+                          partition);
   VertexPage page{.next_cursor = reply.get_element(0).get_unsigned()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
     page.vertices.push_back(reader.read_value<uint64_t>());
@@ -155,34 +245,61 @@ VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, 
   return page;
 }
 
+ListPage read_list_page(client::Client& client, client::Direction direction,
+                        const std::string& cursor, Partition partition) {
+  const client::Reply reply =
+      read_partition_page(client, {"EDGE.LISTS", get_direction_name(direction), cursor}, partition);
+  ListPage page{.next_cursor = reply.get_element(0).get_string()};
+  for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
+    const auto type_index = reader.read_value<uint16_t>();
+    page.lists.emplace_back(type_index, reader.read_value<uint64_t>());
+  }
+  return page;
+}
+
+absl::Status visit_partitions(
+    ClientPool& pool,
+    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit) {
+  const size_t partition_count = partitions_per_worker * pool.size();
+  std::atomic<size_t> started_count = 0;
+  return pool.run_workers([&](client::Client& client, size_t worker_index) {
+    for (size_t order = 0; (order = started_count++) < partition_count;) {
+      // Concurrent scans span the whole key space, and so all shards.
+      const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
+      RETURN_IF_ERROR(visit(client, worker_index, {index, partition_count}));
+    }
+    return absl::OkStatus();
+  });
+}
+
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,
                         std::span<const uint64_t> vertices, const BatchVisitor& visit_batch) {
-  ListScanner scanner(client, 0, request);
+  RangeQueue ranges;
+  ListScanner scanner(client, 0, request, ranges);
   for (const uint64_t vertex : vertices) scanner.add_list(vertex);
   return scanner.scan_pending_lists(visit_batch);
 }
 
 absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
                             const BatchVisitor& visit_batch) {
-  const size_t partition_count = partitions_per_worker * pool.size();
-  std::atomic<size_t> started_count = 0;
+  if (request.vertices && request.vertices->empty()) return absl::OkStatus();
   const BatchVisitor visit_unless_cancelled = [&](ScanBatch& batch) {
     return pool.is_cancelled() ? absl::CancelledError() : visit_batch(batch);
   };
-  return pool.run_workers([&](client::Client& client, size_t worker_index) {
-    ListScanner scanner(client, worker_index, request);
-    for (size_t order = 0; (order = started_count++) < partition_count;) {
-      // Concurrent scans span the whole key space, and so all shards.
-      const size_t index = order % pool.size() * partitions_per_worker + order / pool.size();
-      uint64_t cursor = 0;
-      do {
-        const VertexPage page = read_vertex_page(client, request, cursor, index, partition_count);
-        for (const uint64_t vertex : page.vertices) scanner.add_list(vertex);
-        cursor = page.next_cursor;
-        RETURN_IF_ERROR(scanner.scan_pending_lists(visit_unless_cancelled));
-      } while (cursor != 0);
-    }
+  RangeQueue ranges;
+  const auto scan_partition = [&](client::Client& client, size_t worker_index, Partition partition) {
+    ListScanner scanner(client, worker_index, request, ranges);
+    uint64_t cursor = 0;
+    do {
+      cursor = add_vertex_page(client, request, partition, cursor, scanner);
+      // The last long lists are left for all workers together.
+      RETURN_IF_ERROR(scanner.scan_pending_lists(visit_unless_cancelled, ranges_per_list * pool.size()));
+    } while (cursor != 0);
     return absl::OkStatus();
+  };
+  RETURN_IF_ERROR(visit_partitions(pool, scan_partition));
+  return pool.run_workers([&](client::Client& client, size_t worker_index) {
+    return ListScanner(client, worker_index, request, ranges).scan_pending_lists(visit_unless_cancelled);
   });
 }
 

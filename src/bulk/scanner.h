@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -21,12 +22,15 @@ struct ScanRequest {
   // keeps the first version, and takes memory for the neighbors of the lists in progress.
   bool skips_repeated_edges = false;
   bool with_all_links = false;  // See client::PageOptions.
+  // If present, scan_all_lists() needs no enumeration.
+  std::optional<std::span<const uint64_t>> vertices;
 };
 
 struct ScannedPage {
   uint64_t vertex = 0;
   client::Direction direction = client::Direction::Out;
   std::vector<client::Link> links;
+  // With properties, a long list is read as several ranges, and these two describe one range.
   uint64_t scanned_link_count = 0;  // In this and the list's earlier pages.
   bool is_last = false;
 
@@ -47,6 +51,17 @@ struct ScanBatch {
 // An error ends the scan.
 using BatchVisitor = std::function<absl::Status(ScanBatch& batch)>;
 
+// One of `count` equal intervals of the vertices' hashes.
+struct Partition {
+  size_t index = 0;
+  size_t count = 1;
+};
+
+// Calls `visit` from all workers of `pool` for partitions that cover all vertices.
+absl::Status visit_partitions(
+    ClientPool& pool,
+    const std::function<absl::Status(client::Client&, size_t worker_index, Partition)>& visit);
+
 struct VertexPage {
   std::vector<uint64_t> vertices;
   uint64_t next_cursor = 0;  // Zero at the end.
@@ -54,7 +69,16 @@ struct VertexPage {
 
 // Reads a page of the vertices that have a list of `request`. A `cursor` of zero starts a scan.
 VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, uint64_t cursor,
-                            size_t partition_index = 0, size_t partition_count = 1);
+                            Partition partition = {});
+
+struct ListPage {
+  std::vector<std::pair<size_t /*type index*/, uint64_t /*vertex*/>> lists;
+  std::string next_cursor;  // "0" at the end.
+};
+
+// Reads a page of the lists of all types. A `cursor` of "0" starts a scan.
+ListPage read_list_page(client::Client& client, client::Direction direction,
+                        const std::string& cursor, Partition partition = {});
 
 // Scans the lists of `vertices` on the calling thread.
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,

@@ -105,11 +105,17 @@ struct VertexPageRequest {
   // Restricts the enumeration to one of `partition_count` equal intervals of the hash space.
   uint32_t partition_index = 0;
   uint32_t partition_count = 1;
+  // Enumerates a vertex once for each type of list. `type` is then the second part of the cursor.
+  bool includes_all_types = false;
 };
 
 struct VertexPage {
   std::vector<VertexId> vertices;  // Can be short or empty before the end.
   uint64_t next_cursor = 0;        // Zero at the end.
+  // For all types: the type of each element, and the second part of the cursor. Both parts are zero
+  // at the end.
+  std::vector<EdgeType> types;
+  EdgeType next_type{};
 };
 
 struct HotList {

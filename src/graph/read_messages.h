@@ -120,12 +120,13 @@ struct VertexScanRequest {
   ReadKind kind = ReadKind::Vertices;
   Direction direction{};
   EdgeType type{};
-  uint32_t limit = 0;
+  uint32_t limit : 31 = 0;
+  uint32_t includes_all_types : 1 = 0;  // Except for those before `type` at `first_hash`.
   uint64_t first_hash = 0;
   uint64_t last_hash = 0;
 
-  Section get_section(uint64_t hash) const {
-    return {hash, type, Section::get_list_kind(direction)};
+  Section get_first_section() const {
+    return {first_hash, type, Section::get_list_kind(direction)};
   }
 };
 

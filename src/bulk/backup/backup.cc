@@ -9,6 +9,7 @@
 #include "bulk/backup/restore.h"
 #include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
+#include "bulk/type_enumerator.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -35,7 +36,7 @@ ByteBuffer encode_edges(const ScanBatch& batch) {
 }
 
 // Each worker compresses into a file of its own, whose path starts with `path_prefix`.
-absl::StatusOr<EdgeTypeBackup> back_up_edges(ClientPool& pool, const std::string& edge_type,
+absl::StatusOr<EdgeTypeBackup> back_up_edges(ClientPool& pool, const ScanRequest& request,
                                              const std::string& path_prefix,
                                              ProgressReporter& progress) {
   std::vector<std::optional<BlockFileWriter>> writers(pool.size());
@@ -48,9 +49,8 @@ absl::StatusOr<EdgeTypeBackup> back_up_edges(ClientPool& pool, const std::string
     progress.add_count(batch.link_count);
     return writer->write_block(encode_edges(batch).view(), batch.link_count);
   };
-  RETURN_IF_ERROR(
-      scan_all_lists(pool, {.edge_type = edge_type, .with_properties = true}, write_batch));
-  EdgeTypeBackup backup{.name = edge_type};
+  RETURN_IF_ERROR(scan_all_lists(pool, request, write_batch));
+  EdgeTypeBackup backup{.name = request.edge_type};
   for (std::optional<BlockFileWriter>& writer : writers) {
     if (!writer) continue;
     ASSIGN_OR_RETURN(backup.files.emplace_back(), writer->finish());
@@ -83,10 +83,14 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
   const std::vector<std::string> edge_types = client::get_edge_types(pool.get_control_client());
   RETURN_IF_ERROR(create_empty_directory(directory));
   ProgressReporter progress("backup", "records");
-  for (const std::string& edge_type : edge_types) {
-    const fs::path path_prefix = directory / fmt::format("edges-{}", manifest.edge_types.size());
+  ASSIGN_OR_RETURN(const VerticesByType sources,
+                   enumerate_small_types(pool, edge_types.size(), client::Direction::Out));
+  for (size_t index = 0; index < edge_types.size(); ++index) {
+    const ScanRequest request{
+        .edge_type = edge_types[index], .with_properties = true, .vertices = sources[index]};
+    const fs::path path_prefix = directory / fmt::format("edges-{}", index);
     ASSIGN_OR_RETURN(manifest.edge_types.emplace_back(),
-                     back_up_edges(pool, edge_type, path_prefix, progress));
+                     back_up_edges(pool, request, path_prefix, progress));
   }
   ASSIGN_OR_RETURN(manifest.key_value_file,
                    back_up_keys(pool.get_control_client(), directory / "keys.gz", progress));

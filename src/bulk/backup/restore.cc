@@ -5,6 +5,7 @@
 #include "bulk/edge_loader.h"
 #include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
+#include "bulk/type_enumerator.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -17,10 +18,14 @@ absl::Status create_not_empty_error(std::string_view content) {
 
 absl::Status check_cluster_is_empty(ClientPool& pool) {
   client::Client& client = pool.get_control_client();
-  for (const std::string& edge_type : client::get_edge_types(client)) {
-    RETURN_IF_ERROR(scan_all_lists(pool, {.edge_type = edge_type}, [&](const ScanBatch& batch) {
+  const std::vector<std::string> edge_types = client::get_edge_types(client);
+  ASSIGN_OR_RETURN(const VerticesByType sources,
+                   enumerate_small_types(pool, edge_types.size(), client::Direction::Out));
+  for (size_t index = 0; index < edge_types.size(); ++index) {
+    const ScanRequest request{.edge_type = edge_types[index], .vertices = sources[index]};
+    RETURN_IF_ERROR(scan_all_lists(pool, request, [&](const ScanBatch& batch) {
       if (batch.link_count == 0) return absl::OkStatus();
-      return create_not_empty_error(fmt::format("edges of type '{}'", edge_type));
+      return create_not_empty_error(fmt::format("edges of type '{}'", request.edge_type));
     }));
   }
   return find_first_key(client, "", "") ? create_not_empty_error("key-value data")

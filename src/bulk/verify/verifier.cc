@@ -9,6 +9,7 @@
 
 #include "base/progress.h"
 #include "bulk/scanner.h"
+#include "bulk/type_enumerator.h"
 #include "bulk/verify/degree_probe.h"
 #include "bulk/verify/edge_probe.h"
 
@@ -39,15 +40,17 @@ bool has_lost_properties(const EdgeState& state) {
 // or two do not, so an incomplete edge leaves its bucket non-zero. Thread-safe.
 class BalanceTable {
  public:
+  explicit BalanceTable(int bucket_bit_count) : sums_(size_t{1} << bucket_bit_count) {}
+
   void add_copy(const TimedEdge& edge, EdgeCopy copy) {
     constexpr std::array<int64_t, edge_copies.size()> weights{3, -2, -1};
     const auto [bucket_hash, value] = hash_edge(edge);
-    sums_[bucket_hash % bucket_count].fetch_add(value * weights[static_cast<size_t>(copy)],
-                                                std::memory_order_relaxed);
+    sums_[bucket_hash & (sums_.size() - 1)].fetch_add(value * weights[static_cast<size_t>(copy)],
+                                                      std::memory_order_relaxed);
   }
 
   bool is_suspect(const TimedEdge& edge) const {
-    return sums_[hash_edge(edge).low64 % bucket_count] != 0;
+    return sums_[hash_edge(edge).low64 & (sums_.size() - 1)] != 0;
   }
 
   bool is_balanced() const {
@@ -55,13 +58,11 @@ class BalanceTable {
   }
 
  private:
-  static constexpr size_t bucket_count = size_t{1} << 22;
-
   static XXH128_hash_t hash_edge(const TimedEdge& edge) {
     return XXH3_128bits(&edge, sizeof(edge));
   }
 
-  std::vector<std::atomic<uint64_t>> sums_ = std::vector<std::atomic<uint64_t>>(bucket_count);
+  std::vector<std::atomic<uint64_t>> sums_;
 };
 
 void add_finding(std::string description, VerifySummary& summary) {
@@ -73,8 +74,16 @@ void add_finding(std::string description, VerifySummary& summary) {
 // Verifies the edges of one type.
 class TypeVerifier {
  public:
-  TypeVerifier(ClientPool& pool, std::string edge_type, bool repair, VerifySummary& summary)
-      : pool_(pool), edge_type_(std::move(edge_type)), repair_(repair), summary_(summary) {}
+  using Vertices = decltype(ScanRequest::vertices);
+
+  TypeVerifier(ClientPool& pool, std::string edge_type, Vertices sources, Vertices targets,
+               bool repair, VerifySummary& summary)
+      : pool_(pool),
+        edge_type_(std::move(edge_type)),
+        sources_(sources),
+        targets_(targets),
+        repair_(repair),
+        summary_(summary) {}
 
   absl::Status verify_edges() {
     for (const EdgeCopy copy : edge_copies) RETURN_IF_ERROR(summarize_lists(copy));
@@ -88,7 +97,15 @@ class TypeVerifier {
     return {.edge_type = edge_type_,
             .direction = copy == EdgeCopy::ReverseLink ? Direction::In : Direction::Out,
             .reads_index = copy == EdgeCopy::IndexEntry,
-            .with_all_links = true};
+            .with_all_links = true,
+            .vertices = copy == EdgeCopy::ReverseLink ? targets_ : sources_};
+  }
+
+  // A small type must not take the time to clear a large table.
+  int choose_bucket_bit_count() const {
+    constexpr int max_bit_count = 22;
+    if (!sources_ || !targets_) return max_bit_count;
+    return std::min<int>(max_bit_count, 8 + std::bit_width(sources_->size() + targets_->size()));
   }
 
   // The first pass fills the balance table and checks degrees.
@@ -204,8 +221,10 @@ class TypeVerifier {
 
   ClientPool& pool_;
   std::string edge_type_;
+  Vertices sources_;
+  Vertices targets_;
   bool repair_;
-  BalanceTable balances_;
+  BalanceTable balances_{choose_bucket_bit_count()};
   std::mutex summary_mutex_;
   VerifySummary& summary_;
 };
@@ -231,8 +250,12 @@ void compare_replica_checksums(client::ClientOptions options, VerifySummary& sum
 absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
   VerifySummary summary;
   compare_replica_checksums(pool.get_control_client().get_options(), summary);
-  for (const std::string& edge_type : client::get_edge_types(pool.get_control_client())) {
-    RETURN_IF_ERROR(TypeVerifier(pool, edge_type, repair, summary).verify_edges());
+  const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
+  ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out));
+  ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
+  for (size_t index = 0; index < types.size(); ++index) {
+    TypeVerifier verifier(pool, types[index], sources[index], targets[index], repair, summary);
+    RETURN_IF_ERROR(verifier.verify_edges());
   }
   return summary;
 }

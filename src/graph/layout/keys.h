@@ -66,6 +66,9 @@ class Section {
   }
 
   uint64_t get_vertex_hash() const { return __builtin_bswap64(load_value<uint64_t>(&prefix_[1])); }
+  EdgeType get_type() const {
+    return EdgeType{__builtin_bswap16(load_value<uint16_t>(&prefix_[9]))};
+  }
   SectionKind get_kind() const { return static_cast<SectionKind>(prefix_.back()); }
   // Returns the section of `kind` with the same vertex and type.
   Section get_sibling(SectionKind kind) const {

@@ -178,6 +178,7 @@ class ReactorService final : public GraphService {
     VertexScanRequest scan{.direction = request.direction,
                            .type = request.type,
                            .limit = request.limit,
+                           .includes_all_types = request.includes_all_types ? 1U : 0U,
                            .first_hash = get_partition_start(index, count),
                            .last_hash = get_partition_start(index + 1, count) - 1};
     if (request.cursor != 0) {
@@ -185,8 +186,7 @@ class ReactorService final : public GraphService {
         return;
       scan.first_hash = request.cursor;
     }
-    context_.router.send_request(scan.get_section(scan.first_hash).get_start_key(),
-                                 view_bytes(scan),
+    context_.router.send_request(scan.get_first_section().get_start_key(), view_bytes(scan),
                                  {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
                                  map_result(std::move(on_done), decode<VertexPage>));
   }

@@ -12,6 +12,27 @@ bool is_list_start(std::string_view key) {
   return key.size() == section_key_size_bytes && Section::from_key(key).get_kind() == kind;
 }
 
+// Returns the section that `request` enumerates for `hash`, which has `type` if any type is
+// allowed.
+Section select_section(const VertexScanRequest& request, uint64_t hash, EdgeType type) {
+  return {hash, request.includes_all_types != 0 ? type : request.type,
+          Section::get_list_kind(request.direction)};
+}
+
+Section get_last_section(const VertexScanRequest& request, uint64_t hash) {
+  return select_section(request, hash, EdgeType{UINT16_MAX});
+}
+
+// Returns the first section of the enumeration that starts at or after `key`. It must exist.
+Section find_next_section(const VertexScanRequest& request, std::string_view key) {
+  const uint64_t hash = Section::from_key(key).get_vertex_hash();
+  const Section section = select_section(request, hash, Section::from_key(key).get_type());
+  if (section.get_start_key() >= key) return section;
+  if (section == get_last_section(request, hash)) return select_section(request, hash + 1, {});
+  return select_section(request, hash,
+                        static_cast<EdgeType>(static_cast<int>(section.get_type()) + 1));
+}
+
 }  // namespace
 
 void VertexScanner::start_scan(const kv::Request& request) {
@@ -21,8 +42,8 @@ void VertexScanner::start_scan(const kv::Request& request) {
 void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder) {
   const uint64_t undone_removal_count = state_.undone_removal_count;
   kv::ScanOptions options{
-      .range = {std::string(request.get_section(request.first_hash).get_start_key()),
-                std::string(request.get_section(request.last_hash).get_start_key()) + '\0'},
+      .range = {std::string(request.get_first_section().get_start_key()),
+                std::string(get_last_section(request, request.last_hash).get_start_key()) + '\0'},
       .max_row_count = request.limit,
       .key_filter = request.direction == Direction::Out ? is_list_start<SectionKind::Forward>
                                                         : is_list_start<SectionKind::Reverse>};
@@ -36,12 +57,12 @@ void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Res
 
 VertexPage VertexScanner::build_page(const VertexScanRequest& request,
                                      const kv::ScanResult& result) const {
-  absl::btree_set<uint64_t> hashes;
+  absl::btree_set<std::string> start_keys;
   const auto add_if_covered = [&](const Section& section) {
-    const uint64_t hash = section.get_vertex_hash();
-    if (section == request.get_section(hash) && hash >= request.first_hash &&
+    if (section == select_section(request, section.get_vertex_hash(), section.get_type()) &&
+        section.get_start_key() >= request.get_first_section().get_start_key() &&
         section.get_start_key() < result.next_key) {
-      hashes.insert(hash);
+      start_keys.emplace(section.get_start_key());
     }
   };
   for (const auto& [key, value] : result.rows) add_if_covered(Section::from_key(key));
@@ -54,18 +75,23 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
     }
   }
 
-  VertexPage page;
-  for (const uint64_t hash : hashes) page.vertices.push_back(invert_vertex_hash(hash));
-  const auto is_covered = [&](uint64_t hash) {
-    return request.get_section(hash).get_start_key() < result.next_key;
-  };
-  if (!is_covered(request.last_hash)) {
-    const uint64_t hash = Section::from_key(result.next_key).get_vertex_hash();
-    page.next_cursor = is_covered(hash) ? hash + 1 : hash;
+  std::optional<Section> next_section;
+  if (get_last_section(request, request.last_hash).get_start_key() >= result.next_key) {
+    next_section = find_next_section(request, result.next_key);
   }
-  if (page.vertices.size() > request.limit) {
-    page.next_cursor = hash_vertex(page.vertices[request.limit]);
-    page.vertices.resize(request.limit);
+  VertexPage page;
+  for (const std::string& key : start_keys) {
+    const Section section = Section::from_key(key);
+    if (page.vertices.size() == request.limit) {
+      next_section = section;
+      break;
+    }
+    page.vertices.push_back(invert_vertex_hash(section.get_vertex_hash()));
+    if (request.includes_all_types != 0) page.types.push_back(section.get_type());
+  }
+  if (next_section) {
+    page.next_cursor = next_section->get_vertex_hash();
+    page.next_type = next_section->get_type();
   }
   return page;
 }

@@ -41,6 +41,30 @@ TEST_F(VertexScannerTest, ReturnsNewListAlthoughEarlierEnumerationHadSameCursor)
   EXPECT_THAT(list_vertices(earlier_type), testing::ElementsAre(new_source));
 }
 
+TEST_F(VertexScannerTest, EnumeratesAllTypesOfVertexThatSpansShards) {
+  using List = std::pair<EdgeType, VertexId>;
+  std::vector<List> expected_lists;
+  for (const uint64_t hash : {uint64_t{0}, boundary_hash, UINT64_MAX}) {
+    for (const EdgeType type : {earlier_type, test_type, EdgeType{UINT16_MAX}}) {
+      expected_lists.emplace_back(type, add_list(type, hash));
+    }
+  }
+  for (const uint32_t limit : {1, 2, 100}) {
+    std::vector<List> lists;
+    VertexPageRequest request{
+        .direction = Direction::Out, .limit = limit, .includes_all_types = true};
+    do {
+      const auto page = call_service<VertexPage>(&GraphService::list_vertices, request).value();
+      for (size_t index = 0; index < page.vertices.size(); ++index) {
+        lists.emplace_back(page.types.at(index), page.vertices[index]);
+      }
+      request.cursor = page.next_cursor;
+      request.type = page.next_type;
+    } while (request.cursor != 0 || request.type != EdgeType{});
+    EXPECT_EQ(lists, expected_lists);
+  }
+}
+
 TEST_F(VertexScannerTest, ReturnsEachListOnceUnderWrites) {
   std::vector<VertexId> sources(10);
   for (uint64_t hash = boundary_hash; VertexId & source : sources)

@@ -20,6 +20,7 @@ constexpr CommandSpec commands[] = {
     {"EDGE.INTERSECT", 6, 10, Role::Read, Keyed, intersect_lists},
     {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
     {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
+    {"EDGE.LISTS", 2, 5, Role::Read, Keyed, enumerate_lists},
     {"EDGE.INDEX", 4, 4, Role::Read, Keyed, read_index},
     {"EDGE.ADDMANY", 2, 3, Role::Write, Bulk, add_many_edges},
     {"EDGE.REPAIR", 4, 4, Role::Admin, Keyed, repair_edge},

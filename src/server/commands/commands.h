@@ -16,7 +16,7 @@ using HandlerFunction = std::remove_pointer_t<CommandHandler>;
 HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge, create_type;
 // edge_read_commands.cc
 HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
-    list_vertices, read_index, list_types, list_routes;
+    list_vertices, enumerate_lists, read_index, list_types, list_routes;
 // multi_list_commands.cc
 HandlerFunction merge_lists, intersect_lists;
 // key_value_commands.cc

@@ -83,6 +83,26 @@ void write_sub_partition(ReplyWriter& writer, const cluster::ClusterView& view,
   }
 }
 
+void read_partition_option(ArgumentReader& arguments, graph::VertexPageRequest& page_request) {
+  if (arguments.consume_keyword("PARTITION")) {
+    page_request.partition_index = arguments.read_integer("PARTITION index", 0, UINT32_MAX - 1);
+    page_request.partition_count =
+        arguments.read_integer("PARTITION count", page_request.partition_index + 1, UINT32_MAX);
+  }
+  if (!arguments.empty()) arguments.reject_option();
+}
+
+// The cursor is "0" or "HASH:TYPE".
+bool parse_lists_cursor(std::string_view text, graph::VertexPageRequest& page_request) {
+  if (text == "0") return true;
+  const size_t separator = text.find(':');
+  uint64_t type = 0;
+  if (separator == std::string_view::npos || !parse_decimal(text.substr(separator + 1), type))
+    return false;
+  page_request.type = static_cast<graph::EdgeType>(type);
+  return type <= UINT16_MAX && parse_decimal(text.substr(0, separator), page_request.cursor);
+}
+
 }  // namespace
 
 void read_page(Request& request, ArgumentReader& arguments) {
@@ -210,12 +230,7 @@ void list_vertices(Request& request, ArgumentReader& arguments) {
   const std::string_view type_name = arguments.read_string("type");
   graph::VertexPageRequest page_request{.direction = read_direction(arguments),
                                         .cursor = arguments.read_integer("cursor")};
-  if (arguments.consume_keyword("PARTITION")) {
-    page_request.partition_index = arguments.read_integer("PARTITION index", 0, UINT32_MAX - 1);
-    page_request.partition_count =
-        arguments.read_integer("PARTITION count", page_request.partition_index + 1, UINT32_MAX);
-  }
-  if (!arguments.empty()) arguments.reject_option();
+  read_partition_option(arguments, page_request);
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
   page_request.type = *type;
@@ -228,6 +243,33 @@ void list_vertices(Request& request, ArgumentReader& arguments) {
   };
   request.get_services().graph.list_vertices(page_request, request.get_deadline(),
                                              request.make_completion(write_vertices));
+}
+
+void enumerate_lists(Request& request, ArgumentReader& arguments) {
+  graph::VertexPageRequest page_request{.direction = read_direction(arguments),
+                                        .includes_all_types = true};
+  const std::string_view cursor = arguments.read_string("cursor");
+  read_partition_option(arguments, page_request);
+  if (!arguments.ok() || !require_cluster(request)) return;
+  if (!parse_lists_cursor(cursor, page_request)) {
+    return request.complete_with_status(absl::InvalidArgumentError(
+        "cursor must be 0 or a result of EDGE.LISTS, got " + quote_argument(cursor)));
+  }
+  request.reserve_window(page_request.limit * estimated_link_reply_bytes);
+  const auto write_lists = [](ReplyWriter& writer, const graph::VertexPage& page) {
+    const auto next_type = static_cast<uint16_t>(page.next_type);
+    writer.write_array_header(2);
+    writer.write_bulk_string(page.next_cursor == 0 && next_type == 0
+                                 ? "0"
+                                 : fmt::format("{}:{}", page.next_cursor, next_type));
+    char* output = writer.allocate_bulk_string(page.vertices.size() *
+                                               (sizeof(graph::EdgeType) + sizeof(graph::VertexId)));
+    for (size_t index = 0; index < page.vertices.size(); ++index) {
+      output = store_value(store_value(output, page.types[index]), page.vertices[index]);
+    }
+  };
+  request.get_services().graph.list_vertices(page_request, request.get_deadline(),
+                                             request.make_completion(write_lists));
 }
 
 // The cursor is the next target plus one, modulo 2^64.

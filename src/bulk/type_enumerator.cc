@@ -1,0 +1,63 @@
+#include "bulk/type_enumerator.h"
+
+#include <algorithm>
+#include <mutex>
+
+#include "bulk/scanner.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+// With no more types, the additional enumeration would save little.
+constexpr size_t max_separate_type_count = 3;
+
+// Release 0.1 does not, and is backed up before an upgrade.
+bool supports_list_pages(client::Client& client) {
+  try {
+    read_list_page(client, client::Direction::Out, "0");
+    return true;
+  } catch (const client::Error& error) {
+    if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
+    return false;
+  }
+}
+
+}  // namespace
+
+absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t type_count,
+                                                     client::Direction direction,
+                                                     size_t max_vertex_count) {
+  if (type_count <= max_separate_type_count || !supports_list_pages(pool.get_control_client())) {
+    return VerticesByType(type_count);
+  }
+  VerticesByType vertices_by_type(type_count, std::vector<uint64_t>());
+  size_t vertex_count = 0;
+  std::mutex mutex;
+  const auto add_lists = [&](const ListPage& page) {
+    const std::lock_guard lock(mutex);
+    for (const auto& [type_index, vertex] : page.lists) {
+      if (type_index >= type_count) continue;  // The type is newer than the caller's list.
+      std::optional<std::vector<uint64_t>>& vertices = vertices_by_type[type_index];
+      if (!vertices) continue;
+      vertices->push_back(vertex);
+      ++vertex_count;
+    }
+    const auto get_size = [](const auto& vertices) { return vertices ? vertices->size() : 0; };
+    while (vertex_count > max_vertex_count) {
+      vertex_count -=
+          get_size(std::exchange(*std::ranges::max_element(vertices_by_type, {}, get_size), {}));
+    }
+  };
+  RETURN_IF_ERROR(visit_partitions(pool, [&](client::Client& client, size_t, Partition partition) {
+    std::string cursor = "0";
+    do {
+      const ListPage page = read_list_page(client, direction, cursor, partition);
+      add_lists(page);
+      cursor = page.next_cursor;
+    } while (cursor != "0" && !pool.is_cancelled());
+    return cursor == "0" ? absl::OkStatus() : absl::CancelledError();
+  }));
+  return vertices_by_type;
+}
+
+}  // namespace hivegraph::bulk
