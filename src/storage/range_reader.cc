@@ -32,9 +32,10 @@ auto RangeReader::update_index(IndexedRange& index, auto update) {
   return update(index.keys);
 }
 
-Task<RangeReader::SnapshotPointer> RangeReader::create_snapshot(KeyRange range,
-                                                                ValueDigest digest) {
-  Sweep& sweep = sweeps_.emplace_back(std::move(range), cache_.open_unsaved_keys());
+Task<RangeReader::SnapshotPointer> RangeReader::create_shared_snapshot(std::vector<KeyRange> ranges,
+                                                                       ValueDigest digest) {
+  std::ranges::sort(ranges, {}, &KeyRange::start);
+  Sweep& sweep = sweeps_.emplace_back(std::move(ranges), cache_.open_unsaved_keys());
   sweep.snapshot = std::make_shared<MergedSnapshot>(digest, snapshot_bytes_);
   sweep.has_digest = digest != nullptr;
   // In this order, because the checkpoint's thread can commit at any time.
@@ -94,7 +95,7 @@ std::shared_ptr<RangeReader::IndexedRange> RangeReader::open_index(KeyRange rang
   auto index = std::make_shared<IndexedRange>(range, UnsavedKeyIndex(cache_));
   indexes_.emplace(range.end, index);
   // A client waits for it.
-  sweeps_.emplace(std::ranges::find(sweeps_, nullptr, &Sweep::index), std::move(range),
+  sweeps_.emplace(std::ranges::find(sweeps_, nullptr, &Sweep::index), std::vector{std::move(range)},
                   cache_.open_unsaved_keys(), index);
   step_timer_->schedule_at(reactor_.get_time());
   if (!expiry_timer_->is_scheduled()) expiry_timer_->schedule_after(index_expiry_interval);
@@ -139,7 +140,8 @@ void RangeReader::on_checkpoint_committed() {
 }
 
 size_t RangeReader::collect_key(Sweep& sweep, std::string_view key) {
-  if (!sweep.range.contains(key)) return 1;
+  const auto range = std::ranges::upper_bound(sweep.ranges, key, std::less(), &KeyRange::end);
+  if (range == sweep.ranges.end() || key < range->start) return 1;
   if (sweep.index) update_index(*sweep.index, [&](UnsavedKeyIndex& keys) { keys.add_key(key); });
   if (!sweep.snapshot || sweep.snapshot->has_change(key)) return insertion_work;
 

@@ -31,7 +31,11 @@ class RangeReader final : private CacheObserver {
   // Returns `range` exactly as it is when the task starts. Without a `digest`, it returns null if
   // the copies of unsaved values that all snapshots hold exceed their share of the cache. Only the
   // cache's checkpoints may change the range in the engine until the task ends.
-  Task<SnapshotPointer> create_snapshot(KeyRange range, ValueDigest digest = nullptr);
+  Task<SnapshotPointer> create_snapshot(KeyRange range, ValueDigest digest = nullptr) {
+    return create_shared_snapshot({std::move(range)}, digest);
+  }
+  // The same for disjoint `ranges`, with one sweep.
+  Task<SnapshotPointer> create_shared_snapshot(std::vector<KeyRange> ranges, ValueDigest digest);
 
   // Returns `range` as it is when the task ends, and first shortens it until its unsaved keys are
   // within `limits`. Calls with the same `enclosing_range` share one sweep.
@@ -51,7 +55,7 @@ class RangeReader final : private CacheObserver {
 
   // Fills either `index` or `snapshot`.
   struct Sweep {
-    KeyRange range;
+    std::vector<KeyRange> ranges;  // Ascending.
     UnsavedKeyCursor cursor;
     std::shared_ptr<IndexedRange> index;
     std::shared_ptr<MergedSnapshot> snapshot;  // Reset if it exceeds the memory limit.

@@ -10,6 +10,7 @@ namespace {
 // Bounds the duration of a scan whose filter accepts few keys.
 constexpr size_t max_visited_key_count = 100'000;
 constexpr size_t median_sample_count = 256;
+constexpr size_t max_measurement_batch_size = 512;
 // Bounds the reactor's step that copies the unsaved changes for one part of a scan.
 constexpr size_t max_unsaved_key_count = 2048;
 
@@ -188,11 +189,11 @@ bool ShardScanner::is_replica_unchanged(const ShardDescriptor& descriptor,
 }
 
 Task<bool> ShardScanner::scan_digests(Replica& replica, WorkClass work_class,
-                                      storage::ValueDigest digest,
+                                      Task<SnapshotPointer> digests,
                                       absl::FunctionRef<void(std::string_view, uint64_t)> visit) {
   const ShardDescriptor descriptor = replica.get_descriptor();
   const storage::CacheGeneration generation = replica.get_data().get_generation();
-  auto snapshot = co_await reader_.create_snapshot(descriptor.range, digest);
+  auto snapshot = co_await digests;
   if (!is_replica_unchanged(descriptor, generation)) co_return false;
   const absl::Status status =
       co_await context_.run_read_job(context_.bulk_executor, work_class, [&] {
@@ -205,16 +206,42 @@ Task<bool> ShardScanner::scan_digests(Replica& replica, WorkClass work_class,
   co_return status.ok();
 }
 
+Task<> ShardScanner::run_measurement_batches() {
+  for (Duration pause = 0s; !queued_measurements_.empty();) {
+    co_await sleep_for(context_.reactor, pause);
+    const MonotonicTime start_time = context_.reactor.get_time();
+    for (; !queued_measurements_.empty() && batch_ranges_.size() < max_measurement_batch_size;
+         queued_measurements_.pop_front()) {
+      queued_measurements_.front()();
+    }
+    const SnapshotPointer snapshot = co_await reader_.create_shared_snapshot(
+        std::exchange(batch_ranges_, {}), storage::get_value_size);
+    for (Callback<SnapshotPointer>& waiter : std::exchange(batch_waiters_, {})) waiter(snapshot);
+    pause = 3 * (context_.reactor.get_time() - start_time);
+  }
+  is_measuring_ = false;
+}
+
+Task<ShardScanner::SnapshotPointer> ShardScanner::add_to_batch(KeyRange range) {
+  batch_ranges_.push_back(std::move(range));
+  co_return co_await await_callback<SnapshotPointer>(
+      [this](auto on_done) { batch_waiters_.emplace_back(std::move(on_done)); });
+}
+
 Task<ShardMeasurement> ShardScanner::measure_shard(ShardId shard, Duration delay) {
   co_await sleep_for(context_.reactor, delay);
+  co_await await_callback([this](auto on_start) {
+    queued_measurements_.emplace_back(std::move(on_start));
+    if (!std::exchange(is_measuring_, true)) spawn_task(run_measurement_batches());
+  });
   Replica* replica = replicas_.find_replica(shard);
   if (!replica || !replica->is_initialized()) co_return ShardMeasurement{};
   const uint64_t epoch = replica->get_descriptor().epoch;
   const int64_t estimated_bytes = replica->get_state().size_bytes;
   MedianFinder finder;
   const auto add_row = std::bind_front(&MedianFinder::add_row, &finder);
-  const bool is_measured =
-      co_await scan_digests(*replica, WorkClass::Maintenance, storage::get_value_size, add_row);
+  const bool is_measured = co_await scan_digests(
+      *replica, WorkClass::Maintenance, add_to_batch(replica->get_descriptor().range), add_row);
   if (!is_measured) co_return ShardMeasurement{};
   co_return ShardMeasurement{epoch, finder.get_size_bytes() - estimated_bytes,
                              finder.find_median_key()};
@@ -225,7 +252,9 @@ Task<std::optional<uint64_t>> ShardScanner::compute_checksum(Replica& replica) {
   const auto add_row = [&](std::string_view key, uint64_t value_hash) {
     checksum = XXH3_64bits_withSeed(key.data(), key.size(), checksum ^ value_hash);
   };
-  const bool is_computed = co_await scan_digests(replica, WorkClass::Bulk, hash_value, add_row);
+  const bool is_computed = co_await scan_digests(
+      replica, WorkClass::Bulk, reader_.create_snapshot(replica.get_descriptor().range, hash_value),
+      add_row);
   co_return is_computed ? std::optional(checksum) : std::nullopt;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "kv/persistence/checkpointer.h"
 #include "storage/range_reader.h"
 
@@ -43,18 +45,27 @@ class ShardScanner {
   Task<ReplicaSnapshot> create_snapshot(Replica& replica);
 
  private:
+  using SnapshotPointer = storage::RangeReader::SnapshotPointer;
+
   // Whether the replica that had this descriptor and cache generation still owns all of its keys.
   bool is_replica_unchanged(const ShardDescriptor& descriptor,
                             storage::CacheGeneration generation) const;
-  // Passes each key that the replica has now, with the digest of its value, to `visit` on another
-  // thread. Returns false if the replica is damaged or gets split, merged or replaced.
-  Task<bool> scan_digests(Replica& replica, WorkClass work_class, storage::ValueDigest digest,
+  // Passes each key of the replica in `digests`, with the digest of its value, to `visit` on
+  // another thread. Returns false if the replica is damaged or gets split, merged or replaced.
+  Task<bool> scan_digests(Replica& replica, WorkClass work_class, Task<SnapshotPointer> digests,
                           absl::FunctionRef<void(std::string_view, uint64_t)> visit);
+  // Lets the measurements that wait share one sweep of the cache.
+  Task<> run_measurement_batches();
+  Task<SnapshotPointer> add_to_batch(KeyRange range);
 
   StoreContext& context_;
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
   storage::RangeReader reader_;
+  bool is_measuring_ = false;
+  std::deque<Callback<>> queued_measurements_;
+  std::vector<KeyRange> batch_ranges_;
+  std::vector<Callback<SnapshotPointer>> batch_waiters_;
 };
 
 }  // namespace hivegraph::kv
