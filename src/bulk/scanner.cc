@@ -35,14 +35,14 @@ struct NeighborSet {
   absl::flat_hash_set<uint64_t> neighbors;
 };
 
-  struct PendingList {
-    uint64_t vertex = 0;
-    client::PageOptions next_page;
-    uint64_t scanned_link_count = 0;
-    std::shared_ptr<NeighborSet> scanned_neighbors;  // By all of its ranges.
-    // For a range: the time and neighbor of the last link that was read before the division.
-    std::optional<std::pair<uint64_t, uint64_t>> division_link;
-  };
+struct PendingList {
+  uint64_t vertex = 0;
+  client::PageOptions next_page;
+  uint64_t scanned_link_count = 0;
+  std::shared_ptr<NeighborSet> scanned_neighbors;  // By all of its ranges.
+  // For a range: the time and neighbor of the last link that was read before the division.
+  std::optional<std::pair<uint64_t, uint64_t>> division_link;
+};
 
 // The ranges of long lists, which any worker may scan. Thread-safe.
 class RangeQueue {
@@ -68,10 +68,12 @@ class RangeQueue {
 
 class ListScanner {
  public:
-  ListScanner(client::Client& client, size_t worker_index, const ScanRequest& request, RangeQueue& ranges)
+  ListScanner(client::Client& client, size_t worker_index, const ScanRequest& request,
+              RangeQueue& ranges)
       : client_(client),
         worker_index_(worker_index),
-        request_(request), ranges_(ranges),
+        request_(request),
+        ranges_(ranges),
         pipeline_depth_(request.with_properties ? 4 : max_pipeline_depth) {}
 
   void add_list(uint64_t vertex) {
@@ -92,16 +94,19 @@ class ListScanner {
   }
 
  private:
-
   void remove_scanned_links(PendingList& list, std::vector<client::Link>& links) const {
     if (list.division_link) {
-      std::erase_if(links, [&](const client::Link& link) { return std::pair(link.time_ms, link.neighbor) >= list.division_link; });
+      std::erase_if(links, [&](const client::Link& link) {
+        return std::pair(link.time_ms, link.neighbor) >= list.division_link;
+      });
     }
     if (!request_.skips_repeated_edges) return;
     if (!list.scanned_neighbors) list.scanned_neighbors = std::make_shared<NeighborSet>();
     NeighborSet& scanned = *list.scanned_neighbors;
     const std::lock_guard lock(scanned.mutex);
-    std::erase_if(links, [&](const client::Link& link) { return !scanned.neighbors.insert(link.neighbor).second; });
+    std::erase_if(links, [&](const client::Link& link) {
+      return !scanned.neighbors.insert(link.neighbor).second;
+    });
   }
 
   void divide_list(const PendingList& list, const client::Link& last_link) {
@@ -169,8 +174,8 @@ class ListScanner {
       if (page.is_last()) continue;
       list.next_page.cursor = std::move(page.next_cursor);
       if (uint32_t& limit = list.next_page.limit; is_fast || limit < first_page_limit) {
-        const uint32_t max_limit =
-            list.division_link ? max_requested_link_count / ranges_per_worker : graph::max_page_limit;
+        const uint32_t max_limit = list.division_link ? max_requested_link_count / ranges_per_worker
+                                                      : graph::max_page_limit;
         limit = std::min(page_limit_growth_factor * limit, max_limit);
       }
       const std::vector<client::Link>& links = batch.pages.back().links;
@@ -287,19 +292,22 @@ absl::Status scan_all_lists(ClientPool& pool, const ScanRequest& request,
     return pool.is_cancelled() ? absl::CancelledError() : visit_batch(batch);
   };
   RangeQueue ranges;
-  const auto scan_partition = [&](client::Client& client, size_t worker_index, Partition partition) {
+  const auto scan_partition = [&](client::Client& client, size_t worker_index,
+                                  Partition partition) {
     ListScanner scanner(client, worker_index, request, ranges);
     uint64_t cursor = 0;
     do {
       cursor = add_vertex_page(client, request, partition, cursor, scanner);
       // The last long lists are left for all workers together.
-      RETURN_IF_ERROR(scanner.scan_pending_lists(visit_unless_cancelled, ranges_per_list * pool.size()));
+      RETURN_IF_ERROR(
+          scanner.scan_pending_lists(visit_unless_cancelled, ranges_per_list * pool.size()));
     } while (cursor != 0);
     return absl::OkStatus();
   };
   RETURN_IF_ERROR(visit_partitions(pool, scan_partition));
   return pool.run_workers([&](client::Client& client, size_t worker_index) {
-    return ListScanner(client, worker_index, request, ranges).scan_pending_lists(visit_unless_cancelled);
+    return ListScanner(client, worker_index, request, ranges)
+        .scan_pending_lists(visit_unless_cancelled);
   });
 }
 

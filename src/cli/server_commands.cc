@@ -88,6 +88,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                "Write changes to the storage engine after this time");
   add_quantity("--checkpoint-log-mib", store.checkpoint_log_size_bytes, mebibyte,
                "Write changes to the storage engine after this much log");
+  add_quantity("--scrub-interval-ms", store.scrub_interval, 1ms,
+               "Check all stored data for damage once in this time");
   add_quantity("--slow-request-ms", options.slow_request_threshold, 1ms, "Log slower requests");
   command
       .add_option("--balancing", options.node.is_balancing_enabled,

@@ -21,6 +21,8 @@ struct StoreStatistics {
   size_t leader_count = 0;
   size_t damaged_replica_count = 0;  // Those that await a snapshot.
   uint64_t detected_damage_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t scrub_pass_count = 0;
   size_t raft_log_size_bytes = 0;
   uint64_t retained_log_size_bytes = 0;  // On disk.
   uint64_t received_log_bytes = 0;       // From the retained logs of leaders.

@@ -30,6 +30,7 @@ struct StoreOptions {
   // full one starts if a change has waited `checkpoint_interval` for either.
   size_t checkpoint_log_size_bytes = 128 * mebibyte;
   Duration checkpoint_interval = 30s;
+  Duration scrub_interval = 24h;
 
   size_t split_size_bytes = 64 * mebibyte;
   size_t max_split_multiple = default_max_split_multiple;  // See compute_split_multiple().

@@ -2,6 +2,7 @@
 
 import secrets
 
+import pytest
 from harness import execute_pipeline, wait_until
 
 
@@ -30,8 +31,10 @@ def get_node_ids(cluster):
     return [node["id"] for node in cluster.run_json("status")["nodes"]]
 
 
-def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster):
-    cluster = start_cluster(server_arguments=["--checkpoint-interval-ms=500"])
+@pytest.mark.parametrize("reader", ["verify", "scrubber"])
+def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster, reader):
+    scrub_arguments = ["--scrub-interval-ms=1000"] if reader == "scrubber" else []
+    cluster = start_cluster(server_arguments=["--checkpoint-interval-ms=500", *scrub_arguments])
     values = [secrets.token_urlsafe(600) for _ in range(1000)]
     keys = [f"key{index:04}" for index in range(len(values))]
     commands = [("KV.PUT", *row) for row in zip(keys, values, strict=True)]
@@ -45,7 +48,8 @@ def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster):
 
     flip_bit_in_tables(cluster.nodes[0], values[500][:16])
     flip_bit_in_tables(cluster.nodes[1], values[500][::-1][:16])
-    cluster.run("verify", check=False)  # It reads every block of every replica.
+    if reader == "verify":
+        cluster.run("verify", check=False)  # It reads every block of every replica.
 
     def is_repaired(node):
         metrics = node.connect().info()
@@ -53,6 +57,7 @@ def test_damaged_blocks_on_two_nodes_cost_only_their_replicas(start_cluster):
 
     wait_until(lambda: all(map(is_repaired, cluster.nodes[:2])), "both replicas are replaced", 30)
     cluster.wait_until_healthy()
+    assert (cluster.nodes[2].connect().info()["scrubbed_bytes_total"] > 0) == (reader == "scrubber")
     assert get_node_ids(cluster) == node_ids
     cluster.run("verify")
     cluster.nodes[2].kill()

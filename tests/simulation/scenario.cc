@@ -9,6 +9,7 @@ kv::StoreOptions draw_store_options(Scheduler& scheduler) {
   options.raft_log_size_bytes = draw_choice<size_t>(scheduler, {16, 128, 4096}) * kibibyte;
   options.checkpoint_log_size_bytes = draw_choice<size_t>(scheduler, {8, 64, 1024}) * kibibyte;
   options.checkpoint_interval = draw_choice<Duration>(scheduler, {200ms, 2s, 30s});
+  options.scrub_interval = draw_choice<Duration>(scheduler, {2s, 24h});
   options.split_size_bytes = draw_choice<size_t>(scheduler, {8, 32, 1024}) * kibibyte;
   options.max_split_multiple = 1;
   options.snapshot_chunk_size_bytes = draw_choice<size_t>(scheduler, {256, 4096, 65536});

@@ -14,6 +14,7 @@ DamageMonitor::DamageMonitor(StoreContext& context, ReplicaSet& replicas)
 }
 
 Task<> DamageMonitor::check_periodically() {
+  spawn_task(scrubber_.scrub_periodically());
   while (true) {
     check_engine();
     co_await sleep_for(context_.reactor, check_interval);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "kv/persistence/scrubber.h"
 #include "kv/replica/replica_set.h"
 #include "kv/replica/store_context.h"
 
@@ -11,7 +12,8 @@ class DamageMonitor {
   // Checks at once after each read of this reactor that has returned DataLoss.
   DamageMonitor(StoreContext& context, ReplicaSet& replicas);
 
-  // Covers the damage that compactions and the reads of other reactors find.
+  // Covers the damage that compactions and the reads of other reactors find, and starts the
+  // scrubber.
   Task<> check_periodically();
 
  private:
@@ -19,6 +21,7 @@ class DamageMonitor {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
+  Scrubber scrubber_{context_, replicas_};
 };
 
 }  // namespace hivegraph::kv

@@ -33,6 +33,8 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
        "Shards led here with a replica that is down or far behind."},
       {"damaged_replicas", store.damaged_replica_count, "Damaged replicas that await a snapshot."},
       {"damage_detections_total", store.detected_damage_count, "Replicas found to be damaged."},
+      {"scrubbed_bytes_total", store.scrubbed_bytes, "Stored bytes checked for damage."},
+      {"scrub_passes_total", store.scrub_pass_count, "Complete checks of one reactor's replicas."},
       {"raft_log_bytes", store.raft_log_size_bytes, "Memory of Raft entries."},
       {"retained_log_bytes", store.retained_log_size_bytes,
        "Disk space of the entries that absent or lagging replicas lack."},
