@@ -481,6 +481,24 @@ TEST_F(AbsentReplicaTest, RestartRemovesRetainedLog) {
   EXPECT_TRUE(list_spool_files(1).empty());
 }
 
+TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
+  disable_log_catch_up();
+  start_cluster();
+  put_rows(10);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  nodes_[2].reset();
+  put_rows(200);
+  const uint64_t sender_checkpoint_count = get_statistics(0).checkpoint_count;
+  start_node(2);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 1U);
+  EXPECT_EQ(get_statistics(0).checkpoint_count, sender_checkpoint_count);
+  EXPECT_EQ(get_statistics(2).checkpoint_count, 1U);  // The one that ends the replay.
+  restart_servers();
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
 TEST_F(NodeStoreTest, RetainsNoLogOnDiskWhileEveryReplicaIsCurrent) {
   options_.raft_log_size_bytes = 16 * kibibyte;
   start_cluster();

@@ -25,7 +25,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   if (!replica.is_initialized()) return;
   if (context_.is_copy) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
-  replacement.may_have_dirty_keys = true;
+  replacement.may_have_dirty_keys |= replica.has_unsaved_state();
 }
 
 void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
@@ -43,8 +43,6 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
   if (context_.is_replaying && replica.has_applied_entries()) return;
   Replacement replacement;
   remove_replica(replica, tombstone, replacement);
-  // No partial checkpoint precedes the end of the replay, so the engine holds all of this replica.
-  if (context_.is_replaying) replacement.may_have_dirty_keys = false;
   spawn_task(commit_replacement(std::move(replacement)));
 }
 

@@ -66,6 +66,7 @@ class EntryApplier {
   void inherit_applied_entries() { has_applied_entries_ = true; }  // For the right half of a split.
   // Returns whether any part of an entry was applied since the last call.
   bool take_unsaved_changes() { return std::exchange(has_unsaved_changes_, false); }
+  bool has_unsaved_changes() const { return has_unsaved_changes_; }
 
   void prefetch_read_state() const { prefetch_range(this, &state_.descriptor.epoch); }
 

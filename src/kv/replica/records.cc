@@ -48,8 +48,12 @@ std::string get_change_file_path(const std::string& parent_directory, size_t rea
   return fmt::format("{}/{}", parent_directory, reactor_index);
 }
 
-void LocalWrites::put_replica(const ReplicaRecord& record, absl::Cord machine_state) {
+void LocalWrites::put_record(const ReplicaRecord& record) {
   values_[make_local_key(LocalKeyKind::Replica, record.name.shard)] = encode(record);
+}
+
+void LocalWrites::put_replica(const ReplicaRecord& record, absl::Cord machine_state) {
+  put_record(record);
   put_machine_state(record.name.shard, std::move(machine_state), values_);
 }
 

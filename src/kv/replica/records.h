@@ -90,6 +90,7 @@ std::string get_change_file_path(const std::string& parent_directory, size_t rea
 class LocalWrites {
  public:
   void put_replica(const ReplicaRecord& record, absl::Cord machine_state);
+  void put_record(const ReplicaRecord& record);  // Keeps the state of the state machine.
   void remove_replica(ShardId shard, ReplicaId tombstone);
   void set_copy_flag();
   void put_ancestor(const ShardDescriptor& descriptor);

@@ -308,8 +308,12 @@ ReplicaRecord Replica::export_record() {
 }
 
 void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
-  if (!applier_.take_unsaved_changes() && !has_changed_) return;
-  has_changed_ = dirty_set.is_partial();
+  if (!has_unsaved_state()) {
+    if (std::exchange(has_changed_, false)) writes.put_record(export_record());
+    return;
+  }
+  discard_changes();
+  is_in_full_checkpoint_ = !dirty_set.is_partial();
   // A partial checkpoint writes back the oldest partitions, which hold twice the mean share.
   constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
   const auto written_count = static_cast<int64_t>(dirty_set.count_written_partitions());
@@ -322,6 +326,7 @@ void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_s
 void Replica::discard_changes() {
   applier_.take_unsaved_changes();
   has_changed_ = false;
+  is_in_full_checkpoint_ = true;
 }
 
 ShardServer* Replica::find_server() { return leader_ ? leader_->get_server() : nullptr; }

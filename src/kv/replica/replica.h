@@ -137,6 +137,11 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Adds the replica to a checkpoint if it has changed since the last full one.
   void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
   void discard_changes();
+  // False if it has applied nothing since its creation or the start of the last full checkpoint.
+  // No later checkpoint then writes its keys or its state machine's state.
+  bool has_unsaved_state() const {
+    return applier_.has_unsaved_changes() || (has_applied_entries() && !is_in_full_checkpoint_);
+  }
 
   // Among hundreds of replicas, few are in the CPU cache. These start loading the state that a
   // read, an input of Raft and process_events() use. Only the last reads the object itself.
@@ -202,6 +207,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool is_fenced_ = false;
   bool is_obsolete_ = false;
   bool has_changed_ = true;
+  bool is_in_full_checkpoint_ = false;  // The last checkpoint that saved its state was full.
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   raft::Index descriptor_index_;
   // Log records up to this one belong to a predecessor of this object.
