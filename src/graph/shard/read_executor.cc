@@ -159,7 +159,21 @@ ReadResult ReadExecutor::read_page(const BlockList& list) {
   StoredPage page;
   if (!find_page(list, page)) return ReadResult::NeedsLoad;
   page.store_links(allocate_reply(page.next, page.size_bytes));
+  // A request that continues a list in pages of several blocks is most likely part of a scan.
+  if (request_.limit > storage_.max_block_link_count && page.next &&
+      request_.range.newest != LinkRange().newest) [[unlikely]] {
+    load_next_page(list, *page.next);
+  }
   return ReadResult::Replied;
+}
+
+// Overlaps the disk reads of the next page with the client's round trip.
+void ReadExecutor::load_next_page(const BlockList& list, Link start) const {
+  if (!list.get_section().is_position_inside(start, storage_.range)) return;
+  LinkRange range = request_.range;
+  range.newest = start;
+  BlockList::Spans spans;
+  list.read_links(range, request_.limit + 1, spans);
 }
 
 // Waiting for uncached properties could starve, because a small cache may never hold them all.

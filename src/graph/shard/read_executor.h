@@ -58,6 +58,7 @@ class ReadExecutor {
   // Returns false while blocks load.
   bool find_page(const BlockList& list, StoredPage& page) const;
   ReadResult read_page(const BlockList& list);
+  void load_next_page(const BlockList& list, Link start) const;
   // Slower than find_page(), but supports intents and both orders. Fills `page` if it returns
   // Replied.
   ReadResult copy_page(const BlockList& list, CopiedPage& page) const;
