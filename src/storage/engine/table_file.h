@@ -26,6 +26,9 @@ class ReadScope {
 
   const ReadMode mode;
   mutable absl::flat_hash_map<uint64_t, FileWindow> readahead_windows;  // By file ID.
+  // The last read outside the data blocks. Opening a table needs several adjacent blocks there.
+  mutable FileWindow metadata_window;
+  mutable uint64_t metadata_file_id = 0;
 
  private:
   const ReadScope* previous_scope_;

@@ -14,6 +14,8 @@ namespace hivegraph::storage {
 
 inline constexpr uint32_t table_format_version = 5;
 inline constexpr size_t table_footer_size_bytes = 53;
+// Most tables have all blocks but their data, index and filter this near to their end.
+inline constexpr uint64_t table_tail_size_bytes = 16 * 1024;
 // A compression type, which is zero and so leaves the checksum unchanged, and the checksum.
 inline constexpr size_t block_trailer_size_bytes = 1 + sizeof(uint32_t);
 

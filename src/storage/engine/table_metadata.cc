@@ -6,16 +6,13 @@
 namespace hivegraph::storage {
 namespace {
 
-// Most tables have all the blocks that MetadataReader needs this near to their end.
-constexpr uint64_t tail_size_bytes = 16 * 1024;
-
 class MetadataReader {
  public:
   MetadataReader(const DirectFile& file, uint64_t file_size_bytes)
       : file_(file), file_size_bytes_(file_size_bytes) {}
 
   absl::StatusOr<TableMetadata> read_metadata() {
-    const uint64_t tail_bytes = std::min(file_size_bytes_, tail_size_bytes);
+    const uint64_t tail_bytes = std::min(file_size_bytes_, table_tail_size_bytes);
     RETURN_IF_ERROR(file_.read_range(file_size_bytes_ - tail_bytes, tail_bytes, tail_));
     const uint64_t offset = file_size_bytes_ - std::min(file_size_bytes_, table_footer_size_bytes);
     const auto footer = parse_footer(tail_.find_range(offset, table_footer_size_bytes), offset);
