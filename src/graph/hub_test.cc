@@ -92,6 +92,21 @@ TEST_P(HubTest, PagesAcrossSubPartitionsWithAnyLimit) {
   EXPECT_EQ(scan_list(hub, 7, LinkRange::from_times(3, 11)), links);
 }
 
+TEST_P(HubTest, ContinuedPageOfSeveralBlocksLoadsNextPage) {
+  constexpr uint32_t block_link_count = small_options.max_block_link_count;
+  const auto count_loads_of_page = [&](size_t first_index, uint32_t limit) {
+    const uint64_t initial_count = cache.get_statistics().load_count;
+    visit_result([&](const absl::StatusOr<Page>& page) { EXPECT_EQ(page.value().size(), limit); },
+                 &GraphService::read_page,
+                 PageRequest{.list = hub, .range = {.newest = links[first_index]}, .limit = limit});
+    simulation.run_for(100ms);
+    return cache.get_statistics().load_count - initial_count;
+  };
+  evict_keys();
+  EXPECT_GT(count_loads_of_page(0, block_link_count + 1), 0);
+  EXPECT_EQ(count_loads_of_page(block_link_count + 1, block_link_count), 0);
+}
+
 TEST_P(HubTest, AscendingScanIsReverseOfDescendingScan) {
   create_gap();
   std::ranges::reverse(links);

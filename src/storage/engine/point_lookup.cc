@@ -16,12 +16,20 @@ constexpr size_t max_prefetched_index_bytes = 8 * kibibyte;
 PointLookup::Result PointLookup::read_value() {
   while (advance_search()) {
     for (BlockRead& read : reads_) {
-      const auto [offset, size_bytes] = read.handle;
-      read.table->file->read_range(offset, size_bytes, read.window).IgnoreError();
-      read.block = read.window.find_range(offset, size_bytes);
+      if (!read_block(read).ok()) return std::nullopt;
     }
   }
   return compute_result();
+}
+
+absl::Status PointLookup::read_block(BlockRead& read) {
+  std::shared_ptr<const DirectFile> file = read.table->file;
+  if (!file) {
+    ASSIGN_OR_RETURN(file, DirectFile::open_path(read.table->path));
+  }
+  RETURN_IF_ERROR(file->read_range(read.handle.offset, read.handle.size_bytes, read.window));
+  read.block = read.window.find_range(read.handle.offset, read.handle.size_bytes);
+  return absl::OkStatus();
 }
 
 void PointLookup::start_reading(std::shared_ptr<PointLookup> lookup, AsyncReader& reader,
@@ -34,7 +42,7 @@ void PointLookup::continue_reading(const std::shared_ptr<PointLookup>& lookup,
                                    AsyncReader& reader) {
   if (!lookup->advance_search()) return lookup->on_done_(lookup->compute_result());
   for (const BlockRead& read : lookup->reads_) {
-    if (!read.table->file->supports_async_reads() ||
+    if (!read.table->file || !read.table->file->supports_async_reads() ||
         read.handle.size_bytes > max_async_block_bytes) {
       return lookup->on_done_(std::nullopt);
     }
@@ -81,7 +89,7 @@ bool PointLookup::advance_search() {
 }
 
 void PointLookup::plan_read(const Table& table) {
-  if (!table.file) {
+  if (!table.metadata) {
     state_ = State::Failed;
     return;
   }
@@ -111,10 +119,9 @@ bool PointLookup::search_index_block(std::string_view block, BlockRead& read) {
   if (block.size() <= max_prefetched_index_bytes) prefetch_bytes(block.data(), block.size());
   BlockCursor entry(block, layout);
   const bool has_block = entry.seek_key(key_);
-  // Only an index with tags lets the versions of one key continue in the next block.
-  if (!entry.ok() || (has_block && layout.has_tags && entry.get_key() == key_)) {
-    state_ = State::Failed;
-  }
+  if (!entry.ok()) state_ = State::Failed;
+  // An index has tags only if the versions of some key span two blocks.
+  read.may_continue = has_block && layout.has_tags && entry.get_key() == key_;
   read.handle = entry.get_handle();
   read.is_index = false;
   return has_block;
@@ -132,7 +139,7 @@ void PointLookup::search_data_block(std::string_view block, const BlockRead& rea
     }
     patches_.emplace_back(entry.get_value());
   }
-  if (!entry.ok()) state_ = State::Failed;
+  if (!entry.ok() || read.may_continue) state_ = State::Failed;
 }
 
 PointLookup::Result PointLookup::compute_result() {

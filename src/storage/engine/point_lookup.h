@@ -32,13 +32,16 @@ class PointLookup {
     uint64_t min_sequence = 0;  // A range deletion in the table covers the older entries.
     BlockHandle handle;
     bool is_index = true;
-    std::string_view block;  // Empty if the read has failed.
-    FileWindow window;       // Holds the block of a blocking read.
-    ByteBuffer block_copy;   // Holds the block while other reads are pending.
+    bool may_continue = false;  // The next block can hold older versions of the key.
+    std::string_view block;     // Empty if the read has failed.
+    FileWindow window;          // Holds the block of a blocking read.
+    ByteBuffer block_copy;      // Holds the block while other reads are pending.
   };
   enum class State : uint8_t { Searching, Found, Failed };
 
   static void continue_reading(const std::shared_ptr<PointLookup>& lookup, AsyncReader& reader);
+
+  static absl::Status read_block(BlockRead& read);
 
   // Consumes `reads_` and plans the next ones. Returns false if the lookup has ended.
   bool advance_search();

@@ -51,11 +51,15 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     FileWindow own_window;
     const bool is_metadata = offset + block.size() > options_.data_size_bytes;
-    FileWindow& window = is_metadata && current_scope != nullptr ? get_metadata_window() : own_window;
+    FileWindow& window =
+        is_metadata && current_scope != nullptr ? get_metadata_window() : own_window;
     if (copy_valid_block(window, offset, block)) return IOStatus::OK();
-    const uint64_t preceding_bytes = is_metadata && block.size() == table_footer_size_bytes ? std::min(offset, table_tail_size_bytes) : 0;
+    const uint64_t preceding_bytes = is_metadata && block.size() == table_footer_size_bytes
+                                         ? std::min(offset, table_tail_size_bytes)
+                                         : 0;
     for (int attempt = 0; attempt < 2; ++attempt) {
-      if (const absl::Status status = file_->read_range(offset - preceding_bytes, preceding_bytes + block.size(), window);
+      if (const absl::Status status =
+              file_->read_range(offset - preceding_bytes, preceding_bytes + block.size(), window);
           !status.ok()) {
         error_latch_.set_error(status);
         return IOStatus::IOError(std::string(status.message()));
