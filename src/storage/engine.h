@@ -2,6 +2,7 @@
 
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -43,8 +44,12 @@ class BatchWriter {
   // batch, without reading it. The result must not be empty, and no deleted range may hold the key.
   virtual absl::Status patch(std::string_view key, std::string_view patch) = 0;
 
-  // Deletes the keys that `range` holds before this batch. Allowed at any time before commit().
+  // Deletes the keys that `range` holds before this batch. Allowed at any time before commit(),
+  // during which no other batch may commit a key of `range`.
   virtual absl::Status delete_range(const KeyRange& range) = 0;
+
+  // Sets `flag` before any read reflects this batch, and as late as the engine can.
+  virtual void set_flag_before_visible(std::atomic<bool>& flag) { flag = true; }
 
   // Makes the whole batch visible and durable.
   virtual absl::Status commit() = 0;

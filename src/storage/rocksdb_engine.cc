@@ -2,8 +2,6 @@
 
 #include <rocksdb/db.h>
 #include <rocksdb/perf_context.h>
-#include <rocksdb/snapshot.h>
-#include <rocksdb/sst_file_writer.h>
 #include <rocksdb/table.h>
 
 #include <atomic>
@@ -14,14 +12,15 @@
 #include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
 #include "runtime/thread_scheduling.h"
-#include "storage/engine/compaction_monitor.h"
-#include "storage/engine/full_compactor.h"
-#include "storage/engine/garbage_estimator.h"
+#include "storage/engine/compaction_runner.h"
+#include "storage/engine/compactor.h"
 #include "storage/engine/guarded_environment.h"
 #include "storage/engine/point_lookup.h"
 #include "storage/engine/rocksdb_adapter.h"
+#include "storage/engine/row_samples.h"
 #include "storage/engine/sequence_file.h"
-#include "storage/engine/space_reclaimer.h"
+#include "storage/engine/snapshot_list.h"
+#include "storage/engine/staged_tables.h"
 #include "storage/engine/table_catalog.h"
 #include "storage/engine/table_factory.h"
 #include "storage/engine/table_file.h"
@@ -41,11 +40,17 @@ struct Database {
   rocksdb::Options options;
   std::string staging_directory;
   std::atomic<uint64_t> batch_count = 0;
-  std::shared_ptr<CompactionMonitor> monitor;
-  std::shared_ptr<TableCatalog> catalog;
-  GarbageEstimator garbage_estimator;
+  std::optional<TableCatalog> catalog;
   std::unique_ptr<rocksdb::DB> handle;
-  std::optional<FullCompactor> full_compactor;
+  SnapshotList snapshots;
+  std::mutex publication_mutex;  // Held from an ingestion until it is published.
+  std::optional<Compactor> compactor;
+
+  // Makes reads use the current tables. Requires `publication_mutex` once there are other threads.
+  void publish_tables() {
+    snapshots.update_snapshots(*handle);
+    catalog->update_tables(*handle);
+  }
 };
 
 absl::Status make_damage_error(std::string_view key) {
@@ -78,14 +83,18 @@ class Snapshot final : public EngineSnapshot {
   explicit Snapshot(Database& database)
       : database_(database),
         initial_damage_(database.damage.create_view()),
-        snapshot_(database.handle.get()) {}
+        snapshot_(database.snapshots.get_latest_snapshot()) {}
 
   absl::Status scan(const KeyRange& range, ScanVisitor visit) const override {
     if (range.start >= range.end) return absl::OkStatus();
     const rocksdb::Slice end(range.end);
     rocksdb::ReadOptions options = make_read_options();
-    options.snapshot = snapshot_.snapshot();
+    options.snapshot = snapshot_->snapshot();
     options.iterate_upper_bound = &end;
+    // On each level that this partition does not use, a seek would read a table of a later one.
+    options.table_filter = [&](const rocksdb::TableProperties& table) {
+      return may_affect_keys_below(table, range.end);
+    };
     DamageView damage = initial_damage_;
     std::string intact_end = find_intact_end(damage, range);
     const ReadScope scope(ReadMode::Default);
@@ -110,92 +119,98 @@ class Snapshot final : public EngineSnapshot {
  private:
   Database& database_;
   const DamageView initial_damage_;
-  mutable rocksdb::ManagedSnapshot snapshot_;
+  const SnapshotList::Snapshot snapshot_;
 };
 
 class IngestedBatch final : public BatchWriter {
  public:
   explicit IngestedBatch(Database& database)
       : database_(database),
-        path_(fmt::format("{}/{}.sst", database.staging_directory, ++database.batch_count)) {}
-
-  ~IngestedBatch() override {
-    if (!writer_) return;
-    writer_.reset();
-    // If this fails, the next start removes the file.
-    database_.options.env->DeleteFile(path_).PermitUncheckedError();
-  }
+        tables_(database.options, make_path_prefix(), database.compactor->get_boundaries()) {}
 
   absl::Status put(std::string_view key, std::string_view value) override {
-    if (!writer_) RETURN_IF_ERROR(open_writer());
-    if (value.empty()) return convert_status(writer_->Delete(key));
-    return convert_status(writer_->Put(key, value));
+    return tables_.put(key, value);
   }
 
   absl::Status patch(std::string_view key, std::string_view patch) override {
-    if (!writer_) RETURN_IF_ERROR(open_writer());
-    return convert_status(writer_->Merge(key, patch));
+    return tables_.patch(key, patch);
   }
 
   absl::Status delete_range(const KeyRange& range) override {
-    if (range.start >= range.end) return absl::OkStatus();
-    if (!writer_) RETURN_IF_ERROR(open_writer());
-    deleted_ranges_.push_back(range);
-    // All entries of the file get one sequence number, and a tombstone covers only lower ones.
-    return convert_status(writer_->DeleteRange(range.start, range.end));
+    if (range.start < range.end) deleted_ranges_.push_back(range);
+    return absl::OkStatus();
   }
 
+  void set_flag_before_visible(std::atomic<bool>& flag) override { visibility_flag_ = &flag; }
+
   absl::Status commit() override {
-    if (!writer_) return absl::OkStatus();
-    RETURN_IF_ERROR(convert_status(writer_->Finish()));
-    database_.full_compactor->wait_for_space();
-    RETURN_IF_ERROR(database_.monitor->wait_for_capacity());
+    // Damage that is found later may lie where delete_range() has found no row.
     DamageView earlier_damage = database_.damage.create_view();
-    RETURN_IF_ERROR(ingest_file());
-    database_.catalog->update_tables(*database_.handle);
-    writer_.reset();
     for (const KeyRange& range : deleted_ranges_) {
-      database_.garbage_estimator.add_deleted_range(*database_.handle, range);
+      RETURN_IF_ERROR(tables_.delete_range(range, Snapshot(database_)));
     }
+    ASSIGN_OR_RETURN(const TableFiles files, tables_.finish_tables());
+    if (files.empty()) return absl::OkStatus();
+    RETURN_IF_ERROR(database_.compactor->wait_for_capacity());
+    RETURN_IF_ERROR(database_.damage.create_view().ranges.empty() ? ingest_files(files)
+                                                                  : ingest_into_level_zero(files));
     RETURN_IF_ERROR(
         database_.sequence_file->write_sequence(database_.handle->GetLatestSequenceNumber()));
-    return database_.damage.remove_ranges(deleted_ranges_, std::move(earlier_damage));
+    RETURN_IF_ERROR(database_.damage.remove_ranges(deleted_ranges_, std::move(earlier_damage)));
+    uint64_t size_bytes = 0;
+    for (const rocksdb::ExternalSstFileInfo& file : files) size_bytes += file.file_size;
+    database_.compactor->record_commit(size_bytes);
+    return absl::OkStatus();
   }
 
  private:
-  absl::Status open_writer() {
-    rocksdb::EnvOptions file_options(database_.options);
-    file_options.use_direct_writes = database_.options.use_direct_io_for_flush_and_compaction;
-    writer_.emplace(file_options, database_.options, /*column_family=*/nullptr,
-                    /*invalidate_page_cache=*/false);
-    return convert_status(writer_->Open(path_));
+  using TableFiles = std::vector<rocksdb::ExternalSstFileInfo>;
+
+  std::string make_path_prefix() {
+    return fmt::format("{}/{}", database_.staging_directory, ++database_.batch_count);
   }
 
-  absl::Status ingest_file() {
-    // While a snapshot exists, RocksDB makes the file the newest run. Otherwise it would search for
-    // overlaps, reading from disk under the mutex that create_snapshot() needs.
-    const rocksdb::ManagedSnapshot snapshot(database_.handle.get());
+  // A snapshot always exists, so RocksDB gives each file a new sequence number.
+  absl::Status ingest_files(const TableFiles& files) {
+    std::vector<std::string> paths(files.size());
+    std::ranges::transform(files, paths.begin(), &rocksdb::ExternalSstFileInfo::file_path);
     rocksdb::IngestExternalFileOptions options;
     options.move_files = true;
     options.write_global_seqno = false;
-    return convert_status(database_.handle->IngestExternalFile({path_}, options));
+    const std::lock_guard lock(database_.publication_mutex);
+    RETURN_IF_ERROR(convert_status(database_.handle->IngestExternalFile(paths, options)));
+    if (visibility_flag_ != nullptr) *visibility_flag_ = true;
+    database_.publish_tables();
+    return absl::OkStatus();
+  }
+
+  // RocksDB could place a file below a damaged block, whose rows would hide the new ones if it
+  // became readable again. Files that overlap all go to level 0, so this adds an empty patch.
+  absl::Status ingest_into_level_zero(const TableFiles& files) {
+    const rocksdb::ExternalSstFileInfo& file = files.front();
+    StagedTables overlap(database_.options, make_path_prefix(), {});
+    RETURN_IF_ERROR(
+        overlap.patch(file.num_entries > 0 ? file.smallest_key : file.smallest_range_del_key, ""));
+    ASSIGN_OR_RETURN(TableFiles all_files, overlap.finish_tables());
+    all_files.insert(all_files.end(), files.begin(), files.end());
+    return ingest_files(all_files);
   }
 
   Database& database_;
-  std::string path_;
-  std::optional<rocksdb::SstFileWriter> writer_;
+  StagedTables tables_;
   std::vector<KeyRange> deleted_ranges_;
+  std::atomic<bool>* visibility_flag_ = nullptr;
 };
 
 class IngestingEngine final : public RocksDbEngine {
  public:
-  ~IngestingEngine() override {
-    if (database_.full_compactor) database_.full_compactor->cancel_compactions();
-  }
+  // Its threads call this object.
+  ~IngestingEngine() override { database_.compactor.reset(); }
 
   absl::Status open_database(const RocksDbOptions& options) {
     ASSIGN_OR_RETURN(database_.options,
                      make_database_options(options, database_.damage, database_.error_latch));
+    configure_compactions(database_.options);
     RETURN_IF_ERROR(get_system_file_system().create_directories(options.directory));
     RETURN_IF_ERROR(database_.damage.load_file(options.directory + "/DAMAGED_RANGES"));
     SequenceFile& sequence_file = database_.sequence_file.emplace(options.sequence_path);
@@ -211,13 +226,9 @@ class IngestingEngine final : public RocksDbEngine {
     database_.environment =
         create_guarded_environment(*database_.table_guard, database_.error_latch);
     database_.options.env = database_.environment.get();
-    database_.monitor = std::make_shared<CompactionMonitor>(
-        database_.options.level0_file_num_compaction_trigger, options.schedulers);
-    database_.catalog =
-        std::make_shared<TableCatalog>(get_max_catalog_bytes(options.memory_bytes),
-                                       get_descriptor_budget().max_open_table_count / 2);
-    database_.options.listeners = {database_.catalog, database_.monitor};
-    database_.options.table_properties_collector_factories = {create_size_histogram_factory()};
+    database_.catalog.emplace(get_max_catalog_bytes(options.memory_bytes),
+                              get_descriptor_budget().max_open_table_count / 2);
+    database_.options.table_properties_collector_factories = {create_row_sampler_factory()};
     // RocksDB opens, lists and deletes its files by path for as long as it runs.
     const std::string pinned_directory = resolve_pinned_path(options.directory);
     database_.staging_directory = pinned_directory + "/staging";
@@ -234,12 +245,12 @@ class IngestingEngine final : public RocksDbEngine {
           fmt::format("two reads of the manifest in {} differ", options.directory));
     }
     RETURN_IF_ERROR(sequence_file.write_sequence(manifest.sequence));
-    database_.catalog->update_tables(*handle);
+    database_.publish_tables();
     RETURN_IF_ERROR(inspect_unreadable_tables());
-    database_.monitor->count_files(*handle);
-    database_.full_compactor.emplace(*handle, *database_.monitor, options);
-    space_reclaimer_.emplace(*handle, *database_.monitor, *database_.full_compactor,
-                             database_.garbage_estimator, options);
+    database_.compactor.emplace(*handle, *this, options, [this] {
+      const std::lock_guard lock(database_.publication_mutex);
+      database_.publish_tables();
+    });
     return absl::OkStatus();
   }
 
@@ -289,16 +300,13 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   EngineStatistics get_statistics() const override {
-    EngineStatistics statistics = database_.monitor->get_statistics();
+    EngineStatistics statistics = database_.compactor->get_statistics();
     statistics.memory_bytes = database_.catalog->get_used_bytes() +
                               get_cached_block_bytes(*database_.options.table_factory);
     return statistics;
   }
 
-  void begin_shutdown() override {
-    database_.full_compactor->cancel_compactions();
-    database_.monitor->disable_capacity_limit();
-  }
+  void begin_shutdown() override { database_.compactor->begin_shutdown(); }
 
  private:
   // `damage` must be older than the tables that were read.
@@ -329,7 +337,6 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   Database database_;
-  std::optional<SpaceReclaimer> space_reclaimer_;
 };
 
 }  // namespace

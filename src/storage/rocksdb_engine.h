@@ -34,22 +34,21 @@ struct RocksDbOptions {
 
 struct EngineStatistics {
   uint64_t disk_size_bytes = 0;
-  uint64_t largest_run_bytes = 0;  // Among the runs that compactions wrote.
   uint64_t file_count = 0;
-  uint64_t sorted_run_count = 0;  // The filters that a read of an absent key consults.
+  uint64_t sorted_run_count = 0;  // Of the partition that has the most.
   uint64_t memory_bytes = 0;
   uint64_t committed_bytes = 0;  // Since the engine was opened.
   uint64_t compacted_bytes = 0;  // Written by compactions since the engine was opened.
 };
 
-// Writes each batch as a sorted file and ingests it: there is no memtable and no write-ahead log.
+// Writes each batch as sorted files and ingests them: there is no memtable and no write-ahead log.
 // It uses the operating system's files and threads directly, so the simulator replaces it.
 class RocksDbEngine : public Engine {
  public:
   // Does not block.
   virtual EngineStatistics get_statistics() const = 0;
-  // Cancels a full compaction. Commits still succeed, but none waits for a compaction any longer.
-  // Does not block.
+  // Starts no further compaction. Commits still succeed, but none waits for a compaction any
+  // longer. Does not block.
   virtual void begin_shutdown() = 0;
 };
 

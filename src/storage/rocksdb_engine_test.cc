@@ -335,6 +335,31 @@ TEST_F(RocksDbEngineTest, LeavesSpaceForFullCompactionOnSmallDisk) {
   EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), row_count);
 }
 
+TEST_F(RocksDbEngineTest, CompactsWithoutSpaceForCopyOfAllData) {
+  constexpr size_t row_count = 8000;
+  constexpr size_t batch_count = 16;
+  constexpr uint64_t capacity_bytes = row_count * 1000 / 4 * 7;
+  const auto get_free_bytes = [&] {
+    return capacity_bytes - std::min(capacity_bytes, engine_->get_statistics().disk_size_bytes);
+  };
+  engine_.reset();
+  engine_ = open_rocksdb_engine({.directory = directory_,
+                                 .idle_interval = 1h,
+                                 .option_overrides = "target_file_size_base=50000",
+                                 .get_free_disk_bytes = get_free_bytes})
+                .value();
+  // Each batch spans all keys, as a checkpoint does.
+  for (size_t round = 0; round < 3 * batch_count; ++round) {
+    const auto batch = engine_->create_batch();
+    for (size_t index = round % batch_count; index < row_count; index += batch_count) {
+      ASSERT_TRUE(batch->put(make_key(index), std::string(1000, 'v')).ok());
+    }
+    ASSERT_EQ(batch->commit(), absl::OkStatus());
+    ASSERT_GT(get_free_bytes(), 0) << "after round " << round;
+  }
+  EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), row_count);
+}
+
 TEST_F(RocksDbEngineTest, BoundsFileCountUnderConcurrentSmallBatches) {
   std::vector<std::jthread> threads;
   for (size_t start = 0; start < 180; start += 60) {
@@ -516,6 +541,21 @@ TEST_F(EngineDamageTest, ReadsKeysThatTheReplacementOfADamagedBlockLacks) {
   const auto values = read_values(*engine_, keys);
   ASSERT_EQ(values.status(), absl::OkStatus());
   EXPECT_TRUE(*values == expected_values);
+}
+
+TEST_F(EngineDamageTest, KeepsReplacementWhenDamagedBlockBecomesReadable) {
+  ASSERT_NO_FATAL_FAILURE(write_compacted_run());
+  options_.maintenance_delay = 1h;
+  const std::string path = list_files(".sst").at(1);
+  flip_bit(path, 100, 0);
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  ASSERT_GT(count_damaged_keys(), 0);
+  for (auto& [key, value] : model_) {
+    if (contains_key(engine_->get_damaged_ranges(), key)) value = "replaced";
+  }
+  replace_damaged_ranges();
+  flip_bit(path, 100, 0);
+  EXPECT_EQ(count_damaged_keys(), 0);
 }
 
 TEST_F(EngineDamageTest, CompactsDamagedAndMissingTablesUnderPatches) {
@@ -754,8 +794,8 @@ class FullCompactionTest : public RocksDbEngineTest {
 
   std::future<void> start_commit_that_waits_for_space() {
     prepare_throttled_compaction();
-    write_rows(0, 1, 1000);
-    free_bytes_ = 10 * mebibyte;
+    free_bytes_ = 30 * mebibyte;
+    write_rows(0, 18'000, 1000);
     auto commit = std::async(std::launch::async, [this] { write_rows(0, 1, 1); });
     EXPECT_EQ(commit.wait_for(500ms), std::future_status::timeout);
     return commit;
@@ -808,19 +848,6 @@ TEST_F(FullCompactionTest, ShutdownUnblocksCommitThatWaitsForSpace) {
   expect_prompt_shutdown(start_commit_that_waits_for_space());
 }
 
-TEST_F(FullCompactionTest, ShutdownDoesNotWaitForAutomaticCompaction) {
-  prepare_throttled_compaction();
-  // Size amplification makes RocksDB merge all runs as soon as there are 16.
-  for (int round = 0; round < 15; ++round) write_rows(0, 2000, 1000);
-  free_bytes_ = 10 * mebibyte;
-  auto commit = std::async(std::launch::async, [this] {
-    // These exceed the limit of sorted runs.
-    for (int round = 0; round < 50; ++round) write_rows(0, 1, 1);
-  });
-  EXPECT_EQ(commit.wait_for(500ms), std::future_status::timeout);
-  expect_prompt_shutdown(std::move(commit));
-}
-
 class EngineModelTest : public testing::WithParamInterface<int>, public RocksDbEngineTest {
  protected:
   static constexpr size_t key_count = 300;
@@ -860,11 +887,11 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
   for (size_t index = 0; index < key_count; ++index) all_keys[index] = make_key(index);
   for (const Duration idle_interval : {5ms, 1000ms, 1000ms}) {
     engine_.reset();
-    // Small files make compactions cut the range tombstones.
+    // Small tables make partitions and compactions cut the range tombstones.
     // With little memory, lookups read the indexes of most tables from the disk.
     const size_t memory_bytes = GetParam() % 2 == 0 ? 4 * mebibyte : 64 * kibibyte;
-    engine_ = *open_rocksdb_engine({directory_, memory_bytes, idle_interval, 0s,
-                                    "target_file_size_base=10000;max_compaction_bytes=1G"});
+    engine_ = *open_rocksdb_engine(
+        {directory_, memory_bytes, idle_interval, 0s, "target_file_size_base=2000"});
     std::array<std::array<std::shared_ptr<const EngineSnapshot>, 2>, 8> snapshots;
     for (int step = 0; step < 30; ++step) {
       ASSERT_NO_FATAL_FAILURE(commit_random_batch());

@@ -81,7 +81,7 @@ int record_sync(int descriptor, int result) {
 bool is_compaction_thread() {
   std::array<char, 16> name{};
   prctl(PR_GET_NAME, name.data());
-  return std::string_view(name.data()).starts_with("rocksdb:");
+  return std::string_view(name.data()) == "compaction";
 }
 
 void delay_compaction(size_t size_bytes) {

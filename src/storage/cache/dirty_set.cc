@@ -54,7 +54,7 @@ absl::Status DirtySet::write_to(BatchWriter& batch) const {
   RETURN_IF_ERROR(
       visit_patches(std::array{patches_.get_change_list()}, /*uses_huge_pages=*/false, add_patch));
   RETURN_IF_ERROR(put_values_before(std::nullopt));
-  may_be_committed_ = true;
+  batch.set_flag_before_visible(may_be_committed_);
   return absl::OkStatus();
 }
 

@@ -50,7 +50,7 @@ class DirtySet {
 
   std::array<Partition, dirty_partition_count> partitions_;
   PendingPatches patches_;
-  // Until write_to() sets this, no read of the engine reflects `patches_`.
+  // Until the batch of write_to() sets this, no read of the engine reflects `patches_`.
   mutable std::atomic<bool> may_be_committed_ = false;
 };
 

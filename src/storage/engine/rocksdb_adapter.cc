@@ -4,8 +4,8 @@
 #include <rocksdb/sst_file_manager.h>
 
 #include <array>
-#include <climits>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 
 #include "base/logging.h"
@@ -17,7 +17,7 @@
 namespace hivegraph::storage {
 namespace {
 
-constexpr size_t memory_bytes_per_open_file = 128 * kibibyte;
+constexpr size_t memory_bytes_per_open_file = 16 * kibibyte;
 
 class WarningLogger final : public rocksdb::Logger {
  public:
@@ -28,6 +28,8 @@ class WarningLogger final : public rocksdb::Logger {
     if (level < rocksdb::WARN_LEVEL) return;
     std::array<char, 1024> message{};
     std::vsnprintf(message.data(), message.size(), format, arguments);
+    // That is intended: Compactor runs them.
+    if (std::strstr(message.data(), "does not use any background compaction") != nullptr) return;
     log_warning("RocksDB: {}", message.data());
   }
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
@@ -36,7 +38,7 @@ class WarningLogger final : public rocksdb::Logger {
 // On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
 // syncs. They are truncated in small steps instead.
 void configure_file_deletion(rocksdb::Options& options, Duration delay) {
-  constexpr double max_trash_to_live_ratio = 4;
+  constexpr double max_trash_to_live_ratio = 0.2;  // Beyond it, files are deleted at once.
   constexpr int64_t step_bytes = 4 * mebibyte;
   // The pause after the first step lasts `delay`. SpaceReclaimer then raises the rate.
   const int64_t rate_bytes_per_second =
@@ -44,24 +46,6 @@ void configure_file_deletion(rocksdb::Options& options, Duration delay) {
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(
       options.env, options.info_log, /*trash_dir=*/"", rate_bytes_per_second,
       /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
-}
-
-void configure_compaction(rocksdb::Options& options, size_t memory_bytes) {
-  options.compaction_style = rocksdb::kCompactionStyleUniversal;
-  options.level0_file_num_compaction_trigger = get_compaction_trigger_run_count(memory_bytes);
-  options.compaction_options_universal.max_size_amplification_percent = 100;
-  options.compaction_options_universal.size_ratio = 50;
-  // Only a run with a level of its own is divided into files.
-  options.num_levels = 16;
-  // A small compaction can run beside a full one.
-  options.max_background_compactions = 2;
-  options.max_background_flushes = 1;
-  // RocksDB runs compactions in parallel only under pressure, which this limit makes permanent.
-  options.soft_pending_compaction_bytes_limit = 0;
-  options.hard_pending_compaction_bytes_limit = 0;
-  // Write stalls do not apply to ingestion: CompactionMonitor delays commits instead.
-  options.level0_slowdown_writes_trigger = INT_MAX;
-  options.level0_stop_writes_trigger = INT_MAX;
 }
 
 }  // namespace
@@ -112,8 +96,6 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
 
   options.merge_operator = create_patch_operator(registry);
   options.table_factory = create_table_factory(memory_bytes, error_latch);
-  configure_compaction(options, memory_bytes);
-  options.disable_auto_compactions = engine_options.maintenance_delay > 0s;
   configure_file_deletion(options, engine_options.maintenance_delay);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));

@@ -9,13 +9,6 @@
 
 namespace hivegraph::storage {
 
-// Compaction starts at this many sorted runs. More runs make writes cheaper and reads costlier.
-// A small engine could not hold the filters of many.
-constexpr int get_compaction_trigger_run_count(size_t memory_bytes) {
-  if (memory_bytes < 256 * mebibyte) return 16;
-  return memory_bytes < 512 * mebibyte ? 36 : 64;
-}
-
 inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
 
 // The approximate cost of reading or writing a row in key order.

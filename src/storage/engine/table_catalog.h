@@ -1,7 +1,6 @@
 #pragma once
 
 #include <rocksdb/db.h>
-#include <rocksdb/listener.h>
 
 #include <atomic>
 #include <mutex>
@@ -12,24 +11,18 @@ namespace hivegraph::storage {
 
 // Keeps the current tables of a database open, with their filters and indexes in memory. At its
 // limits the newer runs take precedence. Thread-safe. See journal/cache-misses.md.
-class TableCatalog final : public rocksdb::EventListener {
+class TableCatalog {
  public:
   TableCatalog(size_t max_memory_bytes, size_t max_open_file_count)
       : max_memory_bytes_(max_memory_bytes), max_open_file_count_(max_open_file_count) {}
 
-  // Call it once the database is open, and after each ingestion. Blocks. A table that cannot be
-  // read has no metadata until a later call.
+  // Call it once the database is open, and after each ingestion or compaction. Blocks. A table that
+  // cannot be read has no metadata until a later call.
   void update_tables(rocksdb::DB& database);
 
   // These two do not block, and neither does releasing the result.
   std::shared_ptr<const TableSet> get_tables() const;
   size_t get_used_bytes() const { return used_bytes_; }
-
-  // RocksDB deletes the inputs of a compaction only after this has returned.
-  void OnCompactionCompleted(rocksdb::DB* database,
-                             const rocksdb::CompactionJobInfo& /*job*/) override {
-    update_tables(*database);
-  }
 
  private:
   std::vector<Table> list_tables(rocksdb::DB& database) const;
