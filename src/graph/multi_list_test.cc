@@ -1,4 +1,5 @@
 // Merges and intersections that exceed the bounds of one request.
+#include "graph/service/query_limiter.h"
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
@@ -91,6 +92,30 @@ TEST_P(MultiListTest, MergePageStaysFullWhenEdgeMovesToUnreadSubPartition) {
   const MergePage page = wait_for_result(result).value();
   EXPECT_EQ(page.links, std::vector(links.rbegin(), links.rbegin() + 10));
   EXPECT_TRUE(page.has_more);
+}
+
+TEST_P(MultiListTest, LargeMergesWaitForEachOtherButNotForUnavailableShard) {
+  add_list(1, 40);
+  split_list(1, 5);
+  find_shard(Section(get_list(1)).get_position_key(min_link).view()).is_paused = true;
+  const auto start_merge = [&](uint64_t since_ms, uint32_t limit,
+                               PendingResult<MergePage>& result) {
+    const LinkRange range = LinkRange::from_times(since_ms, max_time_ms);
+    get_service(0).merge_lists({test_type, GetParam(), vertices, range, std::nullopt, limit},
+                               get_deadline(), store_result(result));
+  };
+  std::array<PendingResult<MergePage>, 2> blocked_results;
+  for (auto& result : blocked_results) start_merge(0, max_page_limit, result);
+  PendingResult<MergePage> large_result;
+  PendingResult<MergePage> small_result;
+  start_merge(9, max_page_limit, large_result);
+  start_merge(9, 100, small_result);
+  simulation.run_for(QueryLimiter::max_running_duration - 1ms);
+  EXPECT_TRUE(small_result.has_value());
+  EXPECT_FALSE(large_result.has_value());
+  EXPECT_EQ(wait_for_result(large_result).value().links.size(), 4);
+  for (const auto& result : blocked_results) EXPECT_FALSE(result.has_value());
+  for (const auto& result : blocked_results) EXPECT_FALSE(wait_for_result(result).ok());
 }
 
 TEST_P(MultiListTest, IntersectionScansShorterListThoughItsNewestSubPartitionIsLarger) {

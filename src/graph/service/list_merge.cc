@@ -137,11 +137,19 @@ class ListMerger : public std::enable_shared_from_this<ListMerger> {
 
 }  // namespace
 
-void read_merge_page(ReactorContext& context, const MergeRequest& request, MonotonicTime deadline,
-                     ResultCallback<MergePage> on_done) {
-  auto merger = std::make_shared<ListMerger>(context.router, request, deadline, std::move(on_done));
-  // Deferred, because a pass over an empty range completes at once.
-  context.reactor.defer(Phase::Process, [merger = std::move(merger)] { merger->start_pass(); });
+void read_merge_page(kv::Router& router, QueryLimiter& limiter, const MergeRequest& request,
+                     MonotonicTime deadline, ResultCallback<MergePage> on_done) {
+  auto start_merge = [&router, &limiter, merge = request, deadline, on_done = std::move(on_done),
+                      vertices = std::vector(request.vertices.begin(), request.vertices.end())](
+                         QueryLimiter::QueryId id) mutable {
+    auto finish_merge = [&limiter, id, on_done = std::move(on_done)](const auto& page) mutable {
+      limiter.finish_query(id);
+      on_done(page);
+    };
+    merge.vertices = vertices;
+    std::make_shared<ListMerger>(router, merge, deadline, std::move(finish_merge))->start_pass();
+  };
+  limiter.schedule_query(request.vertices.size() + request.limit, deadline, std::move(start_merge));
 }
 
 }  // namespace hivegraph::graph

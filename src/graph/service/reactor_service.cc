@@ -35,7 +35,8 @@ class ReactorService final : public GraphService {
         fetcher_(context),
         pages_(fetcher_, context.router.get_routes()),
         property_pages_(context, fetcher_, pages_),
-        degrees_(context, fetcher_) {}
+        degrees_(context, fetcher_),
+        merge_limiter_(context.reactor) {}
 
   void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
                 MonotonicTime deadline, ResultCallback<bool> on_done) override {
@@ -131,7 +132,7 @@ class ReactorService final : public GraphService {
     if (validate_argument("limit", request.limit, 1, max_page_limit, on_done) &&
         validate_argument("vertex count", request.vertices.size(), 1, max_merge_vertex_count,
                           on_done)) {
-      read_merge_page(context_, request, deadline, std::move(on_done));
+      read_merge_page(context_.router, merge_limiter_, request, deadline, std::move(on_done));
     }
   }
 
@@ -250,6 +251,7 @@ class ReactorService final : public GraphService {
   PageReader pages_;
   PropertyPageReader property_pages_;
   DegreeReader degrees_;
+  QueryLimiter merge_limiter_;
 };
 
 }  // namespace

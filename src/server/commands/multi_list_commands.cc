@@ -77,8 +77,9 @@ void merge_lists(Request& request, ArgumentReader& arguments) {
   if (options.has_cursor() && !options.apply_cursor(request, scope)) return;
   graph::MergeRequest merge{*type, direction, vertices, options.range, std::nullopt, options.limit};
   if (options.cursor) merge.last_link = {options.cursor->range.newest, options.cursor->vertex};
-  request.reserve_memory(vertex_count * merge_bytes_per_vertex +
-                         options.limit * merge_bytes_per_link);
+  const size_t memory_bytes =
+      vertex_count * merge_bytes_per_vertex + options.limit * merge_bytes_per_link;
+  if (!request.reserve_memory(memory_bytes)) return;
   request.get_services().graph.merge_lists(
       merge, request.get_deadline(),
       request.make_completion([scope, oldest = merge.range.oldest](auto& writer, const auto& page) {
@@ -93,8 +94,6 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
   while (!arguments.empty()) {
     if (!options.consume_paging_option(arguments)) arguments.reject_option();
   }
-  request.reserve_memory(intersection_round_bytes +
-                         options.limit * intersection_bytes_per_neighbor);
   const auto lists = claim_lists_for_read(request, arguments, first, second);
   if (!lists) return;
   const graph::CursorScope scope = get_intersection_scope(*lists);
@@ -104,6 +103,9 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
     intersection.position = {options.cursor->kind == CursorKind::IntersectFirst ? 0U : 1U,
                              options.range};
   }
+  const size_t memory_bytes =
+      intersection_round_bytes + options.limit * intersection_bytes_per_neighbor;
+  if (!request.reserve_memory(memory_bytes)) return;
   request.get_services().graph.intersect_lists(
       intersection, request.get_deadline(),
       request.make_completion([scope](auto& writer, const auto& page) {

@@ -270,9 +270,19 @@ void Connection::reserve_window(Request& request, size_t size_bytes) {
   window_bytes_ += size_bytes - std::exchange(request.window_bytes_, size_bytes);
 }
 
-void Connection::reserve_memory(Request& request, size_t size_bytes) {
+// A large reservation never makes memory scarce for small commands, unless the other connections
+// leave this one its whole share.
+bool Connection::reserve_memory(Request& request, size_t size_bytes) {
+  constexpr size_t max_small_reservation_bytes = 64 * kibibyte;
+  const size_t limit_bytes = frontend_.options_.memory_bytes;
+  const size_t other_bytes = frontend_.statistics_.request_memory_bytes - memory_bytes_;
+  if (size_bytes > max_small_reservation_bytes && other_bytes > limit_bytes / 2 &&
+      other_bytes + size_bytes > limit_bytes / 4 * 3) {
+    return false;
+  }
   reserve_window(request, size_bytes);
   if (size_bytes > request.memory_bytes_) set_request_memory(request, size_bytes);
+  return true;
 }
 
 void Connection::finish_request(Request& request) {

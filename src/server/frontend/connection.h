@@ -24,7 +24,7 @@ class Connection {
   ReplyArena& get_replies() { return replies_; }
 
   void reserve_window(Request& request, size_t size_bytes);
-  void reserve_memory(Request& request, size_t size_bytes);
+  bool reserve_memory(Request& request, size_t size_bytes);
   void finish_request(Request& request);
 
   void schedule_flush();

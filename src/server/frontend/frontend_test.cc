@@ -35,6 +35,11 @@ void start_large_read(Request& request, ArgumentReader& arguments) {
   start_request<ClaimMode::Read>(request, arguments);
 }
 
+void start_wide_read(Request& request, ArgumentReader& arguments) {
+  if (!request.reserve_memory(arguments.read_integer("size_mib") * mebibyte)) return;
+  started_requests.push_back({std::string(arguments.read_string("label")), &request});
+}
+
 void send_large_reply(Request& request, ArgumentReader& /*arguments*/) {
   request.complete_with_string(std::string(100'000, 'x'));
 }
@@ -44,6 +49,7 @@ constexpr CommandSpec test_commands[] = {
     {"WRITE", 2, 2, Role::Write, CommandKind::Keyed, start_request<ClaimMode::Exclusive>},
     {"BULK", 2, 2, Role::Write, CommandKind::Bulk, start_request<ClaimMode::Write>},
     {"SCAN", 2, 2, Role::Read, CommandKind::Keyed, start_large_read},
+    {"WIDE", 2, 2, Role::Read, CommandKind::Keyed, start_wide_read, /*is_wide_read=*/true},
     {"LARGE", 0, 0, Role::Read, CommandKind::Keyed, send_large_reply},
     {"ADMIN", 0, 0, Role::Admin, CommandKind::Exclusive, send_large_reply},
 };
@@ -291,6 +297,22 @@ TEST_F(FrontendTest, DropsClientsThatDoNotReadWhenMemoryIsScarce) {
   EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes);
   simulation_.run_for(3s);
   EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes / 4 * 3);
+}
+
+TEST_F(FrontendTest, OrdersWideReadsWithEveryWriteAndWithNoRead) {
+  send_commands(connect_client(), "WRITE 1 a\nREAD 2 b\nWIDE 3 c\nREAD 4 d\nWRITE 5 e\n");
+  EXPECT_THAT(get_started_labels(), testing::ElementsAre("a", "b"));
+  complete_requests("a");
+  EXPECT_THAT(get_started_labels(), testing::ElementsAre("b", "c", "d"));
+  complete_requests("c");
+  EXPECT_THAT(get_started_labels(), testing::ElementsAre("b", "d", "e"));
+}
+
+TEST_F(FrontendTest, RefusesLargeReservationsBeforeSmallCommands) {
+  for (int index = 0; index < 6; ++index) send_commands(connect_client(), "WIDE 8 large\n");
+  EXPECT_THAT(clients_.back().received, StartsWith("-OVERLOADED no memory for a query"));
+  send_commands(connect_client(), "READ 1 small\n");
+  EXPECT_EQ(get_started_labels().back(), "small");
 }
 
 TEST_F(FrontendTest, RefusesNothingOfOneLongPipeline) {

@@ -26,7 +26,11 @@ void Request::reserve_window(size_t size_bytes) {
       *this, has_variable_size_ ? get_session().variable_reply_size_bytes : size_bytes);
 }
 
-void Request::reserve_memory(size_t size_bytes) { connection_->reserve_memory(*this, size_bytes); }
+bool Request::reserve_memory(size_t size_bytes) {
+  if (connection_->reserve_memory(*this, size_bytes)) return true;
+  fail(ErrorKind::Overloaded, fmt::format("no memory for a query of {} bytes", size_bytes));
+  return false;
+}
 
 bool Request::acquire_claims(std::initializer_list<Claim> claims) {
   const uint64_t scope = get_session().id;

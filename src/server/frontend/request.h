@@ -50,8 +50,9 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // connection if it is large.
   void reserve_window(size_t size_bytes);
   // Like reserve_window(), for memory that is in use while the request executes. It also counts
-  // toward the reactor's memory for requests.
-  void reserve_memory(size_t size_bytes);
+  // toward the reactor's memory for requests. Fails the request and returns false if that is too
+  // scarce.
+  [[nodiscard]] bool reserve_memory(size_t size_bytes);
 
   // Returns whether no earlier request of the connection conflicts with `claims`. Otherwise the
   // handler must return; it runs again from its start when the claims have been granted.
