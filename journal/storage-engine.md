@@ -1,5 +1,7 @@
 # Local engine: ingested files under universal compaction
 
+[cache-misses.md](cache-misses.md) replaces the buffered I/O and the lookups described here.
+
 ## Problem
 
 Every write is stored three times, and a RocksDB `Put` costs 4 to 7 µs in Debian's 7.8.3, which has
