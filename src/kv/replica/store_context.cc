@@ -23,16 +23,6 @@ Task<> StoreContext::run_storage_job(Executor& executor,
   });
 }
 
-Task<> StoreContext::run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) {
-  return run_background_job(executor, WorkClass::Transfer, std::move(job));
-}
-
-Task<absl::Status> StoreContext::run_read_job(Executor& executor, bool is_paced,
-                                              absl::AnyInvocable<absl::Status()> job) {
-  return run_read_job(executor, is_paced ? std::optional(WorkClass::Transfer) : std::nullopt,
-                      std::move(job));
-}
-
 Task<absl::Status> StoreContext::run_read_job(Executor& executor,
                                               std::optional<WorkClass> work_class,
                                               absl::AnyInvocable<absl::Status()> job) {
@@ -46,12 +36,6 @@ Task<absl::Status> StoreContext::run_read_job(Executor& executor,
   co_await std::move(task);
   if (!status.ok()) on_damaged_read();
   co_return status;
-}
-
-Task<> StoreContext::run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
-                                        absl::AnyInvocable<absl::Status()> job) const {
-  reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, std::max(urgency.load(), 0.5));
-  return run_background_job(executor, WorkClass::Checkpoint, std::move(job));
 }
 
 Task<> StoreContext::run_background_job(Executor& executor, WorkClass work_class,

@@ -72,18 +72,9 @@ struct StoreContext : NodeResources {
   // The same within the CPU share of `work_class`. Only a background executor pauses inside `job`.
   Task<> run_background_job(Executor& executor, WorkClass work_class,
                             absl::AnyInvocable<absl::Status()> job) const;
-  // The same for a checkpoint with a backlog of `urgency`.
-  Task<> run_job_at_urgency(Executor& executor, const std::atomic<double>& urgency,
-                            absl::AnyInvocable<absl::Status()> job) const;
-  // The same for a snapshot, cache warming or a size measurement, at the urgency of
-  // `transfer_pacer`.
-  Task<> run_paced_job(Executor& executor, absl::AnyInvocable<absl::Status()> job);
   // The same for a job that reads a replica's keys, but DataLoss does not stop the node. It is
-  // returned after the damaged replicas have been marked.
-  // A job without a `work_class` never waits.
+  // returned after the damaged replicas have been marked. A job without a `work_class` never waits.
   Task<absl::Status> run_read_job(Executor& executor, std::optional<WorkClass> work_class,
-                                  absl::AnyInvocable<absl::Status()> job);
-  Task<absl::Status> run_read_job(Executor& executor, bool is_paced,
                                   absl::AnyInvocable<absl::Status()> job);
 
   std::optional<Route> find_route(std::string_view key) const;
