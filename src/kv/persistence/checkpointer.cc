@@ -72,7 +72,9 @@ Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
 storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
   const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
   if (!waiters_.empty() || is_memory_full || has_timed_out) {
-    return {.records_changes = !is_memory_full};
+    // Under load, the states of the state machines are large and soon obsolete.
+    return {.records_changes = !is_memory_full,
+            .is_always_partial = is_memory_full && waiters_.empty()};
   }
   const StoreOptions& options = context_.options;
   // A restart holds the change file in memory. The dirty limit leaves room for the next interval.
@@ -89,7 +91,8 @@ Task<> Checkpointer::write_checkpoint() {
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
   // A full checkpoint that was requested under load keeps the file for the next partial one.
-  const bool removes_change_file = has_timed_out && std::exchange(may_have_change_file_, false);
+  const bool removes_change_file =
+      has_timed_out && !is_partial && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
   is_writing_awaited_ = !waiters_.empty() || !limits.records_changes;
   logged_size_bytes_ = 0;

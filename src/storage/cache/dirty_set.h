@@ -30,8 +30,10 @@ struct DirtyEntries {
 // of the others. Immutable, and usable on any thread until Cache::finish_checkpoint().
 class DirtySet {
  public:
-  // Whether some values stay dirty, and need append_changes() to become durable.
-  bool is_partial() const { return count_written_partitions() < dirty_partition_count; }
+  // Whether some values may stay dirty, and need append_changes() to become durable.
+  bool is_partial() const {
+    return is_always_partial_ || count_written_partitions() < dirty_partition_count;
+  }
   size_t count_written_partitions() const;
 
   // Sorts the values and the patches of uncached values, and adds them to `batch`. Blocks.
@@ -50,6 +52,7 @@ class DirtySet {
 
   std::array<Partition, dirty_partition_count> partitions_;
   PendingPatches patches_;
+  bool is_always_partial_ = false;
   // Until the batch of write_to() sets this, no read of the engine reflects `patches_`.
   mutable std::atomic<bool> may_be_committed_ = false;
 };

@@ -236,6 +236,7 @@ DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
     partition.previous_entry_bytes = partition.values.entry_bytes;
     partition.records_changes = limits.records_changes;
   }
+  frozen_.is_always_partial_ = limits.is_always_partial;
   return frozen_;
 }
 
@@ -248,6 +249,7 @@ void DirtyTracker::finish_checkpoint() {
   for (DirtySet::Partition& partition : frozen_.partitions_) partition = {};
   frozen_.patches_ = PendingPatches();
   frozen_.may_be_committed_ = false;
+  frozen_.is_always_partial_ = false;
   frozen_size_ = {};
 }
 

@@ -15,6 +15,8 @@ struct WriteBackLimits {
   size_t max_dirty_bytes = 0;
   // If false, the next checkpoint writes back every changed value, and no memory holds changes.
   bool records_changes = true;
+  // Makes the checkpoint partial even if it leaves no value, for its other uses of the change file.
+  bool is_always_partial = false;
 };
 
 // A position among the keys that were dirty, frozen or patched when the cursor was opened.
