@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "cluster/node_record.h"
+#include "cluster/cluster_view.h"
 #include "kv/shard_admin.h"
 
 namespace hivegraph::cluster {
@@ -36,7 +36,11 @@ struct ClusterStatus {
   std::vector<ShardReport> shards;  // In key order.
   uint64_t unavailable_shard_count = 0;
   uint64_t under_replicated_shard_count = 0;
+  ClusterView view;
 };
+
+// Runs off the reactors, because even destroying a ClusterStatus takes time for each shard.
+using StatusInspector = Callback<const ClusterStatus&>;
 
 struct ReplicaComparison {
   uint64_t shard_count = 0;
@@ -60,8 +64,10 @@ class Administration {
   virtual void initialize_cluster(uint32_t replication_factor, StatusCallback on_done) = 0;
 
   // Asks every node, so the result is current and does not depend on the metadata shard. Takes up
-  // to about 1 s if a node is silent.
-  virtual void get_status(ResultCallback<ClusterStatus> on_done) = 0;
+  // to about 1 s if a node is silent. On success, `inspect` has run before `on_done`.
+  virtual void inspect_status(StatusInspector inspect, StatusCallback on_done) = 0;
+  // Copies the status to the caller's reactor, which only tests may delay that long.
+  void get_status(ResultCallback<ClusterStatus> on_done);
 
   // Marks a node as decommissioning and returns the number of replicas that it still has. Call it
   // again until the result is zero, at which point the node is removed. Returns FailedPrecondition
@@ -87,6 +93,7 @@ class Administration {
 
   // Compares the checksums of the replicas of every shard.
   virtual void compare_replicas(ResultCallback<ReplicaComparison> on_done) = 0;
+  virtual void compare_shard(ShardId shard, ResultCallback<ReplicaComparison> on_done) = 0;
 
   // Adds `name` to the registry, unless it is there. On success this reactor's view includes it.
   virtual void create_name(std::string name, StatusCallback on_done) = 0;

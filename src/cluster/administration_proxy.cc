@@ -13,8 +13,8 @@ class AdministrationProxy final : public Administration {
     spawn_task(run_on_control_reactor(administrator_.initialize_cluster(replication_factor)),
                std::move(on_done));
   }
-  void get_status(ResultCallback<ClusterStatus> on_done) override {
-    start_operation(administrator_.get_status(), std::move(on_done));
+  void inspect_status(StatusInspector inspect, StatusCallback on_done) override {
+    start_operation(administrator_.inspect_status(std::move(inspect)), std::move(on_done));
   }
   void decommission_node(std::string node, ResultCallback<uint64_t> on_done) override {
     start_operation(administrator_.decommission_node(std::move(node)), std::move(on_done));
@@ -44,6 +44,9 @@ class AdministrationProxy final : public Administration {
   }
   void compare_replicas(ResultCallback<ReplicaComparison> on_done) override {
     start_operation(administrator_.compare_replicas(), std::move(on_done));
+  }
+  void compare_shard(ShardId shard, ResultCallback<ReplicaComparison> on_done) override {
+    start_operation(administrator_.compare_shard(shard), std::move(on_done));
   }
   void create_name(std::string name, StatusCallback on_done) override {
     start_operation(administrator_.create_name(std::move(name)), std::move(on_done));
@@ -79,6 +82,15 @@ class AdministrationProxy final : public Administration {
 };
 
 }  // namespace
+
+void Administration::get_status(ResultCallback<ClusterStatus> on_done) {
+  const auto copy = std::make_shared<ClusterStatus>();
+  inspect_status([copy](const ClusterStatus& status) { *copy = status; },
+                 [copy, on_done = std::move(on_done)](const absl::Status& status) mutable {
+                   if (!status.ok()) return on_done(status);
+                   on_done(std::move(*copy));
+                 });
+}
 
 std::unique_ptr<Administration> create_administration_proxy(Administrator& administrator,
                                                             Reactor& control_reactor,

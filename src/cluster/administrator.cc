@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <deque>
+
 #include "base/containers.h"
 #include "cluster/initializer.h"
 #include "cluster/recovery/metadata_rebuild.h"
@@ -24,13 +26,6 @@ bool has_initial_layout(const ShardReport& shard) {
       route.descriptor.range != kv::get_key_space_range(route.descriptor.range.start.front());
   return !shard.is_under_replicated &&
          (!is_presplit || route.leader == list_voters(route.descriptor).front());
-}
-
-absl::StatusOr<size_t> find_shard_index(const ClusterStatus& status, ShardId shard) {
-  for (size_t index = 0; index < status.shards.size(); ++index) {
-    if (status.shards[index].status.route.descriptor.id == shard) return index;
-  }
-  return absl::NotFoundError(fmt::format("no shard has the ID {}", shard));
 }
 
 absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& shard,
@@ -90,18 +85,20 @@ StatusTask Administrator::wait_until_available() {
   while (context_.reactor.get_time() < start_time + availability_timeout) {
     co_await sleep_for(context_.reactor, poll_interval);
     if (!is_member()) continue;
-    const ClusterStatus status = co_await collector_.collect_status();
-    if (status.unavailable_shard_count == 0 &&
-        (std::ranges::all_of(status.shards, has_initial_layout) ||
-         context_.reactor.get_time() > start_time + initial_layout_timeout)) {
-      co_return absl::OkStatus();
-    }
+    const bool has_timed_out = context_.reactor.get_time() > start_time + initial_layout_timeout;
+    bool is_available = false;
+    co_await collector_.inspect_status([&](const ClusterStatus& status) {
+      is_available = status.unavailable_shard_count == 0 &&
+                     (has_timed_out || std::ranges::all_of(status.shards, has_initial_layout));
+    });
+    if (is_available) co_return absl::OkStatus();
   }
   co_return absl::DeadlineExceededError("the cluster was created, but not all of its shards serve");
 }
 
-ResultTask<ClusterStatus> Administrator::get_status() {
-  co_return co_await collector_.collect_status();
+StatusTask Administrator::inspect_status(StatusInspector inspect) {
+  co_await collector_.inspect_status(std::move(inspect));
+  co_return absl::OkStatus();
 }
 
 ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
@@ -117,10 +114,13 @@ ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
   if (cache_.get_view()->find_node(id)->state == NodeState::Active) {
     CO_RETURN_IF_ERROR(co_await client_.send_update(update));
   }
-  const ClusterStatus status = co_await collector_.collect_status();
-  for (const NodeStatus& member : status.nodes) {
-    if (member.record.id == id && member.replica_count > 0) co_return member.replica_count;
-  }
+  uint64_t replica_count = 0;
+  co_await collector_.inspect_status([&](const ClusterStatus& status) {
+    for (const NodeStatus& member : status.nodes) {
+      if (member.record.id == id) replica_count = member.replica_count;
+    }
+  });
+  if (replica_count > 0) co_return replica_count;
   update.node_state->second = NodeState::Removed;
   CO_RETURN_IF_ERROR(co_await client_.send_update(update));
   co_return 0;
@@ -130,10 +130,20 @@ ResultTask<std::vector<ShardId>> Administrator::list_dependent_shards(std::strin
   return collector_.list_dependent_shards(std::move(node));
 }
 
-ResultTask<kv::ShardDescriptor> Administrator::find_shard(ShardId shard) {
-  const ClusterStatus status = co_await collector_.collect_status();
-  CO_ASSIGN_OR_RETURN(const size_t index, find_shard_index(status, shard));
-  co_return status.shards[index].status.route.descriptor;
+ResultTask<kv::ShardDescriptor> Administrator::find_shard(
+    ShardId shard, std::optional<kv::ShardDescriptor>* following_shard) {
+  absl::StatusOr<kv::ShardDescriptor> descriptor =
+      absl::NotFoundError(fmt::format("no shard has the ID {}", shard));
+  co_await collector_.inspect_status([&](const ClusterStatus& status) {
+    const auto get_id = [](const ShardReport& other) { return other.status.route.descriptor.id; };
+    auto report = std::ranges::find(status.shards, shard, get_id);
+    if (report == status.shards.end()) return;
+    descriptor = report->status.route.descriptor;
+    if (following_shard && ++report != status.shards.end()) {
+      *following_shard = report->status.route.descriptor;
+    }
+  });
+  co_return descriptor;
 }
 
 StatusTask Administrator::split_shard(ShardId shard, std::string split_key) {
@@ -146,17 +156,14 @@ StatusTask Administrator::split_shard(ShardId shard, std::string split_key) {
 }
 
 StatusTask Administrator::merge_shard(ShardId shard) {
-  const ClusterStatus status = co_await collector_.collect_status();
-  CO_ASSIGN_OR_RETURN(const size_t index, find_shard_index(status, shard));
-  const kv::ShardDescriptor& left = status.shards[index].status.route.descriptor;
-  if (index + 1 == status.shards.size() ||
-      status.shards[index + 1].status.route.descriptor.lane != left.lane) {
+  std::optional<kv::ShardDescriptor> right;
+  CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor left, co_await find_shard(shard, &right));
+  if (!right || right->lane != left.lane) {
     co_return absl::FailedPreconditionError(fmt::format(
         "shard {} ends at a boundary that `init` created; only the results of splits merge",
         shard));
   }
-  co_return co_await shard_client_.align_and_merge(
-      left, status.shards[index + 1].status.route.descriptor);
+  co_return co_await shard_client_.align_and_merge(left, *right);
 }
 
 StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
@@ -205,12 +212,18 @@ ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
 }
 
 ResultTask<ReplicaComparison> Administrator::compare_replicas() {
-  const ClusterStatus status = co_await collector_.collect_status();
+  std::deque<KeyRange> remaining_ranges;
+  co_await collector_.inspect_status([&](const ClusterStatus& status) {
+    for (const ShardReport& shard : status.shards) {
+      remaining_ranges.push_back(shard.status.route.descriptor.range);
+    }
+  });
   ReplicaComparison total;
   std::vector<KeyRange> ranges;
-  for (const ShardReport& shard : status.shards) {
-    ranges.push_back(shard.status.route.descriptor.range);
-    if (ranges.size() < concurrent_comparison_count && &shard != &status.shards.back()) continue;
+  while (!remaining_ranges.empty()) {
+    ranges.push_back(std::move(remaining_ranges.front()));
+    remaining_ranges.pop_front();
+    if (ranges.size() < concurrent_comparison_count && !remaining_ranges.empty()) continue;
     const auto comparisons = co_await run_concurrently<absl::StatusOr<ReplicaComparison>>(
         std::exchange(ranges, {}), [this](const KeyRange& range) { return compare_range(range); });
     for (const absl::StatusOr<ReplicaComparison>& comparison : comparisons) {
@@ -220,6 +233,11 @@ ResultTask<ReplicaComparison> Administrator::compare_replicas() {
     }
   }
   co_return total;
+}
+
+ResultTask<ReplicaComparison> Administrator::compare_shard(ShardId shard) {
+  CO_ASSIGN_OR_RETURN(const kv::ShardDescriptor descriptor, co_await find_shard(shard));
+  co_return co_await compare_range(descriptor.range);
 }
 
 StatusTask Administrator::create_name(std::string name) {

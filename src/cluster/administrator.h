@@ -26,7 +26,7 @@ class Administrator {
                 RecoveryFence& fence);
 
   StatusTask initialize_cluster(uint32_t replication_factor);
-  ResultTask<ClusterStatus> get_status();
+  StatusTask inspect_status(StatusInspector inspect);
   ResultTask<uint64_t> decommission_node(std::string node);
   ResultTask<std::vector<ShardId>> list_dependent_shards(std::string node);
   StatusTask split_shard(ShardId shard, std::string split_key);
@@ -35,6 +35,7 @@ class Administrator {
   StatusTask transfer_leader(ShardId shard, std::string target_node);
   ResultTask<std::vector<kv::ShardDescriptor>> recover_shards();
   ResultTask<ReplicaComparison> compare_replicas();
+  ResultTask<ReplicaComparison> compare_shard(ShardId shard);
   StatusTask create_name(std::string name);
   StatusTask refresh_view();
 
@@ -42,7 +43,9 @@ class Administrator {
 
  private:
   StatusTask wait_until_available();
-  ResultTask<kv::ShardDescriptor> find_shard(ShardId shard);
+  // Sets `following_shard`, unless it is null or `shard` is the last one.
+  ResultTask<kv::ShardDescriptor> find_shard(
+      ShardId shard, std::optional<kv::ShardDescriptor>* following_shard = nullptr);
   ResultTask<ReplicaComparison> compare_range(KeyRange range);
 
   NodeContext& context_;

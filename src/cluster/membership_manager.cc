@@ -71,8 +71,11 @@ void MembershipManager::refresh_if_metadata_voter() {
 Task<> MembershipManager::leave_if_replaced() {
   const NodeRecord* record = cache_.get_view()->find_node(context_.self.id);
   if (!record || !record->is_replaced) co_return;
-  const ClusterStatus status = co_await collector_.collect_status();
-  if (find_dependent_shards(status, context_.self.id).empty()) {
+  bool is_needed = true;
+  co_await collector_.inspect_status([&, id = context_.self.id](const ClusterStatus& status) {
+    is_needed = !find_dependent_shards(status, id).empty();
+  });
+  if (!is_needed) {
     context_.runtime.request_stop(absl::DataLossError("a newer identity has replaced this store"));
   }
 }
@@ -105,8 +108,10 @@ Task<> MembershipManager::remove_retired_stores() {
     return node.state == NodeState::Removed && context_.self.replaces(node);
   });
   if (!was_member) co_return;
-  const ClusterStatus cluster = co_await collector_.collect_status();
-  if (!is_fully_rebuilt(cluster)) co_return;
+  bool is_rebuilt = false;
+  co_await collector_.inspect_status(
+      [&](const ClusterStatus& status) { is_rebuilt = is_fully_rebuilt(status); });
+  if (!is_rebuilt) co_return;
   has_retired_stores_ = false;
   const absl::Status status = co_await run_job(node_files_.executor, context_.reactor, [&] {
     return node_files_.directory.remove_retired_stores(*view);

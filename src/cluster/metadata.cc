@@ -43,8 +43,12 @@ absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersio
   }
   if (!update.nodes.empty() || update.node_state) raise_cluster_version(min_version);
   for (const kv::Route& route : update.routes) {
-    const auto shared_route = std::make_shared<const kv::Route>(route);
-    if (routes_.update_route(shared_route)) append_change({.route = shared_route}, min_version);
+    const auto is_older = [&](const kv::SharedRoute& known) {
+      return !known || route.is_newer_than(*known);
+    };
+    if (std::ranges::any_of(routes_.list_overlapping_routes(route.descriptor.range), is_older)) {
+      append_change({.route = std::make_shared<const kv::Route>(route)}, min_version);
+    }
   }
   if (update.renumber_after_version) {
     renumber_changes(std::max(min_version, *update.renumber_after_version + 1));
@@ -134,7 +138,6 @@ void Metadata::raise_cluster_version(MetadataVersion min_version) {
 }
 
 void Metadata::renumber_changes(MetadataVersion min_version) {
-  drop_superseded_routes();
   const ChangePage page = list_all_changes();
   for (const auto& change : page.changes) append_change(*change, min_version);
 }
@@ -144,7 +147,7 @@ void Metadata::append_change(MetadataChange change, MetadataVersion min_version)
   apply_change(std::make_shared<const MetadataChange>(std::move(change)));
 }
 
-bool Metadata::apply_change(std::shared_ptr<const MetadataChange> change) {
+bool Metadata::apply_change(const std::shared_ptr<const MetadataChange>& change) {
   if (change->version <= version_) return false;
   version_ = change->version;
   const auto supersede = [this](MetadataVersion& record_version) {
@@ -155,23 +158,41 @@ bool Metadata::apply_change(std::shared_ptr<const MetadataChange> change) {
     supersede(settings_version_);
   }
   if (change->node) supersede(node_versions_[change->node->id]);
-  if (change->route) {
-    routes_.update_route(change->route);
-    supersede(route_versions_[{change->route->descriptor.id, change->route->descriptor.epoch}]);
-  }
-  changes_.emplace(version_, std::move(change));
-  if (route_versions_.size() > max_route_count_) drop_superseded_routes();
+  changes_.emplace(version_, change);
+  if (change->route) apply_route(change->route);
   return true;
 }
 
-// A route from before a split stays until both halves are known, so that no key lacks a route.
-void Metadata::drop_superseded_routes() {
-  auto superseded = std::exchange(route_versions_, {});
-  for (const kv::SharedRoute& route : routes_.list_shared_routes()) {
-    route_versions_.insert(superseded.extract({route->descriptor.id, route->descriptor.epoch}));
+void Metadata::apply_route(const kv::SharedRoute& route) {
+  const kv::ShardDescriptor& shard = route->descriptor;
+  erase_route(shard);
+  route_versions_[{shard.id, shard.epoch}] = version_;
+  for (const NodeId voter : list_voters(shard)) ++voter_counts_[voter];
+  std::vector<kv::SharedRoute> affected_routes = routes_.list_overlapping_routes(shard.range);
+  affected_routes.push_back(route);
+  routes_.update_route(route);
+  for (const kv::SharedRoute& other : affected_routes) {
+    if (other && is_superseded(other->descriptor)) erase_route(other->descriptor);
   }
-  for (const auto& [shard, version] : superseded) changes_.erase(version);
-  max_route_count_ = route_versions_.size() * 3 / 2;
+}
+
+void Metadata::erase_route(const kv::ShardDescriptor& shard) {
+  const auto version = route_versions_.extract({shard.id, shard.epoch});
+  if (!version) return;
+  for (const NodeId voter : list_voters(changes_.at(version.mapped())->route->descriptor)) {
+    if (--voter_counts_[voter] == 0) voter_counts_.erase(voter);
+  }
+  changes_.erase(version.mapped());
+}
+
+// A route from before a split stays until both halves are known, so that no key lacks a route.
+bool Metadata::is_superseded(const kv::ShardDescriptor& shard) const {
+  for (std::string_view key = shard.range.start; key < shard.range.end;) {
+    const kv::ShardDescriptor& owner = routes_.find_route(key)->descriptor;
+    if (owner.id == shard.id && owner.epoch == shard.epoch) return false;
+    key = owner.range.end;
+  }
+  return true;
 }
 
 MetadataUpdate Metadata::export_update() const {
@@ -198,12 +219,13 @@ bool Metadata::includes_descriptor(const kv::ShardDescriptor& descriptor) const 
 }
 
 absl::btree_set<NodeId> Metadata::select_voters(absl::btree_set<NodeId> nodes) const {
+  absl::erase_if(nodes, [this](NodeId node) { return !voter_counts_.contains(node); });
+  return nodes;
+}
+
+absl::btree_set<NodeId> Metadata::list_all_voters() const {
   absl::btree_set<NodeId> voters;
-  if (nodes.empty()) return voters;
-  for (const kv::SharedRoute& route : routes_.list_shared_routes()) {
-    for (const NodeId voter : list_voters(route->descriptor)) voters.insert(nodes.extract(voter));
-    if (nodes.empty()) break;
-  }
+  for (const auto& [voter, count] : voter_counts_) voters.insert(voter);
   return voters;
 }
 

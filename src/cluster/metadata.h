@@ -67,10 +67,11 @@ class Metadata {
   // Returns the update that adds this copy's content to another.
   MetadataUpdate export_update() const;
 
-  ChangePage list_changes(MetadataVersion after_version, size_t max_change_count = 10'000) const;
+  // The receiver of a page applies it in one step.
+  ChangePage list_changes(MetadataVersion after_version, size_t max_change_count = 512) const;
   ChangePage list_all_changes() const { return list_changes(0, changes_.size()); }
   // Ignores a change that is not newer than get_version(), and then returns false.
-  bool apply_change(std::shared_ptr<const MetadataChange> change);
+  bool apply_change(const std::shared_ptr<const MetadataChange>& change);
 
   MetadataVersion get_version() const { return version_; }
   const ClusterSettings& get_settings() const { return settings_; }
@@ -79,6 +80,7 @@ class Metadata {
   bool includes_descriptor(const kv::ShardDescriptor& descriptor) const;
   // Returns those of `nodes` that the directory lists as a voter of some shard.
   absl::btree_set<NodeId> select_voters(absl::btree_set<NodeId> nodes) const;
+  absl::btree_set<NodeId> list_all_voters() const;
   ClusterView create_view() const;
   // Returns the nodes that the registration of `node` would remove.
   std::vector<NodeId> list_replaced_nodes(const NodeRecord& node) const;
@@ -94,7 +96,10 @@ class Metadata {
   void raise_cluster_version(MetadataVersion min_version);
   void renumber_changes(MetadataVersion min_version);
   void append_change(MetadataChange change, MetadataVersion min_version);
-  void drop_superseded_routes();
+  void apply_route(const kv::SharedRoute& route);
+  // Erases the change that has the ID and the epoch of `shard`, if there is one.
+  void erase_route(const kv::ShardDescriptor& shard);
+  bool is_superseded(const kv::ShardDescriptor& shard) const;
 
   MetadataVersion version_ = 0;
   absl::btree_map<MetadataVersion, std::shared_ptr<const MetadataChange>> changes_;
@@ -103,7 +108,7 @@ class Metadata {
   absl::btree_map<NodeId, MetadataVersion> node_versions_;
   kv::RouteTable routes_;
   absl::btree_map<std::pair<ShardId, uint64_t /*epoch*/>, MetadataVersion> route_versions_;
-  size_t max_route_count_ = 0;  // Superseded routes are dropped when there are more.
+  absl::btree_map<NodeId, size_t> voter_counts_;  // Over the routes of `route_versions_`.
 };
 
 }  // namespace hivegraph::cluster

@@ -9,6 +9,7 @@ constexpr Duration min_save_interval = 250ms;
 // The file is written whole. Routes are only hints, so they cause at most 150 KB of writes a
 // second.
 constexpr Duration save_interval_per_route = 1ms;
+constexpr size_t copied_changes_per_step = 4096;
 
 }  // namespace
 
@@ -114,8 +115,20 @@ void MetadataCache::publish_routes(std::vector<kv::SharedRoute> routes) {
   }
 }
 
+Task<ChangePage> MetadataCache::copy_changes() {
+  ChangePage copy = metadata_.list_changes(0);
+  while (copy.has_more) {
+    co_await sleep_for(context_.reactor, 0s);
+    ChangePage page = metadata_.list_changes(copy.changes.back()->version, copied_changes_per_step);
+    std::ranges::move(page.changes, std::back_inserter(copy.changes));
+    copy.has_more = page.has_more;
+  }
+  co_return copy;
+}
+
 StatusTask MetadataCache::save_copy() {
-  return node_files_.save_record(metadata_file_name, metadata_.list_all_changes());
+  ChangePage copy = co_await copy_changes();
+  co_return co_await node_files_.save_record(metadata_file_name, std::move(copy));
 }
 
 Task<> MetadataCache::save_changes() {

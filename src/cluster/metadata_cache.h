@@ -29,6 +29,9 @@ class MetadataCache {
   // `listener` runs after changes have been applied, and learns whether the view changed.
   void add_listener(Callback<bool> listener) { listeners_.push_back(std::move(listener)); }
   StatusTask save_copy();
+  // Lists all changes in short steps. A change that is superseded meanwhile can precede its
+  // successor.
+  Task<ChangePage> copy_changes();
 
   const Metadata& get_metadata() const { return metadata_; }
   // Call it on the reactor with that index.

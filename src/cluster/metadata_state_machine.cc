@@ -6,6 +6,39 @@
 namespace hivegraph::cluster {
 namespace {
 
+// An encoded ChangePage that grows at its end. It keeps the changes that are superseded later.
+class EncodedChanges {
+ public:
+  // Appends up to `max_count` of the changes that it lacks, and returns their number.
+  size_t append_changes(const Metadata& metadata, size_t max_count) {
+    const ChangePage page = metadata.list_changes(version_, max_count);
+    ByteBuffer output;
+    for (const auto& change : page.changes) {
+      append_encoded(output, change);
+      version_ = change->version;
+    }
+    changes_.Append({output.data(), output.size()});
+    change_count_ += page.changes.size();
+    return page.changes.size();
+  }
+
+  // Adds what base/codec.h writes around the elements of ChangePage::changes.
+  absl::Cord create_page() const {
+    const std::string count = encode(change_count_);
+    const std::string has_more = encode(false);
+    const auto size_bytes = static_cast<uint32_t>(count.size() + changes_.size() + has_more.size());
+    absl::Cord page = changes_;
+    page.Prepend(encode(size_bytes) + count);
+    page.Append(has_more);
+    return page;
+  }
+
+ private:
+  absl::Cord changes_;
+  uint32_t change_count_ = 0;
+  MetadataVersion version_ = 0;
+};
+
 class MetadataStateMachine final : public kv::StateMachine {
  public:
   explicit MetadataStateMachine(kv::Shard& shard) : shard_(shard) {}
@@ -17,6 +50,7 @@ class MetadataStateMachine final : public kv::StateMachine {
     const absl::Status status =
         metadata_.apply_update(decode_trusted<MetadataUpdate>(command),
                                shard_.get_shard_time().time_since_epoch().count());
+    encode_changes();
     if (!responder) return kv::Progress::Done;
     if (status.ok()) {
       shard_.send_reply(*responder, {});
@@ -26,18 +60,13 @@ class MetadataStateMachine final : public kv::StateMachine {
     return kv::Progress::Done;
   }
 
-  absl::Cord save_state() override {
-    if (saved_version_ != metadata_.get_version()) {
-      saved_version_ = metadata_.get_version();
-      saved_state_ = encode(metadata_.list_all_changes());
-    }
-    return saved_state_;
-  }
+  absl::Cord save_state() override { return state_.create_page(); }
 
   void load_state(std::string_view state) override {
     if (state.empty()) return;
     const auto page = decode_trusted<ChangePage>(state);
     for (const auto& change : page.changes) metadata_.apply_change(change);
+    state_.append_changes(metadata_, SIZE_MAX);
   }
 
   kv::Progress execute_read(const kv::Request& request) override {
@@ -65,10 +94,19 @@ class MetadataStateMachine final : public kv::StateMachine {
   }
 
  private:
+  // The next state is built faster than the current one grows, and replaces it once complete. That
+  // bounds the superseded changes without a step that encodes the whole directory.
+  void encode_changes() {
+    const size_t max_count = 4 * state_.append_changes(metadata_, SIZE_MAX);
+    if (next_state_.append_changes(metadata_, max_count) < max_count) {
+      state_ = std::exchange(next_state_, {});
+    }
+  }
+
   kv::Shard& shard_;
   Metadata metadata_;
-  std::optional<MetadataVersion> saved_version_;
-  absl::Cord saved_state_;
+  EncodedChanges state_;
+  EncodedChanges next_state_;
 };
 
 }  // namespace

@@ -45,6 +45,24 @@ class MetadataTest : public testing::Test {
   Metadata metadata_;
 };
 
+TEST_F(MetadataTest, DropsRouteAndItsVotersWithItsLastKey) {
+  const auto add_route = [&](uint64_t id, const KeyRange& range, uint64_t epoch, uint64_t voter) {
+    kv::Route route = make_route(id, range, epoch);
+    route.descriptor.configuration.members.push_back({.peer = {.node = NodeId{voter}}});
+    apply_update({.routes = {route}});
+  };
+  add_route(1, {"a", "z"}, 2, /*voter=*/1);
+  const size_t change_count = metadata_.list_all_changes().changes.size();
+  add_route(2, {"f", "m"}, 4, /*voter=*/2);
+  add_route(1, {"a", "f"}, 4, /*voter=*/2);
+  EXPECT_THAT(metadata_.list_all_voters(), testing::ElementsAre(NodeId{1}, NodeId{2}));
+  add_route(3, {"m", "z"}, 3, /*voter=*/2);
+  EXPECT_THAT(copy_in_pages().list_all_voters(), testing::ElementsAre(NodeId{2}));
+  add_route(1, {"a", "z"}, 6, /*voter=*/3);
+  EXPECT_THAT(metadata_.list_all_voters(), testing::ElementsAre(NodeId{3}));
+  EXPECT_EQ(metadata_.list_all_changes().changes.size(), change_count);
+}
+
 TEST_F(MetadataTest, RepeatedUpdateChangesNothing) {
   apply_update({.name = "second"});
   const MetadataVersion version = metadata_.get_version();

@@ -9,6 +9,8 @@
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
 #include "cluster/shard_operations.h"
+#include "runtime/core_scheduler.h"
+#include "runtime/thread_scheduling.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -21,6 +23,9 @@ constexpr int min_delegation_count = 2;
 constexpr int max_delegation_count = 6;
 // Longer than a shard is without a leader during a split or a leader transfer.
 constexpr Duration confirmation_delay = 100ms;
+constexpr size_t replicas_per_step = 512;
+// An operator waits for a summary, and most of all when the cluster is overloaded.
+constexpr double summary_backlog = 0.5;
 
 // Such a follower acknowledges entries, but its shard would pause if it had to lead.
 bool has_long_replay(const kv::ShardStatus& replica) {
@@ -85,9 +90,6 @@ std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
     NodeStatus& node = nodes.emplace_back(totals[record.id]);
     node.record = record;
     node.is_live = reports.contains(record.id);
-    if (!node.is_live) continue;
-    node.damaged_replica_count =
-        std::ranges::count_if(reports.at(record.id).replicas, &kv::ShardStatus::is_damaged);
   }
   std::ranges::sort(nodes, {}, [](const NodeStatus& node) { return node.record.client_address; });
   return nodes;
@@ -95,35 +97,57 @@ std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
 
 }  // namespace
 
-ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::Route>& directory,
+ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
                                 const ReplicaReports& reports) {
+  constexpr uint64_t work_per_shard_ns = 1000;
   kv::RouteTable routes;
-  for (const kv::Route& route : directory) routes.update_route(route);
-  absl::btree_map<ShardId, const kv::ShardStatus*> leaders;
+  for (const SharedChange& change : directory.changes) {
+    yield_to_reactors(work_per_shard_ns);
+    if (change->route) routes.update_route(change->route);
+  }
+  std::map<ShardId, kv::ShardStatus> leaders;
   absl::btree_set<ShardId> replaying_shards;
   absl::btree_map<ShardId, std::vector<NodeId>> damaged_nodes;
+  absl::btree_map<NodeId, uint64_t> damaged_replica_counts;
   for (const auto& [node, report] : reports) {
-    for (const kv::ShardStatus& replica : report.replicas) {
+    for (ByteReader input(report.encoded_replicas); !input.empty();) {
+      yield_to_reactors(work_per_shard_ns);
+      kv::ShardStatus replica;
+      read_encoded(input, replica);
+      HIVEGRAPH_CHECK(input.ok(), "malformed replica report of node {}", node);
+      const ShardId id = replica.route.descriptor.id;
       routes.update_route(replica.route);
-      if (has_long_replay(replica)) replaying_shards.insert(replica.route.descriptor.id);
-      if (replica.is_damaged) damaged_nodes[replica.route.descriptor.id].push_back(node);
+      if (has_long_replay(replica)) replaying_shards.insert(id);
+      if (replica.is_damaged) {
+        damaged_nodes[id].push_back(node);
+        ++damaged_replica_counts[node];
+      }
       if (replica.route.leader != node) continue;
-      const kv::ShardStatus*& leader = leaders[replica.route.descriptor.id];
-      if (!leader || replica.route.term > leader->route.term) leader = &replica;
+      const auto [leader, is_new] = leaders.try_emplace(id);
+      if (is_new || replica.route.term > leader->second.route.term) {
+        leader->second = std::move(replica);
+      }
     }
   }
 
   ClusterStatus status{.cluster_id = view.cluster_id,
                        .cluster_version = view.cluster_version,
-                       .replication_factor = view.replication_factor};
-  for (const kv::Route& route : routes.list_routes()) {
+                       .replication_factor = view.replication_factor,
+                       .view = view};
+  for (const kv::SharedRoute& route : routes.list_shared_routes()) {
+    yield_to_reactors(work_per_shard_ns);
+    const ShardId id = route->descriptor.id;
+    const auto leader = leaders.extract(id);
     ShardReport& shard = status.shards.emplace_back(assess_shard(
-        route, leaders[route.descriptor.id], damaged_nodes[route.descriptor.id], reports, view));
-    shard.is_under_replicated |= replaying_shards.contains(route.descriptor.id);
+        *route, leader ? &leader.mapped() : nullptr, damaged_nodes[id], reports, view));
+    shard.is_under_replicated |= replaying_shards.contains(id);
     status.unavailable_shard_count += shard.is_available ? 0 : 1;
     status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
   }
   status.nodes = summarize_nodes(view, status.shards, reports);
+  for (NodeStatus& node : status.nodes) {
+    node.damaged_replica_count = damaged_replica_counts[node.record.id];
+  }
   return status;
 }
 
@@ -152,7 +176,8 @@ StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
       peer_client_(peer_client),
       stores_(stores),
       cache_(cache),
-      gossip_(gossip) {
+      gossip_(gossip),
+      executor_(context.runtime.create_executor("status", 1, Runtime::JobPriority::Background)) {
   peer_client.set_handler(report_method,
                           [this](NodeId, std::monostate) { return create_report(); });
   peer_client.set_handler(delegation_method, [this](NodeId, std::vector<NodeId> nodes) {
@@ -163,12 +188,18 @@ StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
 ResultTask<ReplicaReport> StatusCollector::create_report() {
   if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
   std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
-  std::erase_if(replicas, [this](const kv::ShardStatus& replica) {
+  ByteBuffer output;
+  for (; !replicas.empty(); replicas.pop_back()) {
+    if (replicas.size() % replicas_per_step == 0) co_await sleep_for(context_.reactor, 0s);
+    const kv::ShardStatus& replica = replicas.back();
     const NodeId leader = replica.route.leader;
-    return leader != NodeId{} && leader != context_.self.id && !has_long_replay(replica) &&
-           !replica.is_damaged && !peer_client_.endpoint.is_peer_down(leader);
-  });
-  co_return ReplicaReport{cache_.get_metadata().get_version(), std::move(replicas), context_.self};
+    if (leader == NodeId{} || leader == context_.self.id || has_long_replay(replica) ||
+        replica.is_damaged || peer_client_.endpoint.is_peer_down(leader)) {
+      append_encoded(output, replica);
+    }
+  }
+  co_return ReplicaReport{cache_.get_metadata().get_version(), std::string(output.view()),
+                          context_.self};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {
@@ -226,13 +257,10 @@ Task<ReplicaReports> StatusCollector::query_large_cluster(std::vector<NodeId> no
 }
 
 Task<ReplicaReports> StatusCollector::query_known_nodes() {
-  absl::btree_set<NodeId> node_set;
+  // A removed node can still run and hold replicas.
+  absl::btree_set<NodeId> node_set = cache_.get_metadata().list_all_voters();
   for (const NodeRecord& node : cache_.get_view()->nodes) {
     if (node.state != NodeState::Removed) node_set.insert(node.id);
-  }
-  // A removed node can still run and hold replicas.
-  for (const auto& route : cache_.get_metadata().get_routes().list_shared_routes()) {
-    for (const NodeId voter : list_voters(route->descriptor)) node_set.insert(voter);
   }
   std::vector<NodeId> nodes(node_set.begin(), node_set.end());
   if (nodes.size() <= context_.options.max_direct_node_count)
@@ -253,47 +281,58 @@ Task<ReplicaReports> StatusCollector::collect_reports() {
   co_return reports;
 }
 
-ClusterStatus StatusCollector::create_status(const ReplicaReports& reports) const {
-  return summarize_reports(*cache_.get_view(), cache_.get_metadata().get_routes().list_routes(),
-                           reports);
-}
-
-Task<ClusterStatus> StatusCollector::collect_status() {
-  const ReplicaReports reports = co_await collect_reports();
-  co_return co_await confirm_status(reports);
+Task<> StatusCollector::inspect_status(StatusInspector inspect) {
+  co_await inspect_reports(
+      [&](const ClusterStatus& status, const ReplicaReports&) { inspect(status); });
 }
 
 // The process at an address can have any identity that was ever registered there, or one whose
 // change of address is not registered yet.
 ResultTask<std::vector<ShardId>> StatusCollector::list_dependent_shards(std::string address_or_id) {
-  const ReplicaReports reports = co_await collect_reports();
-  const ClusterStatus status = co_await confirm_status(reports);
   absl::btree_set<NodeId> nodes;
-  for (const auto& [id, report] : reports) {
-    if (report.node.has_address_or_id(address_or_id)) nodes.insert(id);
-  }
-  for (const NodeRecord& node : cache_.get_view()->nodes) {
-    if (node.has_address_or_id(address_or_id)) nodes.insert(node.id);
-  }
-  if (nodes.empty()) co_return cache_.get_view()->resolve_node(address_or_id).status();
   absl::btree_set<ShardId> shards;
-  for (const NodeId node : nodes) {
-    for (const ShardId shard : find_dependent_shards(status, node)) shards.insert(shard);
+  co_await inspect_reports([&](const ClusterStatus& status, const ReplicaReports& reports) {
+    for (const auto& [id, report] : reports) {
+      if (report.node.has_address_or_id(address_or_id)) nodes.insert(id);
+    }
+    for (const NodeRecord& node : status.view.nodes) {
+      if (node.has_address_or_id(address_or_id)) nodes.insert(node.id);
+    }
+    for (const NodeId node : nodes) {
+      for (const ShardId shard : find_dependent_shards(status, node)) shards.insert(shard);
+    }
+  });
+  if (nodes.empty()) {
+    const absl::Status status = cache_.get_view()->resolve_node(address_or_id).status();
+    co_return status.ok() ? absl::UnavailableError("the node has just joined") : status;
   }
   co_return std::vector<ShardId>(shards.begin(), shards.end());
 }
 
-Task<ClusterStatus> StatusCollector::confirm_status(const ReplicaReports& reports) {
-  ClusterStatus status = create_status(reports);
-  const auto is_electing = [&](const ShardReport& shard) {
-    return !shard.is_available && has_majority(shard.status.route.descriptor,
-                                               [&](NodeId node) { return reports.contains(node); });
-  };
-  if (std::ranges::any_of(status.shards, is_electing)) {
+// Asks a second time if a shard seems to be in an election.
+Task<> StatusCollector::inspect_reports(
+    Callback<const ClusterStatus&, const ReplicaReports&> inspect) {
+  for (const bool is_final : {false, true}) {
+    const ReplicaReports reports = co_await collect_reports();
+    const std::shared_ptr<const ClusterView> view = cache_.get_view();
+    ChangePage directory = co_await cache_.copy_changes();
+    const auto is_electing = [&](const ShardReport& shard) {
+      return !shard.is_available && has_majority(shard.status.route.descriptor, [&](NodeId node) {
+        return reports.contains(node);
+      });
+    };
+    CoreScheduler& scheduler = context_.reactor.get_scheduler();
+    const bool is_inspected = co_await run_job(executor_, context_.reactor, [&] {
+      scheduler.set_backlog(WorkClass::Maintenance, summary_backlog);
+      const ClusterStatus status = summarize_reports(*view, std::exchange(directory, {}), reports);
+      const bool is_confirmed = is_final || std::ranges::none_of(status.shards, is_electing);
+      if (is_confirmed) inspect(status, reports);
+      scheduler.set_backlog(WorkClass::Maintenance, 0);
+      return is_confirmed;
+    });
+    if (is_inspected) co_return;
     co_await sleep_for(context_.reactor, confirmation_delay);
-    status = create_status(co_await collect_reports());
   }
-  co_return status;
 }
 
 }  // namespace hivegraph::cluster

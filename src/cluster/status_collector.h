@@ -15,13 +15,15 @@ namespace hivegraph::cluster {
 struct ReplicaReport {
   MetadataVersion metadata_version = 0;
   // The replicas that lead, are damaged or far behind in a replay, or know of no reachable leader.
-  std::vector<kv::ShardStatus> replicas;
+  // Each is an encoded ShardStatus, so that no reactor decodes those of the whole cluster.
+  std::string encoded_replicas;
   NodeRecord node;  // As configured, which the metadata may not show yet.
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.
 
-ClusterStatus summarize_reports(const ClusterView& view, const std::vector<kv::Route>& directory,
+// Takes microseconds for each shard, so reactors must not call it.
+ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
                                 const ReplicaReports& reports);
 
 // Returns the shards with a voter on `node` that have no live, up-to-date majority without it.
@@ -38,15 +40,14 @@ class StatusCollector {
                   MetadataCache& cache, Gossip& gossip);
 
   Task<ReplicaReports> collect_reports();
-  ClusterStatus create_status(const ReplicaReports& reports) const;
-  Task<ClusterStatus> collect_status();
+  // Collects the status and passes it to `inspect`, which runs on another thread.
+  Task<> inspect_status(StatusInspector inspect);
   // Applies find_dependent_shards() to every node that `address_or_id` can refer to.
   ResultTask<std::vector<ShardId>> list_dependent_shards(std::string address_or_id);
 
  private:
   ResultTask<ReplicaReport> create_report();
-  // Like create_status(), but asks again if a shard seems to be in an election.
-  Task<ClusterStatus> confirm_status(const ReplicaReports& reports);
+  Task<> inspect_reports(Callback<const ClusterStatus&, const ReplicaReports&> inspect);
   Task<ReplicaReports> query_directly(std::vector<NodeId> nodes);
   ResultTask<ReplicaReports> serve_delegation(std::vector<NodeId> nodes);
   Task<ReplicaReports> query_through_delegates(std::vector<NodeId> nodes,
@@ -59,6 +60,7 @@ class StatusCollector {
   ReactorStores& stores_;
   MetadataCache& cache_;
   Gossip& gossip_;
+  Executor& executor_;
 };
 
 }  // namespace hivegraph::cluster

@@ -14,11 +14,11 @@ TEST(StatusSummaryTest, DamagedReplicaIsUnhealthyBeforeItsLeaderNotices) {
     route.descriptor.configuration.members.push_back({.peer = {.node = NodeId{id}}});
     reports[NodeId{id}] = {};
   }
-  reports[NodeId{1}].replicas = {{.route = route}};
-  ASSERT_EQ(summarize_reports(view, {route}, reports).under_replicated_shard_count, 0);
+  reports[NodeId{1}].encoded_replicas = encode(kv::ShardStatus{.route = route});
+  ASSERT_EQ(summarize_reports(view, {}, reports).under_replicated_shard_count, 0);
 
-  reports[NodeId{3}].replicas = {{.route = route, .is_damaged = true}};
-  const ClusterStatus status = summarize_reports(view, {route}, reports);
+  reports[NodeId{3}].encoded_replicas = encode(kv::ShardStatus{.route = route, .is_damaged = true});
+  const ClusterStatus status = summarize_reports(view, {}, reports);
   EXPECT_EQ(status.unavailable_shard_count, 0);
   EXPECT_EQ(status.under_replicated_shard_count, 1);
   for (const NodeStatus& node : status.nodes) {

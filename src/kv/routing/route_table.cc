@@ -118,6 +118,17 @@ std::vector<SharedRoute> RouteTable::list_shared_routes(size_t max_count) const 
   return routes;
 }
 
+std::vector<SharedRoute> RouteTable::list_overlapping_routes(const KeyRange& range) const {
+  std::vector<SharedRoute> routes;
+  for (auto interval = intervals_.upper_bound(make_bound<std::string_view>(range.start));
+       interval != intervals_.end(); ++interval) {
+    routes.push_back(interval->second);
+    if (interval->first.key >= range.end) return routes;
+  }
+  routes.emplace_back();
+  return routes;
+}
+
 std::vector<Route> RouteTable::list_routes() const {
   std::vector<Route> routes;
   for (const SharedRoute& route : list_shared_routes()) routes.push_back(*route);

@@ -41,6 +41,8 @@ class RouteTable {
   // Returns each route that is the newest for some key, in key order.
   std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
   std::vector<Route> list_routes() const;
+  // Returns the route of each interval that overlaps `range`, and null for each gap.
+  std::vector<SharedRoute> list_overlapping_routes(const KeyRange& range) const;
 
   // Exceeds the number of routes by the gaps between them and the parts of superseded ones.
   size_t get_interval_count() const { return intervals_.size(); }

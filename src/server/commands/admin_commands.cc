@@ -9,7 +9,6 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr Duration checksum_timeout = 60s;
 // A report queries every node, so a connection runs few at a time.
 constexpr size_t report_reservation_bytes = mebibyte;
 
@@ -28,23 +27,12 @@ auto make_report_completion(Request& request, auto describe) {
   });
 }
 
-Task<absl::StatusOr<cluster::ReplicaComparison>> compare_shard_replicas(Services& services,
-                                                                        ShardId id) {
-  const auto status = co_await fetch_cluster_status(services);
-  if (!status.ok()) co_return status.status();
-  for (const cluster::ShardReport& report : status->shards) {
-    const kv::ShardDescriptor& shard = report.status.route.descriptor;
-    if (shard.id != id) continue;
-    const auto result = co_await await_callback<absl::StatusOr<kv::ShardStatus>>([&](auto on_done) {
-      kv::send_admin_request(services.node.get_router(services.reactor.get_index()),
-                             shard.range.start, {.operation = kv::AdminOperation::CompareReplicas},
-                             services.reactor.get_time() + checksum_timeout, std::move(on_done));
-    });
-    if (result.ok()) co_return cluster::ReplicaComparison{1, {}};
-    if (absl::IsDataLoss(result.status())) co_return cluster::ReplicaComparison{1, {shard}};
-    co_return result.status();
-  }
-  co_return absl::NotFoundError(fmt::format("shard {} does not exist", format_as(id)));
+void reply_with_status(Request& request, StatusFormatter format) {
+  request.reserve_window(report_reservation_bytes);
+  spawn_task(format_cluster_status(request.get_services(), format),
+             request.make_completion([](ReplyWriter& writer, const std::string& text) {
+               writer.write_bulk_string(text);
+             }));
 }
 
 }  // namespace
@@ -56,14 +44,13 @@ void initialize_cluster(Request& request, ArgumentReader& arguments) {
 }
 
 void get_cluster_status(Request& request, ArgumentReader& /*arguments*/) {
-  get_administration(request).get_status(make_report_completion(request, describe_cluster));
+  reply_with_status(request, describe_cluster);
 }
 
 void list_shards(Request& request, ArgumentReader& /*arguments*/) {
-  get_administration(request).get_status(
-      make_report_completion(request, [&request](const cluster::ClusterStatus& status) {
-        return describe_shards(request.get_services().get_view(), status);
-      }));
+  reply_with_status(request, [](const cluster::ClusterStatus& status) {
+    return describe_shards(status.view, status);
+  });
 }
 
 void list_hot_lists(Request& request, ArgumentReader& /*arguments*/) {
@@ -82,7 +69,7 @@ void compare_checksums(Request& request, ArgumentReader& arguments) {
       });
   if (arguments.empty()) return get_administration(request).compare_replicas(on_done);
   const ShardId shard = read_shard_id(arguments);
-  if (arguments.ok()) spawn_task(compare_shard_replicas(request.get_services(), shard), on_done);
+  if (arguments.ok()) get_administration(request).compare_shard(shard, on_done);
 }
 
 void decommission_node(Request& request, ArgumentReader& arguments) {

@@ -42,9 +42,9 @@ Task<absl::StatusOr<Role>> authenticate_request(Services& services, std::string 
 }
 
 Task<HttpResponse> get_overview(Services& services) {
-  const auto status = co_await fetch_cluster_status(services);
+  const auto status = co_await format_cluster_status(services, describe_cluster);
   if (!status.ok()) co_return make_error_response(status.status());
-  Json overview = describe_cluster(*status);
+  Json overview = Json::parse(*status);
   overview["time_ms"] = services.reactor.get_time().time_since_epoch() / 1ms;
   const std::vector<NodeTraffic> traffic = co_await fetch_cluster_traffic(services);
   overview["types"] = services.get_view().names;

@@ -1,5 +1,7 @@
 #include "server/monitoring/monitor.h"
 
+#include <nlohmann/json.hpp>
+
 #include <map>
 
 #include "base/codec.h"
@@ -116,9 +118,15 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
   co_return sample;
 }
 
-Task<absl::StatusOr<cluster::ClusterStatus>> fetch_cluster_status(Services& services) {
-  co_return co_await await_callback<absl::StatusOr<cluster::ClusterStatus>>(
-      [&](auto on_done) { services.get_administration().get_status(std::move(on_done)); });
+Task<absl::StatusOr<std::string>> format_cluster_status(Services& services,
+                                                        StatusFormatter format) {
+  std::string text;
+  CO_RETURN_IF_ERROR(co_await await_callback<absl::Status>([&](auto on_done) {
+    services.get_administration().inspect_status(
+        [&](const cluster::ClusterStatus& status) { text = serialize_json(format(status)); },
+        std::move(on_done));
+  }));
+  co_return text;
 }
 
 Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services) {

@@ -6,6 +6,7 @@
 #include "runtime/task.h"
 #include "server/frontend/statistics.h"
 #include "server/host.h"
+#include "server/monitoring/cluster_json.h"
 #include "server/services.h"
 #include "storage/rocksdb_engine.h"
 
@@ -66,7 +67,9 @@ class Monitor {
   std::vector<std::pair<Services*, const Frontend*>> reactors_;
 };
 
-Task<absl::StatusOr<cluster::ClusterStatus>> fetch_cluster_status(Services& services);
+using StatusFormatter = Json (*)(const cluster::ClusterStatus& status);
+// Runs `format`, and serializes its result, off the reactors.
+Task<absl::StatusOr<std::string>> format_cluster_status(Services& services, StatusFormatter format);
 
 // Returns the traffic of each node that answers within a second.
 Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services);
