@@ -83,6 +83,7 @@ lint: configure-tests $(RUFF)
 	$(RUFF) format --check
 	$(RUFF) check
 	$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+	$(PYTHON) scripts/check_layer_includes.py src
 	scripts/run_clang_tidy.sh build $(JOBS)
 
 format: $(RUFF)

@@ -1,7 +1,8 @@
 # Defines the library hivegraph_<name> from the sources of the current directory, and the test
 # program <name>_test from its *_test.cc files. Files named *main.cc belong to neither.
+# HEADER_DEPENDS names the layers that it includes without linking; `make lint` checks the includes.
 function(add_layer name)
-  cmake_parse_arguments(LAYER "" "" "DEPENDS;TEST_DEPENDS" ${ARGN})
+  cmake_parse_arguments(LAYER "" "" "DEPENDS;HEADER_DEPENDS;TEST_DEPENDS" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc *.h)
   set(test_sources ${sources})
   list(FILTER sources EXCLUDE REGEX "(_test|main)\\.cc$")

@@ -1,1 +1,1 @@
-add_layer(bulk DEPENDS hivegraph_base hivegraph_client external_zlib)
+add_layer(bulk DEPENDS hivegraph_base hivegraph_client external_zlib HEADER_DEPENDS hivegraph_graph)
