@@ -112,24 +112,6 @@ absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const Chang
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
 }
 
-absl::StatusOr<ChangeListWriter> ChangeFile::read_changes(std::span<const KeyRange> ranges) const {
-  ChangeListWriter selected_changes;
-  if (extents_.empty()) return selected_changes;
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
-  AlignedBytes buffer;
-  for (const ChangeExtent& extent : extents_) {
-    buffer.resize(std::max(buffer.size(), align_size(extent.size_bytes)));
-    ASSIGN_OR_RETURN(const std::string_view list, read_extent(*file, extent, buffer.data()));
-    visit_changes(list, [&](std::string_view key, const Splice& splice) {
-      yield_to_reactors(/*work_ns=*/20);
-      if (std::ranges::any_of(ranges, [&](const KeyRange& range) { return range.contains(key); })) {
-        selected_changes.add_change(key, splice);
-      }
-    });
-  }
-  return selected_changes;
-}
-
 absl::Status ChangeFile::write_to(BatchWriter& batch) const {
   if (extents_.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));

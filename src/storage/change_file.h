@@ -1,5 +1,5 @@
 // The change lists that one reactor's checkpoints have made durable without rewriting the changed
-// values. Only restarts and snapshots read them. See journal/partial-checkpoints.md.
+// values. Only restarts read them. See journal/partial-checkpoints.md.
 #pragma once
 
 #include <absl/strings/cord.h>
@@ -44,8 +44,6 @@ class ChangeFile {
 
   // Adds all changes to `batch`. Returns DataLoss if the file is damaged or missing.
   absl::Status write_to(BatchWriter& batch) const;
-  // Returns the changes of the keys in `ranges`.
-  absl::StatusOr<ChangeListWriter> read_changes(std::span<const KeyRange> ranges) const;
 
  private:
   uint64_t allocate_space(uint64_t size_bytes);

@@ -17,17 +17,23 @@ TEST(ChangeFileTest, ReadsScatteredPartsOfStoreVersion1) {
   content.resize(part_size_bytes);
   content += changes.view().substr(0, part_size_bytes);
   simulation::Simulation simulation(/*seed=*/1);
-  FileSystem& disk = simulation.add_machine("node").disk;
+  simulation::SimulatedDisk& disk = simulation.add_machine("node").disk;
   ASSERT_EQ(disk.write_file("changes", content), absl::OkStatus());
 
   const ChangeFile file(disk, "changes",
                         {{.size_bytes = changes.size(),
                           .checksum = XXH3_64bits(changes.view().data(), changes.size()),
                           .part_offsets = {part_size_bytes, 0}}});
-  const KeyRange range{"a", "z"};
-  const auto actual_changes = file.read_changes({&range, 1});
-  ASSERT_EQ(actual_changes.status(), absl::OkStatus());
-  EXPECT_TRUE(actual_changes->view() == changes.view());
+  const auto engine = simulation::open_memory_engine(disk, "engine").value();
+  const auto batch = engine->create_batch();
+  ASSERT_EQ(file.write_to(*batch), absl::OkStatus());
+  ASSERT_EQ(batch->commit(), absl::OkStatus());
+  std::string rows;
+  const auto add_row = [&](auto key, auto value) {
+    return !rows.append(key).append(value).empty();
+  };
+  ASSERT_EQ(engine->create_snapshot()->scan({"a", "z"}, add_row), absl::OkStatus());
+  EXPECT_TRUE(rows == "key" + std::string(300 * kibibyte, 'v'));
 }
 
 }  // namespace

@@ -67,7 +67,7 @@ absl::Status replay_write(LogRecord write, RecoveredState& state) {
   return absl::OkStatus();
 }
 
-absl::Status absorb_reactor_changes(FileSystem& file_system, storage::Engine& engine,
+absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& engine,
                                     const std::string& directory, std::string_view key,
                                     std::string_view value) {
   const auto parsed_key = parse_local_key(key);
@@ -85,7 +85,7 @@ absl::Status absorb_reactor_changes(FileSystem& file_system, storage::Engine& en
 
 }  // namespace
 
-absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
                                  const std::string& directory) {
   const std::string prefix{local_key_prefix, static_cast<char>(LocalKeyKind::ChangeExtents)};
   std::vector<std::pair<std::string, std::string>> records;
@@ -103,7 +103,7 @@ absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
   std::vector<absl::Status> statuses(records.size());
   runtime.run_in_parallel(records.size(), [&](size_t index) {
     const auto& [key, value] = records[index];
-    statuses[index] = absorb_reactor_changes(file_system, engine, directory, key, value);
+    statuses[index] = ingest_reactor_changes(file_system, engine, directory, key, value);
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));

@@ -15,10 +15,10 @@ struct RecoveredState {
 };
 
 // Moves the contents of the change files in `directory` into the engine. Blocks.
-absl::Status absorb_change_files(Runtime& runtime, storage::Engine& engine,
+absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
                                  const std::string& directory);
 
-// Call it after absorb_change_files(). Blocks.
+// Call it after ingest_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);
 
 // Adds the Raft writes of one record of the shared log, except those that a checkpoint includes.

@@ -23,7 +23,7 @@ absl::Status replay_log(FileSystem& file_system, const storage::LogOptions& opti
 absl::StatusOr<std::vector<RetiredReplica>> read_retired_replicas(
     Runtime& runtime, const std::shared_ptr<storage::Engine>& engine,
     const storage::LogOptions& log_options, const std::string& change_directory) {
-  RETURN_IF_ERROR(absorb_change_files(runtime, *engine, change_directory));
+  RETURN_IF_ERROR(ingest_change_files(runtime, *engine, change_directory));
   ASSIGN_OR_RETURN(RecoveredState state, read_checkpoints(*engine));
   if (const absl::Status status = replay_log(runtime.get_file_system(), log_options, state);
       !status.ok()) {
