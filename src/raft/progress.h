@@ -35,6 +35,10 @@ class Progress {
   bool needs_commit_index(Index commit_index) const {
     return is_replicating() && sent_commit_index_ < commit_index;
   }
+  bool has_nothing_to_send() const {
+    return is_down_ ||
+           (state_ == State::Replicate && !is_append_due_ && sent_index_ == log_->get_last_index());
+  }
   // Whether committed entries remain to be sent.
   bool is_catching_up(Index commit_index) const {
     return !is_replicating() || sent_index_ < commit_index;

@@ -65,6 +65,9 @@ class Raft {
   void on_deadline();  // Harmless before the deadline.
 
   Output take_output();
+  // True only for a leader whose output is empty. It may omit take_output() until its last
+  // deadline.
+  bool is_waiting_leader() const;
   // Valid after take_output(). MonotonicTime::max() if the replica is idle. Can be in the past.
   MonotonicTime get_deadline() const;
 

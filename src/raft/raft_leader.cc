@@ -123,6 +123,15 @@ void Raft::update_commit_index() {
   if (index >= leadership_.term_start_index) commit_index_ = index;
 }
 
+bool Raft::is_waiting_leader() const {
+  return is_leader() && output_.messages.empty() && output_.snapshot_requests.empty() &&
+         !has_unwritten_state() && !read_rounds_.is_requested() && !is_transferring_leadership() &&
+         !get_configuration().is_joint() &&
+         std::ranges::all_of(leadership_.followers, [this](const Follower& follower) {
+           return follower.member.peer == self_ || follower.progress.has_nothing_to_send();
+         });
+}
+
 void Raft::flush_leader_output() {
   const MonotonicTime now = environment_.get_time();
   if (get_configuration().is_joint()) leave_joint_configuration();

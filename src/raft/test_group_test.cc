@@ -58,7 +58,9 @@ bool TestGroup::run_until(Duration timeout, const std::function<bool()>& is_done
 }
 
 void TestGroup::flush_output(int node) {
+  const bool is_waiting = get_raft(node).is_waiting_leader();
   Output output = get_raft(node).take_output();
+  EXPECT_TRUE(!is_waiting || (output.write_sequence == 0 && output.messages.empty()));
   if (output.write_sequence != 0) write_output(node, output);
   for (const Message& message : output.messages) {
     observe_message(message);

@@ -14,8 +14,8 @@ Leader::Leader(StoreContext& context, ReplicaHost& host, Replica& replica)
       admin_handler_(operations_, split_controller_) {}
 
 void Leader::receive_request(const ReceivedRequest& received) {
-  replica_.schedule_processing();
   if (received.kind == RequestKind::Admin) [[unlikely]] {
+    replica_.schedule_processing();
     admin_handler_.receive_request(received.request);
     update_serving();
   } else if (server_) [[likely]] {
@@ -39,7 +39,6 @@ bool Leader::execute_confirmed_read(ReceivedRequest& received) {
 
 void Leader::record_request(const ReceivedRequest& received) {
   if (split_controller_.record_request(received.request.key)) replica_.schedule_processing();
-  context_.transfer_pacer.record_request();
 }
 
 void Leader::update_serving() {

@@ -36,6 +36,7 @@ class Leader {
   bool has_ready_work() const {
     return (server_ && server_->has_ready_work()) || operations_.has_satisfied_waiter();
   }
+  bool has_waiting_operation() const { return operations_.has_waiters(); }
   MonotonicTime get_deadline() const;
 
   // Redirects every unanswered request. The caller then destroys this object.

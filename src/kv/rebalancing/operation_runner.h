@@ -55,6 +55,7 @@ class OperationRunner {
     return std::ranges::any_of(waiters_,
                                [](const Waiter& waiter) { return (*waiter.condition)(); });
   }
+  bool has_waiters() const { return !waiters_.empty(); }
   MonotonicTime get_deadline() const;
 
  private:

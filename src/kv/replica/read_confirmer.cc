@@ -96,8 +96,7 @@ void ReadConfirmer::request_probe(Link& link) {
 void ReadConfirmer::send_probes() {
   const MonotonicTime now = reactor_.get_time();
   for (Link* link : due_links_) {
-    const MonotonicTime deadline =
-        now + std::min(raft::read_fallback_delay + 2 * link->mean_delay, max_probe_age);
+    const MonotonicTime deadline = now + std::min(link->get_timeout(), max_probe_age);
     link->is_probe_due = false;
     link->next_sample_time = now + delay_sample_interval;
     link->oldest_send_time = std::min(link->oldest_send_time, now);
@@ -127,7 +126,7 @@ void ReadConfirmer::receive_report(rpc::Address source, std::string_view message
   for (; !link.probes.empty() && link.probes.front().sequence <= report.sequence;
        link.probes.pop_front()) {
     Probe& probe = link.probes.front();
-    link.mean_delay += (reactor_.get_time() - probe.send_time - link.mean_delay) / 8;
+    link.record_delay(reactor_.get_time() - probe.send_time);
     size_bytes_ -= probe.reads.get_size_bytes();
     execute_reads(probe.reads, {&link, report.vote_epoch});
     if (probe.reads.get_size_bytes() <= max_spare_queue_size_bytes) {

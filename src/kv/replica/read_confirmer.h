@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "kv/replica/request_queue.h"
+#include "raft/timing.h"
 #include "runtime/reactor.h"
 #include "storage/cache.h"
 
@@ -60,6 +61,11 @@ class ReadConfirmer {
     RequestQueue new_reads;
     std::deque<Probe> probes;
 
+    Duration get_timeout() const { return raft::read_fallback_delay + 2 * mean_delay; }
+    // An unused link has few samples, so one stall must not dominate its mean.
+    void record_delay(Duration delay) {
+      mean_delay += (std::min(delay, get_timeout()) - mean_delay) / 8;
+    }
     Duration estimate_delay(MonotonicTime now) const {
       return std::max(mean_delay, now - std::min(now, oldest_send_time));
     }

@@ -71,7 +71,24 @@ void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
   receive_raft_message(std::move(envelope.message));
 }
 
+void Replica::on_raft_input() {
+  if (leader_ && !raft_.is_leader()) resign_leadership();
+  schedule_processing();
+}
+
+void Replica::on_acknowledgment(raft::Index previous_commit_index) {
+  if (has_waiting_operation_ || raft_.get_commit_index() != previous_commit_index ||
+      !raft_.is_waiting_leader()) {
+    on_raft_input();
+  }
+}
+
 void Replica::receive_raft_message(raft::Message message) {
+  if (leader_ && message.kind == raft::MessageKind::AppendAccepted) {
+    const raft::Index commit_index = raft_.get_commit_index();
+    raft_.receive_message(std::move(message));
+    return on_acknowledgment(commit_index);
+  }
   const bool was_damaged = is_damaged();
   deliver_to_raft([&](raft::Raft& raft) { raft.receive_message(std::move(message)); });
   if (is_damaged() && !was_damaged) [[unlikely]] {
@@ -108,8 +125,17 @@ raft::Index Replica::get_replicated_index() const {
 
 void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
   if (log_sequence <= initial_log_sequence_ || write_sequence == 0) return;
-  withheld_write_sequence_ = write_sequence;
-  release_persisted_write();
+  const bool is_steady = !is_scheduled_ && !is_suspended_ && !is_fenced_ && !has_apply_backlog_ &&
+                         raft_.get_leader_node() != NodeId{} &&
+                         !raft_.get_hard_state().is_quarantined;
+  if (!is_steady) {
+    withheld_write_sequence_ = write_sequence;
+    return release_persisted_write();
+  }
+  const raft::Index commit_index = raft_.get_commit_index();
+  raft_.on_persisted(write_sequence);
+  // A follower's only output is its acknowledgment.
+  raft_.is_leader() ? on_acknowledgment(commit_index) : flush_raft_output();
 }
 
 // A replica that cannot apply as fast as it appends withholds its acknowledgments, which stops the
@@ -177,6 +203,8 @@ void Replica::process_events() {
     schedule_processing();
   }
   if (leader_) discard_replicated_entries(get_replicated_index());
+  has_apply_backlog_ = has_unapplied_commits();
+  has_waiting_operation_ = leader_ && leader_->has_waiting_operation();
   schedule_timer(raft_.get_deadline());
   if (leader_) schedule_timer(leader_->get_deadline());
 }
@@ -338,8 +366,9 @@ ShardServer& Replica::get_server() {
 }
 
 void Replica::propose_command(std::string_view command, const Responder* responder) {
-  get_server().propose_command(command, responder);
-  schedule_processing();
+  ShardServer& server = get_server();
+  server.propose_command(command, responder);
+  if (!server.is_awaiting_commit()) schedule_processing();
 }
 
 char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {

@@ -74,8 +74,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void deliver_to_raft(const auto& input) {
     if (is_suspended_ || is_fenced_) return;
     input(raft_);
-    update_leadership();
-    schedule_processing();
+    on_raft_input();
   }
   void receive_envelope(rpc::Address source, RaftEnvelope& envelope);
   void receive_raft_message(raft::Message message);
@@ -183,6 +182,9 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Whether `message` shows that its sender is in this replica's term and counts toward a quorum.
   bool is_term_confirmation(const raft::Message& message) const;
   void add_effect_subscriber(NodeId node);
+  void on_raft_input();
+  // Half of a replica's inputs are acknowledgments that commit nothing, and need no processing.
+  void on_acknowledgment(raft::Index previous_commit_index);
   void update_leadership();
   void resign_leadership();
   // With `force_log_record`, logs the commit index even if Raft has nothing to write.
@@ -207,6 +209,9 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool is_fenced_ = false;
   bool is_obsolete_ = false;
   bool has_changed_ = true;
+  // As of the last process_events(). Reading their sources would take a cache miss.
+  bool has_apply_backlog_ = false;
+  bool has_waiting_operation_ = false;
   bool is_in_full_checkpoint_ = false;  // The last checkpoint that saved its state was full.
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   raft::Index descriptor_index_;

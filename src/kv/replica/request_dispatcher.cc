@@ -50,7 +50,8 @@ void RequestDispatcher::dispatch_queued_writes() {
     for (const ReceivedRequest& received : requests) {
       Replica* replica = replicas_.find_replica(received.shard);
       if (!replica || !replica->get_leader()) continue;
-      replica->prefetch_leader_state();
+      replica->prefetch_raft_state();
+      replica->get_leader()->prefetch_state();
       prefetch_state_machine(replica->get_state_machine());
     }
     for (const ReceivedRequest& received : requests) dispatch_request(received);

@@ -37,6 +37,7 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
   const bool is_read = received.kind == RequestKind::Read;
   const Priority priority = received.request.priority;
   count_request(received);
+  if (is_read || priority == Priority::Bulk) replica_.schedule_processing();
   if (!is_read && priority == Priority::Bulk && !(bulk_writes_.empty() && can_admit_bulk_write())) {
     if (bulk_size_bytes_ > 2 * queue_limit_bytes_) return refuse_request(received);
     BulkWrite& write = bulk_writes_.emplace_back(received.deadline - bulk_refusal_margin);
@@ -114,17 +115,17 @@ bool ShardServer::has_ready_work() const {
   return reads_.has_executable_batch(replica_.get_applied_index());
 }
 
-MonotonicTime ShardServer::get_proposal_time() const {
-  if (new_commands_.empty()) return MonotonicTime::max();
-  if (proposals_.empty() || new_commands_.size() >= max_paced_entry_size_bytes) {
-    return last_proposal_time_;
-  }
+bool ShardServer::is_awaiting_commit() const {
   const raft::Raft& raft = replica_.get_raft();
-  if (context_.unapplied_proposal_count > max_eager_proposal_count &&
-      raft.get_commit_index() < raft.get_last_index()) {
-    return MonotonicTime::max();
-  }
-  return proposals_.size() > 1 ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
+  return context_.unapplied_proposal_count > max_eager_proposal_count &&
+         new_commands_.size() < max_paced_entry_size_bytes &&
+         raft.get_commit_index() < raft.get_last_index();
+}
+
+MonotonicTime ShardServer::get_proposal_time() const {
+  if (new_commands_.empty() || is_awaiting_commit()) return MonotonicTime::max();
+  const bool is_paced = proposals_.size() > 1 && new_commands_.size() < max_paced_entry_size_bytes;
+  return is_paced ? last_proposal_time_ + min_entry_interval : last_proposal_time_;
 }
 
 MonotonicTime ShardServer::get_deadline() const {

@@ -33,6 +33,8 @@ class ShardServer {
   void announce_stop();
 
   void propose_command(std::string_view command, const Responder* responder);
+  // Whether the new commands become an entry only after the previous one has committed.
+  bool is_awaiting_commit() const;
   // Returns the responders of the entry's commands, with attempt ID zero for those that have none.
   // Empty if this object did not propose the entry.
   std::span<const Responder> get_responders(raft::Index index) const;
