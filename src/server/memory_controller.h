@@ -18,11 +18,15 @@ class MemoryController {
   void add_cache(Reactor& reactor, storage::Cache& cache);
 
  private:
+  struct CacheState {
+    std::atomic<int64_t> size_bytes = 0;
+    MonotonicTime resize_time;
+  };
+
   Task<> control_cache(Reactor& reactor, storage::Cache& cache);
   // Negative above `target_bytes_`.
   int64_t measure_free_bytes() const;
   void resize_cache(Reactor& reactor, storage::Cache& cache, int64_t free_bytes);
-  void set_capacity(storage::Cache& cache, size_t size_bytes, int64_t free_bytes) const;
 
   Executor& release_executor_;
   const int64_t reactor_count_;
@@ -30,7 +34,7 @@ class MemoryController {
   const int64_t reserve_bytes_;
   const int64_t target_bytes_;
   int64_t min_capacity_bytes_ = 0;
-  std::vector<std::atomic<size_t>> cache_sizes_;  // In bytes, by reactor index.
+  std::vector<CacheState> caches_;  // By reactor index.
 };
 
 }  // namespace hivegraph::server

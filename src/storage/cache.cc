@@ -194,11 +194,22 @@ CacheGeneration Cache::advance_generation() {
 
 void Cache::set_capacity(size_t capacity_bytes) {
   statistics_.capacity_bytes = std::min(capacity_bytes, max_capacity_bytes_);
+  heap_.set_capacity(statistics_.capacity_bytes);
   if (statistics_.used_bytes > statistics_.capacity_bytes) request_maintenance();
 }
 
 void Cache::shrink_to_capacity() {
-  for (size_t step_count = 0; step_count < max_shrink_step_count; ++step_count) {
+  // Whole slabs are evicted first. That ignores the policy, but needs no sweep and moves no entry.
+  while (statistics_.used_bytes > statistics_.capacity_bytes) {
+    const std::vector<const CacheEntry*> cells = heap_.close_last_read_only_slab();
+    if (cells.empty()) break;
+    has_evicted_ = true;
+    visit_slots_of_cells(cells, [this](CacheSlot& slot) { table_.erase_entry(slot); });
+    update_memory_statistics();
+  }
+  for (size_t step_count = 0;
+       step_count < max_shrink_step_count && statistics_.used_bytes > statistics_.capacity_bytes;
+       ++step_count) {
     eviction_policy_.advance_round();
     if (!free_memory(shrink_step_entry_count)) return;
   }
@@ -297,13 +308,14 @@ CacheEntryPointer Cache::create_loaded_entry(std::string_view key, uint64_t hash
     dirty_tracker_.apply_patches(key, hash, patched_value.assign(value));
     value = patched_value;
   }
-  CacheEntryPointer entry = heap_.allocate_entry(key, value.size(), generation);
+  CacheEntryPointer entry = heap_.allocate_clean_entry(key, value.size(), generation);
   store_bytes(entry->get_mutable_value().data(), value);
   return entry;
 }
 
 // A dirty value cannot be evicted, and is written whole. Each change makes a value dirty with a
-// probability that costs about as many bytes as a patch, so values that change often still coalesce.
+// probability that costs about as many bytes as a patch, so values that change often still
+// coalesce.
 bool Cache::should_patch_value(size_t size_bytes) {
   return size_bytes >= min_patched_value_bytes_ &&
          (is_full() || statistics_.dirty_bytes > max_capacity_bytes_ / max_capacity_ratio / 4) &&
@@ -326,7 +338,8 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
   const bool is_dirty = dirty_tracker_.is_dirty(entry);
   const bool is_patched =
       !is_dirty && !splice.replaces_value() && should_patch_value(splice.offset + suffix.size());
-  if ((is_clean || is_dirty || (is_patched && frozen_copies_.contains(&entry))) && entry.can_resize_value(size_bytes)) {
+  if ((is_clean || is_dirty || (is_patched && frozen_copies_.contains(&entry))) &&
+      (is_patched || heap_.is_writable(entry)) && entry.can_resize_value(size_bytes)) {
     char* start = entry.get_mutable_value().data() + splice.offset;
     if (size_bytes != value.size()) {
       std::memmove(start + splice.inserted.size(), suffix.data(), suffix.size());
@@ -337,7 +350,9 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
       std::memmove(start, splice.inserted.data(), splice.inserted.size());
     if (is_clean && !is_patched) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
-    CacheEntryPointer copy = heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
+    CacheEntryPointer copy =
+        is_patched ? heap_.allocate_clean_entry(entry.get_key(), size_bytes, generation_)
+                   : heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
     char* output = store_bytes(copy->get_mutable_value().data(), value.substr(0, splice.offset));
     store_bytes(store_bytes(output, splice.inserted), suffix);
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
@@ -365,8 +380,7 @@ void Cache::update_memory_statistics() {
   statistics_.dirty_bytes = dirty_tracker_.get_dirty_bytes();
   statistics_.checkpoint_bytes = dirty_tracker_.get_frozen_bytes();
   statistics_.used_bytes = get_required_bytes() + dirty_tracker_.get_garbage_bytes() +
-                           heap_.get_unused_bytes() -
-                           heap_.get_expected_unused_bytes(statistics_.capacity_bytes);
+                           heap_.get_unused_bytes() - heap_.get_expected_unused_bytes();
   if (get_excess_bytes() > 0) request_maintenance();
 }
 
@@ -375,7 +389,7 @@ size_t Cache::get_required_bytes() const {
   return table_.get_used_bytes() - dirty_tracker_.get_pinned_entry_bytes() +
          dirty_tracker_.get_dirty_bytes() + dirty_tracker_.get_frozen_bytes() +
          (observer_ ? observer_->get_used_bytes() : 0) + heap_.get_padding_bytes() +
-         heap_.get_expected_unused_bytes(statistics_.capacity_bytes);
+         heap_.get_expected_unused_bytes();
 }
 
 size_t Cache::get_excess_bytes() const {
@@ -432,25 +446,45 @@ bool Cache::compact_heap(size_t max_entry_count) {
   // Fragmentation costs no hits while the cache has free space.
   const size_t capacity_bytes = statistics_.capacity_bytes;
   const size_t free_bytes = capacity_bytes - std::min(capacity_bytes, get_required_bytes());
-  const size_t max_unused_bytes = heap_.get_expected_unused_bytes(capacity_bytes) +
-                                  std::min(free_bytes / 2, capacity_bytes / 16);
+  const size_t max_unused_bytes =
+      heap_.get_expected_unused_bytes() + std::min(free_bytes / 2, capacity_bytes / 16);
   for (size_t entry_count = 0; entry_count < max_entry_count;) {
-    const std::vector<const CacheEntry*> cells = heap_.begin_evacuation(max_unused_bytes);
+    std::vector<const CacheEntry*> cells = heap_.begin_evacuation(max_unused_bytes);
+    const bool is_evacuation = !cells.empty();
+    if (!is_evacuation) {
+      cells = heap_.list_surplus_cells(statistics_.dirty_bytes + statistics_.checkpoint_bytes,
+                                       max_unused_bytes);
+    }
     if (cells.empty()) return false;
     entry_count += cells.size();
-    for (const CacheEntry* cell : cells) table_.prefetch_slot(hash_key(cell->get_key()));
-    for (const CacheEntry* cell : cells) {
-      CacheSlot* slot = table_.find_slot(cell->get_key(), hash_key(cell->get_key()));
-      if (slot == nullptr || &slot->get_entry() != cell) continue;
-      CacheEntryPointer copy =
-          heap_.allocate_entry(cell->get_key(), cell->get_value().size(), cell->sequence);
-      store_bytes(copy->get_mutable_value().data(), cell->get_value());
-      CacheEntryPointer previous_entry = table_.replace_entry(*slot, std::move(copy));
-      if (!slot->is_loading)
-        dirty_tracker_.move_entry(std::move(previous_entry), slot->get_entry());
-    }
+    visit_slots_of_cells(cells, [&](CacheSlot& slot) {
+      if (is_evacuation || dirty_tracker_.is_clean(slot.get_entry())) {
+        move_entry(slot, /*stays_writable=*/is_evacuation && heap_.is_writable(slot.get_entry()));
+      }
+    });
   }
   return true;
+}
+
+void Cache::visit_slots_of_cells(std::span<const CacheEntry* const> cells,
+                                 absl::FunctionRef<void(CacheSlot&)> visit) {
+  for (const CacheEntry* cell : cells) table_.prefetch_slot(hash_key(cell->get_key()));
+  for (const CacheEntry* cell : cells) {
+    CacheSlot* slot = table_.find_slot(cell->get_key(), hash_key(cell->get_key()));
+    if (slot != nullptr && &slot->get_entry() == cell) visit(*slot);
+  }
+}
+
+void Cache::move_entry(CacheSlot& slot, bool stays_writable) {
+  const CacheEntry& entry = slot.get_entry();
+  const std::string_view key = entry.get_key();
+  const std::string_view value = entry.get_value();
+  CacheEntryPointer copy = stays_writable
+                               ? heap_.allocate_entry(key, value.size(), entry.sequence)
+                               : heap_.allocate_clean_entry(key, value.size(), entry.sequence);
+  store_bytes(copy->get_mutable_value().data(), value);
+  CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
+  dirty_tracker_.move_entry(std::move(previous_entry), slot.get_entry());
 }
 
 }  // namespace hivegraph::storage

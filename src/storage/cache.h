@@ -179,6 +179,10 @@ class Cache {
   bool free_memory(size_t max_entry_count);
   // Moves about `max_entry_count` entries. Returns true if there may be more to move.
   bool compact_heap(size_t max_entry_count);
+  // Skips the cells that are free.
+  void visit_slots_of_cells(std::span<const CacheEntry* const> cells,
+                            absl::FunctionRef<void(CacheSlot&)> visit);
+  void move_entry(CacheSlot& slot, bool stays_writable);
 
   Reactor& reactor_;
   const Engine& engine_;

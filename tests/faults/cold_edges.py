@@ -24,7 +24,7 @@ BATCH_SIZE = 200
 def write_cold_edges(
     run,
     edges: Sequence[tuple] = EDGES,
-    property_sizes: Sequence[int] = range(1, 4001),
+    property_sizes: Sequence[int] = range(1, 10_001),
     constant_edges: dict | None = None,
 ) -> Iterator[None]:
     """Writes `edges` before and during the block, and then checks them and `constant_edges`.

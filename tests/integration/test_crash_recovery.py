@@ -10,13 +10,13 @@ VERTICES = range(1000, 6000)
 
 
 def generate_new_edges(generator, existing_edges):
-    """Their properties fill most of the smallest cache, so followers patch evicted lists."""
+    """Their properties exceed the smallest cache, so followers patch evicted lists."""
     edges = {}
     while len(edges) < 4000:
         source, target = generator.choices(VERTICES, k=2)
         edge = generator.choice([(source, HUB_ID), (HUB_ID, target), (source, target)])
         if edge not in existing_edges:
-            edges[edge] = (generator.getrandbits(40), generator.randbytes(4000))
+            edges[edge] = (generator.getrandbits(40), generator.randbytes(10_000))
     return edges
 
 

@@ -1,11 +1,13 @@
-"""Resident memory: the limit at the lowest --memory-mib, and the release of freed pages."""
+"""Resident memory: the use and the limit of --memory-mib, and the release of freed pages."""
 
 import re
+import socket
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
-from harness import execute_pipeline, run_hivegraph, wait_until
+from harness import HOST, execute_pipeline, run_hivegraph, wait_until
 
 MEMORY_MIB = 128
 MIN_BACKGROUND_RELEASE_MEMORY_MIB = 2048
@@ -21,7 +23,7 @@ def read_memory_mib(node, field):
 def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
     cluster = start_cluster(memory_mib=MEMORY_MIB)
     edge_path = tmp_path / "edges.csv"
-    run_hivegraph("generate", edge_path, "--scale=0.02", "--seed=2")
+    run_hivegraph("generate", edge_path, "--scale=0.04", "--seed=2")
     cluster.run("import", edge_path, "--type=follow")
     cluster.run("generate", "--load", GRAPH)
     report = cluster.run_json("bench", GRAPH, "--rate=10000", "--duration=3", "--threads=2")
@@ -30,6 +32,34 @@ def test_resident_memory_stays_within_limit(start_cluster, tmp_path):
         metrics = node.connect().info()
         assert metrics["cache_loads_total"] + metrics["cache_patches_total"] > 10_000
         assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
+
+
+@pytest.mark.release_only
+def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
+    memory_mib = 256
+    [node] = start_cluster(1, replica_count=1, thread_count=2, memory_mib=memory_mib).nodes
+    client = node.connect()
+
+    def write_values(first_key, key_count):
+        keys = range(first_key, first_key + key_count)
+        execute_pipeline(client, [("KV.PUT", key, bytes(3000)) for key in keys])
+
+    for first_key in range(0, 100_000, 500):
+        write_values(first_key, 500)
+    initial_bytes = client.info()["cache_bytes"]
+    assert initial_bytes > 0.55 * memory_mib * 2**20
+
+    # Incomplete requests hold input buffers, and unread replies hold output buffers.
+    incomplete_request = b"*3\r\n$6\r\nKV.PUT\r\n$1\r\nk\r\n$100000\r\n" + bytes(60_000)
+    with ExitStack() as stack:
+        for request in [incomplete_request] * 400 + [b"KV.GET 1\r\n" * 5000] * 8:
+            connection = stack.enter_context(socket.create_connection((HOST, node.port)))
+            connection.sendall(request)
+        wait_until(
+            lambda: client.info()["cache_bytes"] < initial_bytes - 8 * 2**20,
+            "the cache has shrunk",
+        )
+    assert read_memory_mib(node, "VmHWM") <= memory_mib
 
 
 @pytest.mark.release_only

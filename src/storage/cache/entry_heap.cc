@@ -8,15 +8,9 @@
 namespace hivegraph::storage {
 namespace {
 
-void push_cell(CacheEntry*& first_cell, CacheEntry* cell) {
-  first_cell = new (cell) CacheEntry(reinterpret_cast<uintptr_t>(first_cell), 0, 0);
-}
-
-CacheEntry* pop_cell(CacheEntry*& first_cell) {
-  CacheEntry* cell = first_cell;
-  first_cell = reinterpret_cast<CacheEntry*>(uintptr_t{cell->sequence});
-  __builtin_prefetch(first_cell);
-  return cell;
+size_t get_max_arena_bytes(size_t capacity_bytes) {
+  return capacity_bytes < EntryHeap::min_slab_capacity_bytes ? 0
+                                                             : capacity_bytes * max_capacity_ratio;
 }
 
 }  // namespace
@@ -24,23 +18,31 @@ CacheEntry* pop_cell(CacheEntry*& first_cell) {
 void CacheEntryDeleter::operator()(CacheEntry* entry) const { heap->free_entry(entry); }
 
 EntryHeap::EntryHeap(size_t capacity_bytes, Executor* prefault_executor)
-    : region_(capacity_bytes < min_slab_capacity_bytes
-                  ? 0
-                  : capacity_bytes / slab_size_bytes * slab_size_bytes * max_capacity_ratio,
-              prefault_executor) {}
-
-size_t EntryHeap::get_expected_unused_bytes(size_t capacity_bytes) const {
-  if (region_.size() == 0) return 0;
-  return (capacity_bytes / 128) + (size_classes_.size() * slab_size_bytes / 2);
-}
+    : capacity_bytes_(capacity_bytes),
+      main_arena_(get_max_arena_bytes(capacity_bytes), prefault_executor),
+      read_only_arena_(get_max_arena_bytes(capacity_bytes), prefault_executor) {}
 
 CacheEntryPointer EntryHeap::allocate_entry(std::string_view key, size_t value_size,
                                             uint64_t sequence) {
+  return create_entry(main_arena_, key, value_size, sequence);
+}
+
+CacheEntryPointer EntryHeap::allocate_clean_entry(std::string_view key, size_t value_size,
+                                                  uint64_t sequence) {
+  const bool is_main_arena_full =
+      main_arena_.get_allocated_bytes() + get_expected_unused_bytes() >= capacity_bytes_ / 2 ||
+      main_arena_.get_resident_bytes() >= capacity_bytes_ / 16 * 9;
+  return create_entry(is_main_arena_full ? read_only_arena_ : main_arena_, key, value_size,
+                      sequence);
+}
+
+CacheEntryPointer EntryHeap::create_entry(SlabArena& arena, std::string_view key, size_t value_size,
+                                          uint64_t sequence) {
   HIVEGRAPH_CHECK(key.size() <= UINT16_MAX && value_size <= UINT32_MAX,
                   "cannot cache a key of {} bytes with a value of {} bytes", key.size(),
                   value_size);
   const size_t size_bytes = CacheEntry::get_allocation_size(key.size(), value_size);
-  void* memory = allocate_cell(size_bytes);
+  void* memory = arena.allocate_cell(size_bytes);
   if (memory == nullptr) memory = ::operator new(size_bytes);
   CacheEntryPointer entry(new (memory) CacheEntry(sequence, key.size(), value_size), {this});
   store_bytes(entry->get_mutable_key().data(), key);
@@ -48,132 +50,26 @@ CacheEntryPointer EntryHeap::allocate_entry(std::string_view key, size_t value_s
 }
 
 void EntryHeap::free_entry(CacheEntry* entry) {
-  const size_t size_bytes = entry->get_allocation_size();
-  const size_t offset =
-      reinterpret_cast<uintptr_t>(entry) - reinterpret_cast<uintptr_t>(region_.data());
-  if (offset >= region_.size()) return ::operator delete(entry, size_bytes);
-
-  allocated_bytes_ -= size_bytes;
-  SizeClass& size_class = get_size_class(size_bytes);
-  if (size_class.recent_cell_count == max_recent_cell_count ||
-      (evacuating_slab_count_ > 0 && slabs_[get_slab_index(entry)].is_closed)) {
-    return return_cell_to_slab(entry);
-  }
-  push_cell(size_class.first_recent_cell, entry);
-  ++size_class.recent_cell_count;
-}
-
-void EntryHeap::return_recent_cells(SizeClass& size_class) {
-  for (; size_class.recent_cell_count > 0; --size_class.recent_cell_count) {
-    return_cell_to_slab(pop_cell(size_class.first_recent_cell));
-  }
-}
-
-void EntryHeap::return_cell_to_slab(CacheEntry* cell) {
-  const uint32_t slab_index = get_slab_index(cell);
-  Slab& slab = slabs_[slab_index];
-  const size_t size_bytes = slab.cell_size_bytes;
-  push_cell(slab.first_free_cell, cell);
-  if (!slab.is_closed) {
-    SizeClass& size_class = get_size_class(size_bytes);
-    if (slab.free_bytes == 0) size_class.open_slab_indexes.insert(slab_index);
-    size_class.free_bytes += size_bytes;
-  }
-  slab.free_bytes += size_bytes;
-  if (slab.free_bytes + size_bytes > slab_size_bytes) release_slab(slab_index);
+  if (main_arena_.contains(entry)) return main_arena_.free_cell(entry);
+  if (read_only_arena_.contains(entry)) return read_only_arena_.free_cell(entry);
+  ::operator delete(entry, entry->get_allocation_size());
 }
 
 std::vector<const CacheEntry*> EntryHeap::begin_evacuation(size_t max_unused_bytes) {
   if (get_unused_bytes() <= max_unused_bytes) return {};
-  for (SizeClass& size_class : size_classes_) return_recent_cells(size_class);
-  const std::optional<uint32_t> slab_index = choose_slab_to_evacuate(max_unused_bytes);
-  if (!slab_index) return {};
-  close_slab(*slab_index);
-  const Slab& slab = slabs_[*slab_index];
-  const char* memory = region_.data() + (*slab_index * slab_size_bytes);
-  std::vector<const CacheEntry*> cells;
-  for (size_t offset = 0; offset < slab.initialized_bytes; offset += slab.cell_size_bytes) {
-    cells.push_back(reinterpret_cast<const CacheEntry*>(memory + offset));
-  }
+  std::vector<const CacheEntry*> cells = read_only_arena_.begin_evacuation(max_unused_bytes / 2);
+  if (cells.empty()) cells = main_arena_.begin_evacuation(max_unused_bytes / 2);
   return cells;
 }
 
-// Allocation prefers low addresses and evacuation high ones, so the heap contracts from its end.
-void* EntryHeap::allocate_cell(size_t size_bytes) {
-  if (size_bytes > max_cell_size_bytes) return nullptr;
-  SizeClass& size_class = get_size_class(size_bytes);
-  if (size_class.recent_cell_count > 0) {
-    --size_class.recent_cell_count;
-    allocated_bytes_ += size_bytes;
-    return pop_cell(size_class.first_recent_cell);
-  }
-  if (size_class.open_slab_indexes.empty() && !open_slab(size_bytes)) return nullptr;
-  const uint32_t slab_index = *size_class.open_slab_indexes.begin();
-  Slab& slab = slabs_[slab_index];
-  allocated_bytes_ += size_bytes;
-  size_class.free_bytes -= size_bytes;
-  slab.free_bytes -= size_bytes;
-  if (slab.free_bytes == 0) size_class.open_slab_indexes.erase(slab_index);
-
-  if (slab.first_free_cell != nullptr) return pop_cell(slab.first_free_cell);
-  slab.initialized_bytes += size_bytes;
-  return region_.data() + (slab_index * slab_size_bytes) + slab.initialized_bytes - size_bytes;
-}
-
-bool EntryHeap::open_slab(size_t cell_size_bytes) {
-  uint32_t slab_index = slabs_.size();
-  if (!free_slab_indexes_.empty()) {
-    slab_index = *free_slab_indexes_.begin();
-    free_slab_indexes_.erase(slab_index);
-  } else if (slabs_.size() * slab_size_bytes < region_.size()) {
-    slabs_.emplace_back();
-    region_.set_used_size(slabs_.size() * slab_size_bytes);
-  } else {
-    return false;
-  }
-  Slab& slab = slabs_[slab_index] = {.cell_size_bytes = static_cast<uint16_t>(cell_size_bytes)};
-  slab.free_bytes = slab_size_bytes - (slab_size_bytes % cell_size_bytes);
-  padding_bytes_ += slab_size_bytes % cell_size_bytes;
-  SizeClass& size_class = get_size_class(cell_size_bytes);
-  size_class.open_slab_indexes.insert(slab_index);
-  size_class.free_bytes += slab.free_bytes;
-  return true;
-}
-
-void EntryHeap::close_slab(uint32_t slab_index) {
-  Slab& slab = slabs_[slab_index];
-  SizeClass& size_class = get_size_class(slab.cell_size_bytes);
-  size_class.open_slab_indexes.erase(slab_index);
-  size_class.free_bytes -= slab.free_bytes;
-  slab.is_closed = true;
-  ++evacuating_slab_count_;
-}
-
-void EntryHeap::release_slab(uint32_t slab_index) {
-  if (!slabs_[slab_index].is_closed) close_slab(slab_index);
-  --evacuating_slab_count_;
-  padding_bytes_ -= slab_size_bytes % slabs_[slab_index].cell_size_bytes;
-  free_slab_indexes_.insert(slab_index);
-  while (free_slab_indexes_.erase(slabs_.size() - 1) > 0) slabs_.pop_back();
-  region_.set_used_size(slabs_.size() * slab_size_bytes);
-}
-
-std::optional<uint32_t> EntryHeap::choose_slab_to_evacuate(size_t max_unused_bytes) const {
-  const size_t spare_slab_count = max_unused_bytes / slab_size_bytes / 2;
-  const bool has_excess_slabs = free_slab_indexes_.size() > spare_slab_count;
-  // A slab with frozen entries stays until their checkpoint finishes, in addition to their copies.
-  if (!has_excess_slabs && evacuating_slab_count_ > spare_slab_count) return std::nullopt;
-
-  const SizeClass& sparsest = *std::ranges::max_element(size_classes_, {}, &SizeClass::free_bytes);
-  if (sparsest.free_bytes >=
-      std::max(slab_size_bytes, max_unused_bytes / 2 / size_classes_.size())) {
-    return *sparsest.open_slab_indexes.rbegin();
-  }
-  if (!has_excess_slabs) return std::nullopt;
-  for (size_t index = slabs_.size(); index-- > slabs_.size() - free_slab_indexes_.size();) {
-    if (!slabs_[index].is_closed) return index;
-  }
-  return std::nullopt;
+std::vector<const CacheEntry*> EntryHeap::list_surplus_cells(size_t pinned_bytes,
+                                                             size_t max_unused_bytes) {
+  // The copies take more memory for as long as the main arena cannot contract.
+  if (main_arena_.get_unused_bytes() > 2 * max_unused_bytes) return {};
+  // The second bound keeps the search for clean entries short.
+  const size_t max_bytes = std::max(capacity_bytes_ / 2, pinned_bytes / 4 * 5);
+  if (main_arena_.get_allocated_bytes() <= max_bytes) return {};
+  return main_arena_.list_cells_of_next_slab();
 }
 
 }  // namespace hivegraph::storage

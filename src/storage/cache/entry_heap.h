@@ -1,15 +1,8 @@
 #pragma once
 
-#include <absl/container/btree_set.h>
-
-#include <array>
 #include <memory>
-#include <optional>
-#include <vector>
 
-#include "base/types.h"
-#include "storage/cache/cache_entry.h"
-#include "storage/memory_region.h"
+#include "storage/cache/slab_arena.h"
 
 namespace hivegraph::storage {
 
@@ -25,78 +18,56 @@ struct CacheEntryDeleter {
 };
 using CacheEntryPointer = std::unique_ptr<CacheEntry, CacheEntryDeleter>;
 
-// A compacting slab allocator. As values grow, they leave the smaller size classes
-// sparse, which a general allocator cannot repair because it cannot move objects. Large entries,
-// and those that exceed the capacity, come from the general allocator.
+// Allocates cache entries from two arenas. A checkpoint reads dirty entries in place, so the main
+// arena cannot contract while one runs. Beyond half of the capacity, clean entries therefore go to
+// a read-only arena, whose memory can be returned at any time. Large entries come from the general
+// allocator.
 class EntryHeap {
  public:
   // A smaller heap has no slabs, because one for each size class would waste too much of it.
   static constexpr size_t min_slab_capacity_bytes = 4 * mebibyte;
 
   EntryHeap(size_t capacity_bytes, Executor* prefault_executor);
-  EntryHeap(const EntryHeap&) = delete;
+
+  void set_capacity(size_t capacity_bytes) { capacity_bytes_ = capacity_bytes; }
 
   // The value is uninitialized.
   CacheEntryPointer allocate_entry(std::string_view key, size_t value_size, uint64_t sequence);
+  // The same, but the result may become dirty only if is_writable().
+  CacheEntryPointer allocate_clean_entry(std::string_view key, size_t value_size,
+                                         uint64_t sequence);
+  bool is_writable(const CacheEntry& entry) const { return !read_only_arena_.contains(&entry); }
   void free_entry(CacheEntry* entry);
 
-  // Above `max_unused_bytes`, stops allocating from one slab and returns its cells, including
-  // free ones, which have empty keys. The caller must replace the entries with copies.
+  // These three return the cells of one slab or none. Free cells have empty keys.
+  // Above `max_unused_bytes`, the caller must replace all of the entries with copies.
   std::vector<const CacheEntry*> begin_evacuation(size_t max_unused_bytes);
-
-  // Resident memory that holds no entry: what evacuation can free, and the ends of slabs that are
-  // too short for a cell.
-  size_t get_unused_bytes() const {
-    return (slabs_.size() * slab_size_bytes) - allocated_bytes_ - padding_bytes_;
+  // If the main arena is too full, the caller must replace the clean entries with copies.
+  // `pinned_bytes` is the size of the other entries.
+  std::vector<const CacheEntry*> list_surplus_cells(size_t pinned_bytes, size_t max_unused_bytes);
+  // Freeing these entries, which are clean, returns their slab to the kernel.
+  std::vector<const CacheEntry*> close_last_read_only_slab() {
+    return read_only_arena_.close_last_slab();
   }
-  size_t get_padding_bytes() const { return padding_bytes_; }
-  // The unused memory that evacuation can maintain at a low cost.
-  size_t get_expected_unused_bytes(size_t capacity_bytes) const;
+
+  // See SlabArena.
+  size_t get_unused_bytes() const {
+    return main_arena_.get_unused_bytes() + read_only_arena_.get_unused_bytes();
+  }
+  size_t get_padding_bytes() const {
+    return main_arena_.get_padding_bytes() + read_only_arena_.get_padding_bytes();
+  }
+  size_t get_expected_unused_bytes() const {
+    return main_arena_.get_expected_unused_bytes() + read_only_arena_.get_expected_unused_bytes();
+  }
 
  private:
-  static constexpr size_t slab_size_bytes = 32 * kibibyte;
-  static constexpr size_t max_recent_cell_count = 64;
+  CacheEntryPointer create_entry(SlabArena& arena, std::string_view key, size_t value_size,
+                                 uint64_t sequence);
 
-  struct Slab {
-    CacheEntry* first_free_cell = nullptr;  // Linked through CacheEntry::sequence.
-    uint16_t cell_size_bytes = 0;
-    uint16_t initialized_bytes = 0;
-    uint16_t free_bytes = 0;
-    bool is_closed = false;  // Free, or being evacuated.
-  };
-
-  struct SizeClass {
-    // A stack of free cells that their slabs count as allocated. A growing value mostly takes the
-    // cell that another one just left, which is in the processor's cache, and touches no Slab.
-    CacheEntry* first_recent_cell = nullptr;
-    size_t recent_cell_count = 0;
-    absl::btree_set<uint32_t> open_slab_indexes;  // Of the slabs with a free cell.
-    size_t free_bytes = 0;
-  };
-
-  SizeClass& get_size_class(size_t cell_size_bytes) {
-    return size_classes_[get_size_class_index(cell_size_bytes)];
-  }
-
-  // Returns null if no slab can hold the cell.
-  void* allocate_cell(size_t size_bytes);
-  uint32_t get_slab_index(const CacheEntry* cell) const {
-    return (reinterpret_cast<const char*>(cell) - region_.data()) / slab_size_bytes;
-  }
-  void return_cell_to_slab(CacheEntry* cell);
-  void return_recent_cells(SizeClass& size_class);
-  bool open_slab(size_t cell_size_bytes);
-  void close_slab(uint32_t slab_index);
-  void release_slab(uint32_t slab_index);
-  std::optional<uint32_t> choose_slab_to_evacuate(size_t max_unused_bytes) const;
-
-  GrowingRegion region_;
-  std::vector<Slab> slabs_;  // Ends with a slab that is in use.
-  absl::btree_set<uint32_t> free_slab_indexes_;
-  std::array<SizeClass, get_size_class_index(max_cell_size_bytes) + 1> size_classes_;
-  size_t allocated_bytes_ = 0;
-  size_t padding_bytes_ = 0;
-  size_t evacuating_slab_count_ = 0;
+  size_t capacity_bytes_;
+  SlabArena main_arena_;
+  SlabArena read_only_arena_;
 };
 
 }  // namespace hivegraph::storage

@@ -156,5 +156,20 @@ TEST_F(CacheCapacityTest, GrowsWithLittleOverheadAndShrinksAtOnce) {
   EXPECT_TRUE(cache_.is_full());
 }
 
+TEST_F(CacheCapacityTest, ReturnsMemoryDuringCheckpoint) {
+  const KeySet keys{0, 200, 200'000};
+  cache_.set_capacity(48 * mebibyte);
+  preload_keys(keys);
+  for (uint32_t index = 0; index < keys.key_count; index += 20) {
+    cache_.put(view_bytes(TestKey{0, keys.value_size, index}), std::string(keys.value_size, 'w'));
+  }
+  simulation_.run_for(1s);
+  cache_.begin_checkpoint();
+  const size_t initial_bytes = cache_.get_statistics().used_bytes;
+  cache_.set_capacity(initial_bytes - (12 * mebibyte));
+  cache_.shrink_to_capacity();
+  EXPECT_LE(cache_.get_statistics().used_bytes, initial_bytes - (12 * mebibyte));
+}
+
 }  // namespace
 }  // namespace hivegraph::storage
