@@ -22,7 +22,8 @@ StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
                              .role = {.is_voter = true, .is_leader = is_transfer},
                              .needs_snapshot = !is_transfer,
                              .size_bytes = status.size_bytes,
-                             .requests_per_second = status.requests_per_second};
+                             .requests_per_second = status.requests_per_second,
+                             .is_repair = action.kind == ActionKind::RepairReplica};
   CO_ASSIGN_OR_RETURN(const GroupLoad target,
                       co_await peer_client.call_peer(action.target, reserve_method, addition));
   if (!reserves_source(action)) co_return absl::OkStatus();

@@ -112,6 +112,12 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
       context_.reactor.get_time() < catch_up_time_ + min_caught_up_duration) {
     return absl::ResourceExhaustedError("the node is catching up");
   }
+  // Warming and serving leaders would take the processor time of the repair.
+  if (reservation.role.is_leader && std::ranges::any_of(grants_, [](const auto& entry) {
+        return entry.second.reservation.is_repair;
+      })) {
+    return absl::ResourceExhaustedError("the node is rebuilding replicas");
+  }
   if (!reservation.needs_snapshot) return absl::OkStatus();
   const auto get_reactor = [this](const Reservation& other) {
     return get_reactor_index(other.weight.lane, context_.self.reactor_count);
@@ -123,7 +129,7 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
       incoming_weight += kv::get_transfer_weight(grant.reservation.size_bytes);
     }
   }
-  if (context_.is_serving && incoming_weight < kv::max_transfer_weight_per_reactor) {
+  if (context_.is_serving && incoming_weight < kv::max_incoming_transfer_weight) {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError("the node cannot receive another replica now");

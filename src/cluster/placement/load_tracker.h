@@ -24,6 +24,7 @@ struct Reservation {
   bool needs_snapshot = false;
   uint64_t size_bytes = 0;
   double requests_per_second = 0;
+  bool is_repair = false;
 };
 
 struct ReservationRelease {

@@ -163,7 +163,7 @@ PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_sh
 
 bool PlacementDriver::can_start_action() const {
   return context_.phase == NodePhase::Running &&
-         running_weight_ < kv::max_transfer_weight_per_reactor * context_.self.reactor_count;
+         running_weight_ < kv::max_outgoing_transfer_weight * context_.self.reactor_count;
 }
 
 // Only a success starts another action, and one with the same target, which now has capacity for

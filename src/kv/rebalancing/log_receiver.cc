@@ -44,7 +44,8 @@ Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
 
 absl::Status LogReceiver::deliver_block(const LogChunk& chunk, std::string_view bytes) {
   ASSIGN_OR_RETURN(Replica* const replica, find_receiver(chunk.shard, chunk.receiver));
-  // The leader's replicated index does not advance until the transfer ends.
+  // The replicated index does not advance until the transfer ends, because of this replica.
+  if (auto& log = replica->get_retained_log(); log && !log->has_absent_member) log.reset();
   replica->compact_log(replica->get_applied_index());
   RetainedBlock block = decode_retained_block(bytes);
   const raft::Position last_position = block.entries.back().position;

@@ -1,11 +1,12 @@
 #include "kv/rebalancing/snapshot_receiver.h"
 
 #include "base/codec.h"
+#include "kv/transfer_weight.h"
 
 namespace hivegraph::kv {
 namespace {
 
-constexpr size_t max_transfer_count = 6;
+constexpr size_t max_transfer_count = max_incoming_transfer_weight / max_transfer_weight;
 constexpr Duration expiry_interval = 5s;
 
 // A shard keeps its start key for life, so another, newer shard covers that key only after a merge.
@@ -121,11 +122,12 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
   const ShardId shard = transfer.header.state.descriptor.id;
   Replica* receiver = replicas_.find_replica(shard);
   if (merged_replicas.ok() && receiver->get_raft().needs_snapshot(transfer.header.position)) {
+    const bool should_warm = !transfer.header.is_sender_cache_full;
     co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
                                         std::move(transfer.machine_state),
                                         std::move(transfer.rows));
     // The leader sends entries only after the response.
-    co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
+    if (should_warm) co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
     co_return absl::OkStatus();
   }
   // Installing a position that the log contains would drop acknowledged entries.

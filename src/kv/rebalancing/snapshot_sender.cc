@@ -7,6 +7,17 @@ namespace {
 
 constexpr Duration retry_interval = 100ms;
 
+// Consumes and returns whole rows of about `size_bytes`.
+std::string_view take_first_rows(ByteReader& rows, size_t size_bytes) {
+  const std::string_view all_rows = rows.get_remaining();
+  const auto get_taken_size = [&] { return all_rows.size() - rows.get_remaining().size(); };
+  while (!rows.empty() && get_taken_size() < size_bytes) {
+    rows.read_string();
+    rows.read_string();
+  }
+  return all_rows.substr(0, get_taken_size());
+}
+
 Task<absl::Status> send_chunk(const Transfer& transfer, const SnapshotChunk& chunk,
                               MonotonicTime start_time) {
   Reactor& reactor = transfer.context.reactor;
@@ -38,17 +49,21 @@ Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer, ShardS
   KeyRange remaining_range = state->descriptor.range;
   std::string_view remaining_state = snapshot.machine_state;
   SnapshotChunk chunk{.transfer_id = context.reactor.generate_random(),
-                      .header = SnapshotHeader{transfer.receiver.replica, position, *state}};
+                      .header = SnapshotHeader{transfer.receiver.replica, position, *state,
+                                               context.cache.is_full()}};
+  // Each scan seeks in every sorted run and starts its readahead anew, so it covers several chunks.
+  const size_t scan_size_bytes =
+      std::max(chunk_size_bytes, context.get_queue_limit_bytes() / 8 * 7);
+  ByteReader unsent_rows("");
   for (ByteBuffer rows; !chunk.is_last; ++chunk.sequence) {
-    rows.clear();
-    if (remaining_range.start != remaining_range.end) {
-      CO_RETURN_IF_ERROR(
-          co_await context.run_read_job(context.bulk_executor, WorkClass::Transfer, [&] {
-            return read_first_rows(*snapshot.rows, chunk_size_bytes, remaining_range, rows);
-          }));
+    if (unsent_rows.empty() && remaining_range.start != remaining_range.end) {
+      CO_RETURN_IF_ERROR(co_await context.run_read_job(
+          context.bulk_executor, WorkClass::Transfer,
+          [&] { return read_first_rows(*snapshot.rows, scan_size_bytes, remaining_range, rows); }));
+      unsent_rows = ByteReader(rows.view());
     }
-    chunk.rows = rows.view();
-    if (remaining_range.start == remaining_range.end) {
+    chunk.rows = take_first_rows(unsent_rows, chunk_size_bytes);
+    if (unsent_rows.empty() && remaining_range.start == remaining_range.end) {
       chunk.machine_state = remaining_state.substr(0, chunk_size_bytes);
       remaining_state.remove_prefix(chunk.machine_state.size());
       chunk.is_last = remaining_state.empty();

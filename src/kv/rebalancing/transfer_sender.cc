@@ -25,7 +25,7 @@ void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
 }
 
 void TransferSender::start_transfers() {
-  while (!queued_transfers_.empty() && running_weight_ < max_transfer_weight_per_reactor) {
+  while (!queued_transfers_.empty() && running_weight_ < max_outgoing_transfer_weight) {
     const Transfer transfer = queued_transfers_.front();
     queued_transfers_.pop_front();
     const Replica* replica = transfer.find_sender().value_or(nullptr);

@@ -23,6 +23,8 @@ struct SnapshotHeader {
   ReplicaId receiver{};
   raft::Position position;
   ShardState state;
+  // The receiver's data will then probably exceed its cache too, so warming would be wasted.
+  bool is_sender_cache_full = false;
 };
 
 struct TransferOffer {
