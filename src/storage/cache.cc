@@ -204,7 +204,10 @@ void Cache::shrink_to_capacity() {
     const std::vector<const CacheEntry*> cells = heap_.close_last_read_only_slab();
     if (cells.empty()) break;
     has_evicted_ = true;
-    visit_slots_of_cells(cells, [this](CacheSlot& slot) { table_.erase_entry(slot); });
+    visit_slots_of_cells(cells, [this](CacheSlot& slot) {
+      HIVEGRAPH_CHECK(dirty_tracker_.is_clean(slot.get_entry()), "a read-only entry is unsaved");
+      table_.erase_entry(slot);
+    });
     update_memory_statistics();
   }
   for (size_t step_count = 0;
@@ -351,8 +354,9 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
     if (is_clean && !is_patched) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
     CacheEntryPointer copy =
-        is_patched ? heap_.allocate_clean_entry(entry.get_key(), size_bytes, generation_)
-                   : heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
+        is_patched && is_clean
+            ? heap_.allocate_clean_entry(entry.get_key(), size_bytes, generation_)
+            : heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
     char* output = store_bytes(copy->get_mutable_value().data(), value.substr(0, splice.offset));
     store_bytes(store_bytes(output, splice.inserted), suffix);
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));

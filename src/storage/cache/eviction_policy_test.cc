@@ -171,5 +171,17 @@ TEST_F(CacheCapacityTest, ReturnsMemoryDuringCheckpoint) {
   EXPECT_LE(cache_.get_statistics().used_bytes, initial_bytes - (12 * mebibyte));
 }
 
+TEST_F(CacheCapacityTest, KeepsPatchedFrozenValueWhileShrinking) {
+  cache_.set_stored_size(1024 * mebibyte);
+  preload_keys({0, 200, 60'000});
+  const TestKey key{0, 2000, 0};
+  cache_.put(view_bytes(key), std::string(key.value_size, 'w'));
+  cache_.begin_checkpoint();
+  cache_.splice(view_bytes(key), {0, 0, "x"});
+  cache_.set_capacity(4 * mebibyte);
+  cache_.shrink_to_capacity();
+  EXPECT_TRUE(cache_.find(view_bytes(key), 0) == "x" + std::string(key.value_size, 'w'));
+}
+
 }  // namespace
 }  // namespace hivegraph::storage
