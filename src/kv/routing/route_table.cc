@@ -10,8 +10,8 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr int hash_bit_count = 56;  // Of a prefix, after the byte that names the key space.
-constexpr size_t buckets_per_interval = 4;
-constexpr size_t max_bucket_count = 65'536;
+constexpr size_t buckets_per_interval = 2;
+constexpr size_t max_bucket_count = 16'384;
 
 uint32_t shorten_prefix(uint64_t prefix) { return static_cast<uint32_t>(prefix >> 32); }
 
@@ -75,12 +75,15 @@ const Route* RouteTable::find_route(std::string_view key) const {
   return interval == intervals_.end() ? nullptr : interval->second.get();
 }
 
+void RouteTable::prefetch_target(std::string_view key) const {
+  __builtin_prefetch(&get_bucket(make_bound<std::string_view>(key).prefix >> bucket_shift_));
+}
+
 RouteTarget RouteTable::find_target(std::string_view key) const {
   const auto bound = make_bound<std::string_view>(key);
   const uint32_t prefix = shorten_prefix(bound.prefix);
   Bucket& bucket = get_bucket(bound.prefix >> bucket_shift_);
-  for (const uint16_t index : bucket) {
-    const CachedTarget& cached = cached_targets_[index];
+  for (const CachedTarget& cached : bucket) {
     if (cached.lower_bound < prefix && prefix < cached.upper_bound) return cached.target;
   }
   return cache_target(bound, bucket);
@@ -96,15 +99,7 @@ RouteTarget RouteTable::cache_target(const Bound<std::string_view>& bound, Bucke
                             {route.descriptor.id, route.leader, route.descriptor.lane}};
   const uint32_t prefix = shorten_prefix(bound.prefix);
   if (prefix == cached.lower_bound || prefix == cached.upper_bound) return cached.target;
-  if (cached_targets_.size() > std::min<size_t>(2 * intervals_.size(), UINT16_MAX)) {
-    std::ranges::fill(buckets_, Bucket{});
-    cached_targets_.resize(1);
-    target_indexes_.clear();
-  }
-  const auto [entry, is_new] = target_indexes_.emplace(route.descriptor.id, cached_targets_.size());
-  if (is_new) cached_targets_.emplace_back();
-  cached_targets_[entry->second] = cached;
-  bucket = {entry->second, bucket.front()};
+  bucket.back() = std::exchange(bucket.front(), cached);
   return cached.target;
 }
 

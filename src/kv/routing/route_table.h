@@ -1,7 +1,6 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
-#include <absl/container/flat_hash_map.h>
 
 #include <array>
 #include <memory>
@@ -9,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "kv/descriptor.h"
 
 namespace hivegraph::kv {
@@ -35,8 +35,9 @@ class RouteTable {
 
   // Returns null if no route covers `key`. The result is valid until the next update.
   const Route* find_route(std::string_view key) const;
-  // The same as a copy, which usually takes no cache miss.
+  // The same as a copy, which usually reads only the memory that prefetch_target() requests.
   RouteTarget find_target(std::string_view key) const;
+  void prefetch_target(std::string_view key) const;
 
   // Returns each route that is the newest for some key, in key order.
   std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
@@ -67,7 +68,7 @@ class RouteTable {
     uint32_t upper_bound = 0;
     RouteTarget target;
   };
-  using Bucket = std::array<uint16_t, 2>;  // Indexes in `cached_targets_`.
+  struct alignas(cache_line_size_bytes) Bucket : std::array<CachedTarget, 2> {};
 
   template <typename String>
   static Bound<String> make_bound(std::string_view key);
@@ -81,8 +82,6 @@ class RouteTable {
   // A small cache by key prefix, because a search among many routes takes a cache miss at each
   // level.
   mutable std::vector<Bucket> buckets_ = std::vector<Bucket>(1);
-  mutable std::vector<CachedTarget> cached_targets_ = std::vector<CachedTarget>(1);
-  mutable absl::flat_hash_map<ShardId, uint16_t> target_indexes_;
   int bucket_shift_ = 0;
 };
 

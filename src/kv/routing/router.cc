@@ -13,6 +13,9 @@ constexpr uint64_t attempt_increment = uint64_t{1} << 24;
 constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
 constexpr size_t callback_prefetch_distance = 4;
 constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
+// With more routes, a lookup misses the CPU cache, so a request is sent only after the next few.
+constexpr size_t max_cached_route_count = 64;
+constexpr size_t route_prefetch_distance = 3;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr Duration retry_interval = 50ms;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
@@ -59,10 +62,23 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
 void Router::send_request(std::string_view key, std::string_view payload,
                           const RequestOptions& options, ResponseCallback on_response) {
   routed_interactive_request_count += options.priority == Priority::Interactive ? 1 : 0;
-  // Reading the copy of the key instead would wait until its cache line has been loaded.
-  start_attempt(add_request(key, payload, options, std::move(on_response)),
-                routes_.find_target(key),
-                /*was_redirected=*/false);
+  PendingRequest& request = add_request(key, payload, options, std::move(on_response));
+  if (routes_.get_interval_count() <= max_cached_route_count && unsent_attempt_ids_.empty()) {
+    // Reading the copy of the key instead would wait until its cache line has been loaded.
+    return start_attempt(request, routes_.find_target(key), /*was_redirected=*/false);
+  }
+  routes_.prefetch_target(key);
+  if (unsent_attempt_ids_.empty()) {
+    reactor_.defer(Phase::Process, [this] { start_unsent_requests(/*remaining_count=*/0); });
+  }
+  unsent_attempt_ids_.push_back(request.attempt_id);
+  start_unsent_requests(route_prefetch_distance);
+}
+
+void Router::start_unsent_requests(size_t remaining_count) {
+  for (; unsent_attempt_ids_.size() > remaining_count; unsent_attempt_ids_.pop_front()) {
+    resume_request(unsent_attempt_ids_.front());
+  }
 }
 
 Router::PendingRequest& Router::add_request(std::string_view key, std::string_view payload,

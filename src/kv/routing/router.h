@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/inlined_queue.h"
 #include "base/prefetch.h"
 #include "kv/request.h"
 #include "kv/routing/leader_finder.h"
@@ -98,6 +99,7 @@ class Router {
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
   void start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected);
+  void start_unsent_requests(size_t remaining_count);
   void resume_request(uint64_t attempt_id);
   // Returns zero if the request should go directly to the leader of `route`.
   NodeId select_proxy(const PendingRequest& request, NodeId leader);
@@ -123,6 +125,7 @@ class Router {
   LeaderFinder leader_finder_;
   std::vector<PendingRequest> requests_;
   std::vector<uint32_t> free_indexes_;
+  InlinedQueue<uint64_t, 4> unsent_attempt_ids_;
   ByteBuffer received_replies_;  // Length-prefixed messages.
   std::vector<uint64_t> retry_attempt_ids_;
   std::unique_ptr<Timer> retry_timer_;
