@@ -1,6 +1,4 @@
 #include "cluster/reactor_stores.h"
-#include <iterator>
-
 namespace hivegraph::cluster {
 
 Task<> ReactorStores::visit_stores(std::function<void(kv::Store&)> visit) {
@@ -13,9 +11,11 @@ Task<> ReactorStores::visit_stores(std::function<void(kv::Store&)> visit) {
 
 Task<std::vector<kv::ShardStatus>> ReactorStores::list_local_replicas() {
   std::vector<kv::ShardStatus> replicas;
-  co_await visit_stores([&](kv::Store& store) {
-    std::ranges::move(store.list_replicas(), std::back_inserter(replicas));
-  });
+  for (size_t index = runtime.get_reactor_count(); index-- > 0;) {
+    co_await switch_to(runtime.get_reactor(index));
+    co_await node_store.get_store(index).visit_replicas(
+        [&](kv::ShardStatus replica) { replicas.push_back(std::move(replica)); });
+  }
   co_return replicas;
 }
 

@@ -23,7 +23,7 @@ constexpr int min_delegation_count = 2;
 constexpr int max_delegation_count = 6;
 // Longer than a shard is without a leader during a split or a leader transfer.
 constexpr Duration confirmation_delay = 100ms;
-constexpr size_t replicas_per_step = 512;
+constexpr size_t replicas_per_step = 1024;
 // An operator waits for a summary, and most of all when the cluster is overloaded.
 constexpr double summary_backlog = 0.5;
 

@@ -6,7 +6,7 @@
 #include "kv/routing/router.h"
 #include "kv/shard_admin.h"
 #include "kv/store_options.h"
-#include "runtime/runtime.h"
+#include "runtime/task.h"
 #include "storage/engine.h"
 #include "storage/log.h"
 
@@ -55,6 +55,8 @@ class Store {
 
   // Lists the replicas that hold data.
   virtual std::vector<ShardStatus> list_replicas() = 0;
+  // The same in key order and in short steps, between which shards can split and merge.
+  virtual Task<> visit_replicas(Callback<ShardStatus> visit) = 0;
 
   // `listener` runs when a local replica starts to serve, and when its descriptor changes while it
   // leads. It must not call this store; it may call the router.

@@ -109,22 +109,33 @@ void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& d
              std::move(on_durable));
 }
 
+std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
+  if (!replica.is_initialized() || replica.is_suspended()) return std::nullopt;
+  Leader* leader = replica.get_leader();
+  ShardStatus status = leader ? leader->get_admin_handler().get_status()
+                              : ShardStatus{replica.get_route(), replica.get_size_bytes()};
+  status.last_position = replica.get_raft().get_last_position();
+  status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
+  status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
+  status.is_damaged = replica.is_damaged();
+  status.is_recovering = context_.is_replaying || warmer_.is_cold(replica.get_name().shard);
+  return status;
+}
+
+Task<> ReactorStore::visit_replicas(Callback<ShardStatus> visit) {
+  constexpr size_t replicas_per_step = 1024;
+  std::string start_key;
+  for (size_t count = 1; Replica* replica = replicas_.find_next_replica(start_key); ++count) {
+    start_key = replica->get_descriptor().range.start;
+    if (auto status = describe_replica(*replica)) visit(*std::move(status));
+    if (count % replicas_per_step == 0) co_await sleep_for(context_.reactor, 0s);
+  }
+}
+
 std::vector<ShardStatus> ReactorStore::list_replicas() {
   std::vector<ShardStatus> statuses;
   for (Replica* replica : replicas_.list_replicas()) {
-    if (Leader* leader = replica->get_leader()) {
-      statuses.push_back(leader->get_admin_handler().get_status());
-    } else if (replica->is_initialized() && !replica->is_suspended()) {
-      statuses.push_back({replica->get_route(), replica->get_size_bytes()});
-    } else {
-      continue;
-    }
-    statuses.back().last_position = replica->get_raft().get_last_position();
-    statuses.back().unapplied_size_bytes = replica->get_unapplied_size_bytes();
-    statuses.back().is_quarantined = replica->get_raft().get_hard_state().is_quarantined;
-    statuses.back().is_damaged = replica->is_damaged();
-    statuses.back().is_recovering =
-        context_.is_replaying || warmer_.is_cold(replica->get_name().shard);
+    if (auto status = describe_replica(*replica)) statuses.push_back(*std::move(status));
   }
   return statuses;
 }

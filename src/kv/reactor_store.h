@@ -27,6 +27,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   void create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
                                Callback<> on_durable) override;
   std::vector<ShardStatus> list_replicas() override;
+  Task<> visit_replicas(Callback<ShardStatus> visit) override;
   void set_route_listener(Callback<const Route&> listener) override;
   void drain_leaders(Callback<> on_drained) override;
   void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
@@ -64,6 +65,8 @@ class ReactorStore final : public Store, private ReplicaHost {
   void receive_checksum(rpc::Address source, std::string_view message);
   void on_peer_event(NodeId node, rpc::PeerEvent event);
 
+  // Returns nullopt if the replica holds no data.
+  std::optional<ShardStatus> describe_replica(Replica& replica);
   Task<> start_replicas();
   Task<> finish_replay();
   Task<> wait_until_drained();

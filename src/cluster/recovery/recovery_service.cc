@@ -11,6 +11,15 @@ bool is_replica_of_cluster(const kv::RetiredReplica& replica, const ClusterView&
       [&](const raft::Member& member) { return view.find_node(member.peer.node) != nullptr; });
 }
 
+// Lists each reactor's replicas in one step, so that a merge cannot hide a key range.
+Task<std::vector<kv::ShardStatus>> list_all_replicas(ReactorStores& stores) {
+  std::vector<kv::ShardStatus> replicas;
+  co_await stores.visit_stores([&](kv::Store& store) {
+    std::ranges::move(store.list_replicas(), std::back_inserter(replicas));
+  });
+  co_return replicas;
+}
+
 }  // namespace
 
 template <typename Result>
@@ -49,7 +58,7 @@ ResultTask<std::vector<kv::ShardStatus>> RecoveryService::survey_replicas() {
     co_return absl::FailedPreconditionError(
         fmt::format("node {} is still starting", context_.self.client_address));
   }
-  std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
+  std::vector<kv::ShardStatus> replicas = co_await list_all_replicas(stores_);
   std::erase_if(replicas, [](const kv::ShardStatus& replica) { return replica.is_damaged; });
   co_return replicas;
 }
@@ -80,7 +89,7 @@ ResultTask<std::vector<Survivor>> RecoveryService::survey_retired_replicas() {
       co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));
   std::vector<Survivor> survivors;
   if (paths.empty()) co_return survivors;
-  const std::vector<kv::ShardStatus> current_replicas = co_await stores_.list_local_replicas();
+  const std::vector<kv::ShardStatus> current_replicas = co_await list_all_replicas(stores_);
   for (const std::string& path : paths) {
     auto replicas = co_await open_retired_store(path);
     if (!replicas.ok()) {

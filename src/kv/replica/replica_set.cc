@@ -49,6 +49,11 @@ std::vector<Replica*> ReplicaSet::list_replicas() const {
   return replicas;
 }
 
+Replica* ReplicaSet::find_next_replica(const std::string& key) const {
+  const auto entry = replicas_by_start_.upper_bound(key);
+  return entry == replicas_by_start_.end() ? nullptr : entry->second;
+}
+
 void ReplicaSet::erase_merged_replica(ShardId shard) {
   erase_replica(shard);
   tombstones_.raise(shard, merged_shard_tombstone);

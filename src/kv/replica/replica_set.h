@@ -41,6 +41,8 @@ class ReplicaSet {
   Replica* find_preceding_replica(const std::string& end_key) const;
   std::vector<Replica*> list_overlapping_replicas(const KeyRange& range) const;
   std::vector<Replica*> list_replicas() const;
+  // Returns the first initialized replica whose range starts after `key`, or null.
+  Replica* find_next_replica(const std::string& key) const;
 
   Tombstones& get_tombstones() { return tombstones_; }
 

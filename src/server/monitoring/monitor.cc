@@ -20,16 +20,16 @@ bool is_decommissioned(const Services& services) {
   return record && record->state == cluster::NodeState::Removed && !record->is_replaced;
 }
 
-ReactorSample sample_reactor(Services& services, const Frontend& frontend) {
+Task<ReactorSample> sample_reactor(Services& services, const Frontend& frontend) {
   kv::Store& store = services.node.get_store(services.reactor.get_index());
   ReactorSample sample{frontend.get_statistics(), store.get_statistics(),
                        services.graph.get_statistics(),
                        services.graph.get_hot_lists(max_hot_list_count)};
-  for (const kv::ShardStatus& replica : store.list_replicas()) {
+  co_await store.visit_replicas([&](const kv::ShardStatus& replica) {
     sample.leaderless_replica_count += replica.route.leader == NodeId{};
     sample.degraded_shard_count += !replica.lagging_nodes.empty();
-  }
-  return sample;
+  });
+  co_return sample;
 }
 
 NodeTraffic summarize_traffic(const NodeSample& sample) {
@@ -110,7 +110,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
   for (const auto& [reactor_services, frontend] : reactors_) {
     Reactor& reactor = reactor_services->reactor;
     co_await switch_to(reactor);
-    sample.reactors.push_back(sample_reactor(*reactor_services, *frontend));
+    sample.reactors.push_back(co_await sample_reactor(*reactor_services, *frontend));
   }
   co_await switch_to(services.reactor);
   sample.process = co_await run_job(executor_, services.reactor,
