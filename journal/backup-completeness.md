@@ -25,6 +25,8 @@ index. Other enumerations then wait for a checkpoint that the new one needs anyw
 The unit tests missed this because their shard always scanned current data. It now returns the
 stalest data that its contract permits.
 
+[Merged scans](merged-scans.md) later removed the checkpoint, and with it this index.
+
 ## Scan limits
 
 `KV.SCAN` of 10,000 rows is refused above 16 MiB, so 10,000 values of 2,000 bytes failed every backup.

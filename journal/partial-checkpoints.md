@@ -31,9 +31,8 @@ Only the last was built. The others were estimated from the costs in `storage-en
 - The engine holds the list of the file's extents with their checksums, so a checkpoint still commits
   with one ingestion.
 - State machines' outcome tables go to the same file. The next checkpoint replaces them.
-- A restart sorts each file into one table of merge operands. A snapshot for another replica
-  overlays its shard's changes on the engine. A vertex scan or the removal of a replica first forces a
-  full checkpoint, and so does a size measurement if the engine lacks an eighth of the shard.
+- A restart sorts each file into one table of merge operands. Scans and snapshots
+  [merge the cache with the engine](merged-scans.md).
 - If one interval fills the dirty share of the cache, checkpoints are full and nothing is recorded.
 - Each checkpoint draws its log limit at random. Checkpoints and compactions that nobody waits for
   start at a fifteenth of a core, and rise to a third with their backlog.

@@ -39,12 +39,11 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} exceeds --memory-mib"}
       - alert: HivegraphDiskSpaceLow
-        expr: hivegraph_free_disk_bytes < 1.75 * hivegraph_used_disk_bytes + 2^30
+        expr: hivegraph_free_disk_bytes < 0.5 * hivegraph_used_disk_bytes + 2^30
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} needs 1.75 times its data size free"}
-      - alert: HivegraphDiskNearlyFull
-        expr: hivegraph_free_disk_bytes < hivegraph_used_disk_bytes + 2^30
-        for: 5m
+        annotations: {summary: "{{ $labels.instance }} needs half of its data size free"}
+      - alert: HivegraphDiskFull
+        expr: hivegraph_disk_full == 1
         labels: {severity: critical}
-        annotations: {summary: "{{ $labels.instance }} has little room for compactions"}
+        annotations: {summary: "{{ $labels.instance }} refuses new data with FULL"}

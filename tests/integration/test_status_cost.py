@@ -1,6 +1,7 @@
 """The work of a status request in a cluster of many shards."""
 
 import json
+import time
 from pathlib import Path
 
 from harness import wait_until
@@ -22,6 +23,7 @@ def test_reactor_does_little_of_the_work_for_each_shard(start_cluster):
     [shard_id] = [shard["id"] for shard in shards if shard["start"] == b"k".hex()]
     for byte in range(200, 0, -1):
         client.execute_command("ADMIN.SPLIT", shard_id, b"k" + bytes([byte]))
+        time.sleep(0.01)  # A request during the election would be collected twice.
     node = cluster.add_node()  # It has no replicas.
     node.start()
     client = node.connect()

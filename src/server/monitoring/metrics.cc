@@ -79,6 +79,7 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
       {"memory_limit_bytes", sample.memory_limit_bytes, "The limit set by --memory-mib."},
       {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},
+      {"disk_full", sample.is_disk_full, "1 while its shards refuse new data."},
       {"connected_peers", transport.connected_peer_count, "Nodes with an open connection."},
       {"peer_failures_total", transport.peer_down_count, "Times that a peer became unreachable."},
       {"peer_sent_messages_total", transport.sent_message_count, "Messages sent to peers."},

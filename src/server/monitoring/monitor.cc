@@ -99,10 +99,12 @@ void Monitor::add_reactor(Services& services, const Frontend& frontend) {
 }
 
 Task<NodeSample> Monitor::sample_node(Services& services) {
+  const cluster::NodeRecord* record = services.get_view().find_node(services.node.get_id());
   NodeSample sample{.node = services.node.get_id(),
                     .cluster_id = services.get_view().cluster_id,
                     .is_serving = services.node.is_serving(),
                     .is_decommissioned = is_decommissioned(services),
+                    .is_disk_full = record && record->is_disk_full,
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
                     .engine = engine_.get_statistics(),

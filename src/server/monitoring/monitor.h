@@ -28,6 +28,7 @@ struct NodeSample {
   uint64_t cluster_id = 0;
   bool is_serving = false;
   bool is_decommissioned = false;
+  bool is_disk_full = false;
   Duration uptime{};
   size_t memory_limit_bytes = 0;
   ProcessUsage process;
