@@ -1,7 +1,7 @@
 // Peer frames, and the replication messages in them.
 #include "base/codec.h"
 #include "kv/replica/raft_envelope.h"
-#include "kv/replica/replica_protocol.h"
+#include "kv/replica/transfer_protocol.h"
 #include "rpc/frame.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
@@ -26,6 +26,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size_bytes) {
     kv::RaftEnvelope envelope;
     kv::read_raft_envelope(payload, envelope);
     decode<kv::SnapshotChunk>(message.payload).IgnoreError();
+    decode<kv::TransferOffer>(message.payload).IgnoreError();
+    decode<kv::LogChunk>(message.payload).IgnoreError();
   }
   return 0;
 }
