@@ -42,14 +42,13 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       scanner_(context_, replicas_, checkpointer_),
       warmer_(context_, replicas_),
       replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
-      lineage_(replicas_, std::move(recovered.ancestors)),
+      lineage_(replicas_, std::move(recovered.ancestors), recovered.has_copy_flag),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(context_, replicas_, replacer_),
       log_retainer_(context_, replicas_),
       transfer_sender_(context_, replicas_, scanner_, log_retainer_),
       transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
       log_batcher_(context_, replicas_, log_retainer_) {
-  context_.is_copy = recovered.has_copy_flag;
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {
       Replica& replica = replacer_.add_replica(std::move(stored.record), stored.machine_state);
@@ -80,7 +79,7 @@ Task<> ReactorStore::start_replicas() {
     }
     replacer_.add_replica(std::move(record));
   }
-  context_.is_running = true;
+  context_.phase = StorePhase::ReplayingCommands;
   spawn_task(collector_.check_periodically());
   spawn_task(damage_monitor_.check_periodically());
   co_await replay_scheduler_.replay_urgent_commands();
@@ -89,7 +88,7 @@ Task<> ReactorStore::start_replicas() {
 
 Task<> ReactorStore::finish_replay() {
   co_await replay_scheduler_.replay_remaining_commands();
-  context_.is_replaying = false;
+  context_.phase = StorePhase::Running;
   // Starts a partial checkpoint, which releases the replayed log.
   checkpointer_.on_changes(context_.options.checkpoint_log_size_bytes + 1);
 }
@@ -118,7 +117,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
-  status.is_recovering = context_.is_replaying || warmer_.is_cold(replica.get_name().shard);
+  status.is_recovering = context_.is_replaying() || warmer_.is_cold(replica.get_name().shard);
   return status;
 }
 
@@ -145,7 +144,7 @@ void ReactorStore::set_route_listener(Callback<const Route&> listener) {
 }
 
 void ReactorStore::drain_leaders(Callback<> on_drained) {
-  context_.is_draining = true;
+  is_draining_ = true;
   for (Replica* replica : replicas_.list_replicas()) replica->schedule_processing();
   spawn_task(wait_until_drained(), std::move(on_drained));
 }
@@ -206,7 +205,7 @@ ReplicaRecord ReactorStore::get_uninitialized_record(const ReplicaName& name) {
     record = unclaimed_records_.at(name.shard);
   }
   if (record.name.replica == name.replica) return record;
-  return {.name = name, .raft = {.hard_state = {.is_quarantined = context_.is_copy}}};
+  return {.name = name, .raft = {.hard_state = {.is_quarantined = lineage_.is_store_copy()}}};
 }
 
 void ReactorStore::add_split_replica(std::unique_ptr<Replica> replica) {
@@ -273,7 +272,7 @@ void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope
 }
 
 void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
-  if (!context_.is_running) [[unlikely]] {
+  if (!context_.is_started()) [[unlikely]] {
     if (envelope.message.kind == raft::MessageKind::Append) {
       replay_scheduler_.record_remote_leader(envelope.shard);
     }
@@ -301,13 +300,13 @@ void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope)
 void ReactorStore::receive_effects(rpc::Address /*source*/, std::string_view message) {
   auto effects = decode_trusted<EffectsMessage>(message);
   Replica* replica = find_replica(effects.shard);
-  if (context_.is_running && replica) replica->receive_effects(std::move(effects));
+  if (context_.is_started() && replica) replica->receive_effects(std::move(effects));
 }
 
 void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view message) {
   const auto name = decode_trusted<ReplicaName>(message);
   Replica* replica = find_replica(name.shard);
-  if (context_.is_running && replica && replica->get_name().replica == name.replica) {
+  if (context_.is_started() && replica && replica->get_name().replica == name.replica) {
     replacer_.destroy_replica(*replica, name.replica);
   }
 }
@@ -320,7 +319,7 @@ void ReactorStore::receive_checksum(rpc::Address source, std::string_view messag
 }
 
 void ReactorStore::on_peer_event(NodeId node, rpc::PeerEvent event) {
-  if (!context_.is_running) return;
+  if (!context_.is_started()) return;
   for (Replica* replica : replicas_.list_replicas()) {
     replica->deliver_to_raft([&](raft::Raft& raft) {
       event == rpc::PeerEvent::Down ? raft.on_node_down(node) : raft.on_node_up(node);

@@ -45,6 +45,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;
   void add_split_replica(std::unique_ptr<Replica> replica) override;
   void remove_merged_replica(ShardId shard) override { replicas_.erase_merged_replica(shard); }
+  bool is_draining() const override { return is_draining_; }
   void publish_route(const Route& route) override;
   void send_snapshot(Replica& replica, raft::Peer receiver) override;
   void scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) override;
@@ -95,6 +96,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   // Recovered records without a state. Replayed splits claim theirs, and the rest become replicas.
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   Callback<const Route&> route_listener_;
+  bool is_draining_ = false;
 };
 
 }  // namespace hivegraph::kv

@@ -50,7 +50,7 @@ Task<> CacheWarmer::check_replicas_periodically() {
     check_replicas();
     const bool is_busy =
         context_.cache.is_full() &&
-        (context_.is_replaying || context_.reactor.get_scheduler().has_interactive_load());
+        (context_.is_replaying() || context_.reactor.get_scheduler().has_interactive_load());
     co_await sleep_for(context_.reactor, is_busy ? busy_check_interval : idle_check_interval);
   }
 }
@@ -120,7 +120,7 @@ Task<> CacheWarmer::warm_queued_ranges() {
 Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   CoreScheduler& scheduler = context_.reactor.get_scheduler();
   // The log grows until the followers of a restarted node are warm.
-  const bool is_awaited = scan.is_awaited || context_.is_replaying;
+  const bool is_awaited = scan.is_awaited || context_.is_replaying();
   if (is_awaited && awaited_scan_count_++ == 0) scheduler.set_backlog(WorkClass::Warming, 1);
   const storage::CacheVersion version = context_.cache.get_version();
   ByteBuffer rows;

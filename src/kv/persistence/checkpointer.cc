@@ -44,7 +44,7 @@ double Checkpointer::compute_backlog() const {
 
 void Checkpointer::on_changes(size_t logged_size_bytes) {
   logged_size_bytes_ += logged_size_bytes;
-  if (context_.is_replaying) return;
+  if (context_.is_replaying()) return;
   const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
   const bool exceeds_limit =
       logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();

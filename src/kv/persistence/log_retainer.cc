@@ -30,7 +30,7 @@ LogRetainer::LogRetainer(StoreContext& context, ReplicaSet& replicas)
       message_types::catch_up_notice, [this](rpc::Address, std::string_view message) {
         const auto notice = decode_trusted<CatchUpNotice>(message);
         Replica* replica = replicas_.find_replica(notice.shard);
-        if (context_.is_running && replica) {
+        if (context_.is_started() && replica) {
           replica->discard_replicated_entries(notice.replicated_index);
         }
       });
@@ -84,7 +84,7 @@ void LogRetainer::limit_raft_logs() {
                                    : share_bytes;
     while (get_size(replica) > limit_bytes &&
            raft.get_base_index() < replica->get_applied_index()) {
-      if (!log && !context_.is_replaying && context_.options.log_retention > 0s)
+      if (!log && !context_.is_replaying() && context_.options.log_retention > 0s)
         start_retention(*replica);
       replica->compact_log(raft.get_base_index() + 1);
     }

@@ -7,6 +7,7 @@ namespace hivegraph::kv {
 
 Leader::Leader(StoreContext& context, ReplicaHost& host, Replica& replica)
     : context_(context),
+      host_(host),
       replica_(replica),
       term_(replica.get_raft().get_hard_state().term),
       operations_(context, replica, [this] { update_serving(); }),
@@ -81,7 +82,7 @@ void Leader::process_events() {
 }
 
 void Leader::start_due_operation() {
-  if (context_.is_draining) return hand_over_leadership(operations_);
+  if (host_.is_draining()) return hand_over_leadership(operations_);
   if (operations_.is_busy()) return;
   switch (replica_.get_state().merge_phase) {
     case MergePhase::Preparing:

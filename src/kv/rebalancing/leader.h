@@ -56,6 +56,7 @@ class Leader {
   void start_due_operation();
 
   StoreContext& context_;
+  const ReplicaHost& host_;
   Replica& replica_;
   const raft::Term term_;
   OperationRunner operations_;

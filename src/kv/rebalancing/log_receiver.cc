@@ -13,7 +13,7 @@ constexpr Duration stall_timeout = 2s;
 
 absl::StatusOr<Replica*> LogReceiver::find_receiver(ShardId shard, ReplicaId receiver) const {
   Replica* replica = replicas_.find_replica(shard);
-  if (!context_.is_running || !replica || replica->get_name().replica != receiver ||
+  if (!context_.is_started() || !replica || replica->get_name().replica != receiver ||
       !replica->is_initialized() || replica->is_suspended() || replica->is_fenced() ||
       replica->is_damaged()) {
     return absl::FailedPreconditionError("the receiving replica accepts no entries");

@@ -23,7 +23,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   replica.suspend();
   replacement.old_shards.push_back(replica.get_name().shard);
   if (!replica.is_initialized()) return;
-  if (context_.is_copy) lineage_.save_replica(replica, replacement.writes);
+  if (lineage_.is_store_copy()) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
   replacement.may_have_dirty_keys |= replica.has_unsaved_state();
 }
@@ -40,7 +40,7 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
   if (replica.is_suspended() || replica.has_unapplied_split()) return;
   replica.mark_obsolete();
   // A checkpoint would make the whole replay urgent, and copy this replica's unapplied entries.
-  if (context_.is_replaying && replica.has_applied_entries()) return;
+  if (context_.is_replaying() && replica.has_applied_entries()) return;
   Replacement replacement;
   remove_replica(replica, tombstone, replacement);
   spawn_task(commit_replacement(std::move(replacement)));
@@ -113,7 +113,7 @@ Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view mac
 
 Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recovery) {
   Replica* replica = replicas_.find_replica(recovery.source.id);
-  if (!context_.is_running || !replica || !replica->is_initialized() || replica->is_suspended() ||
+  if (!context_.is_started() || !replica || !replica->is_initialized() || replica->is_suspended() ||
       replica->get_descriptor() != recovery.source || replica->has_unapplied_split()) {
     co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
@@ -133,7 +133,7 @@ Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recov
   CO_RETURN_IF_ERROR(co_await run_job(context_.scan_executor, context_.reactor, [&] {
     return copy_retired_keys(retired, *replacement.rows.batch);
   }));
-  if (!context_.is_running || is_range_reserved(range) ||
+  if (!context_.is_started() || is_range_reserved(range) ||
       !replicas_.list_overlapping_replicas(range).empty()) {
     co_return absl::FailedPreconditionError("a replica of the current store overlaps it");
   }

@@ -13,8 +13,12 @@ namespace hivegraph::kv {
 // applied those, a newer shard that starts inside its range comes from a later split.
 class ShardLineage {
  public:
-  ShardLineage(const ReplicaSet& replicas, absl::btree_map<ShardId, ShardDescriptor> ancestors)
-      : replicas_(replicas), ancestors_(std::move(ancestors)) {}
+  ShardLineage(const ReplicaSet& replicas, absl::btree_map<ShardId, ShardDescriptor> ancestors,
+               bool is_store_copy)
+      : replicas_(replicas), ancestors_(std::move(ancestors)), is_store_copy_(is_store_copy) {}
+
+  // Whether the store has ever been a copy, in which case new replicas are quarantined.
+  bool is_store_copy() const { return is_store_copy_; }
 
   // Adds what `replica` proves to the `writes` that destroy it or replace it with a snapshot.
   void save_replica(Replica& replica, LocalWrites& writes);
@@ -27,6 +31,7 @@ class ShardLineage {
   const ReplicaSet& replicas_;
   // The earliest descriptor of each shard that is known to have been current after the restore.
   absl::btree_map<ShardId, ShardDescriptor> ancestors_;
+  const bool is_store_copy_;
 };
 
 }  // namespace hivegraph::kv

@@ -97,7 +97,7 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
     const SnapshotHeader& header) {
   const ShardDescriptor& descriptor = header.state.descriptor;
   Replica* receiver = replicas_.find_replica(descriptor.id);
-  if (!context_.is_running || !receiver || receiver->get_name().replica != header.receiver ||
+  if (!context_.is_started() || !receiver || receiver->get_name().replica != header.receiver ||
       receiver->is_suspended() || replacer_.is_range_reserved(descriptor.range)) {
     return absl::FailedPreconditionError("the receiving replica is not ready");
   }

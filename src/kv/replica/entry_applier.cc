@@ -35,7 +35,7 @@ EntryApplier::EntryApplier(StoreContext& context, Owner& owner, const ReplicaNam
       owner_(owner),
       name_(name),
       raft_(raft),
-      replay_end_index_(context.is_running ? 0 : raft.get_commit_index()),
+      replay_end_index_(context.is_started() ? 0 : raft.get_commit_index()),
       replay_control_index_(find_last_control_index()) {}
 
 void EntryApplier::stop_applying() {
@@ -104,7 +104,7 @@ void EntryApplier::apply_entries() {
   }
   while (backlog_end_index_ < raft_.get_commit_index()) {
     const raft::Entry& entry = raft_.get_entry(++backlog_end_index_);
-    if (context_.is_replaying && !holds_only_commands(entry)) {
+    if (context_.is_replaying() && !holds_only_commands(entry)) {
       replay_control_index_ = backlog_end_index_;
     }
     const size_t size_bytes = get_payload_size(entry);
@@ -115,7 +115,7 @@ void EntryApplier::apply_entries() {
   if (limit_bytes == 0) return;
   size_t applied_size_bytes = 0;
   while (applied_index_ < backlog_end_index_ &&
-         (!context_.is_running || is_replaying() || !context_.is_cache_too_dirty())) {
+         (!context_.is_started() || is_replaying() || !context_.is_cache_too_dirty())) {
     if (applied_size_bytes >= limit_bytes) {
       owner_.schedule_timer(context_.reactor.get_time());
       return;
@@ -155,7 +155,6 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
   const int64_t growth_bytes =
       context_.cache.get_statistics().net_written_bytes - old_written_bytes;
   state_.size_bytes += growth_bytes;
-  state_.unwritten_growth_bytes += growth_bytes;
   return progress;
 }
 

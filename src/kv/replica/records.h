@@ -37,7 +37,7 @@ struct ShardState {
   std::vector<raft::Position> recent_split_positions;  // Oldest first.
   // An estimate that may differ between replicas.
   int64_t size_bytes = 0;
-  int64_t unwritten_growth_bytes = 0;  // Roughly the part of it that the engine lacks.
+  int64_t reserved = 0;  // Keeps the stored layout of version 1.
   bool is_size_measured = true;
 };
 

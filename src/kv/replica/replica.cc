@@ -21,7 +21,7 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       applier_(context, *this, name_, raft_, record.state.value_or(ShardState{})),
       timer_(context.reactor.create_timer([this] {
         timer_deadline_ = MonotonicTime::max();
-        if (context_.is_running) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
+        if (context_.is_started()) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
         schedule_processing();
       })) {
   get_data().set_generation(generation);
@@ -186,7 +186,7 @@ void Replica::prefetch_leader_state() const {
 void Replica::process_events() {
   if (is_suspended_) return;
   applier_.apply_entries();
-  if (!context_.is_running || is_fenced_) {
+  if (!context_.is_started() || is_fenced_) {
     applier_.prefetch_entries();
     is_scheduled_ = false;
     return;
@@ -342,11 +342,6 @@ void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_s
   }
   discard_changes();
   is_in_full_checkpoint_ = !dirty_set.is_partial();
-  // A partial checkpoint writes back the oldest partitions, which hold twice the mean share.
-  constexpr auto divisor = static_cast<int64_t>(storage::dirty_partition_count / 2);
-  const auto written_count = static_cast<int64_t>(dirty_set.count_written_partitions());
-  applier_.get_state().unwritten_growth_bytes -=
-      applier_.get_state().unwritten_growth_bytes * std::min(written_count, divisor) / divisor;
   writes.put_replica(export_record(),
                      is_initialized() ? get_state_machine().save_state() : absl::Cord());
 }

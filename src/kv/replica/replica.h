@@ -37,6 +37,8 @@ class ReplicaHost : public raft::Environment {
   virtual void add_split_replica(std::unique_ptr<Replica> replica) = 0;
   virtual void remove_merged_replica(ShardId shard) = 0;
 
+  // Whether leaders must hand over, because the node is about to stop.
+  virtual bool is_draining() const = 0;
   virtual void publish_route(const Route& route) = 0;
   virtual void send_snapshot(Replica& replica, raft::Peer receiver) = 0;
   virtual void scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) = 0;

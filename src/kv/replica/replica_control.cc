@@ -15,7 +15,7 @@ constexpr Duration merge_poll_interval = 1ms;
 void Replica::apply_configuration(raft::Configuration configuration) {
   ShardState& state = applier_.get_state();
   for (const raft::Member& member : state.descriptor.configuration.members) {
-    if (!context_.is_running || configuration.find_member(member.peer.replica)) continue;
+    if (!context_.is_started() || configuration.find_member(member.peer.replica)) continue;
     context_.endpoint.send_message(
         {member.peer.node, name_.lane}, message_types::replica_removed,
         encode(ReplicaName{name_.shard, member.peer.replica, name_.lane}));
@@ -58,7 +58,7 @@ Progress Replica::apply_control(const ControlCommand& command) {
       on_descriptor_changed();
       break;
     case ControlKind::Checksum:
-      if (context_.is_running) {
+      if (context_.is_started()) {
         host_.report_checksum(*this, get_applying_index(), command.report_node);
       }
       break;
@@ -74,7 +74,6 @@ Progress Replica::apply_split(const ControlCommand& command) {
   const bool is_forced_recovery = state.descriptor.epoch == unassigned_epoch;
   if (!is_forced_recovery) ++left_state.descriptor.epoch;
   left_state.size_bytes /= 2;
-  left_state.unwritten_growth_bytes /= 2;
   left_state.is_size_measured = false;
   ShardState right_state = left_state;
   left_state.descriptor.range.end = command.split_key;
@@ -111,7 +110,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   on_descriptor_changed();
   if (raft_.is_leader()) right->raft_.campaign();
   // Recovery must replay this split before it can use the right half's log records.
-  if (context_.is_running) flush_raft_output(/*force_log_record=*/true);
+  if (context_.is_started()) flush_raft_output(/*force_log_record=*/true);
   host_.add_split_replica(std::move(right));
   return Progress::Done;
 }
@@ -145,7 +144,6 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   state.descriptor.epoch =
       std::max(state.descriptor.epoch, right->get_state().descriptor.epoch) + 1;
   state.size_bytes += right->get_state().size_bytes;
-  state.unwritten_growth_bytes += right->get_state().unwritten_growth_bytes;
   state.is_size_measured &= right->get_state().is_size_measured;
   state.merge_phase = MergePhase::None;
   on_descriptor_changed();

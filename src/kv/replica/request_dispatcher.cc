@@ -80,7 +80,7 @@ void RequestDispatcher::receive_leader_query(rpc::Address source, std::string_vi
 
 Leader* RequestDispatcher::find_leader(ShardId shard, std::string_view key) {
   Replica* replica = replicas_.find_replica(shard);
-  if (!replica || !replica->is_initialized() || !context_.is_running) return nullptr;
+  if (!replica || !replica->is_initialized() || !context_.is_started()) return nullptr;
   if (Leader* leader = replica->get_leader()) [[likely]] {
     return replica->get_descriptor().range.contains(key) ? leader : nullptr;
   }

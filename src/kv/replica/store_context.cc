@@ -9,7 +9,7 @@ namespace hivegraph::kv {
 bool StoreContext::is_cache_too_dirty() const {
   const storage::CacheStatistics& usage = cache.get_statistics();
   return usage.dirty_bytes + usage.checkpoint_bytes >
-         get_reactor_share(options.cache_size_bytes) / 4 * (is_replaying ? 1 : 3);
+         get_reactor_share(options.cache_size_bytes) / 4 * (is_replaying() ? 1 : 3);
 }
 
 Task<> StoreContext::run_storage_job(Executor& executor,

@@ -25,6 +25,13 @@ struct NodeResources {
   Executor& bulk_executor;  // Snapshots, checksums and size measurements.
 };
 
+// The lifecycle of one reactor's store, in order.
+enum class StorePhase : uint8_t {
+  ReplayingControlEntries,  // Logged splits, merges and configurations. Messages are dropped.
+  ReplayingCommands,        // Replicas take part in Raft while the ReplayScheduler finishes.
+  Running,
+};
+
 // What the parts of one reactor's store share.
 struct StoreContext : NodeResources {
   Reactor& reactor;
@@ -40,12 +47,11 @@ struct StoreContext : NodeResources {
   SenderTable senders;
   Callback<> on_damaged_read;
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
-  bool is_copy = false;                 // New replicas are quarantined.
-  // The logged splits, merges and configurations are replayed, and replicas exchange messages.
-  bool is_running = false;
-  bool is_replaying = true;         // The ReplayScheduler has not finished.
-  size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() meanwhile.
-  bool is_draining = false;         // Leaders hand over.
+  StorePhase phase = StorePhase::ReplayingControlEntries;
+  size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() during the replay.
+
+  bool is_started() const { return phase != StorePhase::ReplayingControlEntries; }
+  bool is_replaying() const { return phase != StorePhase::Running; }
 
   NodeId get_node() const { return endpoint.get_local_address().node; }
   size_t get_reactor_share(size_t node_total) const {
