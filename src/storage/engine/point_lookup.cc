@@ -71,8 +71,7 @@ bool PointLookup::advance_search() {
     } else if (read->is_index) {
       is_needed = search_index_block(block, *read);
     } else if (read == reads_.begin()) {
-      search_data_block(block, *read);
-      is_needed = false;
+      is_needed = search_data_block(block, *read);
     }
     if (state_ != State::Searching) return false;
     read = is_needed ? read + 1 : reads_.erase(read);
@@ -120,14 +119,17 @@ bool PointLookup::search_index_block(std::string_view block, BlockRead& read) {
   BlockCursor entry(block, layout);
   const bool has_block = entry.seek_key(key_);
   if (!entry.ok()) state_ = State::Failed;
-  // An index has tags only if the versions of some key span two blocks.
-  read.may_continue = has_block && layout.has_tags && entry.get_key() == key_;
   read.handle = entry.get_handle();
   read.is_index = false;
+  // An index has tags only if the versions of some key span two blocks.
+  if (has_block && layout.has_tags && entry.get_key() == key_) {
+    const bool is_last_candidate = entry.read_next_entry() && entry.get_key() != key_;
+    read.next_handle = is_last_candidate ? entry.get_handle() : BlockHandle{};
+  }
   return has_block;
 }
 
-void PointLookup::search_data_block(std::string_view block, const BlockRead& read) {
+bool PointLookup::search_data_block(std::string_view block, BlockRead& read) {
   BlockCursor entry(block, data_block_layout);
   for (bool has_entry = entry.seek_key(key_);
        has_entry && entry.get_key() == key_ && entry.get_sequence() >= read.min_sequence;
@@ -135,11 +137,15 @@ void PointLookup::search_data_block(std::string_view block, const BlockRead& rea
     if (entry.get_type() != EntryType::Patch) {
       state_ = entry.get_type() < EntryType::Patch ? State::Found : State::Failed;
       if (entry.get_type() == EntryType::Value) base_value_ = entry.get_value();
-      return;
+      return false;
     }
     patches_.emplace_back(entry.get_value());
   }
-  if (!entry.ok() || read.may_continue) state_ = State::Failed;
+  if (!entry.ok() || (read.next_handle && read.next_handle->size_bytes == 0))
+    state_ = State::Failed;
+  if (!read.next_handle) return false;
+  read.handle = *std::exchange(read.next_handle, std::nullopt);
+  return true;
 }
 
 PointLookup::Result PointLookup::compute_result() {

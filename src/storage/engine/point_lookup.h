@@ -32,10 +32,11 @@ class PointLookup {
     uint64_t min_sequence = 0;  // A range deletion in the table covers the older entries.
     BlockHandle handle;
     bool is_index = true;
-    bool may_continue = false;  // The next block can hold older versions of the key.
-    std::string_view block;     // Empty if the read has failed.
-    FileWindow window;          // Holds the block of a blocking read.
-    ByteBuffer block_copy;      // Holds the block while other reads are pending.
+    // Set if the next block can hold older versions of the key. Empty if finding it is not simple.
+    std::optional<BlockHandle> next_handle;
+    std::string_view block;  // Empty if the read has failed.
+    FileWindow window;       // Holds the block of a blocking read.
+    ByteBuffer block_copy;   // Holds the block while other reads are pending.
   };
   enum class State : uint8_t { Searching, Found, Failed };
 
@@ -48,7 +49,8 @@ class PointLookup {
   void plan_read(const Table& table);
   // Returns false if the table has no block for the key.
   bool search_index_block(std::string_view block, BlockRead& read);
-  void search_data_block(std::string_view block, const BlockRead& read);
+  // Returns true if the search continues in the next block.
+  bool search_data_block(std::string_view block, BlockRead& read);
   Result compute_result();
 
   const std::shared_ptr<const TableSet> tables_;
