@@ -42,6 +42,10 @@ absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& s
     return absl::InvalidArgumentError(
         fmt::format("target node {} is being decommissioned", target.client_address));
   }
+  if (target.is_disk_full) {
+    return absl::InvalidArgumentError(
+        fmt::format("target node {} is short of disk space", target.client_address));
+  }
   for (const NodeId voter : replace_voter(shard, source.id, {})) {
     const NodeRecord* other = view.find_node(voter);
     if (other && other->failure_domain == target.failure_domain) {

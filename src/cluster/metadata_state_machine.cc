@@ -6,6 +6,8 @@
 namespace hivegraph::cluster {
 namespace {
 
+constexpr size_t loaded_changes_per_step = 512;
+
 // An encoded ChangePage that grows at its end. It keeps the changes that are superseded later.
 class EncodedChanges {
  public:
@@ -41,16 +43,22 @@ class EncodedChanges {
 
 class MetadataStateMachine final : public kv::StateMachine {
  public:
-  explicit MetadataStateMachine(kv::Shard& shard) : shard_(shard) {}
+  explicit MetadataStateMachine(kv::Shard& shard)
+      : shard_(shard),
+        load_timer_(
+            shard.get_reactor().create_timer([this] { load_changes(loaded_changes_per_step); })) {}
 
   void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
 
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override {
     // Versions follow the shard time, so that none is reused after `shard recover` lost entries.
-    const absl::Status status =
-        metadata_.apply_update(decode_trusted<MetadataUpdate>(command),
-                               shard_.get_shard_time().time_since_epoch().count());
-    encode_changes();
+    const MetadataVersion min_version = shard_.get_shard_time().time_since_epoch().count();
+    if (load_ && !responder) {
+      load_->later_commands.emplace_back(command, min_version);
+      return kv::Progress::Done;
+    }
+    load_changes();
+    const absl::Status status = apply_update(command, min_version);
     if (!responder) return kv::Progress::Done;
     if (status.ok()) {
       shard_.send_reply(*responder, {});
@@ -60,16 +68,20 @@ class MetadataStateMachine final : public kv::StateMachine {
     return kv::Progress::Done;
   }
 
-  absl::Cord save_state() override { return state_.create_page(); }
+  absl::Cord save_state() override {
+    if (load_ && load_->later_commands.empty()) return absl::Cord(load_->state);
+    load_changes();
+    return state_.create_page();
+  }
 
   void load_state(std::string_view state) override {
     if (state.empty()) return;
-    const auto page = decode_trusted<ChangePage>(state);
-    for (const auto& change : page.changes) metadata_.apply_change(change);
-    state_.append_changes(metadata_, SIZE_MAX);
+    load_ = std::make_unique<Load>(std::string(state));
+    load_changes(loaded_changes_per_step);
   }
 
   kv::Progress execute_read(const kv::Request& request) override {
+    load_changes();
     if (metadata_.get_version() == 0) {
       shard_.send_error(request.responder, absl::NotFoundError("the metadata shard is empty"));
     } else {
@@ -94,6 +106,37 @@ class MetadataStateMachine final : public kv::StateMachine {
   }
 
  private:
+  // An encoded ChangePage that is applied in short steps, unless its result is needed earlier.
+  struct Load {
+    std::string state;
+    ByteReader input{ByteReader(state).read_string()};
+    uint32_t remaining_count = input.read_value<uint32_t>();
+    std::vector<std::pair<std::string, MetadataVersion>> later_commands;
+  };
+
+  void load_changes(size_t max_count = SIZE_MAX) {
+    if (!load_) return;
+    for (; max_count > 0 && load_->remaining_count > 0; --max_count, --load_->remaining_count) {
+      std::shared_ptr<const MetadataChange> change;
+      read_encoded(load_->input, change);
+      HIVEGRAPH_CHECK(load_->input.ok() && change, "malformed state of the metadata shard");
+      metadata_.apply_change(change);
+    }
+    state_.append_changes(metadata_, SIZE_MAX);
+    if (load_->remaining_count > 0) return load_timer_->schedule_after(0s);
+    const std::unique_ptr<Load> load = std::move(load_);
+    for (const auto& [command, min_version] : load->later_commands) {
+      apply_update(command, min_version).IgnoreError();
+    }
+  }
+
+  absl::Status apply_update(std::string_view command, MetadataVersion min_version) {
+    absl::Status status =
+        metadata_.apply_update(decode_trusted<MetadataUpdate>(command), min_version);
+    encode_changes();
+    return status;
+  }
+
   // The next state is built faster than the current one grows, and replaces it once complete. That
   // bounds the superseded changes without a step that encodes the whole directory.
   void encode_changes() {
@@ -107,6 +150,8 @@ class MetadataStateMachine final : public kv::StateMachine {
   Metadata metadata_;
   EncodedChanges state_;
   EncodedChanges next_state_;
+  std::unique_ptr<Load> load_;
+  std::unique_ptr<Timer> load_timer_;
 };
 
 }  // namespace

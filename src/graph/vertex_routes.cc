@@ -4,16 +4,18 @@
 
 namespace hivegraph::graph {
 
-std::vector<VertexRoute> list_vertex_routes(const kv::RouteTable& routes) {
+Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, const kv::RouteTable& routes) {
   std::vector<VertexRoute> result;
-  for (uint64_t hash = 0;;) {
+  constexpr uint64_t routes_per_step = 1024;
+  for (uint64_t hash = 0, count = 1;; ++count) {
+    if (count % routes_per_step == 0) co_await sleep_for(reactor, 0s);
     const kv::Route* route =
         routes.find_route(Section(hash, EdgeType{}, SectionKind::Index).get_start_key());
-    if (route == nullptr) return result;
+    if (route == nullptr) co_return result;
     const NodeId node = route->get_probable_leader();
     if (result.empty() || result.back().node != node) result.push_back({hash, node});
     const std::string& end_key = route->descriptor.range.end;
-    if (!end_key.starts_with(key_space_prefix) || hash == UINT64_MAX) return result;
+    if (!end_key.starts_with(key_space_prefix) || hash == UINT64_MAX) co_return result;
     hash = std::max(hash + 1, Section::from_key(end_key).get_vertex_hash());
   }
 }

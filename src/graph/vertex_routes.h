@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "kv/routing/route_table.h"
+#include "runtime/task.h"
 
 namespace hivegraph::graph {
 
@@ -14,7 +15,7 @@ struct VertexRoute {
 };
 
 // Returns ascending routes from hash zero. A vertex that spans several shards has the route of the
-// one that holds its first keys.
-std::vector<VertexRoute> list_vertex_routes(const kv::RouteTable& routes);
+// one that holds its first keys. Runs in short steps on the reactor that owns `routes`.
+Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, const kv::RouteTable& routes);
 
 }  // namespace hivegraph::graph

@@ -1,4 +1,6 @@
 #include "cluster/cluster_fixture.h"
+#include "cluster/metadata.h"
+#include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -165,6 +167,39 @@ TEST_F(MembershipTest, ShardsFailOverAndNodesRestartWithoutTheMetadataShard) {
   EXPECT_EQ(get_value(6, key).value_or("error"), "value");
   EXPECT_EQ(put_value(6, key, "new"), absl::OkStatus());
   EXPECT_FALSE(get_status(6).shards.back().is_available);
+}
+
+TEST_F(MembershipTest, DirectoryOfSeveralPagesSurvivesRestartAndMoves) {
+  options_.is_balancing_enabled = false;
+  options_.store.checkpoint_interval = 1s;
+  create_cluster(3);
+  const ShardId shard = find_shard("k\x01").id;
+  for (int number = 1600; number > 1000; --number) {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, shard,
+                                       fmt::format("k\x01{}", number)),
+              absl::OkStatus());
+  }
+  simulation_.run_for(3s);
+  const size_t shard_count = get_status().shards.size();
+  for (size_t index = 0; index < 3; ++index) crash_node(index);
+  for (size_t index = 0; index < 3; ++index) start_node(index);
+  add_nodes(1);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[3].node->is_serving(); }, 20s));
+  ASSERT_EQ(administer<absl::Status>(3, &Administration::move_replica, find_shard("m").id,
+                                     get_address(0), get_address(3)),
+            absl::OkStatus());
+  simulation_.run_for(3s);
+
+  // The node rebuilds this file from its replica's state.
+  crash_node(3);
+  simulation::SimulatedDisk& disk = nodes_[3].machine.disk;
+  ASSERT_EQ(disk.remove_path("/data/store/metadata"), absl::OkStatus());
+  start_node(3);
+  const auto page = read_record_file<ChangePage>(disk, "/data/store/metadata").value();
+  Metadata metadata;
+  for (const SharedChange& change : page.changes) metadata.apply_change(change);
+  EXPECT_EQ(metadata.get_routes().list_routes().size(), shard_count);
+  EXPECT_TRUE(metadata.list_all_voters().contains(nodes_[3].node->get_id()));
 }
 
 TEST_F(MembershipTest, RecoveryRebuildsShardsFromTheSurvivingNode) {

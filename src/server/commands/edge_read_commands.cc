@@ -103,6 +103,23 @@ bool parse_lists_cursor(std::string_view text, graph::VertexPageRequest& page_re
   return type <= UINT16_MAX && parse_decimal(text.substr(0, separator), page_request.cursor);
 }
 
+void reply_with_routes(Request& request, std::vector<graph::VertexRoute> routes) {
+  const cluster::ClusterView& view = request.get_services().get_view();
+  // A route can name a node of which the view has not yet learned.
+  std::erase_if(routes, [&](const auto& route) { return view.find_node(route.node) == nullptr; });
+  if (routes.empty())
+    return request.complete_with_status(absl::UnavailableError("no route is known"));
+  routes.front().first_hash = 0;
+  request.complete([&](ReplyWriter& writer) {
+    writer.write_array_header(routes.size());
+    for (const graph::VertexRoute& route : routes) {
+      writer.write_array_header(2);
+      writer.write_bulk_decimal(route.first_hash);
+      writer.write_bulk_string(view.find_node(route.node)->client_address);
+    }
+  });
+}
+
 }  // namespace
 
 void read_page(Request& request, ArgumentReader& arguments) {
@@ -307,22 +324,10 @@ void list_types(Request& request, ArgumentReader& /*arguments*/) {
 void list_routes(Request& request, ArgumentReader& /*arguments*/) {
   if (!require_cluster(request)) return;
   const Services& services = request.get_services();
-  const cluster::ClusterView& view = services.get_view();
-  std::vector<graph::VertexRoute> routes = graph::list_vertex_routes(
-      services.node.get_router(services.reactor.get_index()).get_routes());
-  // A route can name a node of which the view has not yet learned.
-  std::erase_if(routes, [&](const auto& route) { return view.find_node(route.node) == nullptr; });
-  if (routes.empty())
-    return request.complete_with_status(absl::UnavailableError("no route is known"));
-  routes.front().first_hash = 0;
-  request.complete([&](ReplyWriter& writer) {
-    writer.write_array_header(routes.size());
-    for (const graph::VertexRoute& route : routes) {
-      writer.write_array_header(2);
-      writer.write_bulk_decimal(route.first_hash);
-      writer.write_bulk_string(view.find_node(route.node)->client_address);
-    }
-  });
+  const kv::RouteTable& routes =
+      services.node.get_router(services.reactor.get_index()).get_routes();
+  spawn_task(graph::list_vertex_routes(services.reactor, routes),
+             std::bind_front(reply_with_routes, std::ref(request)));
 }
 
 }  // namespace hivegraph::server
