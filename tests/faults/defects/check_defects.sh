@@ -21,11 +21,12 @@ apply_patch() {
 }
 
 build_scratch_copy() {
-  ninja --quiet -C "$scratch/build" -j "$jobs" hivegraph hivegraph_simulate
+  ninja --quiet -C "$scratch/build" -j "$jobs" hivegraph hivegraph_simulate kv_test
 }
 
 # Prints the names of the checks that fail for the scratch build. Usage: run_checks LOG_NAME
 run_checks() {
+  "$scratch/build/src/kv/kv_test" >"$scratch/$1.store-tests.log" 2>&1 || printf ' store-tests'
   "$scratch/build/hivegraph_simulate" --seed 1 --seed-count "${SEED_COUNT:-200}" --jobs "$jobs" \
     >"$scratch/$1.simulator.log" 2>&1 || printf ' simulator'
   HIVEGRAPH_BINARY=$scratch/build/hivegraph /usr/bin/python3 -m pytest --numprocesses 3 \
