@@ -115,7 +115,7 @@ void RangeReader::expire_indexes() {
 void RangeReader::on_write(std::string_view key) {
   if (const auto entry = indexes_.upper_bound(key);
       entry != indexes_.end() && entry->second->range.start <= key) {
-    update_index(*entry->second, [&](UnsavedKeyIndex& keys) { keys.add_key(key); });
+    update_index(*entry->second, [&](UnsavedKeyIndex& keys) { keys.record_write(key); });
   }
   for (Sweep& sweep : sweeps_) {
     if (sweep.snapshot) collect_key(sweep, key);

@@ -144,6 +144,20 @@ class RocksDbEngineTest : public testing::Test {
   std::unique_ptr<RocksDbEngine> engine_;
 };
 
+TEST_F(RocksDbEngineTest, CountsTheDeletedKeysThatAScanSkips) {
+  std::vector<std::shared_ptr<const EngineSnapshot>> snapshots;  // They keep the tombstones.
+  for (const std::string_view value : {"value", ""}) {
+    const auto batch = engine_->create_batch();
+    for (size_t index = 0; index < 100; ++index)
+      ASSERT_TRUE(batch->put(make_key(index), value).ok());
+    ASSERT_TRUE(batch->commit().ok());
+    snapshots.push_back(engine_->create_snapshot());
+  }
+  const uint64_t initial_count = snapshots.back()->get_skipped_key_count();
+  EXPECT_TRUE(scan_rows(*snapshots.back()).empty());
+  EXPECT_EQ(snapshots.back()->get_skipped_key_count() - initial_count, 100);
+}
+
 TEST_F(RocksDbEngineTest, EndsMaintenanceDelayBeforeCommitsBlock) {
   constexpr Duration maintenance_delay = 60s;
   engine_.reset();

@@ -11,8 +11,12 @@ size_t get_key_bytes(std::string_view key) { return (2 * sizeof(std::string)) + 
 
 }  // namespace
 
+void UnsavedKeyIndex::record_write(std::string_view key) {
+  if (insertion_count_ >= insertions_per_check) remove_saved_keys();
+  add_key(key);
+}
+
 void UnsavedKeyIndex::add_key(std::string_view key) {
-  if (insertion_count_ == insertions_per_check) remove_saved_keys();
   const auto position = keys_.lower_bound(key);
   if (position != keys_.end() && *position == key) return;
   keys_.emplace_hint(position, key);

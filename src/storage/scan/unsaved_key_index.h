@@ -13,8 +13,9 @@ class UnsavedKeyIndex {
  public:
   explicit UnsavedKeyIndex(const Cache& cache) : cache_(cache) {}
 
-  // The key must have an unsaved change by the next call.
   void add_key(std::string_view key);
+  // Also removes some saved keys. `key` must have an unsaved change by the next call.
+  void record_write(std::string_view key);
   // Passes each key of `range` that has an unsaved change to `visit`, in ascending order, until it
   // returns false or `max_key_count` keys were examined. Returns the end of the covered range.
   std::string visit_changes(const KeyRange& range, size_t max_key_count,
