@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <boost/container/static_vector.hpp>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -24,6 +26,18 @@ constexpr size_t min_huge_page_capacity_bytes = 64 * mebibyte;
 constexpr size_t prefetched_head_line_count = 8;
 constexpr size_t prefetched_tail_line_count = 24;
 constexpr size_t max_tail_prefetch_size_bytes = 8 * kibibyte;  // A size class hides a later end.
+
+constexpr size_t changes_per_prefetch = 32;
+constexpr size_t min_pipelined_change_bytes = 256;
+
+auto read_keys_of_next_changes(ByteReader& changes) {
+  boost::container::static_vector<std::string_view, changes_per_prefetch> keys;
+  for (size_t count = 0; count < changes_per_prefetch && !changes.empty(); ++count) {
+    if (const std::string_view key = read_change_key(changes); !key.empty()) keys.push_back(key);
+    read_splice(changes);
+  }
+  return keys;
+}
 
 Executor* choose_prefault_executor(Executor& executor, size_t capacity_bytes) {
   return capacity_bytes >= min_huge_page_capacity_bytes ? &executor : nullptr;
@@ -151,8 +165,25 @@ void Cache::put(std::string_view key, std::string_view value) {
   apply_splice(*slot, Splice::replace_value(value));
 }
 
+void Cache::prefetch_changes(std::string_view change_list) const {
+  ByteReader changes(change_list);
+  for (const std::string_view key : read_keys_of_next_changes(changes)) {
+    const uint64_t hash = hash_key(key);
+    table_.prefetch_slot(hash);
+    dirty_tracker_.prefetch_patches(hash);
+  }
+}
+
 void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
+  ByteReader later_changes(change_list);
+  size_t change_count = 0;
   visit_changes(change_list, [&](std::string_view key, const Splice& splice) {
+    if (change_list.size() > min_pipelined_change_bytes &&
+        change_count++ % changes_per_prefetch == 0) {
+      const auto keys = read_keys_of_next_changes(later_changes);
+      prefetch({keys.data(), keys.size()});
+      prefetch_changes(later_changes.get_remaining());
+    }
     const uint64_t hash = hash_key(key);
     CacheSlot* slot = table_.find_slot(key, hash);
     if (splice.replaces_value()) {

@@ -107,6 +107,8 @@ class Cache {
   // Sets a value whether or not it is cached. Supersedes a load in progress.
   void put(std::string_view key, std::string_view value);
 
+  // Starts the memory accesses that apply_changes() will make for uncached values.
+  void prefetch_changes(std::string_view change_list) const;
   // Applies a change list without loading any value: the changes of an uncached value reach the
   // engine as a patch. A change that creates or empties a value must replace it.
   void apply_changes(std::string_view change_list, CacheGeneration min_generation);

@@ -79,8 +79,6 @@ class Engine {
   // Does not block. Returns false only if no batch whose commit() has returned holds `key`, or if
   // such a batch has deleted it since. Returns true for a key in a damaged range.
   virtual bool may_contain(std::string_view key) const = 0;
-  // Whether may_contain() excludes no key yet, because the engine has just opened. Does not block.
-  virtual bool is_building_key_filter() const { return false; }
 
   // The ranges in which a read or a compaction has found damage. They can
   // overlap. A key stays in them, across restarts too, until a batch that deletes a range with it

@@ -60,6 +60,9 @@ class CacheTable {
     const CacheSlot* slot = &slots_[get_home_index(hash)];
     __builtin_prefetch(slot);
     __builtin_prefetch(slot + 4);  // A probe sequence often crosses into the next line.
+    if (slots_.size_bytes() <= max_sparse_size_bytes_) return;
+    __builtin_prefetch(slot + 9);
+    __builtin_prefetch(slot + 14);
   }
 
   // The key must be absent.

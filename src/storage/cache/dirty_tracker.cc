@@ -44,8 +44,7 @@ bool visit_patch_keys(UnsavedKeyCursor::Interval& interval, uint64_t first_numbe
 
 DirtyTracker::DirtyTracker(size_t cache_capacity_bytes)
     : negligible_change_bytes_(cache_capacity_bytes / 32 / dirty_partition_count),
-      patch_bucket_count_(std::clamp<size_t>(cache_capacity_bytes / 512, 1, 512 * 1024)),
-      patches_(patch_bucket_count_) {}
+      patches_(std::clamp<size_t>(cache_capacity_bytes / 512, 1, 512 * 1024)) {}
 
 DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
   Sequences boundaries;
@@ -204,7 +203,7 @@ bool DirtyTracker::should_postpone_write_back() const {
 DirtySet& DirtyTracker::begin_checkpoint(const WriteBackLimits& limits) {
   HIVEGRAPH_CHECK(!is_checkpoint_running_, "a checkpoint is already in progress");
   is_checkpoint_running_ = true;
-  frozen_.patches_ = std::exchange(patches_, PendingPatches(patch_bucket_count_));
+  frozen_.patches_ = std::exchange(patches_, patches_.create_successor());
   first_patch_number_ += frozen_.patches_.get_key_count();
   dirty_size_.overhead_bytes -= frozen_.patches_.get_used_bytes();
   frozen_size_.overhead_bytes += frozen_.patches_.get_used_bytes();

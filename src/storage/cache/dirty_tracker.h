@@ -67,6 +67,7 @@ class DirtyTracker {
 
   // Records a change of a value that is not cached.
   void add_patch(std::string_view key, uint32_t hash, const Splice& splice);
+  void prefetch_patches(uint32_t hash) const { patches_.prefetch_bucket(hash); }
   bool may_have_patches(uint32_t hash) const {
     return patches_.may_contain(hash) || frozen_.patches_.may_contain(hash);
   }
@@ -137,7 +138,6 @@ class DirtyTracker {
 
   // A partition records this much even if its changes exceed its values.
   size_t negligible_change_bytes_;
-  size_t patch_bucket_count_;
   PendingPatches patches_;
   uint64_t first_patch_number_ = 0;  // The total key count of all earlier values of `patches_`.
   Sequences first_frozen_sequences_ = make_initial_boundaries();

@@ -2,6 +2,13 @@
 
 namespace hivegraph::storage {
 
+PendingPatches PendingPatches::create_successor() const {
+  PendingPatches successor(bucket_count_);
+  successor.changes_ = ChangeListWriter(2 * changes_.size());
+  successor.nodes_.reserve(2 * nodes_.size());
+  return successor;
+}
+
 void PendingPatches::add_change(std::string_view key, uint32_t hash, const Splice& splice) {
   const size_t offset = changes_.size();
   changes_.add_change(key, splice);

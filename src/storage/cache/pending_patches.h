@@ -13,6 +13,12 @@ class PendingPatches {
   // Allocates nothing until the first change.
   explicit PendingPatches(size_t bucket_count = 1) : bucket_count_(bucket_count) {}
 
+  // Returns an empty set with room for twice as many changes, because growth would copy megabytes.
+  PendingPatches create_successor() const;
+
+  void prefetch_bucket(uint32_t hash) const {
+    if (!buckets_.empty()) __builtin_prefetch(&buckets_[hash % bucket_count_]);
+  }
   void add_change(std::string_view key, uint32_t hash, const Splice& splice);
 
   // Reads no key, so it can return true for another key's changes.
@@ -27,9 +33,9 @@ class PendingPatches {
   }
 
   std::string_view get_change_list() const { return changes_.view(); }
+  // Reserved memory does not count, because it is not resident until it is written.
   size_t get_used_bytes() const {
-    return changes_.capacity() + (nodes_.capacity() * sizeof(Node)) +
-           (buckets_.size() * sizeof(uint32_t));
+    return changes_.size() + (nodes_.size() * sizeof(Node)) + (buckets_.size() * sizeof(uint32_t));
   }
 
  private:
