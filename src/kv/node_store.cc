@@ -55,8 +55,9 @@ class RecoveredNodeStore final : public NodeStore {
                                                        .has_copy_flag = recovered_.has_copy_flag,
                                                        .ancestors = recovered_.ancestors});
     for (auto& [shard, stored] : recovered_.replicas) {
-      shares[get_reactor_index(stored.record.name.lane, reactor_count)].replicas.emplace(
-          shard, std::move(stored));
+      RecoveredState& share = shares[get_reactor_index(stored.record.name.lane, reactor_count)];
+      share.replicas.emplace(shard, std::move(stored));
+      share.effect_items.insert(recovered_.effect_items.extract(shard));
     }
     for (size_t index = 0; index < reactor_count; ++index) {
       stores_.push_back(std::make_unique<ReactorStore>(

@@ -234,6 +234,20 @@ class FullCacheTest : public NodeStoreTest {
   }
 };
 
+TEST_F(FullCacheTest, RestartReplaysLoggedEffectsWithoutLoads) {
+  append_to_keys(400);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  const uint64_t checkpoint_count = get_statistics(2).checkpoint_count;
+  append_to_keys(40);
+  simulation_.run_for(100ms);
+  ASSERT_EQ(get_statistics(2).checkpoint_count, checkpoint_count);
+  nodes_[2].reset();
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_LT(get_statistics(2).cache.load_count, 10U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
 TEST_F(FullCacheTest, ReturningFollowerAppliesRetainedEntriesWithoutLoads) {
   append_to_keys(400);
   simulation_.run_for(2 * options_.checkpoint_interval);

@@ -49,6 +49,9 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       transfer_sender_(context_, replicas_, scanner_, log_retainer_),
       transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
       log_batcher_(context_, replicas_, log_retainer_) {
+  for (auto& [shard, items] : recovered.effect_items) {
+    context_.effect_log.add_recovered_items(shard, std::move(items));
+  }
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {
       Replica& replica = replacer_.add_replica(std::move(stored.record), stored.machine_state);

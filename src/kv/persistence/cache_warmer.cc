@@ -12,7 +12,7 @@ constexpr Duration idle_check_interval = 1s;
 // Each scan seeks in every sorted run and starts its readahead anew.
 constexpr size_t max_scan_size_bytes = 8 * mebibyte;
 constexpr size_t cache_bytes_per_worker = 32 * mebibyte;
-constexpr size_t worker_count_limit = 4;
+constexpr size_t max_worker_count = 4;
 constexpr size_t min_seek_distance_bytes = 128 * kibibyte;
 constexpr size_t prefetch_group_size = 32;
 // An awaited step grows with the reactor's iteration, of which it takes about a third.
@@ -30,10 +30,7 @@ bool has_remote_leader(Replica& replica) {
 CacheWarmer::CacheWarmer(StoreContext& context, ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
-      max_worker_count_(std::clamp<size_t>(
-          context.get_reactor_share(context.options.cache_size_bytes) / cache_bytes_per_worker, 1,
-          worker_count_limit)),
-      executor_(context.runtime.create_executor("warming", max_worker_count_,
+      executor_(context.runtime.create_executor("warming", max_worker_count,
                                                 Runtime::JobPriority::Background)) {
   const auto is_key_served = [&context](std::string_view key) {
     const Route* route = context.router.get_routes().find_route(key);
@@ -92,12 +89,19 @@ Task<> CacheWarmer::warm_shard(ShardId shard, Runtime::JobPriority priority) {
 void CacheWarmer::warm_new_leader(Replica& leader) {
   if (uncached_shards_.erase(leader.get_name().shard) == 0) return;
   const KeyRange& range = leader.get_descriptor().range;
-  if (std::ranges::count(queued_ranges_, range) > 0) return;
-  queued_ranges_.push_back(range);
-  if (worker_count_ < max_worker_count_) spawn_task(warm_queued_ranges());
+  if (std::ranges::count(queued_scans_, range, &Scan::range) > 0) return;
+  queued_scans_.push_back({.range = range});
+  if (worker_count_ < get_max_worker_count()) spawn_task(run_queued_scans());
 }
 
-Task<> CacheWarmer::warm_queued_ranges() {
+size_t CacheWarmer::get_max_worker_count() const {
+  const size_t worker_count = context_.get_reactor_share(context_.options.cache_size_bytes) /
+                              cache_bytes_per_worker /
+                              (context_.cache.has_free_space() ? 1 : max_worker_count);
+  return std::clamp<size_t>(worker_count, 1, max_worker_count);
+}
+
+Task<> CacheWarmer::run_queued_scans() {
   const auto should_warm = [this](std::string_view key) {
     const Route* route = context_.router.get_routes().find_route(key);
     const size_t capacity_bytes = context_.cache.get_statistics().capacity_bytes;
@@ -107,12 +111,12 @@ Task<> CacheWarmer::warm_queued_ranges() {
             led_size_bytes_ / max_led_size_ratio < capacity_bytes);
   };
   ++worker_count_;
-  while (!queued_ranges_.empty()) {
-    Scan scan{.range = std::move(queued_ranges_.front())};
-    queued_ranges_.pop_front();
-    while (scan.range.start < scan.range.end && should_warm(scan.range.start)) {
-      co_await warm_first_rows(scan);
-    }
+  while (!queued_scans_.empty() && worker_count_ <= get_max_worker_count()) {
+    Scan scan = std::move(queued_scans_.front());
+    queued_scans_.pop_front();
+    if (!should_warm(scan.range.start)) continue;
+    co_await warm_first_rows(scan);
+    if (scan.range.start < scan.range.end) queued_scans_.push_front(std::move(scan));
   }
   --worker_count_;
 }

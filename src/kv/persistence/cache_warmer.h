@@ -34,8 +34,10 @@ class CacheWarmer {
 
   Task<> check_replicas_periodically();
   void check_replicas();
+  // Concurrent scans overlap their waits for the disk, but their buffers displace cached values.
+  size_t get_max_worker_count() const;
   void warm_new_leader(Replica& leader);
-  Task<> warm_queued_ranges();
+  Task<> run_queued_scans();
   // Caches the first rows of `scan.range`, and advances its start.
   Task<> warm_first_rows(Scan& scan);
   absl::Status read_rows(Scan& scan, ByteBuffer& rows) const;
@@ -45,11 +47,10 @@ class CacheWarmer {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  const size_t max_worker_count_;  // Concurrent scans overlap their waits for the disk.
   Executor& executor_;  // Its own, because other background scans can queue for many seconds.
   absl::btree_set<ShardId> cold_shards_;
   absl::btree_set<ShardId> uncached_shards_;  // Followed while the data exceeds the cache.
-  std::deque<KeyRange> queued_ranges_;        // A shard can split before its turn.
+  std::deque<Scan> queued_scans_;             // A shard can split before its turn.
   size_t worker_count_ = 0;
   size_t awaited_scan_count_ = 0;
   uint64_t led_size_bytes_ = 0;

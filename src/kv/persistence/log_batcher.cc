@@ -10,9 +10,20 @@ void LogBatcher::add_record(const LogRecord& record, uint64_t write_sequence) {
   pending_writes_.push_back({record.name, record.log_sequence, write_sequence});
 }
 
+// Effects usually accompany other records, so they cause no sync of their own.
+size_t LogBatcher::flush_effects() {
+  const std::string_view record = context_.effect_log.get_record();
+  const size_t min_size_bytes = std::min(context_.options.cache_size_bytes / 128, 8 * kibibyte);
+  if (record.size() <= min_size_bytes * (records_.empty() ? 16 : 1)) return 0;
+  context_.log.append(context_.reactor, record, [] {});
+  context_.effect_log.clear_record();
+  return record.size();
+}
+
 size_t LogBatcher::flush_records() {
+  const size_t effect_bytes = flush_effects();
   const size_t size_bytes = records_.size();
-  if (size_bytes == 0) return 0;
+  if (size_bytes == 0) return effect_bytes;
   context_.log.append(
       context_.reactor, records_.view(),
       [this, count = std::exchange(record_count_, 0), start_time = context_.reactor.get_time()] {
@@ -22,7 +33,7 @@ size_t LogBatcher::flush_records() {
       });
   records_.clear();
   retainer_.on_entries_logged(size_bytes);
-  return size_bytes;
+  return size_bytes + effect_bytes;
 }
 
 void LogBatcher::complete_writes(size_t write_count) {

@@ -13,7 +13,7 @@ class LogBatcher {
       : context_(context), replicas_(replicas), retainer_(retainer) {}
 
   void add_record(const LogRecord& record, uint64_t write_sequence);
-  // Appends the added records to the log, and returns their size.
+  // Appends the added records and logged effects to the log, and returns their size.
   size_t flush_records();
 
  private:
@@ -23,6 +23,7 @@ class LogBatcher {
     uint64_t write_sequence;
   };
 
+  size_t flush_effects();
   void complete_writes(size_t write_count);
 
   StoreContext& context_;

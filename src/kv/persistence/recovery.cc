@@ -1,6 +1,7 @@
 #include "kv/persistence/recovery.h"
 
 #include "base/codec.h"
+#include "kv/replica/effect_log.h"
 #include "kv/replica/log_record_format.h"
 
 namespace hivegraph::kv {
@@ -65,6 +66,17 @@ absl::Status replay_write(LogRecord write, RecoveredState& state) {
     raft.entries.push_back(std::move(entry));
   }
   return absl::OkStatus();
+}
+
+absl::Status replay_effects(std::string_view bytes, RecoveredState& state) {
+  return EffectLog::visit_items(bytes, [&](const EffectLog::Item& item, std::string_view encoding) {
+    const auto stored = state.replicas.find(item.shard);
+    if (stored == state.replicas.end()) return;
+    const ReplicaRecord& record = stored->second.record;
+    if (item.replica == record.name.replica && item.position.index > record.raft.base.index) {
+      state.effect_items[item.shard] += encoding;
+    }
+  });
 }
 
 absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& engine,
@@ -132,6 +144,7 @@ absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
 }
 
 absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {
+  if (EffectLog::is_effect_record(bytes)) return replay_effects(bytes, state);
   return visit_log_records(bytes,
                            [&](LogRecord write) { return replay_write(std::move(write), state); });
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "kv/persistence/shard_scanner.h"
 
@@ -11,7 +12,8 @@ struct RecoveredState {
   absl::btree_map<ShardId, StoredReplica> replicas;
   Tombstones tombstones;
   bool has_copy_flag = false;
-  absl::btree_map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
+  absl::btree_map<ShardId, ShardDescriptor> ancestors;     // See ShardLineage.
+  absl::flat_hash_map<ShardId, std::string> effect_items;  // See EffectLog.
 };
 
 // Moves the contents of the change files in `directory` into the engine. Blocks.
@@ -21,7 +23,8 @@ absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
 // Call it after ingest_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);
 
-// Adds the Raft writes of one record of the shared log, except those that a checkpoint includes.
+// Adds the Raft writes or effects of one record of the shared log, except those that a checkpoint
+// includes.
 absl::Status replay_log_record(std::string_view bytes, RecoveredState& state);
 
 }  // namespace hivegraph::kv

@@ -20,15 +20,11 @@ constexpr Duration max_checkpoint_delay = 25s;
 constexpr Duration max_follower_delay = 20s;
 // What the lagging followers together apply in one reactor iteration.
 constexpr size_t follower_bytes_per_iteration = 12 * kibibyte;
+constexpr size_t max_follower_step_ratio = 64;
 
 bool is_first_voter(const Replica& replica) {
   const auto& members = replica.get_descriptor().configuration.members;
   return !members.empty() && members.front().peer.replica == replica.get_name().replica;
-}
-
-bool replays_faster_after_warming(const Replica& replica) {
-  return replica.has_long_replay() &&
-         replica.get_unapplied_size_bytes() * cold_replay_cost_ratio > replica.get_size_bytes();
 }
 
 auto get_replay_priority(Replica* replica) {
@@ -84,6 +80,7 @@ Task<> ReplayScheduler::replay_remaining_commands() {
   }
   log_debug("reactor {} has replayed its log", context_.reactor.get_index());
   has_urgent_replay_ = false;
+  context_.effect_log.discard_recovered_items();
   context_.catch_up_limit_bytes = 0;
   for (Replica* replica : replicas_.list_replicas()) replica->set_apply_limit(std::nullopt);
 }
@@ -114,6 +111,13 @@ bool ReplayScheduler::may_have_remote_leader(Replica& replica) const {
 bool ReplayScheduler::is_urgent(Replica& replica) const {
   return !may_have_remote_leader(replica) || !may_delay_followers() ||
          replica.get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes() / 4 * 3;
+}
+
+bool ReplayScheduler::replays_faster_after_warming(const Replica& replica) const {
+  return replica.has_long_replay() &&
+         !context_.effect_log.has_recovered_items(replica.get_name().shard,
+                                                  replica.get_applied_index() + 1) &&
+         replica.get_unapplied_size_bytes() * cold_replay_cost_ratio > replica.get_size_bytes();
 }
 
 bool ReplayScheduler::needs_warming_before_replay(Replica& replica) const {
@@ -231,8 +235,15 @@ void ReplayScheduler::limit_followers(const std::vector<Replica*>& followers) {
       follower->set_apply_limit(std::nullopt);
     }
   }
+  // Cache misses lengthen the iterations, and no checkpoint starts until the followers have caught
+  // up.
+  const MonotonicTime now = context_.reactor.get_time();
+  const size_t interval_count = (now - std::exchange(follower_limit_time_, now)) / poll_interval;
+  const size_t limit_bytes =
+      follower_bytes_per_iteration *
+      std::clamp<size_t>(interval_count, 1, context_.cache.is_full() ? max_follower_step_ratio : 1);
   for (Replica* follower : lagging_followers) {
-    follower->set_apply_limit((follower_bytes_per_iteration / lagging_followers.size()) + 1);
+    follower->set_apply_limit((limit_bytes / lagging_followers.size()) + 1);
   }
 }
 

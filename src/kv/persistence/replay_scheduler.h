@@ -33,6 +33,7 @@ class ReplayScheduler {
   bool may_delay_checkpoints() const;
   bool may_have_remote_leader(Replica& replica) const;
   bool is_urgent(Replica& replica) const;
+  bool replays_faster_after_warming(const Replica& replica) const;
   bool needs_warming_before_replay(Replica& replica) const;
   bool has_remaining_work() const;
 
@@ -49,6 +50,7 @@ class ReplayScheduler {
   const Checkpointer& checkpointer_;
   CacheWarmer& warmer_;
   MonotonicTime remote_leader_deadline_ = MonotonicTime::max();
+  MonotonicTime follower_limit_time_;
   std::optional<MonotonicTime> running_time_;  // When the store started to run.
   absl::btree_set<ShardId> remotely_led_shards_;
   absl::btree_set<ShardId> recovered_shards_;  // Those that have been marked cold.

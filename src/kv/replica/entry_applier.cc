@@ -74,9 +74,14 @@ size_t EntryApplier::get_apply_limit_bytes() const {
   return apply_limit_bytes_.value_or(max_applied_bytes_per_iteration);
 }
 
-// Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache.
+// Looking ahead repeats each lookup, so it pays only while applying keeps missing the cache, or
+// for a leader whose data exceeds it. The loads then overlap the replication.
 void EntryApplier::prefetch_entries() {
-  if (applied_index_ >= prefetch_end_index_ || get_apply_limit_bytes() == 0) return;
+  const bool expects_misses =
+      applied_index_ < prefetch_end_index_ || (raft_.is_leader() && context_.cache.is_full());
+  if (!expects_misses || get_apply_limit_bytes() == 0) return;
+  if (is_replaying() && context_.effect_log.has_recovered_items(name_.shard, applied_index_ + 1))
+    return;
   const raft::Index entry_count =
       apply_limit_bytes_ ? prefetch_extension_entry_count : max_prefetched_entry_count;
   if (!raft_.is_leader() && effect_receiver_.is_active(context_.reactor.get_time())) return;
@@ -161,8 +166,14 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
 Progress EntryApplier::apply_command_entry(raft::Position position, std::string_view body) {
   if (started_index_ < position.index) {
     const MonotonicTime now = context_.reactor.get_time();
-    if (const auto effects = effect_receiver_.take_effects(position)) {
-      replay_effects(*effects, body);
+    if (const auto effects = context_.effect_log.take_recovered_effects(name_.shard, position)) {
+      replay_effects(position, *effects, body);
+      return Progress::Done;
+    }
+    if (const auto message = effect_receiver_.take_effects(position)) {
+      const EffectsView effects{message->observations, message->changes};
+      replay_effects(position, effects, body);
+      log_effects(position, effects);
       return Progress::Done;
     }
     const auto deadline = effect_receiver_.get_wait_deadline(position.index, now);
@@ -172,7 +183,8 @@ Progress EntryApplier::apply_command_entry(raft::Position position, std::string_
     }
     started_index_ = position.index;
     if (raft_.is_leader()) effect_sender_.begin_entry(now);
-    if (retained_log_ && !retained_log_->is_abandoned() && machine_->supports_effects()) {
+    if ((context_.cache.is_full() || (retained_log_ && !retained_log_->is_abandoned())) &&
+        machine_->supports_effects()) {
       effect_sender_.force_recording();
     }
   }
@@ -180,26 +192,34 @@ Progress EntryApplier::apply_command_entry(raft::Position position, std::string_
   const Progress progress = apply_commands(body);
   data_.record_effects(nullptr);
   if (progress == Progress::Blocked) return progress;
-  if (const EntryEffects* effects = effect_sender_.get_effects(); effects && retained_log_) {
-    retained_log_->append_entries(raft_, position.index,
-                                  {{effects->observations.view(), effects->changes.view()}});
+  if (const EntryEffects* recorded = effect_sender_.get_effects()) {
+    const EffectsView effects{recorded->observations.view(), recorded->changes.view()};
+    if (retained_log_) retained_log_->append_entries(raft_, position.index, effects);
+    log_effects(position, effects);
   }
   effect_sender_.finish_entry(context_.endpoint, name_, position);
   return progress;
 }
 
-void EntryApplier::replay_effects(const EffectsMessage& effects, std::string_view body) {
+// With a cache that holds all data, a restart warms it and replays without loads anyway.
+void EntryApplier::log_effects(raft::Position position, EffectsView effects) {
+  if (context_.cache.is_full())
+    context_.effect_log.add_item({name_.shard, name_.replica, position, effects});
+}
+
+void EntryApplier::replay_effects(raft::Position position, EffectsView effects,
+                                  std::string_view body) {
+  context_.cache.prefetch_changes(effects.changes);
   ByteReader observations(effects.observations);
   data_.replay_observations(&observations);
   const Progress progress = apply_commands(body);
   data_.replay_observations(nullptr);
   HIVEGRAPH_CHECK(progress == Progress::Done && observations.ok() && observations.empty(),
-                  "the effects of entry {} of shard {} do not match it", effects.position.index,
+                  "the effects of entry {} of shard {} do not match it", position.index,
                   name_.shard);
   data_.apply_changes(effects.changes);
   if (retained_log_) {
-    retained_log_->append_entries(raft_, effects.position.index,
-                                  {{effects.observations, effects.changes}});
+    retained_log_->append_entries(raft_, position.index, effects);
   }
 }
 

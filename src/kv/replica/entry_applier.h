@@ -75,7 +75,8 @@ class EntryApplier {
   size_t get_apply_limit_bytes() const;
   Progress apply_entry(const raft::Entry& entry);
   Progress apply_command_entry(raft::Position position, std::string_view body);
-  void replay_effects(const EffectsMessage& effects, std::string_view body);
+  void replay_effects(raft::Position position, EffectsView effects, std::string_view body);
+  void log_effects(raft::Position position, EffectsView effects);
   Progress apply_commands(std::string_view body);
 
   // A read uses the members up to the descriptor's range.

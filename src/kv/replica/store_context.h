@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kv/node_store.h"
+#include "kv/replica/effect_log.h"
 #include "kv/replica/load_waiters.h"
 #include "kv/replica/sender_table.h"
 #include "kv/replica/transfer_pacer.h"
@@ -45,6 +46,7 @@ struct StoreContext : NodeResources {
   TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
   StoreStatistics statistics;
   SenderTable senders;
+  EffectLog effect_log;
   Callback<> on_damaged_read;
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
   StorePhase phase = StorePhase::ReplayingControlEntries;
