@@ -13,10 +13,7 @@ class BloomFilter {
   // An empty `block`, or one of another format, matches every key.
   explicit BloomFilter(std::string_view block = {});
 
-  void prefetch_line(uint64_t hash) const {
-    __builtin_prefetch(find_line(hash));
-    if (line_count_ > 0) __builtin_prefetch(find_line(hash) + line_size_bytes - 1);
-  }
+  void prefetch_line(uint64_t hash) const { __builtin_prefetch(find_line(hash)); }
   bool may_contain(uint64_t hash) const;
 
  private:

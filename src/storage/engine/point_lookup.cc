@@ -104,9 +104,7 @@ void PointLookup::plan_read(const Table& table) {
   if (!cursor_.has_filter_match()) return;
   read.handle = table.metadata->index.find_partition(key_);
   const std::string_view index_block =
-      table.index_blocks
-          ? table.index_blocks->find_range(read.handle.offset, read.handle.size_bytes)
-          : "";
+      table.index_blocks ? table.index_blocks->find_block(read.handle) : "";
   if (index_block.empty() || search_index_block(index_block, read)) {
     reads_.push_back(std::move(read));
   }

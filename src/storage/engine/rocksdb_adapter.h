@@ -14,12 +14,12 @@ inline constexpr int64_t file_deletion_bytes_per_second = 192 * mebibyte;
 // The approximate cost of reading or writing a row in key order.
 constexpr uint64_t estimate_row_work_ns(size_t size_bytes) { return 200 + size_bytes; }
 
-// For the index blocks that iterators read.
-constexpr size_t get_block_cache_bytes(size_t memory_bytes) { return memory_bytes / 16; }
+// For the top-level indexes of the tables that RocksDB has open.
+constexpr size_t get_block_cache_bytes(size_t memory_bytes) { return memory_bytes / 32; }
 
 // What the block cache and the I/O buffers leave to TableCatalog.
 constexpr size_t get_max_catalog_bytes(size_t memory_bytes) {
-  const size_t buffer_bytes = std::min(memory_bytes / 8 * 3, (12 * mebibyte) + (memory_bytes / 8));
+  const size_t buffer_bytes = std::min(memory_bytes / 4, (12 * mebibyte) + (memory_bytes / 8));
   return memory_bytes - buffer_bytes - get_block_cache_bytes(memory_bytes);
 }
 

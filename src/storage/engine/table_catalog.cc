@@ -29,8 +29,8 @@ absl::Status load_metadata(Table& table) {
   return absl::OkStatus();
 }
 
-// Returns an empty window unless all partitions are valid.
-FileWindow read_partitions(Table& table, const PartitionList& partitions) {
+// Returns no block unless all partitions are valid.
+ResidentBlocks read_partitions(Table& table, const PartitionList& partitions) {
   FileWindow window;
   const BlockHandle extent = partitions.get_extent();
   const auto is_valid = [&](BlockHandle handle) {
@@ -41,7 +41,7 @@ FileWindow read_partitions(Table& table, const PartitionList& partitions) {
       !std::ranges::all_of(partitions.get_handles(), is_valid)) {
     return {};
   }
-  return window;
+  return {extent.offset, window.find_range(extent.offset, extent.size_bytes)};
 }
 
 // The last owner can be a reactor, and closing a deleted file waits for the disk.
@@ -89,7 +89,7 @@ bool TableCatalog::load_and_publish(std::vector<Table>& tables) {
   size_t peak_bytes = used_bytes_;
   bool is_complete = true;
   const auto update_blocks = [&](Table& table, const PartitionList& partitions,
-                                 std::shared_ptr<const FileWindow>& blocks) {
+                                 std::shared_ptr<const ResidentBlocks>& blocks) {
     const size_t size_bytes = partitions.get_extent().size_bytes;
     planned_bytes += partitions.get_used_bytes();
     if (size_bytes == 0 || planned_bytes + size_bytes > max_memory_bytes_) {
@@ -97,10 +97,10 @@ bool TableCatalog::load_and_publish(std::vector<Table>& tables) {
     } else if (!blocks && peak_bytes + size_bytes > max_memory_bytes_) {
       is_complete = false;
     } else if (!blocks) {
-      blocks = std::make_shared<FileWindow>(read_partitions(table, partitions));
-      peak_bytes += blocks->get_capacity();
+      blocks = std::make_shared<ResidentBlocks>(read_partitions(table, partitions));
+      peak_bytes += blocks->get_size_bytes();
     }
-    if (blocks) planned_bytes += blocks->get_capacity();
+    if (blocks) planned_bytes += blocks->get_size_bytes();
   };
   for (size_t index = 0; index < tables.size(); ++index) {
     Table& table = tables[index];

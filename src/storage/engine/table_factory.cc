@@ -73,12 +73,12 @@ class GuardedTableFactory final : public rocksdb::TableFactory {
                                  const rocksdb::TableReaderOptions& options,
                                  std::unique_ptr<rocksdb::RandomAccessFileReader>&& file,
                                  uint64_t file_size, std::unique_ptr<rocksdb::TableReader>* reader,
-                                 bool prefetches_metadata) const override {
+                                 bool /*prefetches_metadata*/) const override {
     // RocksDB tolerates some failed reads here, and would keep the incomplete reader.
     const ReadScope scope(error_latch_ != nullptr ? ReadMode::Preload : ReadMode::Default);
     rocksdb::Status status =
         reader_factory_->NewTableReader(read_options, options, std::move(file), file_size, reader,
-                                        prefetches_metadata && scope.mode == ReadMode::Preload);
+                                        /*prefetch_index_and_filter_in_cache=*/false);
     if (!status.ok() && error_latch_ != nullptr) error_latch_->set_error(convert_status(status));
     return status;
   }

@@ -42,6 +42,7 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
  private:
   IOStatus read_block(uint64_t offset, std::span<char>& block) const {
     const ReadMode mode = current_scope != nullptr ? current_scope->mode : ReadMode::Default;
+    if (copy_resident_index(offset, block)) return IOStatus::OK();
     if (current_scope == nullptr) {
       const std::lock_guard lock(shared_window_mutex_);
       if (read_ahead(offset, block, shared_window_)) return IOStatus::OK();
@@ -77,6 +78,13 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     }
     clear_block(block);
     return IOStatus::OK();
+  }
+
+  bool copy_resident_index(uint64_t offset, std::span<char> block) const {
+    if (current_scope == nullptr || !current_scope->tables) return false;
+    const std::string_view bytes =
+        current_scope->tables->find_index_block(options_.path, {offset, block.size()});
+    return bytes.copy(block.data(), block.size()) > 0;
   }
 
   FileWindow& get_metadata_window() const {

@@ -11,6 +11,7 @@
 
 #include "storage/engine/direct_file.h"
 #include "storage/engine/error_latch.h"
+#include "storage/engine/table_set.h"
 
 namespace hivegraph::storage {
 
@@ -25,6 +26,7 @@ class ReadScope {
   ~ReadScope();
 
   const ReadMode mode;
+  std::shared_ptr<const TableSet> tables;  // If set, its resident indexes replace disk reads.
   mutable absl::flat_hash_map<uint64_t, FileWindow> readahead_windows;  // By file ID.
   // The last read outside the data blocks. Opening a table needs several adjacent blocks there.
   mutable FileWindow metadata_window;

@@ -4,16 +4,21 @@
 
 namespace hivegraph::storage {
 
+std::string_view ResidentBlocks::find_block(BlockHandle handle) const {
+  if (handle.offset < offset_ || handle.get_end_offset() > offset_ + bytes_.size()) return {};
+  return {bytes_.data() + (handle.offset - offset_), handle.size_bytes};
+}
+
 BloomFilter Table::find_filter(std::string_view key) const {
   if (!filter_blocks) return BloomFilter();
-  const BlockHandle handle = metadata->filter.find_partition(key);
-  return BloomFilter(filter_blocks->find_range(handle.offset, handle.size_bytes));
+  return BloomFilter(filter_blocks->find_block(metadata->filter.find_partition(key)));
 }
 
 TableSet::TableSet(std::vector<Table> tables)
     : tables_(std::move(tables)), segment_start_keys_(1), segment_candidates_(1) {
   std::vector<Candidate> candidates;
   for (const Table& table : tables_) {
+    if (table.index_blocks) indexes_by_path_[table.path] = table.index_blocks.get();
     const bool is_filter_sufficient = table.metadata && table.metadata->range_deletions.empty() &&
                                       table.metadata->filter.get_handles().size() == 1;
     candidates.push_back({is_filter_sufficient ? table.find_filter("") : BloomFilter(), &table});
@@ -35,6 +40,11 @@ TableSet::TableSet(std::vector<Table> tables)
     segment.insert(std::ranges::upper_bound(segment, candidate.table, {}, &Candidate::table),
                    candidate);
   }
+}
+
+std::string_view TableSet::find_index_block(std::string_view path, BlockHandle handle) const {
+  const auto index = indexes_by_path_.find(path);
+  return index == indexes_by_path_.end() ? "" : index->second->find_block(handle);
 }
 
 TableSet::Cursor::Cursor(const TableSet& tables, std::string_view key)

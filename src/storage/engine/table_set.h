@@ -1,14 +1,34 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+#include <boost/align/aligned_allocator.hpp>
+
 #include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/prefetch.h"
 #include "storage/engine/bloom_filter.h"
 #include "storage/engine/table_metadata.h"
 
 namespace hivegraph::storage {
+
+// A verified copy of adjacent blocks. The alignment puts each line of a filter into one cache line.
+class ResidentBlocks {
+ public:
+  ResidentBlocks() = default;
+  ResidentBlocks(uint64_t offset, std::string_view bytes)
+      : offset_(offset), bytes_(bytes.begin(), bytes.end()) {}
+
+  size_t get_size_bytes() const { return bytes_.size(); }
+  // Returns an empty view for any other block.
+  std::string_view find_block(BlockHandle handle) const;
+
+ private:
+  uint64_t offset_ = 0;
+  std::vector<char, boost::alignment::aligned_allocator<char, cache_line_size_bytes>> bytes_;
+};
 
 // A table of a database, and the parts of it that are in memory. Any pointer can be null.
 struct Table {
@@ -21,9 +41,9 @@ struct Table {
   std::string largest_key;
   std::shared_ptr<const DirectFile> file;
   std::shared_ptr<const TableMetadata> metadata;
-  // All partitions, verified. A window is empty if its read has failed.
-  std::shared_ptr<const FileWindow> filter_blocks;
-  std::shared_ptr<const FileWindow> index_blocks;
+  // All partitions, or none if their read has failed.
+  std::shared_ptr<const ResidentBlocks> filter_blocks;
+  std::shared_ptr<const ResidentBlocks> index_blocks;
 };
 
 // The tables of one state of a database. Immutable.
@@ -56,9 +76,12 @@ class TableSet {
   TableSet(const TableSet&) = delete;
 
   const std::vector<Table>& get_tables() const { return tables_; }
+  // Returns an empty view unless the block is an index partition in memory.
+  std::string_view find_index_block(std::string_view path, BlockHandle handle) const;
 
  private:
   std::vector<Table> tables_;
+  absl::flat_hash_map<std::string_view, const ResidentBlocks*> indexes_by_path_;
   // The key space is divided into segments, each with the tables that overlap it.
   std::vector<std::string_view> segment_start_keys_;
   std::vector<std::vector<Candidate>> segment_candidates_;
