@@ -135,6 +135,7 @@ class Cache {
   void finish_checkpoint();
 
   void set_eviction_hints(EvictionHints hints) { eviction_policy_.set_hints(std::move(hints)); }
+  void reset_eviction_statistics() { eviction_policy_.reset_statistics(); }
   // Has no effect beyond `max_capacity_ratio` times the initial capacity. The cache shrinks in
   // short steps, unless shrink_to_capacity() does so at once, which invalidates all views.
   void set_capacity(size_t capacity_bytes);

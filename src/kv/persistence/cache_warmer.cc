@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration busy_check_interval = 100ms;
 constexpr Duration idle_check_interval = 1s;
+constexpr Duration growth_check_interval = 2s;
+constexpr int64_t min_bulk_growth_bytes = 64 * kibibyte;  // In that interval.
 // Each scan seeks in every sorted run and starts its readahead anew.
 constexpr size_t max_scan_size_bytes = 8 * mebibyte;
 constexpr size_t cache_bytes_per_worker = 32 * mebibyte;
@@ -53,13 +55,18 @@ Task<> CacheWarmer::check_replicas_periodically() {
 }
 
 void CacheWarmer::check_replicas() {
+  const bool has_bulk_load_ended = detect_end_of_bulk_load() && context_.cache.is_full();
+  // Without requests, all recent hits are those of the load.
+  if (has_bulk_load_ended && !context_.reactor.get_scheduler().has_interactive_load())
+    context_.cache.reset_eviction_statistics();
   uint64_t stored_size_bytes = 0;
   led_size_bytes_ = 0;
   for (Replica* replica : replicas_.list_replicas()) {
     stored_size_bytes += replica->get_size_bytes();
     if (replica->get_raft().is_leader()) {
       led_size_bytes_ += replica->get_size_bytes();
-      warm_new_leader(*replica);
+      const bool is_uncached = uncached_shards_.erase(replica->get_name().shard) > 0;
+      if (is_uncached || has_bulk_load_ended) queue_scan(*replica, /*is_awaited=*/is_uncached);
     } else if (context_.cache.is_full() && has_remote_leader(*replica)) {
       uncached_shards_.insert(replica->get_name().shard);
     }
@@ -86,11 +93,23 @@ Task<> CacheWarmer::warm_shard(ShardId shard, Runtime::JobPriority priority) {
   cold_shards_.erase(shard);
 }
 
-void CacheWarmer::warm_new_leader(Replica& leader) {
-  if (uncached_shards_.erase(leader.get_name().shard) == 0) return;
+bool CacheWarmer::detect_end_of_bulk_load() {
+  if (context_.reactor.get_time() < growth_check_time_ + growth_check_interval) return false;
+  growth_check_time_ = context_.reactor.get_time();
+  const storage::CacheStatistics& statistics = context_.cache.get_statistics();
+  const int64_t previous_bytes = std::exchange(checked_bytes_, statistics.net_written_bytes);
+  if (checked_bytes_ - previous_bytes > min_bulk_growth_bytes ||
+      std::cmp_less(checked_bytes_ - loaded_bytes_, statistics.capacity_bytes / 4)) {
+    return false;
+  }
+  loaded_bytes_ = checked_bytes_;
+  return true;
+}
+
+void CacheWarmer::queue_scan(const Replica& leader, bool is_awaited) {
   const KeyRange& range = leader.get_descriptor().range;
   if (std::ranges::count(queued_scans_, range, &Scan::range) > 0) return;
-  queued_scans_.push_back({.range = range});
+  queued_scans_.push_back({.range = range, .is_awaited = is_awaited});
   if (worker_count_ < get_max_worker_count()) spawn_task(run_queued_scans());
 }
 

@@ -10,8 +10,8 @@ namespace hivegraph::kv {
 
 // Fills the cache by scanning shards, which takes a fraction of the processor time of loading the
 // same keys on demand. If the reactor's replicas fit in the cache, all of their keys are warmed.
-// Otherwise a shard is warmed when its replica becomes the leader, without its rarely read keys.
-// See journal/failover.md and journal/cache-policy.md.
+// Otherwise a shard is warmed when its replica becomes the leader and after a bulk load, without
+// its rarely read keys. See journal/failover.md and journal/cache-policy.md.
 class CacheWarmer {
  public:
   CacheWarmer(StoreContext& context, ReplicaSet& replicas);
@@ -34,9 +34,11 @@ class CacheWarmer {
 
   Task<> check_replicas_periodically();
   void check_replicas();
+  // Whether the data has stopped growing, after enough growth to have displaced much of the cache.
+  bool detect_end_of_bulk_load();
   // Concurrent scans overlap their waits for the disk, but their buffers displace cached values.
   size_t get_max_worker_count() const;
-  void warm_new_leader(Replica& leader);
+  void queue_scan(const Replica& leader, bool is_awaited);
   Task<> run_queued_scans();
   // Caches the first rows of `scan.range`, and advances its start.
   Task<> warm_first_rows(Scan& scan);
@@ -54,6 +56,10 @@ class CacheWarmer {
   size_t worker_count_ = 0;
   size_t awaited_scan_count_ = 0;
   uint64_t led_size_bytes_ = 0;
+  // CacheStatistics::net_written_bytes after the last bulk load, and at `growth_check_time_`.
+  int64_t loaded_bytes_ = 0;
+  int64_t checked_bytes_ = 0;
+  MonotonicTime growth_check_time_;
 };
 
 }  // namespace hivegraph::kv

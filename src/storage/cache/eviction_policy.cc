@@ -66,6 +66,12 @@ void EvictionPolicy::record_preload(CacheSlot& slot) const {
   slot.age = age_count - 1;
 }
 
+void EvictionPolicy::reset_statistics() {
+  std::ranges::fill(classes_, ValueClass{});
+  sampled_classes_.clear();
+  last_resetting_step_ = step_count_ + table_.get_chunk_count();
+}
+
 bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_slot_count) {
   const size_t target_entry_bytes = table_.get_entry_bytes() - size_bytes;
   target_share_ = std::max(min_target_share, static_cast<float>(size_bytes) /
@@ -109,6 +115,9 @@ size_t EvictionPolicy::sweep_chunk(bool may_evict) {
       if (!slot.is_empty()) slot.get_entry().prefetch_lines(1);
     }
     cost *= slots_per_entry_read;
+  }
+  if (step_count_ <= last_resetting_step_) {
+    for (CacheSlot& slot : chunk) slot.is_reused = false;
   }
   // Descending, because a removal moves the following slots.
   for (size_t index = chunk.size(); index-- > 0;) {

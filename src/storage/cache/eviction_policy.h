@@ -45,6 +45,9 @@ class EvictionPolicy {
   // Also ends the effect of mark_disposable().
   void assign_key_group(CacheSlot& slot) const;
 
+  // Forgets all hits and reuse, so that size alone decides until there are new hits.
+  void reset_statistics();
+
   // A value is not evicted in the round of its last access, nor in the next few.
   void advance_round() { ++round_; }
 
@@ -101,6 +104,7 @@ class EvictionPolicy {
   uint64_t step_count_ = 0;
   uint64_t ranking_step_ = 0;
   uint64_t decay_step_ = 0;
+  uint64_t last_resetting_step_ = 0;  // Until then, the hand clears CacheSlot::is_reused.
   bool has_found_candidate_ = false;
   double unaged_load_bytes_ = 0;
 

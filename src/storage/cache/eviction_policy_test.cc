@@ -137,6 +137,14 @@ TEST_F(EvictionPolicyTest, EvictsUnservedKeysBeforePreloadedOnes) {
   EXPECT_LT(read_all_keys(served), 0.1);
 }
 
+TEST_F(EvictionPolicyTest, EvictsReusedLargeValuesAfterStatisticsAreReset) {
+  read_random_keys({{1, 3000, 1000}}, {1});
+  cache_.reset_eviction_statistics();
+  const KeySet small{2, 200, 7000};
+  preload_keys(small);
+  EXPECT_LT(read_all_keys(small), 0.1);
+}
+
 class CacheCapacityTest : public EvictionPolicyTest {
  protected:
   CacheCapacityTest() : EvictionPolicyTest(16 * mebibyte) {}
