@@ -44,7 +44,7 @@ struct NodeOptions {
   std::vector<std::string> join_addresses;  // Peer addresses. May include `peer_address`.
   std::string failure_domain;
   std::string peer_secret;
-  rpc::VersionRange supported_versions;  // Tests change it to act as another release.
+  rpc::VersionRange supported_versions;              // Tests change it to act as another release.
   size_t max_send_queue_size_bytes = 32 * mebibyte;  // For each peer connection.
   size_t max_unaggregated_peer_count = 8;            // See rpc::TransportOptions.
   // In a larger cluster, requests take two hops through a kv::NodeGrid.
