@@ -35,4 +35,10 @@ Task<absl::StatusOr<std::string>> Transfer::call_receiver(rpc::MessageType type,
   });
 }
 
+// A transfer restores redundancy and must outpace the writes, so it always has a backlog. A reactor
+// that is catching up leads nothing, and so has the time that its leaders would take.
+void update_transfer_backlog(StoreContext& context, bool has_leaders) {
+  context.reactor.get_scheduler().set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
+}
+
 }  // namespace hivegraph::kv

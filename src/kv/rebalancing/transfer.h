@@ -22,4 +22,7 @@ struct Transfer {
                                                   std::string_view request) const;
 };
 
+// Sets the share of the core that the reactor's transfers are guaranteed.
+void update_transfer_backlog(StoreContext& context, bool has_leaders);
+
 }  // namespace hivegraph::kv

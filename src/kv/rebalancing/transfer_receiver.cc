@@ -1,6 +1,7 @@
 #include "kv/rebalancing/transfer_receiver.h"
 
 #include "base/codec.h"
+#include "kv/rebalancing/transfer.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -20,7 +21,7 @@ void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& rec
 TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
                                    ReplicaReplacer& replacer, ReplicaCollector& collector,
                                    CacheWarmer& warmer)
-    : log_receiver_(context, replicas),
+    : context_(context), replicas_(replicas), log_receiver_(context, replicas),
       snapshot_receiver_(context, replicas, replacer, collector, warmer) {
   context.endpoint.set_call_handler(
       message_types::transfer_offer,
@@ -34,6 +35,7 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
   const TransferStart start{log_receiver_.find_start_index(offer)};
   if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
+  update_transfer_backlog(context_, std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader));
   return encode(start);
 }
 

@@ -14,6 +14,8 @@ class TransferReceiver {
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
 
+  StoreContext& context_;
+  const ReplicaSet& replicas_;
   LogReceiver log_receiver_;
   SnapshotReceiver snapshot_receiver_;
 };

@@ -11,12 +11,10 @@ namespace hivegraph::kv {
 TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
                                LogRetainer& retainer)
     : context_(context), replicas_(replicas), scanner_(scanner), retainer_(retainer) {
-  // A transfer restores redundancy and must outpace the writes, so it is never optional work.
-  constexpr double transfer_backlog = 0.6;
-  context.reactor.get_scheduler().set_backlog(WorkClass::Transfer, transfer_backlog);
 }
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
+  update_transfer_backlog(context_, /*has_leaders=*/true);
   queued_transfers_.push_back({context_, replicas_, next_send_time_, replica.get_name(),
                                replica.get_raft().get_hard_state().term, receiver,
                                retainer_.start_retention(replica)});
