@@ -114,7 +114,8 @@ class Server {
            .maintenance_delay = 8s,
            .sequence_path =
                std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE",
-           .schedulers = std::move(schedulers)});
+           .schedulers = std::move(schedulers),
+           .fixed_boundary = {kv::local_key_prefix}});
       // A running node opens only the engines of retired stores.
       if (engine.ok() && !node_) engine_ = engine->get();
       return engine;

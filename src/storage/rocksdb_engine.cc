@@ -157,9 +157,7 @@ class IngestedBatch final : public BatchWriter {
     RETURN_IF_ERROR(
         database_.sequence_file->write_sequence(database_.handle->GetLatestSequenceNumber()));
     RETURN_IF_ERROR(database_.damage.remove_ranges(deleted_ranges_, std::move(earlier_damage)));
-    uint64_t size_bytes = 0;
-    for (const rocksdb::ExternalSstFileInfo& file : files) size_bytes += file.file_size;
-    database_.compactor->record_commit(size_bytes);
+    database_.compactor->record_commit(files, deleted_ranges_);
     return absl::OkStatus();
   }
 

@@ -30,6 +30,9 @@ struct RocksDbOptions {
   std::string sequence_path;
   // Those of the cores on which compactions run. With none, compactions never pause.
   std::vector<CoreScheduler*> schedulers;
+  // Nearly every batch has keys from here on. They get tables of their own, so that the batch's
+  // other tables do not overlap everything in between. Empty for none.
+  std::string fixed_boundary;
 };
 
 struct EngineStatistics {

@@ -21,7 +21,9 @@ void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& rec
 TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
                                    ReplicaReplacer& replacer, ReplicaCollector& collector,
                                    CacheWarmer& warmer)
-    : context_(context), replicas_(replicas), log_receiver_(context, replicas),
+    : context_(context),
+      replicas_(replicas),
+      log_receiver_(context, replicas),
       snapshot_receiver_(context, replicas, replacer, collector, warmer) {
   context.endpoint.set_call_handler(
       message_types::transfer_offer,
@@ -35,7 +37,8 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
   const TransferStart start{log_receiver_.find_start_index(offer)};
   if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
-  update_transfer_backlog(context_, std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader));
+  update_transfer_backlog(context_,
+                          std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader));
   return encode(start);
 }
 

@@ -10,8 +10,7 @@ namespace hivegraph::kv {
 
 TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
                                LogRetainer& retainer)
-    : context_(context), replicas_(replicas), scanner_(scanner), retainer_(retainer) {
-}
+    : context_(context), replicas_(replicas), scanner_(scanner), retainer_(retainer) {}
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
   update_transfer_backlog(context_, /*has_leaders=*/true);

@@ -50,8 +50,10 @@ CompactionPolicy::CompactionPolicy(const TableLayout& layout, const CompactionCo
     : layout_(layout), context_(context) {
   uint64_t live_bytes = 0;
   for (const RunStack& stack : layout.stacks) {
-    live_bytes += stack.get_live_bytes();
-    garbage_bytes_ += stack.get_garbage_bytes();
+    // New rows waste no space. They make a compaction due, which lets their partition be divided,
+    // but never urgent.
+    live_bytes += stack.get_live_bytes() + stack.get_new_row_bytes();
+    garbage_bytes_ += stack.get_garbage_bytes() - stack.get_new_row_bytes();
     max_stack_run_count_ = std::max(max_stack_run_count_, count_runs(stack));
   }
   max_stack_run_count_ +=

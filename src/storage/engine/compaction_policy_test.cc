@@ -50,6 +50,14 @@ TEST_F(CompactionPolicyTest, RewritesOnlyPartitionWithMostGarbageAtTheLimit) {
   EXPECT_TRUE(make_policy().should_delay_commits());
 }
 
+TEST_F(CompactionPolicyTest, CompactsNewRowsWithoutDelayingCommits) {
+  add_table("a", bottom_level, 100);
+  for (const int level : {62, 61, 60, 59}) add_table("a", level, 90).has_only_new_rows = true;
+  EXPECT_TRUE(get_only_job().is_full);
+  EXPECT_EQ(make_policy().compute_backlog(), 0);
+  EXPECT_FALSE(make_policy().should_delay_commits());
+}
+
 TEST_F(CompactionPolicyTest, ToleratesLessGarbageOnNearlyFullDisk) {
   add_table("a", bottom_level, 1000);
   add_table("a", 62, 200);

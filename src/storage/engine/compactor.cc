@@ -10,6 +10,7 @@
 #include "storage/engine/compaction_runner.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/row_samples.h"
+#include "storage/key_ranges.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -119,10 +120,17 @@ absl::Status Compactor::wait_for_capacity() {
   return error_;
 }
 
-void Compactor::record_commit(uint64_t size_bytes) {
+void Compactor::record_commit(const std::vector<rocksdb::ExternalSstFileInfo>& files,
+                              const std::vector<KeyRange>& deleted_ranges) {
   {
-    const std::lock_guard lock(mutex_);
-    statistics_.committed_bytes += size_bytes;
+    const std::scoped_lock lock(update_mutex_, mutex_);
+    for (const rocksdb::ExternalSstFileInfo& file : files) {
+      statistics_.committed_bytes += file.file_size;
+      // A range that was empty gets no tombstone.
+      if (file.num_range_del_entries == 0 && contains_key(deleted_ranges, file.smallest_key)) {
+        tables_with_only_new_rows_.emplace(file.smallest_key, file.file_size);
+      }
+    }
   }
   update_layout();
 }
@@ -143,7 +151,10 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
   const std::set<std::string> input_names = list_input_names(jobs_);
   statistics_.file_count = tables.size();
   statistics_.disk_size_bytes = 0;
+  auto previous_tables = std::exchange(tables_with_only_new_rows_, {});
   for (TableInfo& table : tables) {
+    auto entry = previous_tables.extract({table.smallest_key, table.size_bytes});
+    table.has_only_new_rows = tables_with_only_new_rows_.insert(std::move(entry)).inserted;
     statistics_.disk_size_bytes += table.size_bytes;
     table.is_being_compacted = input_names.contains(table.name);
     if (dead_bytes_.contains(table.name)) table.dead_bytes = dead_bytes_[table.name];
@@ -153,6 +164,10 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
       std::min(min_partition_size_bytes, max_table_size_bytes_ * tables_per_partition));
   layout_ = build_layout(std::move(tables), boundaries_);
   boundaries_ = adjust_boundaries(layout_, boundaries_, partition_size_bytes);
+  if (const std::string& key = options_.fixed_boundary;
+      !key.empty() && !std::ranges::binary_search(boundaries_, key)) {
+    boundaries_.insert(std::ranges::upper_bound(boundaries_, key), key);
+  }
   size_t run_count = 0;
   for (const RunStack& stack : layout_.stacks) run_count = std::max(run_count, stack.runs.size());
   statistics_.sorted_run_count = run_count + layout_.level_zero_tables.size();

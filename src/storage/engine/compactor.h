@@ -1,11 +1,13 @@
 #pragma once
 
 #include <rocksdb/db.h>
+#include <rocksdb/sst_file_writer.h>
 
 #include <condition_variable>
 #include <deque>
 #include <list>
 #include <mutex>
+#include <set>
 #include <thread>
 
 #include "storage/engine/compaction_policy.h"
@@ -34,8 +36,9 @@ class Compactor {
   // Blocks while compactions are far behind, which bounds the disk space and the cost of a read.
   // Returns the error of a compaction that has failed, unless for lack of space.
   absl::Status wait_for_capacity();
-  // Must follow each ingestion. Blocks.
-  void record_commit(uint64_t size_bytes);
+  // Must follow each ingestion of `files`, whose batch has deleted `deleted_ranges`. Blocks.
+  void record_commit(const std::vector<rocksdb::ExternalSstFileInfo>& files,
+                     const std::vector<KeyRange>& deleted_ranges);
 
  private:
   uint64_t read_free_bytes() const;
@@ -66,7 +69,9 @@ class Compactor {
   CompactionContext context_;
   EngineStatistics statistics_;
   std::map<std::string, uint64_t> dead_bytes_;  // By table name.
-  std::list<CompactionJob> jobs_;               // Queued or running.
+  // The smallest key and the size of each such table, whose name an ingestion does not return.
+  std::set<std::pair<std::string, uint64_t>> tables_with_only_new_rows_;
+  std::list<CompactionJob> jobs_;  // Queued or running.
   std::deque<const CompactionJob*> queued_jobs_;
   size_t started_job_count_ = 0;
   size_t failed_job_count_ = 0;            // Those of `jobs_` that await their retry.

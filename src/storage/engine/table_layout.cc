@@ -33,6 +33,17 @@ uint64_t RunStack::get_garbage_bytes() const {
   return size_bytes - get_live_bytes();
 }
 
+uint64_t RunStack::get_new_row_bytes() const {
+  const int base_level = get_base_run().level;
+  uint64_t size_bytes = 0;
+  for (const SortedRun& run : runs) {
+    for (const TableInfo& table : run.tables) {
+      if (table.has_only_new_rows && run.level != base_level) size_bytes += table.size_bytes;
+    }
+  }
+  return size_bytes;
+}
+
 TableLayout build_layout(std::vector<TableInfo> tables, const Boundaries& boundaries) {
   std::ranges::sort(tables, {}, &TableInfo::smallest_key);
   TableLayout layout;

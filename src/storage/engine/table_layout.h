@@ -24,6 +24,7 @@ struct TableInfo {
   std::string largest_key;
   uint64_t dead_bytes = 0;  // An estimate of what deletions and shrunken values have made obsolete.
   bool is_being_compacted = false;
+  bool has_only_new_rows = false;  // It was written into an empty range.
 };
 
 struct SortedRun {
@@ -44,6 +45,8 @@ struct RunStack {
   uint64_t get_live_bytes() const { return get_base_run().size_bytes - get_base_run().dead_bytes; }
   // Assumes that the other runs only replace rows of the base run.
   uint64_t get_garbage_bytes() const;
+  // The part of that estimate which is known to replace nothing.
+  uint64_t get_new_row_bytes() const;
 };
 
 struct TableLayout {
