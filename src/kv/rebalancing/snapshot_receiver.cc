@@ -43,6 +43,8 @@ SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
       replacer_(replacer),
       collector_(collector),
       warmer_(warmer),
+      write_executor_(
+          context.runtime.create_executor("snapshot-write", 1, Runtime::JobPriority::Background)),
       expiry_timer_(context.reactor.create_timer([this] { discard_transfers(ShardId{}); })) {}
 
 absl::Status SnapshotReceiver::check_offer(const TransferOffer& offer) {
@@ -74,7 +76,7 @@ Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   } else if (!chunk.rows.empty()) {
     if (!transfer.rows.batch) transfer.rows.batch = context_.engine.create_batch();
     transfer.is_writing = true;
-    co_await context_.run_background_job(context_.bulk_executor, WorkClass::Transfer, [&] {
+    co_await context_.run_background_job(write_executor_, WorkClass::Transfer, [&] {
       return put_rows(chunk.rows, *transfer.rows.batch);
     });
     transfer.is_writing = false;
@@ -136,7 +138,7 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
 }
 
 void SnapshotReceiver::discard_batch(std::shared_ptr<storage::BatchWriter> batch) {
-  context_.bulk_executor.submit([batch = std::move(batch)] {});  // Removing its file blocks.
+  write_executor_.submit([batch = std::move(batch)] {});  // Removing its file blocks.
 }
 
 void SnapshotReceiver::discard_transfers(ShardId shard) {

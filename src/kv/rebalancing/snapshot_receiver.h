@@ -41,6 +41,7 @@ class SnapshotReceiver {
   ReplicaReplacer& replacer_;
   ReplicaCollector& collector_;
   CacheWarmer& warmer_;
+  Executor& write_executor_;
   std::map<uint64_t, Transfer> transfers_;
   std::unique_ptr<Timer> expiry_timer_;
 };

@@ -58,7 +58,7 @@ Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer, ShardS
   for (ByteBuffer rows; !chunk.is_last; ++chunk.sequence) {
     if (unsent_rows.empty() && remaining_range.start != remaining_range.end) {
       CO_RETURN_IF_ERROR(co_await context.run_read_job(
-          context.bulk_executor, WorkClass::Transfer,
+          transfer.read_executor, WorkClass::Transfer,
           [&] { return read_first_rows(*snapshot.rows, scan_size_bytes, remaining_range, rows); }));
       unsent_rows = ByteReader(rows.view());
     }

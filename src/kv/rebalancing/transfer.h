@@ -9,6 +9,8 @@ namespace hivegraph::kv {
 struct Transfer {
   StoreContext& context;
   const ReplicaSet& replicas;
+  // Not the bulk executor, whose threads pause within jobs that have a small share of the core.
+  Executor& read_executor;
   MonotonicTime& next_send_time;  // Shared by the transfers of a reactor.
   ReplicaName sender;
   raft::Term term;

@@ -10,13 +10,18 @@ namespace hivegraph::kv {
 
 TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
                                LogRetainer& retainer)
-    : context_(context), replicas_(replicas), scanner_(scanner), retainer_(retainer) {}
+    : context_(context),
+      replicas_(replicas),
+      scanner_(scanner),
+      retainer_(retainer),
+      read_executor_(
+          context.runtime.create_executor("snapshot-read", 2, Runtime::JobPriority::Background)) {}
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
   update_transfer_backlog(context_, /*has_leaders=*/true);
-  queued_transfers_.push_back({context_, replicas_, next_send_time_, replica.get_name(),
-                               replica.get_raft().get_hard_state().term, receiver,
-                               retainer_.start_retention(replica)});
+  queued_transfers_.push_back({context_, replicas_, read_executor_, next_send_time_,
+                               replica.get_name(), replica.get_raft().get_hard_state().term,
+                               receiver, retainer_.start_retention(replica)});
   ++queued_transfers_.back().log->transfer_count;
   context_.reactor.post([this] { start_transfers(); });
 }

@@ -26,6 +26,7 @@ class TransferSender {
   ReplicaSet& replicas_;
   ShardScanner& scanner_;
   LogRetainer& retainer_;
+  Executor& read_executor_;
   std::deque<Transfer> queued_transfers_;
   size_t running_weight_ = 0;
   MonotonicTime next_send_time_;

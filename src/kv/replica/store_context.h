@@ -23,7 +23,7 @@ struct NodeResources {
   const StoreOptions& options;
   Executor& load_executor;  // Cache misses.
   Executor& scan_executor;  // Scans that a client waits for.
-  Executor& bulk_executor;  // Snapshots, checksums and size measurements.
+  Executor& bulk_executor;  // Checksums and size measurements.
 };
 
 // The lifecycle of one reactor's store, in order.
