@@ -75,6 +75,15 @@ class Cluster:
                         counters[process_id][name] = float(value)
         return counters
 
+    def check_nodes(self) -> None:
+        """Exits with the end of the log of a node that does not answer."""
+        for index, port in enumerate(self.ports):
+            try:
+                fetch_info(port)
+            except OSError as error:
+                log_text = (self.directory / f"node{index}.log").read_text()[-2000:]
+                raise SystemExit(f"node {index} does not answer: {error}\n{log_text}") from error
+
     def read_status(self) -> Any:
         return json.loads(fetch_text(self.base_port, "ADMIN.STATUS"))
 

@@ -53,15 +53,18 @@ class HivegraphStore:
     def load_graph(self, driver: Driver) -> None:
         graph_arguments = get_graph_arguments(driver.options)
         self._cluster.import_graph([driver.options.binary, "generate", *graph_arguments])
+        self._cluster.check_nodes()
 
     def wait_until_settled(self) -> None:
         self._cluster.wait_until_settled(self._options.settle_timeout)
 
     def run_measurement(self, driver: Driver) -> Measurement:
+        self._cluster.check_nodes()
         if scenario := SCENARIO_MODES.get(self._options.mode):
             report, figures = scenario(driver, self._cluster)
         else:
             report, figures = STEADY_MODES[self._options.mode](driver)
+        self._cluster.check_nodes()
         replicas_per_reactor = self._cluster.sum_info_field("replicas") / driver.core_count
         return Measurement(report, {"replicas_per_reactor": replicas_per_reactor} | figures)
 

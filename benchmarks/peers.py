@@ -133,8 +133,6 @@ def start_kvrocks(launcher: PeerLauncher) -> Deployment:
         "rocksdb.write_options.sync": "yes",
         "replication-group-sync": "yes",
         "rocksdb.block_cache_size": cache_mib,
-        # A sorted set writes to three column families, each with up to two full buffers.
-        "rocksdb.write_buffer_size": min(64, cache_mib // 16),
         "rocksdb.block_cache_type": "hcc",
         "rocksdb.compression": "lz4",
         "rocksdb.read_options.async_io": "no",

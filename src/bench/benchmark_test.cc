@@ -35,8 +35,9 @@ enum class Defect : uint8_t {
   ReturnsWrongTime,
   IgnoresTypeOfPage,
   LosesAddedProperties,
-  // These two cost time, but give no wrong answer.
+  // These cost time, but give no wrong answer.
   FailsSomeWrites,
+  FailsEveryOperation,
   StallsOnce,
 };
 
@@ -83,6 +84,9 @@ class MemoryStore final : public Store {
     bool is_ready() const override { return true; }
     void flush_operations() override {}
     void submit_operation(Operation& operation) override {
+      if (store_.defect_ == Defect::FailsEveryOperation) {
+        return on_completed_(operation, {.error = "DISCONNECTED"});
+      }
       const std::scoped_lock lock(store_.mutex_);
       on_completed_(operation, operation.kind == OperationKind::Page
                                    ? store_.read_page(operation)
@@ -321,6 +325,14 @@ TEST(BenchmarkTest, FailedWritesAreMissesButNotWrongAnswers) {
   EXPECT_THAT(run.violations, testing::IsEmpty());
   EXPECT_EQ(run.get_worst_p99_ms(), INFINITY);
   EXPECT_EQ(run.error_counts.at("INDETERMINATE"), run.merge_classes().get_failure_count());
+}
+
+TEST(BenchmarkTest, ClosedLoopFailsOneOperationPerTickOnDeadStore) {
+  BenchmarkOptions options = create_options();
+  options.saturates = true;
+  MemoryStore store(options.graph, Defect::FailsEveryOperation);
+  const RunResult run = run_benchmark(store, options).runs.at(0);
+  EXPECT_LT(run.merge_classes().get_failure_count(), 1000);
 }
 
 TEST(BenchmarkTest, OneStallDelaysEveryOperationScheduledDuringIt) {

@@ -46,6 +46,7 @@ void DriverThread::handle_tick() {
     stage_ = Stage::Running;
     next_time_ = state_.warmup_start_time;
   } else if (stage_ == Stage::Running && options_.pipeline_depth > 0) {
+    is_fill_paused_ = false;
     if (now >= next_time_) fill_pipelines();
   } else if (stage_ == Stage::Running) {
     submit_due_operations(now);
@@ -73,8 +74,9 @@ void DriverThread::submit_due_operations(Clock::time_point now) {
 void DriverThread::fill_pipelines() {
   const Clock::time_point now = Clock::now();
   if (now >= state_.end_time.load()) stage_ = Stage::Draining;
-  for (size_t count = get_outstanding_count();
-       stage_ == Stage::Running && count < connection_count_ * options_.pipeline_depth; ++count) {
+  for (size_t count = get_outstanding_count(); stage_ == Stage::Running && !is_fill_paused_ &&
+                                               count < connection_count_ * options_.pipeline_depth;
+       ++count) {
     if (submit_operation(now, now)) continue;
     if (get_outstanding_count() == 0) stage_ = Stage::Draining;
     break;
@@ -133,6 +135,7 @@ Operation& DriverThread::acquire_operation(Clock::time_point scheduled_time,
 
 void DriverThread::complete_operation(Operation& operation, const Outcome& outcome) {
   record_outcome(operation, outcome);
+  is_fill_paused_ |= !outcome.error.empty();
   Verdict verdict = outcome.is_malformed ? Verdict{true, "a reply has the wrong shape"}
                                          : source_.complete_operation(operation, outcome);
   result_.checked_page_count += verdict.is_checked && operation.kind == OperationKind::Page;

@@ -57,6 +57,8 @@ class DriverThread {
   Stage stage_ = Stage::Connecting;
   size_t connection_count_ = 0;
   bool is_fill_deferred_ = false;
+  // A failure pauses a closed loop until the next tick, so that it cannot spin on a dead cluster.
+  bool is_fill_paused_ = false;
   Clock::time_point next_time_;
   absl::InsecureBitGen random_;
   uint64_t unreported_miss_count_ = 0;
