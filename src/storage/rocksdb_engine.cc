@@ -97,9 +97,13 @@ class Snapshot final : public EngineSnapshot {
     };
     DamageView damage = initial_damage_;
     std::string intact_end = find_intact_end(damage, range);
-    const ReadScope scope(ReadMode::Default);
+    ReadScope scope(ReadMode::Default);
     const std::unique_ptr<rocksdb::Iterator> row(database_.handle->NewIterator(options));
-    for (row->Seek(range.start);; row->Next()) {
+    // Later index blocks come from the disk, so that a long scan verifies them.
+    scope.tables = database_.catalog->get_tables();
+    row->Seek(range.start);
+    scope.tables.reset();
+    for (;; row->Next()) {
       if (database_.error_latch.has_error()) return database_.error_latch.get_status();
       if (database_.damage.update_view(damage)) intact_end = find_intact_end(damage, range);
       if (!row->Valid()) break;

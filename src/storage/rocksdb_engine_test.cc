@@ -228,6 +228,11 @@ TEST_F(RocksDbEngineTest, ReadsOneBlockForEachStoredKeyAmongManyRuns) {
     EXPECT_THAT(count_read_calls([&] { EXPECT_EQ(read_values(*engine_, keys).value(), keys); }),
                 testing::AllOf(testing::Ge(keys.size()), testing::Lt(keys.size() * 102 / 100)));
     EXPECT_THAT(look_up_on_reactor(*engine_, keys), testing::ElementsAreArray(keys));
+    const auto scan_one_row = [&] {
+      EXPECT_EQ(scan_rows(*engine_->create_snapshot(), {keys[500], keys[500] + '\0'}).size(), 1);
+    };
+    scan_one_row();  // Opens the tables.
+    EXPECT_LE(count_read_calls(scan_one_row), run_count + 1);
   }
 }
 

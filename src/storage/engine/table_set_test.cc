@@ -35,10 +35,10 @@ TEST(TableSetTest, YieldsExactlyTheTablesThatSpanKeyInTheirOrder) {
 TEST(TableSetTest, ExcludesAbsentKeyUnderRangeDeletion) {
   const TemporaryDirectory directory;
   const auto engine = open_rocksdb_engine({.directory = directory.get_path("engine")}).value();
-  for (const bool has_row : {false, true}) {
+  for (int round = 0; round < 2; ++round) {
     const auto batch = engine->create_batch();
     ASSERT_EQ(batch->delete_range({"a", "z"}), absl::OkStatus());
-    if (has_row) ASSERT_EQ(batch->put("y", "value"), absl::OkStatus());
+    for (const char* key : {"b", "y"}) ASSERT_EQ(batch->put(key, "value"), absl::OkStatus());
     ASSERT_EQ(batch->commit(), absl::OkStatus());
   }
   EXPECT_FALSE(engine->may_contain("m"));
