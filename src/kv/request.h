@@ -35,7 +35,9 @@ struct Request {
   Priority priority = Priority::Interactive;
   // An earlier attempt has an unknown outcome. That attempt can also arrive after this one.
   bool is_retry = false;
-  // For a read: the leader's applied index at some time after the read arrived.
+  // For a read: the commit index at some time after the read arrived. It covers every command
+  // applied before that, even those of an entry that is still blocked, so it can exceed the applied
+  // index.
   raft::Index read_index = 0;
 };
 

@@ -43,7 +43,7 @@ void ReadPipeline::execute_reads(raft::Index applied_index) {
 void ReadPipeline::execute_batch(const Batch& batch) {
   batch.reads.visit_request_groups([&](std::span<ReceivedRequest> requests, auto keys) {
     context_.cache.prefetch(keys);
-    for (ReceivedRequest& received : requests) execute_read(received, batch.read_index);
+    for (ReceivedRequest& received : requests) execute_read(received);
   });
 }
 

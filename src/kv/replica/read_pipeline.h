@@ -22,12 +22,14 @@ class ReadPipeline {
   }
 
   bool has_new_reads() const { return !new_reads_.empty(); }
-  // Starts a round for the new reads. `read_index` is at least the commit index.
+  // Starts a round for the new reads. They execute once `read_index` is applied.
   void start_round(raft::Index read_index);
   bool has_executable_batch(raft::Index applied_index) const;
   void execute_reads(raft::Index applied_index);
-  // For a confirmed read whose `read_index` is applied. Returns false if it is queued as blocked.
-  bool execute_read(ReceivedRequest& received, raft::Index read_index);
+  // For a confirmed read. Returns false if it is queued as blocked.
+  bool execute_read(ReceivedRequest& received) {
+    return execute_read(received, raft_.get_commit_index());
+  }
 
   // Executes the reads that await `load`. Returns false if there are none.
   bool resume_reads(LoadId load);
@@ -48,6 +50,7 @@ class ReadPipeline {
   };
 
   void execute_batch(const Batch& batch);
+  bool execute_read(ReceivedRequest& received, raft::Index read_index);
   void block_read(const ReceivedRequest& received);
   void repeat_reads(BlockedReads& reads);
 

@@ -58,10 +58,9 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
 }
 
 bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
-  const raft::Index read_index = get_read_index();
-  if (read_index > replica_.get_applied_index()) return false;
+  if (get_read_index() > replica_.get_applied_index()) return false;
   count_request(received);
-  if (!reads_.execute_read(received, read_index)) replica_.schedule_timer(reads_.get_deadline());
+  if (!reads_.execute_read(received)) replica_.schedule_timer(reads_.get_deadline());
   return true;
 }
 
@@ -98,9 +97,10 @@ void ShardServer::process_requests() {
   if (reads_.has_new_reads()) reads_.start_round(get_read_index());
 }
 
-// No client can have observed an entry that the leader has not applied, so a read does not wait for
-// the cache misses of committed writes. But a write that was stamped in time can apply after its
-// expiry. A client that reads from then on takes the answer as final, so the read must include it.
+// No client can have observed a command that the leader has not applied, so a read does not wait
+// for the cache misses of committed writes. But a write that was stamped in time can apply after
+// its expiry. A client that reads from then on takes the answer as final, so the read must include
+// it.
 raft::Index ShardServer::get_read_index() const {
   raft::Index read_index = std::max(min_read_index_, replica_.get_applied_index());
   if (min_expiry_ == ClusterTime::max()) return read_index;
