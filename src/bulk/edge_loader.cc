@@ -110,7 +110,7 @@ class EdgeLoader::JobQueue {
   bool is_closed_ = false;
 };
 
-// Loads the edges of one range of source hashes through one connection.
+// Loads the edges of one range of source hashes, and then helps the other workers.
 class EdgeLoader::Worker {
  public:
   Worker(EdgeLoader& loader, client::Client& client)
@@ -142,27 +142,45 @@ class EdgeLoader::Worker {
       return true;
     });
     for (SpillQueue& pass : later_passes) {
-      loader_.pass_barrier_.arrive_and_wait();
+      finish_pass();
       while (const std::optional<EdgeRecord> record = pass.pop_record()) {
         if (!add_to_batch(*record)) break;
       }
     }
-    if (!loader_.pool_.is_cancelled()) write_batch();
+    finish_pass();
+  }
+
+  void finish_pass() {
+    batch_record_count_ = 0;
+    for (std::optional<ByteBuffer> batch = std::move(batch_); batch;
+         batch = loader_.pass_barrier_.wait_for_batch()) {
+      if (!loader_.pool_.is_cancelled()) write_batch(*batch);
+    }
   }
 
   // Returns false if another worker has failed.
   bool add_to_batch(const EdgeRecord& record) {
     if (loader_.pool_.is_cancelled()) return false;
+    if (batch_.size() >= batch_size_bytes ||
+        batch_record_count_ >= writer_.get_batch_edge_count()) {
+      // Only the records of one edge need an order, and they are adjacent.
+      const bool continues_edge =
+          record.edge.source == last_edge_.source && record.edge.target == last_edge_.target;
+      if (continues_edge || !loader_.pass_barrier_.offer_batch(batch_)) write_batch(batch_);
+      batch_.clear();
+      batch_record_count_ = 0;
+    }
     append_edge_record(record, batch_);
-    if (batch_.size() >= batch_size_bytes) write_batch();
+    ++batch_record_count_;
+    last_edge_ = record.edge;
     return true;
   }
 
-  void write_batch() {
+  void write_batch(const ByteBuffer& batch) {
     std::vector<EdgeRecord> records_with_properties;
     const uint64_t previous_created_count = writer_.get_created_count();
     uint64_t record_count = 0;
-    for (ByteReader reader(batch_.view()); !reader.empty(); ++record_count) {
+    for (ByteReader reader(batch.view()); !reader.empty(); ++record_count) {
       const EdgeRecord record = read_edge_record(reader);
       writer_.add_edge(record.edge.source, record.edge.target, record.edge.time_ms);
       if (!record.properties.empty()) records_with_properties.push_back(record);
@@ -177,7 +195,6 @@ class EdgeLoader::Worker {
     write_properties(client_, edge_type, std::move(records_with_properties),
                      options.allows_future_times);
     loader_.progress_.add_count(record_count);
-    batch_.clear();
   }
 
   EdgeLoader& loader_;
@@ -186,6 +203,8 @@ class EdgeLoader::Worker {
   SpillFile file_;
   EdgeSorter sorter_{file_, run_size_bytes};
   ByteBuffer batch_;
+  size_t batch_record_count_ = 0;
+  TimedEdge last_edge_;
 };
 
 EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter& progress,
@@ -199,12 +218,12 @@ EdgeLoader::EdgeLoader(ClientPool& pool, std::string edge_type, ProgressReporter
       // At the minimum, no worker needs a file.
       max_buffered_bytes_(std::clamp<uint64_t>(read_spill_capacity_bytes(), run_size_bytes,
                                                pool.size() * max_run_count * run_size_bytes)),
-      pass_barrier_(std::ssize(pool)) {
+      pass_barrier_(pool.size()) {
   thread_ = std::jthread([this] {
     status_ = pool_.run_workers([this](client::Client& client, size_t worker_index) {
       const absl::Cleanup unblock_others = [&] {
         queues_[worker_index].close();
-        pass_barrier_.arrive_and_drop();
+        pass_barrier_.remove_worker();
       };
       Worker(*this, client).run_jobs(queues_[worker_index]);
       return absl::OkStatus();

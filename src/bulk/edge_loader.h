@@ -1,7 +1,6 @@
 // Writes a stream of edges through all connections of a pool.
 #pragma once
 
-#include <barrier>
 #include <memory>
 #include <string>
 #include <thread>
@@ -10,6 +9,7 @@
 #include "base/progress.h"
 #include "bulk/client_pool.h"
 #include "bulk/edge_record.h"
+#include "bulk/pass_barrier.h"
 #include "bulk/pass_planner.h"
 
 namespace hivegraph::bulk {
@@ -29,7 +29,7 @@ struct LoadOptions {
 
 // Buffers the edges, in temporary files if necessary, and writes them in an order that needs little
 // memory on the servers: in passes over parts of the reverse lists, each in the order of the
-// forward lists. All records of one edge take the same connection, in order.
+// forward lists. The records of one edge are written in order.
 //
 // Uses the pool's workers until it is finished or destroyed. Not thread-safe.
 class EdgeLoader {
@@ -64,7 +64,7 @@ class EdgeLoader {
   const uint64_t max_buffered_bytes_;
   uint64_t buffered_bytes_ = 0;
   PassPlanner planner_;  // Of the buffered edges.
-  std::barrier<> pass_barrier_;
+  PassBarrier pass_barrier_;
   std::atomic<uint64_t> created_count_ = 0;
   absl::Status status_;  // Written by `thread_`.
   std::jthread thread_;

@@ -30,6 +30,8 @@ class BulkWriter {
 
   // Edges that a failed attempt created are not counted.
   uint64_t get_created_count() const { return created_count_; }
+  // The size of the next command, which follows the latency of earlier ones.
+  size_t get_batch_edge_count() const { return batch_edge_count_; }
 
  private:
   // Stores a prefix of `buffer_`, and removes it.
