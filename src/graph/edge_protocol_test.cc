@@ -128,6 +128,19 @@ TEST_P(EdgeProtocolTest, ReportsExactOutcomeWhenAnyLeaderFailsAtAnyStep) {
   }
 }
 
+TEST_P(EdgeProtocolTest, CompletesBulkWriteThatSilentLeaderLoses) {
+  constexpr Duration failover_duration = 2400ms;  // The target, plus the delay before a proxy.
+  request_filter = [](const kv::ReceivedRequest& /*request*/) { return false; };
+  const std::array edges{BulkEdge{edge.source, edge.target, time_ms}};
+  PendingResult<uint64_t> result;
+  draw_service().add_edges(test_type, edges, get_deadline(), store_result(result));
+  simulation.run_for(failover_duration);
+  request_filter = nullptr;
+  replace_leader(find_owner(SectionKind::Index));
+  EXPECT_EQ(wait_for_result(result).status(), absl::OkStatus());
+  expect_edge_time(edge, time_ms);
+}
+
 TEST_P(EdgeProtocolTest, IgnoresDuplicatesThatArriveAfterLaterWrite) {
   request_filter = [this](const kv::ReceivedRequest& request) {
     deliver_later(request, 1s);

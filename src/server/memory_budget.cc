@@ -29,7 +29,7 @@ MemoryBudget divide_memory(size_t memory_mib, size_t reactor_count, bool uses_tl
           total_bytes / 8 / (uses_tls ? idle_tls_connection_bytes : idle_connection_bytes)};
   budget.cache_bytes = usable_bytes - budget.engine_bytes - budget.raft_log_bytes -
                        budget.transport_bytes - (budget.client_bytes / 2 * 3);
-  budget.write_state_bytes = std::max(total_bytes / 12, budget.cache_bytes / 3);
+  budget.write_state_bytes = std::max(total_bytes / 12, budget.cache_bytes / 2);
   return budget;
 }
 
