@@ -709,6 +709,11 @@ TEST_F(EngineDamageTest, ReportsFailedSystemCallAsInternalError) {
 TEST_F(EngineDamageTest, StoresNoCompactionThatFailedToReadTable) {
   ASSERT_NO_FATAL_FAILURE(write_compacted_run());
   const fs::path path = fs::canonical(list_files(".sst").at(1));
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  write_model_rows(500, 999);
+  // No compaction starts while the disk is full.
+  const auto free_bytes = std::make_shared<std::atomic<uint64_t>>(0);
+  options_.get_free_disk_bytes = [free_bytes] { return free_bytes->load(); };
   options_.idle_interval = 5ms;
   ASSERT_EQ(open_engine(), absl::OkStatus());
   // Reads of the open table fail with EISDIR from now on.
@@ -719,7 +724,7 @@ TEST_F(EngineDamageTest, StoresNoCompactionThatFailedToReadTable) {
     }
   }
   close(replacement);
-  write_model_rows(500, 999);
+  *free_bytes = 1024 * mebibyte;
   for (int attempt = 0; read_values(*engine_, {make_key(0)}).ok(); ++attempt) {
     ASSERT_LT(attempt, 3000);
     std::this_thread::sleep_for(10ms);

@@ -1,5 +1,7 @@
 #include "storage/engine/staged_tables.h"
 
+#include <unistd.h>
+
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
@@ -27,11 +29,9 @@ std::string make_close_predecessor(std::string key) {
 }  // namespace
 
 StagedTables::~StagedTables() {
-  while (!writers_.empty()) {
-    const std::string path = get_path(writers_.extract(writers_.begin()).key());
-    // An ingestion has moved the file. After another failure, the next start removes it.
-    options_.env->DeleteFile(path).PermitUncheckedError();
-  }
+  writers_.clear();
+  // An ingestion has moved the files. If this fails otherwise, the next start removes them.
+  for (const std::string& path : paths_) unlink(path.c_str());
 }
 
 std::string StagedTables::get_path(size_t partition_index) const {
@@ -42,7 +42,9 @@ absl::StatusOr<rocksdb::SstFileWriter*> StagedTables::open_writer(size_t partiti
   const auto [entry, is_new] =
       writers_.try_emplace(partition_index, rocksdb::EnvOptions(options_), options_,
                            /*column_family=*/nullptr, /*invalidate_page_cache=*/false);
-  if (is_new) RETURN_IF_ERROR(convert_status(entry->second.Open(get_path(partition_index))));
+  if (is_new)
+    RETURN_IF_ERROR(
+        convert_status(entry->second.Open(paths_.emplace_back(get_path(partition_index)))));
   return &entry->second;
 }
 
@@ -88,6 +90,8 @@ absl::StatusOr<std::vector<rocksdb::ExternalSstFileInfo>> StagedTables::finish_t
     RETURN_IF_ERROR(convert_status(writer.Finish(&tables.emplace_back())));
     yield_to_reactors(/*work_ns=*/100'000);
   }
+  writer_ = nullptr;
+  writers_.clear();
   return tables;
 }
 

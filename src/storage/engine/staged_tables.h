@@ -38,6 +38,7 @@ class StagedTables {
   const std::string path_prefix_;
   const Boundaries boundaries_;
   std::map<size_t, rocksdb::SstFileWriter> writers_;  // By partition index.
+  std::vector<std::string> paths_;
   // Those of the last key.
   size_t partition_index_ = 0;
   rocksdb::SstFileWriter* writer_ = nullptr;
