@@ -6,7 +6,6 @@
 #include "kv/replica/effect_log.h"
 #include "kv/replica/load_waiters.h"
 #include "kv/replica/sender_table.h"
-#include "kv/replica/transfer_pacer.h"
 #include "kv/routing/protocol.h"
 #include "raft/raft.h"
 #include "runtime/core_scheduler.h"
@@ -43,7 +42,6 @@ struct StoreContext : NodeResources {
   // Has one thread, so that this reactor's engine batches commit in the order of submission.
   Executor& commit_executor;
 
-  TransferPacer transfer_pacer{reactor, get_reactor_share(options.snapshot_bytes_per_second)};
   StoreStatistics statistics;
   SenderTable senders;
   EffectLog effect_log;
