@@ -45,7 +45,6 @@ Coordinator::Coordinator(ShardState& state, LeaderContext& context)
 
 void Coordinator::resume_intents() {
   for (Intent* intent : state_.intents.list_intents()) {
-    intent->reply = nullptr;
     if (intent->phase == IntentPhase::Committed) {
       confirm_intents(std::array{intent});
     } else {
@@ -54,6 +53,13 @@ void Coordinator::resume_intents() {
   }
   resend_idle_intents();
   schedule_expiry();
+}
+
+void Coordinator::discard_replies() {
+  for (Intent* intent : state_.intents.list_intents()) {
+    PendingReply* reply = std::exchange(intent->reply, nullptr);
+    if (reply != nullptr && --reply->pending_count == 0) context_.replies.release(reply);
+  }
 }
 
 void Coordinator::receive_write(const kv::Request& request) {
@@ -150,7 +156,7 @@ void Coordinator::handle_applied(const WriteHeader& header, const kv::Responder*
   }
   PendingReply* reply = nullptr;
   if (responder != nullptr) {
-    reply = replies_.acquire();
+    reply = context_.replies.acquire();
     *reply = {*responder, header.is_retry != 0, intents.size(), outcomes};
   }
   IntentList prepared;
@@ -173,7 +179,7 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
   reply->outcomes[intent.reply_index] = outcome;
   if (--reply->pending_count > 0) return;
   send_reply(reply->responder, reply->is_retry, reply->outcomes);
-  replies_.release(reply);
+  context_.replies.release(reply);
 }
 
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {

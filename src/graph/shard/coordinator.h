@@ -10,14 +10,6 @@
 
 namespace hivegraph::graph {
 
-// The reply to a write, which waits for the outcomes of its intents.
-struct PendingReply {
-  kv::Responder responder;
-  bool is_retry = false;
-  size_t pending_count = 0;
-  Outcomes outcomes;
-};
-
 // The leader's side of the edge protocol: admits writes, drives every intent of the shard to its
 // outcome without being asked, and replies. It exists while its replica serves.
 class Coordinator : public std::enable_shared_from_this<Coordinator> {
@@ -26,6 +18,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // Takes over the intents of earlier leaders.
   void resume_intents();
+  // Call it when serving stops. The routers resend the requests.
+  void discard_replies();
 
   void receive_write(const kv::Request& request);
 
@@ -65,7 +59,6 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   ShardState& state_;
   LeaderContext& context_;
-  ObjectPool<PendingReply> replies_;
   ByteBuffer confirmations_;  // A ConfirmById command that waits for the next entry, or empty.
   MonotonicTime confirmation_deadline_;
   bool has_intents_to_retry_ = false;

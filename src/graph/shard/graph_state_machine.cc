@@ -134,6 +134,7 @@ void GraphStateMachine::start_serving() {
 void GraphStateMachine::stop_serving() {
   gap_tracker_.reset();
   sealer_.reset();
+  coordinator_->discard_replies();
   coordinator_.reset();
   vertex_scanner_.reset();
   split_policy_.stop_serving();

@@ -15,6 +15,14 @@ namespace hivegraph::graph {
 
 class Coordinator;
 
+// The reply to a write, which waits for the outcomes of its intents.
+struct PendingReply {
+  kv::Responder responder;
+  bool is_retry = false;
+  size_t pending_count = 0;
+  Outcomes outcomes;
+};
+
 // A prepare, commit or query in flight. It can outlive its coordinator.
 struct StepRequest {
   std::weak_ptr<Coordinator> coordinator;
@@ -32,6 +40,7 @@ struct LeaderContext {
   StallTracker stalls;
   RateMeter fetch_rates;  // Of hot lists.
   ObjectPool<StepRequest> step_requests;
+  ObjectPool<PendingReply> replies;
   ByteBuffer command_buffer;
 };
 

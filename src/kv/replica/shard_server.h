@@ -35,6 +35,10 @@ class ShardServer {
   void propose_command(std::string_view command, const Responder* responder);
   // Whether the new commands become an entry only after the previous one has committed.
   bool is_awaiting_commit() const;
+  void prefetch_command_buffer() const {
+    const size_t free_bytes = new_commands_.capacity() - new_commands_.size();
+    prefetch_bytes(new_commands_.view().end(), std::min(free_bytes, 2 * cache_line_size_bytes));
+  }
   // Returns the responders of the entry's commands, with attempt ID zero for those that have none.
   // Empty if this object did not propose the entry.
   std::span<const Responder> get_responders(raft::Index index) const;
