@@ -1,5 +1,7 @@
 #include "graph/layout/forward_list.h"
 
+#include <absl/container/inlined_vector.h>
+
 namespace hivegraph::graph {
 namespace {
 
@@ -11,7 +13,8 @@ constexpr uint8_t properties_flag = 2;
 }  // namespace
 
 ForwardList::ForwardList(const ListStorage& storage, const Section& section)
-    : range_(storage.range),
+    : data_(storage.data),
+      range_(storage.range),
       max_block_link_count_(storage.max_block_link_count),
       index_(storage, section.get_sibling(SectionKind::Index)),
       links_(storage, section.get_sibling(SectionKind::Forward)),
@@ -52,6 +55,19 @@ bool ForwardList::find_time(VertexId target, std::optional<uint64_t>& time_ms) c
     }
   }
   return true;
+}
+
+void ForwardList::prefetch_index_entries(std::string_view packed_targets) const {
+  if (!is_indexed_) return;
+  absl::InlinedVector<Key, 16> block_keys;
+  for (ByteReader targets(packed_targets); !targets.empty();) {
+    const Link link{.neighbor = targets.read_value<VertexId>()};
+    if (!index_.get_section().is_position_inside(link, range_)) continue;
+    if (const auto key = index_.prefetch_newest_block(link)) block_keys.push_back(*key);
+  }
+  absl::InlinedVector<std::string_view, 16> keys;
+  for (const Key& key : block_keys) keys.push_back(key.view());
+  data_.prefetch(keys);
 }
 
 std::optional<std::vector<Link>> ForwardList::read_index_entries(VertexId max_target,

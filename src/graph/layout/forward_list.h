@@ -37,6 +37,9 @@ class ForwardList {
   // Sets `time_ms` to the time in the index entry of `target`, which must be local, or to nullopt.
   [[nodiscard]] bool find_time(VertexId target, std::optional<uint64_t>& time_ms) const;
 
+  // Overlaps the memory accesses that find_time() makes for the local ones of `packed_targets`.
+  void prefetch_index_entries(std::string_view packed_targets) const;
+
   // Returns up to `limit` local index entries from `max_target` down, or nullopt while they load.
   std::optional<std::vector<Link>> read_index_entries(VertexId max_target, size_t limit) const;
 
@@ -54,6 +57,7 @@ class ForwardList {
   void mark_indexed();
 
  private:
+  kv::ShardData& data_;
   const KeyRange& range_;
   size_t max_block_link_count_;
   BlockList index_;

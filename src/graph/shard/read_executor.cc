@@ -405,8 +405,16 @@ ReadResult ReadExecutor::read_edge() {
 }
 
 ReadResult ReadExecutor::read_edges() {
+  constexpr size_t prefetch_group_size = 16;
+  ForwardList list(storage_, Section(request_.get_list()));
+  const bool is_one_list = request_.get_list().direction == Direction::Out && list.load_headers();
   ByteBuffer body;
+  size_t neighbor_count = 0;
   for (ByteReader neighbors(request_suffix_); !neighbors.empty();) {
+    if (is_one_list && neighbor_count++ % prefetch_group_size == 0) {
+      list.prefetch_index_entries(
+          neighbors.get_remaining().substr(0, prefetch_group_size * sizeof(VertexId)));
+    }
     const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
     const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
     std::optional<EdgeValue> value;
