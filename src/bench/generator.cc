@@ -87,9 +87,16 @@ FormattedBatch format_batch(const BatchQueue& queue, size_t index, bool has_prop
 }  // namespace
 
 GenerateSummary load_edges(std::span<const EdgeSet> edge_sets, ClientIdentity client, Store& store,
-                           size_t connection_count) {
+                           size_t connection_count, bool sorts_edges) {
   BatchQueue queue(edge_sets, client, {});
   ProgressReporter progress("generate", "edges", queue.get_edge_count());
+  if (const auto sink = sorts_edges
+                            ? store.open_sorting_sink(connection_count, client.count, progress)
+                            : nullptr) {
+    for (std::vector<Edge> edges; queue.take_batch(edges);) sink->write_edges(edges);
+    sink->finish();
+    return {progress.get_count(), progress.get_elapsed_seconds()};
+  }
   const auto write_batches = [&](const std::unique_ptr<EdgeSink>& sink) {
     // A failure stops the other threads too.
     const absl::Cleanup stop_others = [&] { queue.discard_batches(); };

@@ -252,7 +252,8 @@ absl::Status EdgeLoader::add_edge(const EdgeRecord& record) {
 size_t EdgeLoader::choose_pass_count() {
   // Such a load fits the smallest cluster.
   if (buffered_bytes_ < 2 * run_size_bytes) return 1;
-  const uint64_t needed_bytes = planner_.get_edge_count() * cluster_memory_bytes_per_pass_edge;
+  const uint64_t needed_bytes =
+      planner_.get_edge_count() * options_.loader_count * cluster_memory_bytes_per_pass_edge;
   return std::min(1 + (needed_bytes / pool_.estimate_cluster_memory_bytes()), max_pass_count);
 }
 

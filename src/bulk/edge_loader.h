@@ -25,6 +25,7 @@ enum class RepeatedEdges : uint8_t {
 struct LoadOptions {
   RepeatedEdges repeated_edges = RepeatedEdges::Merge;
   bool allows_future_times = false;  // Of more than a day ahead.
+  size_t loader_count = 1;  // Of the processes that share the servers' memory, with equal loads.
 };
 
 // Buffers the edges, in temporary files if necessary, and writes them in an order that needs little

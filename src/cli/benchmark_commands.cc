@@ -115,8 +115,9 @@ absl::Status run_generate(const GenerateOptions& options, const StoreFactory& op
     if (!options.allows_foreign_data) {
       RETURN_IF_ERROR(check_no_foreign_data(*store, options.connection));
     }
-    summary = bench::load_edges(model.get_edge_sets(), options.client, *store,
-                                options.connection_count.value_or(default_count));
+    summary =
+        bench::load_edges(model.get_edge_sets(), options.client, *store,
+                          options.connection_count.value_or(default_count), /*sorts_edges=*/true);
   } else {
     ASSIGN_OR_RETURN(
         summary, bench::write_edge_list(model, options.client, options.edge_type, options.path));

@@ -7,6 +7,7 @@
 #include <span>
 #include <string>
 
+#include "base/progress.h"
 #include "base/types.h"
 #include "bench/driver/operation.h"
 #include "bench/driver/run_result.h"
@@ -51,6 +52,8 @@ class EdgeSink {
 
   // `edges` is not empty, and has a single type.
   virtual void write_edges(std::span<const Edge> edges) = 0;
+  // Waits until all edges are stored.
+  virtual void finish() {}
 };
 
 // Functions throw on failure.
@@ -60,6 +63,13 @@ class Store {
 
   virtual std::unique_ptr<StoreSession> open_session(SessionContext context) = 0;
   virtual std::unique_ptr<EdgeSink> open_sink() = 0;
+  // Returns a sink that reorders a whole load, writes it through several connections and counts the
+  // stored edges in `progress`, or null. `loader_count` processes load equal parts of the graph.
+  virtual std::unique_ptr<EdgeSink> open_sorting_sink(size_t /*connection_count*/,
+                                                      size_t /*loader_count*/,
+                                                      ProgressReporter& /*progress*/) {
+    return nullptr;
+  }
 
   // Small values, in which the driver keeps its state between runs.
   virtual std::optional<std::string> read_value(const std::string& key) = 0;

@@ -11,7 +11,7 @@
 #include "bench/model/edge_properties.h"
 #include "bench/stores/decimal.h"
 #include "bench/stores/resp_connection.h"
-#include "bulk/client_pool.h"
+#include "bulk/edge_loader.h"
 #include "hivegraph/bulk_writer.h"
 #include "hivegraph/routing.h"
 
@@ -234,6 +234,43 @@ class HivegraphSink final : public EdgeSink {
   std::map<EdgeType, client::BulkWriter> writers_;
 };
 
+class SortingSink final : public EdgeSink {
+ public:
+  SortingSink(client::ClientOptions options, size_t connection_count, size_t loader_count,
+              ProgressReporter& progress)
+      : pool_(std::move(options), connection_count),
+        loader_count_(loader_count),
+        progress_(progress) {}
+
+  void write_edges(std::span<const Edge> edges) override {
+    if (type_ != edges.front().type) {
+      finish();
+      type_ = edges.front().type;
+      loader_.emplace(pool_, std::string(get_type_name(*type_)), progress_,
+                      bulk::LoadOptions{.loader_count = loader_count_});
+    }
+    for (const Edge& edge : edges) {
+      throw_if_error(loader_->add_edge({{edge.source, edge.target, edge.time_ms}}));
+    }
+  }
+
+  void finish() override {
+    if (loader_) throw_if_error(loader_->finish().status());
+    loader_.reset();
+  }
+
+ private:
+  static void throw_if_error(const absl::Status& status) {
+    if (!status.ok()) throw std::runtime_error(std::string(status.message()));
+  }
+
+  bulk::ClientPool pool_;
+  size_t loader_count_;
+  ProgressReporter& progress_;
+  std::optional<EdgeType> type_;
+  std::optional<bulk::EdgeLoader> loader_;
+};
+
 // Returns the reply of each address to INFO.
 std::vector<std::string> read_all_info(const client::ClientOptions& options) {
   const auto read_info = [&](const std::string& address) {
@@ -274,6 +311,11 @@ class HivegraphStore final : public Store {
 
   std::unique_ptr<EdgeSink> open_sink() override {
     return std::make_unique<HivegraphSink>(rotate_addresses(options_, sink_count_++));
+  }
+
+  std::unique_ptr<EdgeSink> open_sorting_sink(size_t connection_count, size_t loader_count,
+                                              ProgressReporter& progress) override {
+    return std::make_unique<SortingSink>(options_, connection_count, loader_count, progress);
   }
 
   std::optional<std::string> read_value(const std::string& key) override {
