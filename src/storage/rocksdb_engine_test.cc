@@ -14,6 +14,7 @@
 #include "runtime/system_runtime.h"
 #include "runtime/temporary_directory.h"
 #include "simulated_runtime/simulation.h"
+#include "storage/engine/compaction_policy.h"
 #include "storage/key_ranges.h"
 #include "storage/patch.h"
 
@@ -284,9 +285,10 @@ TEST_F(RocksDbEngineTest, CompactsOnlyAfterMaintenanceDelay) {
     engine_ = *open_rocksdb_engine({directory_, 4 * mebibyte, 1h, delay});
   };
   reopen_with_delay(1h);
-  for (int round = 0; round < 20; ++round) write_rows(0, 1, 100'000);
+  constexpr size_t run_count = merge_trigger_run_count + 4;
+  for (size_t round = 0; round < run_count; ++round) write_rows(0, 1, 100'000);
   std::this_thread::sleep_for(100ms);
-  EXPECT_EQ(engine_->get_statistics().sorted_run_count, 20);
+  EXPECT_EQ(engine_->get_statistics().sorted_run_count, run_count);
   reopen_with_delay(50ms);
   EXPECT_TRUE(wait_for_disk_size_below(mebibyte));
 }

@@ -10,9 +10,10 @@ namespace {
 
 // These are relative to the live bytes. The first trades disk space for rewritten bytes: partitions
 // take turns, so each one is rewritten at twice this much garbage.
-constexpr uint64_t garbage_limit_percent = 40;
+constexpr uint64_t garbage_limit_percent = 50;
 constexpr uint64_t idle_garbage_limit_percent = 12;  // Also for a nearly full disk.
 constexpr uint64_t dead_limit_percent = 25;
+constexpr uint64_t full_backlog_percent = 130;  // Of the garbage limit.
 
 // A small database may exceed the limit by this much, which is about one checkpoint.
 constexpr uint64_t garbage_allowance_bytes = 32 * mebibyte;
@@ -82,14 +83,15 @@ size_t CompactionPolicy::count_runs(const RunStack& stack) const {
 double CompactionPolicy::compute_backlog() const {
   return std::max(
       compute_excess_ratio(max_stack_run_count_, merge_trigger_run_count, max_run_count - 4),
-      compute_excess_ratio(garbage_bytes_, garbage_limit_bytes_, garbage_limit_bytes_ / 2 * 3));
+      compute_excess_ratio(garbage_bytes_, garbage_limit_bytes_,
+                           garbage_limit_bytes_ / 100 * full_backlog_percent));
 }
 
 bool CompactionPolicy::should_delay_commits() const {
   const uint64_t allowance_bytes =
       std::min(2 * garbage_allowance_bytes, context_.free_disk_bytes / 8);
   return max_stack_run_count_ >= max_run_count ||
-         garbage_bytes_ > (garbage_limit_bytes_ / 2 * 3) + allowance_bytes;
+         garbage_bytes_ > (garbage_limit_bytes_ / 100 * full_backlog_percent) + allowance_bytes;
 }
 
 // Extends the merge to each older run that is no larger than its inputs. With N runs, a byte is

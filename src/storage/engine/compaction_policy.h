@@ -9,8 +9,8 @@ namespace hivegraph::storage {
 
 // The newest runs of a partition are merged at this count. More make writes cheaper, and lookups
 // probe more filters.
-inline constexpr size_t merge_trigger_run_count = 16;
-inline constexpr size_t max_run_count = 40;
+inline constexpr size_t merge_trigger_run_count = 24;
+inline constexpr size_t max_run_count = 44;
 
 struct CompactionJob {
   std::vector<std::string> table_names;

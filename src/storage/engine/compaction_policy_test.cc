@@ -42,7 +42,7 @@ TEST_F(CompactionPolicyTest, RewritesOnlyPartitionWithMostGarbageAtTheLimit) {
   add_table("a", 62, 400);
   add_table("b", 62, 700);
   EXPECT_TRUE(make_policy().list_due_jobs().empty());
-  add_table("c", 62, 300);
+  add_table("c", 62, 570);
   EXPECT_THAT(get_only_job().table_names, ElementsAre("b62", "b63"));
   EXPECT_THAT(make_policy().compute_backlog(), testing::DoubleNear(0.3, 0.1));
   EXPECT_FALSE(make_policy().should_delay_commits());
