@@ -137,6 +137,10 @@ class AsioConnection final : public Connection {
   void start_tls(asio::ssl::context& context, const std::string& host, Clock::time_point deadline) {
     auto& stream = tls_stream_.emplace(socket_, context);
     stream.set_verify_callback(asio::ssl::host_name_verification(host));
+    // RFC 6066 permits no IP address as a server name.
+    error_code parse_error;
+    asio::ip::make_address(host, parse_error);
+    if (parse_error) SSL_set_tlsext_host_name(stream.native_handle(), host.c_str());
     stream.async_handshake(asio::ssl::stream_base::client, start_operation());
     while (operation_pending_) run_handler(deadline);
     if (error_.category() == asio::error::get_ssl_category()) {

@@ -28,6 +28,10 @@ class Stream {
 
   // Signals the end of the output, if the transport can. No write may be in progress or follow.
   virtual void close_output() {}
+  // A hint to send the end of the following writes in one packet with close_output().
+  virtual void cork_output() {}
+  // Whether written bytes have yet to reach the remote host, so that a reset would discard them.
+  virtual bool has_unacknowledged_output() const { return false; }
 
   // The shortest round trip that the transport protocol has measured recently; zero if unknown.
   virtual Duration get_min_round_trip_time() const { return {}; }

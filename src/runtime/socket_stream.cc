@@ -1,5 +1,9 @@
 #include "runtime/socket_stream.h"
 
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
@@ -41,7 +45,20 @@ std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
   return std::move(socket_);
 }
 
-void SocketStream::close_output() { shutdown(socket_->descriptor, SHUT_WR); }
+void SocketStream::close_output() {
+  if (socket_->tls) socket_->tls->send_close_notification();
+  shutdown(socket_->descriptor, SHUT_WR);
+}
+
+void SocketStream::cork_output() {
+  const int is_enabled = 1;
+  setsockopt(socket_->descriptor, IPPROTO_TCP, TCP_CORK, &is_enabled, sizeof(is_enabled));
+}
+
+bool SocketStream::has_unacknowledged_output() const {
+  int size_bytes = 0;
+  return ioctl(socket_->descriptor, SIOCOUTQ, &size_bytes) == 0 && size_bytes > 0;
+}
 
 Duration SocketStream::get_min_round_trip_time() const {
   return read_min_round_trip_time(socket_->descriptor);

@@ -30,6 +30,8 @@ class SocketStream final : public Stream, public CallbackOwner {
   void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) override;
   void write_all(std::string_view bytes, Callback<absl::Status> on_written) override;
   void close_output() override;
+  void cork_output() override;
+  bool has_unacknowledged_output() const override;
   Duration get_min_round_trip_time() const override;
   std::string get_remote_address() const override { return socket_->remote_address; }
   void discard_callbacks() override;

@@ -8,6 +8,7 @@
 #include "base/address.h"
 #include "base/logging.h"
 #include "runtime/descriptor_budget.h"
+#include "runtime/host_resolver.h"
 #include "runtime/socket_stream.h"
 
 namespace hivegraph {
@@ -20,6 +21,7 @@ constexpr size_t max_accepts_per_iteration = 64;
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_tls_handshake_count = 1024;
 constexpr Duration tls_handshake_timeout = 10s;
+constexpr Duration certificate_warning_interval = 60s;
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
   const std::string host = endpoint.address().to_string();
@@ -122,19 +124,26 @@ class SocketListener final : public Listener {
   std::shared_ptr<bool> lifetime_ = std::make_shared<bool>();
 };
 
+// What the outgoing connections of one reactor share.
+struct ConnectContext {
+  SystemReactor& reactor;
+  const TlsContext* tls;
+  HostResolver resolver{reactor};
+  std::map<std::string, MonotonicTime> next_warning_times;  // By address.
+};
+
 // Owned by its timer's callback until it finishes, and by its pending Asio handlers.
 class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
                          public CallbackOwner {
  public:
-  ConnectOperation(SystemReactor& reactor, const TlsContext* tls, std::string address,
+  ConnectOperation(ConnectContext& context, std::string address,
                    Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected)
-      : reactor_(reactor),
-        tls_(tls),
+      : context_(context),
+        reactor_(context.reactor),
         address_(std::move(address)),
         on_connected_(std::move(on_connected)),
-        resolver_(reactor.get_io_context()),
-        socket_(reactor.get_io_context()) {
-    reactor.add_callback_owner(*this);
+        socket_(reactor_.get_io_context()) {
+    reactor_.add_callback_owner(*this);
   }
   virtual ~ConnectOperation() = default;
 
@@ -145,41 +154,32 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
     timer_ = reactor_.create_timer([self = shared_from_this()] { self->fail("timed out"); });
     timer_->schedule_after(timeout);
 
-    // A numeric host must not queue behind a slow lookup on the resolver's only thread.
     error_code error;
     const auto numeric_host = boost::asio::ip::make_address(host_, error);
-    if (!error) return connect_to(std::vector{tcp::endpoint(numeric_host, target.port)});
-    resolver_.async_resolve(host_, std::to_string(target.port), tcp::resolver::numeric_service,
-                            make_handler([this](const auto& endpoints) { connect_to(endpoints); }));
+    if (!error) return connect_to({numeric_host}, target.port);
+    context_.resolver.resolve_host(
+        host_, [operation = weak_from_this(), port = target.port](const auto& addresses) {
+          const auto self = operation.lock();
+          if (!self || !self->on_connected_) return;
+          if (!addresses.ok()) return self->fail(std::string(addresses.status().message()));
+          self->connect_to(*addresses, port);
+        });
   }
 
  private:
-  // An Asio handler that passes its result to `next_step` in a reactor task.
-  template <typename Step>
-  struct Handler {
-    template <typename Result>
-    void operator()(const error_code& error, Result result) const {
-      self->reactor_.post([*this, error, result = std::move(result)] {
+  void connect_to(const std::vector<boost::asio::ip::address>& addresses, uint16_t port) {
+    std::vector<tcp::endpoint> endpoints;
+    endpoints.reserve(addresses.size());
+    for (const auto& address : addresses) endpoints.emplace_back(address, port);
+    const auto post_result = [self = shared_from_this()](const error_code& error,
+                                                         const tcp::endpoint& remote) {
+      self->reactor_.post([self, error, remote] {
         if (!self->on_connected_) return;
         if (error) return self->fail(error.message());
-        next_step(result);
+        self->start_stream(remote);
       });
-    }
-
-    std::shared_ptr<ConnectOperation> self;
-    Step next_step;
-  };
-
-  template <typename Step>
-  Handler<Step> make_handler(Step next_step) {
-    return {shared_from_this(), std::move(next_step)};
-  }
-
-  template <typename Endpoints>
-  void connect_to(const Endpoints& endpoints) {
-    boost::asio::async_connect(
-        socket_, endpoints,
-        make_handler([this](const tcp::endpoint& remote) { start_stream(remote); }));
+    };
+    boost::asio::async_connect(socket_, endpoints, post_result);
   }
 
   void start_stream(const tcp::endpoint& remote) {
@@ -190,13 +190,22 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
       return fail("Connection refused");
     }
     std::unique_ptr<DetachedSocket> socket = prepare_socket(socket_, remote);
-    if (tls_) socket->tls = tls_->create_client_session(socket->descriptor, host_);
+    const TlsContext* tls = context_.tls;
+    if (tls) socket->tls = tls->create_client_session(socket->descriptor, host_);
     stream_ = std::make_unique<SocketStream>(reactor_, std::move(socket));
-    if (!tls_) return finish(std::move(stream_));
+    if (!tls) return finish(std::move(stream_));
     stream_->perform_handshake([this](const absl::Status& status) {
+      if (absl::IsUnauthenticated(status)) log_rejected_certificate(status);
       if (!status.ok()) return fail(std::string(status.message()));
       finish(std::move(stream_));
     });
+  }
+
+  void log_rejected_certificate(const absl::Status& status) {
+    MonotonicTime& next_warning_time = context_.next_warning_times[address_];
+    if (reactor_.get_time() < next_warning_time) return;
+    next_warning_time = reactor_.get_time() + certificate_warning_interval;
+    log_warning("rejected the certificate of {}: {}", address_, std::string(status.message()));
   }
 
   void fail(const std::string& reason) {
@@ -207,18 +216,16 @@ class ConnectOperation : public std::enable_shared_from_this<ConnectOperation>,
     const auto self = shared_from_this();
     timer_.reset();
     stream_.reset();
-    resolver_.cancel();
     error_code ignored;
     socket_.close(ignored);
     std::exchange(on_connected_, nullptr)(std::move(result));
   }
 
+  ConnectContext& context_;
   SystemReactor& reactor_;
-  const TlsContext* tls_;
   const std::string address_;
   std::string host_;
   Callback<absl::StatusOr<std::unique_ptr<Stream>>> on_connected_;
-  tcp::resolver resolver_;
   tcp::socket socket_;
   std::unique_ptr<SocketStream> stream_;
   std::unique_ptr<Timer> timer_;
@@ -255,7 +262,7 @@ class SystemNetwork final : public Network {
       });
       return;
     }
-    std::make_shared<ConnectOperation>(reactor_, tls_, address, std::move(on_connected))
+    std::make_shared<ConnectOperation>(connect_context_, address, std::move(on_connected))
         ->start(*target, timeout);
   }
 
@@ -271,6 +278,7 @@ class SystemNetwork final : public Network {
  private:
   SystemReactor& reactor_;
   const TlsContext* tls_;
+  ConnectContext connect_context_{reactor_, tls_};
 };
 
 }  // namespace

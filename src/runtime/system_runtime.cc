@@ -7,6 +7,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include <csignal>
+#include <list>
 
 #include "runtime/system_network.h"
 #include "runtime/system_reactor.h"
@@ -81,17 +82,40 @@ class ThreadedRuntime final : public SystemRuntime {
   }
 
   void set_termination_handler(Callback<> handler) override {
-    termination_handler_ = std::move(handler);
-    signals_.emplace(reactors_[0]->get_io_context(), SIGTERM, SIGINT);
-    wait_for_signal();
+    add_signal_handler({SIGTERM, SIGINT}, std::move(handler));
+  }
+
+  void set_reload_handler(Callback<> handler) override {
+    add_signal_handler({SIGHUP}, std::move(handler));
+  }
+
+  absl::Status reload_tls_files() override { return tls_ ? tls_->load_files() : absl::OkStatus(); }
+
+  WallTime get_certificate_expiry_time() const override {
+    return tls_ ? tls_->get_expiry_time() : WallTime{};
   }
 
  private:
-  void wait_for_signal() {
-    signals_->async_wait([this](const boost::system::error_code& error, int) {
+  struct SignalHandler {
+    SignalHandler(boost::asio::io_context& context, Callback<> callback)
+        : signals(context), on_signal(std::move(callback)) {}
+
+    boost::asio::signal_set signals;
+    Callback<> on_signal;
+  };
+
+  void add_signal_handler(std::initializer_list<int> signal_numbers, Callback<> on_signal) {
+    SignalHandler& handler =
+        signal_handlers_.emplace_back(reactors_[0]->get_io_context(), std::move(on_signal));
+    for (const int signal_number : signal_numbers) handler.signals.add(signal_number);
+    wait_for_signal(handler);
+  }
+
+  void wait_for_signal(SignalHandler& handler) {
+    handler.signals.async_wait([this, &handler](const boost::system::error_code& error, int) {
       if (error) return;
-      reactors_[0]->post([this] { termination_handler_(); });
-      wait_for_signal();
+      reactors_[0]->post([&handler] { handler.on_signal(); });
+      wait_for_signal(handler);
     });
   }
 
@@ -106,8 +130,7 @@ class ThreadedRuntime final : public SystemRuntime {
 
   std::unique_ptr<TlsContext> tls_;
   std::vector<std::unique_ptr<SystemReactor>> reactors_;
-  std::optional<boost::asio::signal_set> signals_;
-  Callback<> termination_handler_;
+  std::list<SignalHandler> signal_handlers_;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;

@@ -33,6 +33,14 @@ class SystemRuntime : public Runtime {
 
   // Runs `handler` on reactor 0 for each SIGTERM or SIGINT. Call it before run().
   virtual void set_termination_handler(Callback<> handler) = 0;
+  // Likewise for each SIGHUP.
+  virtual void set_reload_handler(Callback<> handler) = 0;
+
+  // Reads the TLS files again, for later connections. Changes nothing on failure or without TLS.
+  // Thread-safe. Blocks.
+  virtual absl::Status reload_tls_files() = 0;
+  // The earliest expiry in the certificate chain, or the epoch without one. Thread-safe.
+  virtual WallTime get_certificate_expiry_time() const = 0;
 };
 
 // Returns InvalidArgument, naming the file, if a TLS file is unusable. Ignores SIGPIPE in the whole

@@ -1,6 +1,7 @@
 #include "runtime/tls.h"
 
 #include <openssl/err.h>
+#include <boost/asio/ip/address.hpp>
 
 #include <cerrno>
 #include <system_error>
@@ -24,11 +25,24 @@ absl::Status check_file_loaded(int return_code, std::string_view role, const std
       fmt::format("cannot use '{}' as the TLS {}: {}", path, role, take_error_text()));
 }
 
+WallTime read_expiry_time(const X509* certificate) {
+  tm fields{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &fields);
+  // A certificate without an expiry has the year 9999, which WallTime cannot represent.
+  using std::chrono::system_clock;
+  return system_clock::from_time_t(
+      std::min(timegm(&fields), system_clock::to_time_t(system_clock::time_point::max())));
+}
+
 }  // namespace
 
 TlsSession::~TlsSession() {
-  if (SSL_is_init_finished(session_)) SSL_shutdown(session_);
+  send_close_notification();
   SSL_free(session_);
+}
+
+void TlsSession::send_close_notification() {
+  if (SSL_is_init_finished(session_)) SSL_shutdown(session_);
   ERR_clear_error();
 }
 
@@ -76,16 +90,25 @@ IoResult TlsSession::get_failure(int return_code) {
   }
   // OpenSSL forbids a close notification after a fatal error.
   SSL_set_quiet_shutdown(session_, 1);
-  std::string text = take_error_text();
+  const std::string text = "TLS: " + take_error_text();
   if (const auto result = SSL_get_verify_result(session_); result != X509_V_OK) {
-    text += fmt::format(" ({})", X509_verify_cert_error_string(result));
+    return {.status = absl::UnauthenticatedError(
+                fmt::format("{} ({})", text, X509_verify_cert_error_string(result)))};
   }
-  return {.status = absl::UnavailableError("TLS: " + text)};
+  return {.status = absl::UnavailableError(text)};
 }
 
 absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions& options) {
   auto result = std::make_unique<TlsContext>();
-  SSL_CTX* context = result->context_.get();
+  result->options_ = options;
+  RETURN_IF_ERROR(result->load_files());
+  return result;
+}
+
+absl::Status TlsContext::load_files() {
+  const TlsOptions& options = options_;
+  ContextPointer new_context(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = new_context.get();
   HIVEGRAPH_CHECK(context != nullptr, "SSL_CTX_new: {}", take_error_text());
   SSL_CTX_set_min_proto_version(context, TLS1_2_VERSION);
   // Every protocol above frames its messages, so truncation needs no detection here.
@@ -108,10 +131,26 @@ absl::StatusOr<std::unique_ptr<TlsContext>> TlsContext::create(const TlsOptions&
       options.ca_path.empty() ? SSL_CTX_set_default_verify_paths(context)
                               : SSL_CTX_load_verify_file(context, options.ca_path.c_str()),
       "certificate authority", options.ca_path));
-  return result;
+  const std::scoped_lock lock(mutex_);
+  context_.swap(new_context);
+  return absl::OkStatus();
+}
+
+WallTime TlsContext::get_expiry_time() const {
+  const std::scoped_lock lock(mutex_);
+  const X509* certificate = SSL_CTX_get0_certificate(context_.get());
+  if (!certificate) return {};
+  WallTime expiry_time = read_expiry_time(certificate);
+  STACK_OF(X509)* chain = nullptr;
+  SSL_CTX_get0_chain_certs(context_.get(), static_cast<void*>(&chain));
+  for (int index = 0; index < sk_X509_num(chain); ++index) {
+    expiry_time = std::min(expiry_time, read_expiry_time(sk_X509_value(chain, index)));
+  }
+  return expiry_time;
 }
 
 SSL* TlsContext::create_session(int descriptor) const {
+  const std::scoped_lock lock(mutex_);
   SSL* session = SSL_new(context_.get());
   HIVEGRAPH_CHECK(session && SSL_set_fd(session, descriptor) == 1, "SSL_new: {}",
                   take_error_text());
@@ -130,6 +169,10 @@ std::unique_ptr<TlsSession> TlsContext::create_client_session(int descriptor,
   SSL_set_connect_state(session);
   SSL_set_verify(session, SSL_VERIFY_PEER, nullptr);
   HIVEGRAPH_CHECK(SSL_set1_host(session, host.c_str()) == 1, "SSL_set1_host failed for {}", host);
+  // RFC 6066 permits no IP address as a server name.
+  boost::system::error_code parse_error;
+  boost::asio::ip::make_address(host, parse_error);
+  if (parse_error) SSL_set_tlsext_host_name(session, host.c_str());
   return std::make_unique<TlsSession>(session);
 }
 
