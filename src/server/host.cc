@@ -16,6 +16,7 @@
 #include <thread>
 
 #include "base/types.h"
+#include "server/cgroup_limits.h"
 
 namespace hivegraph::server {
 namespace {
@@ -90,20 +91,12 @@ std::vector<int> list_allowed_cpus() {
 }
 
 size_t get_usable_cpu_count() {
-  size_t count = list_allowed_cpus().size();
-  size_t quota_us = 0;
-  size_t period_us = 0;
-  if (std::ifstream("/sys/fs/cgroup/cpu.max") >> quota_us >> period_us) {
-    count = std::min(count, quota_us / period_us);
-  }
-  return std::max<size_t>(count, 1);
+  return std::max<size_t>(std::min(list_allowed_cpus().size(), read_cgroup_limits().cpu_count), 1);
 }
 
 size_t get_usable_memory_bytes() {
   const size_t physical_bytes = sysconf(_SC_PHYS_PAGES) * getpagesize();
-  size_t limit_bytes = 0;
-  if (!(std::ifstream("/sys/fs/cgroup/memory.max") >> limit_bytes)) return physical_bytes;
-  return std::min(physical_bytes, limit_bytes);
+  return std::min(physical_bytes, read_cgroup_limits().memory_bytes);
 }
 
 absl::StatusOr<bool> is_loopback_host(const std::string& host) {
