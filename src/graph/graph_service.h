@@ -122,6 +122,7 @@ struct HotList {
   ListId list;
   double reads_per_second = 0;
   uint32_t relay_count = 0;
+  double writes_per_second = 0;
 };
 
 // Totals of one reactor since the node started.
@@ -213,6 +214,8 @@ class GraphService {
 
   // Returns the lists that this reactor's callers read most, hottest first.
   virtual std::vector<HotList> get_hot_lists(size_t max_list_count) = 0;
+  // Likewise for writes of single edges. Sets only `list` and `writes_per_second`.
+  virtual std::vector<HotList> get_write_hot_lists(size_t max_list_count) = 0;
   virtual GraphStatistics get_statistics() const = 0;
 };
 

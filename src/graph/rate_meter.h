@@ -8,6 +8,12 @@
 
 namespace hivegraph::graph {
 
+// Returns the number of events until the next sample, which is `period` on average. Random
+// intervals keep a periodic workload from hiding a list.
+inline uint64_t compute_sampling_interval(uint64_t period, uint64_t random_number) {
+  return 1 + (random_number % (2 * period - 1));
+}
+
 // Measures the event rates of the busiest lists, over consecutive windows of 400 ms.
 class RateMeter {
  public:

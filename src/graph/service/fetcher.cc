@@ -34,9 +34,8 @@ Fetcher::Fetcher(ReactorContext& context) : context_(context), relays_(context) 
 }
 
 void Fetcher::sample_read(const ListId& list) {
-  // Random intervals keep a periodic workload from hiding a list.
   const uint64_t period = context_.options.read_sampling_period;
-  reads_until_sample_ = 1 + context_.reactor.generate_random() % (2 * period - 1);
+  reads_until_sample_ = compute_sampling_interval(period, context_.reactor.generate_random());
   hot_rate_ = compute_hot_rate(context_);
   read_rates_.add_events(list, period, context_.reactor.get_time());
 }

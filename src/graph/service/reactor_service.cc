@@ -1,6 +1,7 @@
 #include "graph/service/reactor_service.h"
 
 #include "base/codec.h"
+#include "base/mix_bits.h"
 #include "graph/service/bulk_pacer.h"
 #include "graph/service/degree_reader.h"
 #include "graph/service/edge_reader.h"
@@ -212,12 +213,31 @@ class ReactorService final : public GraphService {
     return fetcher_.get_hot_lists(max_list_count);
   }
 
+  std::vector<HotList> get_write_hot_lists(size_t max_list_count) override {
+    write_rates_.advance_window(context_.reactor.get_time());
+    std::vector<HotList> lists = write_rates_.get_busiest_lists();
+    lists.resize(std::min(lists.size(), max_list_count));
+    for (HotList& entry : lists) {
+      entry = {.list = entry.list, .writes_per_second = write_rates_.get_rate(entry.list)};
+    }
+    return lists;
+  }
+
   GraphStatistics get_statistics() const override { return context_.statistics; }
 
  private:
+  void sample_write(const EdgeId& edge) {
+    const uint64_t period = context_.options.read_sampling_period;
+    writes_until_sample_ = compute_sampling_interval(period, mix_bits(++write_sample_count_));
+    for (const ListId& list : {edge.get_forward_list(), edge.get_reverse_list()}) {
+      write_rates_.add_events(list, period, context_.reactor.get_time());
+    }
+  }
+
   void write_edge(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
                   std::string_view properties, MonotonicTime deadline,
                   ResultCallback<bool> on_done) {
+    if (--writes_until_sample_ == 0) sample_write(edge);
     header.type = edge.type;
     const EdgeRecord record{edge.source, edge.target, time_ms};
     writer_.write_edges(
@@ -252,6 +272,9 @@ class ReactorService final : public GraphService {
   PropertyPageReader property_pages_;
   DegreeReader degrees_;
   QueryLimiter merge_limiter_;
+  uint64_t writes_until_sample_ = 1;
+  uint64_t write_sample_count_ = 0;
+  RateMeter write_rates_;
 };
 
 }  // namespace
