@@ -14,7 +14,7 @@ foreach(library libabsl libboost1.81 libbz2 libcli11 libfmt libjemalloc liblz4 l
   install(FILES ${license_path} DESTINATION share/doc/hivegraph/licenses RENAME ${library} OPTIONAL)
 endforeach()
 install(FILES docs/installation.md DESTINATION share/doc/hivegraph)
-install(FILES packaging/alerts.yml DESTINATION share/hivegraph)
+install(FILES packaging/alerts.yml packaging/haproxy.cfg DESTINATION share/hivegraph)
 
 # Only the package installs these, because they have fixed system paths.
 install(FILES packaging/hivegraph.service DESTINATION /lib/systemd/system

@@ -47,3 +47,11 @@ groups:
         expr: hivegraph_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses new data with FULL"}
+      - alert: HivegraphCertificateExpiring
+        expr: (hivegraph_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        labels: {severity: warning}
+        annotations: {summary: "The certificate of {{ $labels.instance }} expires within 14 days"}
+      - alert: HivegraphReloadFailed
+        expr: increase(hivegraph_reload_failures_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} kept its previous certificates or users"}

@@ -17,7 +17,7 @@ list_packages() {
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
       echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
-        redis-tools strace util-linux-extra
+        haproxy redis-tools strace util-linux-extra
       command -v npm >/dev/null || echo nodejs npm
       ;;
     fault-test) echo iproute2 mount nftables ;;
@@ -26,7 +26,7 @@ list_packages() {
       echo clang-format-19 clang-tidy-19 git libclang-rt-19-dev libmariadb-dev mypy \
         python3-typeshed shellcheck
       ;;
-    browser) echo chromium ;;
+    browser) echo chromium chromium-driver python3-selenium ;;
     package) echo dpkg-dev file ;;
     *)
       echo "unknown package group '$1'" >&2

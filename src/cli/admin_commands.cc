@@ -30,6 +30,7 @@ struct AdminOptions {
   uint32_t replica_count = 3;
   std::string shard;
   std::string node;
+  std::string failure_domain;
   std::string target_node;
   std::string split_key_hex;
 
@@ -84,8 +85,8 @@ void print_status(const Json& status) {
   }
   if (!status.contains("hot_lists")) return;
   fmt::print("\n");
-  print_table(status.at("hot_lists"),
-              {"type", "direction", "vertex", "reads_per_second", "relay_count"});
+  print_table(status.at("hot_lists"), {"type", "direction", "vertex", "reads_per_second",
+                                       "writes_per_second", "relay_count"});
 }
 
 absl::Status run_status(const AdminOptions& options) {
@@ -115,16 +116,20 @@ absl::Status run_decommission(const AdminOptions& options) {
 }
 
 absl::Status run_ok_to_stop(const AdminOptions& options) {
+  if (options.node.empty() && options.failure_domain.empty()) {
+    return absl::InvalidArgumentError("node or --failure-domain is required");
+  }
   client::Client client(options.connection);
-  const Json report = fetch_report(client, {"ADMIN.OKTOSTOP", options.node});
+  const bool is_domain = !options.failure_domain.empty();
+  const std::string& name = is_domain ? options.failure_domain : options.node;
+  const Json report = is_domain ? fetch_report(client, {"ADMIN.OKTOSTOP", "DOMAIN", name})
+                                : fetch_report(client, {"ADMIN.OKTOSTOP", name});
   if (options.prints_json) print_json(report);
   if (!report.at("ok_to_stop")) {
     return absl::FailedPreconditionError(fmt::format("these shards have no majority without {}: {}",
-                                                     options.node,
-                                                     report.at("dependent_shards").dump()));
+                                                     name, report.at("dependent_shards").dump()));
   }
-  if (!options.prints_json)
-    fmt::print("Every shard keeps its majority without {}.\n", options.node);
+  if (!options.prints_json) fmt::print("Every shard keeps its majority without {}.\n", name);
   return absl::OkStatus();
 }
 
@@ -191,7 +196,7 @@ class AdminCommandBuilder {
     CLI::App& status = add_report(app, "status", "Show the cluster's health", run_status);
     status.add_flag("--wait-healthy", options_->waits_until_healthy,
                     "Wait until every shard is available and fully replicated");
-    status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently read lists");
+    status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently used lists");
     for (CLI::App* command : {&init, &status}) {
       command->add_option("--timeout", options_->timeout_seconds, "Seconds to wait at most")
           ->capture_default_str();
@@ -199,13 +204,17 @@ class AdminCommandBuilder {
   }
 
   void add_node_commands(CLI::App& group) {
-    for (CLI::App* command :
-         {&add_action(group, "decommission", "Move all replicas off a node and remove it",
-                      run_decommission),
-          &add_report(group, "ok-to-stop",
-                      "Exit 0 if every shard keeps its majority without a node", run_ok_to_stop)}) {
-      command->add_option("node", options_->node, "Address or ID of the node")->required();
-    }
+    add_action(group, "decommission", "Move all replicas off a node and remove it",
+               run_decommission)
+        .add_option("node", options_->node, "Address or ID of the node")
+        ->required();
+    CLI::App& check = add_report(
+        group, "ok-to-stop", "Exit 0 if every shard keeps its majority without a node or a domain",
+        run_ok_to_stop);
+    CLI::Option* node = check.add_option("node", options_->node, "Address or ID of the node");
+    check
+        .add_option("--failure-domain", options_->failure_domain, "Check all of its nodes together")
+        ->excludes(node);
   }
 
   void add_shard_commands(CLI::App& group) {

@@ -35,6 +35,12 @@ void add_node_options(CLI::App& command, ServerOptions& options) {
       .add_option("--memory-mib", options.memory_mib,
                   "Limit of resident memory (default: a quarter of the machine's)")
       ->check(CLI::Range(128, 1 << 24));
+  const auto store_delay = [&options](int64_t count) { options.shutdown_delay = count * 1ms; };
+  command
+      .add_option_function<int64_t>("--shutdown-delay-ms", store_delay,
+                                    "After SIGTERM, fail /readyz but keep serving for this long")
+      ->check(CLI::Range(0, 3'600'000))
+      ->default_str("0");
   const auto enable_debug_log = [] { set_log_level(LogLevel::Debug); };
   command.add_flag_callback("--verbose", enable_debug_log, "Also log debugging messages");
 }

@@ -16,8 +16,9 @@ struct NodeStatus {
   uint64_t replica_count = 0;
   uint64_t damaged_replica_count = 0;  // Of those, the ones that wait for a snapshot.
   uint64_t leader_count = 0;
-  uint64_t size_bytes = 0;         // Of its replicas.
-  double requests_per_second = 0;  // Of the shards that it leads.
+  uint64_t size_bytes = 0;               // Of its replicas.
+  double requests_per_second = 0;        // Of the shards that it leads.
+  uint64_t replaying_replica_count = 0;  // Far behind in applying their log after a restart.
 };
 
 struct ShardReport {

@@ -109,6 +109,7 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
   absl::btree_set<ShardId> replaying_shards;
   absl::btree_map<ShardId, std::vector<NodeId>> damaged_nodes;
   absl::btree_map<NodeId, uint64_t> damaged_replica_counts;
+  absl::btree_map<NodeId, uint64_t> replaying_replica_counts;
   for (const auto& [node, report] : reports) {
     for (ByteReader input(report.encoded_replicas); !input.empty();) {
       yield_to_reactors(work_per_shard_ns);
@@ -117,7 +118,10 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
       HIVEGRAPH_CHECK(input.ok(), "malformed replica report of node {}", node);
       const ShardId id = replica.route.descriptor.id;
       routes.update_route(replica.route);
-      if (has_long_replay(replica)) replaying_shards.insert(id);
+      if (has_long_replay(replica)) {
+        replaying_shards.insert(id);
+        ++replaying_replica_counts[node];
+      }
       if (replica.is_damaged) {
         damaged_nodes[id].push_back(node);
         ++damaged_replica_counts[node];
@@ -147,14 +151,17 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
   status.nodes = summarize_nodes(view, status.shards, reports);
   for (NodeStatus& node : status.nodes) {
     node.damaged_replica_count = damaged_replica_counts[node.record.id];
+    node.replaying_replica_count = replaying_replica_counts[node.record.id];
   }
   return status;
 }
 
-std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {
+std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
+                                           const std::vector<NodeId>& nodes) {
+  const auto is_stopped = [&](NodeId node) { return contains(nodes, node); };
   absl::btree_set<NodeId> remaining_nodes;
   for (const NodeStatus& other : status.nodes) {
-    if (other.is_live && other.record.id != node) remaining_nodes.insert(other.record.id);
+    if (other.is_live && !is_stopped(other.record.id)) remaining_nodes.insert(other.record.id);
   }
   std::vector<ShardId> dependent_shards;
   for (const ShardReport& shard : status.shards) {
@@ -162,12 +169,30 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId n
     const auto is_healthy = [&](NodeId voter) {
       return remaining_nodes.contains(voter) && !contains(shard.status.lagging_nodes, voter);
     };
-    if (contains(list_voters(descriptor), node) &&
+    if (std::ranges::any_of(list_voters(descriptor), is_stopped) &&
         !(shard.is_available && has_majority(descriptor, is_healthy))) {
       dependent_shards.push_back(descriptor.id);
     }
   }
   return dependent_shards;
+}
+
+size_t count_lagging_replicas(const ClusterStatus& status, NodeId node) {
+  const auto self = std::ranges::find(status.nodes, node,
+                                      [](const NodeStatus& other) { return other.record.id; });
+  if (self == status.nodes.end()) return 0;
+  const auto is_predecessor = [&](NodeId voter) {
+    const NodeRecord* record = status.view.find_node(voter);
+    return record && record->is_replaced && self->record.replaces(*record);
+  };
+  const size_t count = std::ranges::count_if(status.shards, [&](const ShardReport& shard) {
+    const auto is_lagging = [&](NodeId voter) {
+      return voter == node ? contains(shard.status.lagging_nodes, node) : is_predecessor(voter);
+    };
+    return shard.is_available &&
+           std::ranges::any_of(list_voters(shard.status.route.descriptor), is_lagging);
+  });
+  return std::max<size_t>(count, self->replaying_replica_count);
 }
 
 StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,

@@ -26,8 +26,16 @@ using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes 
 ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
                                 const ReplicaReports& reports);
 
-// Returns the shards with a voter on `node` that have no live, up-to-date majority without it.
-std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node);
+// Returns the shards with a voter on `nodes` that have no live, up-to-date majority without them.
+std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
+                                           const std::vector<NodeId>& nodes);
+inline std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {
+  return find_dependent_shards(status, std::vector{node});
+}
+
+// Counts the voters of available shards that `node` has yet to bring up to date, including those of
+// a member that it replaces. If it is also replaying its log, the result is a lower bound.
+size_t count_lagging_replicas(const ClusterStatus& status, NodeId node);
 
 class Gossip;
 

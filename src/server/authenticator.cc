@@ -8,9 +8,27 @@ constexpr size_t max_pending_check_count = 1024;
 }  // namespace
 
 Authenticator::Authenticator(Runtime& runtime, UserMap users) : users_(std::move(users)) {
-  if (is_enabled()) {
+  if (!users_.empty()) {
     executor_ = &runtime.create_executor("auth", 1, Runtime::JobPriority::Foreground);
   }
+}
+
+void Authenticator::replace_users(UserMap users) {
+  const std::scoped_lock lock(mutex_);
+  for (const auto& [name, previous_user] : std::exchange(users_, std::move(users))) {
+    if (get_user(name) != previous_user) verified_users_.erase(name);
+  }
+}
+
+Role Authenticator::get_role(std::string_view name) {
+  if (!is_enabled()) return Role::Admin;
+  const std::scoped_lock lock(mutex_);
+  return get_user(name).role;
+}
+
+User Authenticator::get_user(std::string_view name) const {
+  const auto entry = users_.find(name);
+  return entry != users_.end() ? entry->second : User();
 }
 
 void Authenticator::authenticate_user(std::string_view name, std::string_view password,
@@ -41,10 +59,13 @@ Role Authenticator::check_cached_password(std::string_view name, std::string_vie
 }
 
 Role Authenticator::check_stored_password(const std::string& name, std::string_view password) {
+  std::unique_lock lock(mutex_);
+  const User user = get_user(name);
+  lock.unlock();
   // An unknown name takes as long as a wrong password.
-  const User user = users_.contains(name) ? users_.at(name) : User();
   if (!verify_password(user, password)) return Role::None;
-  const std::scoped_lock lock(mutex_);
+  lock.lock();
+  if (get_user(name) != user) return Role::None;
   verified_users_[name] = create_user(user.role, password, /*iteration_count=*/1);
   return user.role;
 }

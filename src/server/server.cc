@@ -1,5 +1,6 @@
 #include "server/server.h"
 
+#include <csignal>
 #include <deque>
 #include <filesystem>
 
@@ -21,7 +22,10 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr Duration drain_timeout = 5s;  // Every request completes within this time.
+// The longest duration of each phase. A client is least likely to be sending a command when it has
+// just been answered, and every request completes within 5 s. See journal/rolling-restarts.md.
+constexpr std::pair<DrainPhase, Duration> drain_schedule[] = {
+    {DrainPhase::AfterReply, 250ms}, {DrainPhase::Idle, 750ms}, {DrainPhase::All, 5s}};
 constexpr Duration drain_poll_interval = 2ms;
 // A reactor replays about 10 MiB a second. See journal/failover.md.
 constexpr size_t max_replay_bytes_per_reactor = 28 * mebibyte;
@@ -35,7 +39,8 @@ graph::GraphOptions make_graph_options(const ServerOptions& options, const Memor
 // Assembles all layers for one run of a runtime.
 class Server {
  public:
-  Server(SystemRuntime& runtime, const ServerOptions& options)
+  // Keeps `options.users` current, for the next run.
+  Server(SystemRuntime& runtime, ServerOptions& options)
       : runtime_(runtime),
         options_(options),
         budget_(divide_memory(options.memory_mib, options.reactor_count, options.uses_tls())),
@@ -51,10 +56,13 @@ class Server {
 
  private:
   absl::Status start() {
+    runtime_.set_reload_handler([this] { spawn_task(reload_credentials()); });
     ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
     monitor_.emplace(runtime_, *engine_, resolve_pinned_path(options_.node.data_directory),
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
+    monitor_->set_certificate_expiry_time(runtime_.get_certificate_expiry_time());
+    readiness_probe_.emplace(services_.back());
     RETURN_IF_ERROR(start_listeners());
     start_page_release(runtime_, options_.memory_mib);
     runtime_.set_termination_handler([this] { spawn_task(shut_down()); });
@@ -66,19 +74,56 @@ class Server {
 
   // Clients go first, because their requests need a majority when all nodes stop together.
   Task<> shut_down() {
-    log_info("shutting down");
+    if (readiness_probe_->test_and_set_draining()) co_return;
+    log_info("shutting down in {} ms", options_.shutdown_delay / 1ms);
+    Reactor& reactor = runtime_.get_reactor(0);
+    co_await sleep_for(reactor, options_.shutdown_delay);
     engine_->begin_shutdown();
     listener_.reset();
-    for (Frontend& frontend : frontends_) {
-      frontend.get_reactor().post([&frontend] { frontend.drain_connections(); });
-    }
-    Reactor& reactor = runtime_.get_reactor(0);
-    const MonotonicTime deadline = reactor.get_time() + drain_timeout;
-    while (reactor.get_time() < deadline &&
-           std::ranges::any_of(frontends_, &Frontend::get_assigned_connection_count)) {
-      co_await sleep_for(reactor, drain_poll_interval);
+    for (const auto& [phase, timeout] : drain_schedule) {
+      for (Frontend& frontend : frontends_) {
+        frontend.get_reactor().post([&frontend, phase] { frontend.drain_connections(phase); });
+      }
+      const MonotonicTime deadline = reactor.get_time() + timeout;
+      while (reactor.get_time() < deadline &&
+             std::ranges::any_of(frontends_, &Frontend::get_assigned_connection_count)) {
+        co_await sleep_for(reactor, drain_poll_interval);
+      }
     }
     node_->shut_down();
+  }
+
+  Task<> reload_credentials() {
+    if (options_.uses_tls()) report_reload("certificates", co_await reload_certificates());
+    if (authenticator_.is_enabled()) report_reload("users", co_await reload_users());
+  }
+
+  Task<absl::Status> reload_certificates() {
+    CO_RETURN_IF_ERROR(co_await run_job(reload_executor_, runtime_.get_reactor(0),
+                                        [this] { return runtime_.reload_tls_files(); }));
+    monitor_->set_certificate_expiry_time(runtime_.get_certificate_expiry_time());
+    co_return absl::OkStatus();
+  }
+
+  Task<absl::Status> reload_users() {
+    const auto read_users = [this] { return read_configured_users(options_.users_path); };
+    CO_ASSIGN_OR_RETURN(options_.users,
+                        co_await run_job(reload_executor_, runtime_.get_reactor(0), read_users));
+    authenticator_.replace_users(options_.users);
+    for (Frontend& frontend : frontends_) {
+      co_await switch_to(frontend.get_reactor());
+      frontend.visit_sessions([this](Session& session) {
+        if (session.role != Role::None) session.role = authenticator_.get_role(session.user_name);
+      });
+    }
+    co_await switch_to(runtime_.get_reactor(0));
+    co_return absl::OkStatus();
+  }
+
+  void report_reload(std::string_view subject, const absl::Status& status) {
+    if (status.ok()) return log_info("reloaded the {}", subject);
+    monitor_->record_reload_failure();
+    log_warning("keeping the previous {}: {}", subject, std::string(status.message()));
   }
 
   cluster::NodeOptions make_node_options() {
@@ -153,14 +198,16 @@ class Server {
     listener_->exclude_peer_descriptors();
     if (options_.http_listen_address.empty()) return absl::OkStatus();
     Services& services = services_.back();
-    http_server_.emplace(services.reactor, [&services](HttpRequest request) {
-      return route_http_request(services, std::move(request));
+    http_server_.emplace(services.reactor, [this, &services](HttpRequest request) {
+      return route_http_request(services, *readiness_probe_, std::move(request));
     });
     return http_server_->listen(options_.http_listen_address);
   }
 
   SystemRuntime& runtime_;
-  const ServerOptions& options_;
+  ServerOptions& options_;
+  Executor& reload_executor_ =
+      runtime_.create_executor("reload", 1, Runtime::JobPriority::Foreground);
   const MemoryBudget budget_;
   MemoryController memory_controller_;
   Authenticator authenticator_;
@@ -171,6 +218,7 @@ class Server {
   ConnectionCounters connection_counters_;
   std::deque<Services> services_;
   std::deque<Frontend> frontends_;
+  std::optional<ReadinessProbe> readiness_probe_;
   std::unique_ptr<Listener> listener_;
   std::optional<HttpServer> http_server_;
 };
@@ -178,6 +226,7 @@ class Server {
 }  // namespace
 
 absl::Status run_server(ServerOptions options) {
+  std::signal(SIGHUP, SIG_IGN);  // Until the runtime handles it.
   RETURN_IF_ERROR(resolve_options(options));
   RETURN_IF_ERROR(set_up_data_directory(options.node.data_directory));
   configure_allocator(options.memory_mib);

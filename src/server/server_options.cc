@@ -64,11 +64,7 @@ absl::Status read_credentials(ServerOptions& options) {
       return absl::InvalidArgumentError(
           "--users-file needs --peer-secret-file, because a peer has access to all data");
     }
-    ASSIGN_OR_RETURN(options.users, read_users_file(options.users_path));
-    if (options.users.empty()) {
-      return absl::InvalidArgumentError(fmt::format(
-          "--users-file {} has no user; add one with `hivegraph user add`", options.users_path));
-    }
+    ASSIGN_OR_RETURN(options.users, read_configured_users(options.users_path));
   }
   if (!options.peer_secret_path.empty()) {
     ASSIGN_OR_RETURN(options.node.peer_secret,
@@ -102,6 +98,13 @@ absl::Status resolve_resources(ServerOptions& options) {
 }
 
 }  // namespace
+
+absl::StatusOr<UserMap> read_configured_users(const std::string& path) {
+  ASSIGN_OR_RETURN(UserMap users, read_users_file(path));
+  if (!users.empty()) return users;
+  return absl::InvalidArgumentError(
+      fmt::format("--users-file {} has no user; add one with `hivegraph user add`", path));
+}
 
 absl::Status resolve_options(ServerOptions& options) {
   if (options.node.data_directory.empty()) {

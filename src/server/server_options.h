@@ -20,12 +20,16 @@ struct ServerOptions {
   std::string peer_secret_path;
   TlsOptions tls;
   Duration slow_request_threshold = 250ms;
+  Duration shutdown_delay{};
   cluster::NodeOptions node{.peer_listen_address = "127.0.0.1:7500"};
   graph::GraphOptions graph;
   UserMap users;  // Read from `users_path`.
 
   bool uses_tls() const { return !tls.certificate_path.empty(); }
 };
+
+// Reads the file of --users-file, which must have a user.
+absl::StatusOr<UserMap> read_configured_users(const std::string& path);
 
 // Validates the options, fills in the defaults and the advertised addresses, and reads the
 // credentials. Errors name the command-line option.

@@ -23,6 +23,8 @@ struct User {
   int iteration_count = 100'000;
   std::string salt;
   std::string password_hash;  // Hexadecimal.
+
+  bool operator==(const User&) const = default;
 };
 
 using UserMap = std::map<std::string, User, std::less<>>;

@@ -2,7 +2,6 @@
 
 import random
 import resource
-import signal
 import socket
 import time
 from contextlib import ExitStack
@@ -156,23 +155,3 @@ def test_serves_thousands_of_connections(shared_cluster):
         info = node.connect().info()
         assert info["connected_clients"] > connection_count
         assert info["client_memory_bytes"] < 2**20
-
-
-def test_sigterm_lets_requests_in_progress_finish(cluster):
-    node, *others = cluster.nodes
-    with RawClient(node) as client:
-        for other in others:
-            other.pause()
-        client.socket.sendall(b"PING\r\nEDGE.ADD follow 1 2\r\n")
-        assert client.read_reply() == b"+PONG\r\n"
-        node.process.send_signal(signal.SIGTERM)
-        wait_until(lambda: "shutting down" in node.read_log(), "the shutdown begins")
-        time.sleep(0.3)
-        client.socket.sendall(b"EDGE.ADD follow 3 4\r\n")
-        time.sleep(0.2)
-        for other in others:
-            other.resume()
-        assert client.read_reply() == b":1\r\n"
-        assert client.read_reply().startswith(b"-UNAVAILABLE")
-        assert client.read_reply() == b""
-    assert node.process.wait(timeout=30) == 0

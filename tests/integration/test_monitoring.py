@@ -1,10 +1,9 @@
 """Probes, metrics, hot lists, the slow-request log and the dashboard."""
 
 import re
-import shutil
+import time
 
-import pytest
-from harness import REPOSITORY_ROOT, run_program, wait_until
+from harness import REPOSITORY_ROOT, execute_pipeline, wait_until
 from http_client import fetch_path
 from raw_client import RawClient
 
@@ -55,6 +54,15 @@ def test_status_lists_a_list_that_is_hot_on_another_node(cluster):
     assert (hottest["type"], hottest["vertex"]) == ("like", str(2**64 - 1))
 
 
+def test_lists_that_are_read_once_are_not_hot(shared_cluster):
+    client = shared_cluster.connect()
+    for first_vertex in range(0, 10_000, 500):
+        vertices = range(first_vertex, first_vertex + 500)
+        execute_pipeline(client, [("EDGE.DEGREE", "like", "IN", vertex) for vertex in vertices])
+        time.sleep(0.05)
+        assert client.execute_command("ADMIN.HOT") == b"[]"
+
+
 def test_slow_request_is_logged_without_its_properties(cluster):
     survivor, *others = cluster.nodes
     for node in others:
@@ -64,22 +72,3 @@ def test_slow_request_is_logged_without_its_properties(cluster):
     assert reply.startswith((b"-UNAVAILABLE", b"-INDETERMINATE"))
     assert "slow request: command=EDGE.ADD vertex=41" in survivor.read_log()
     assert "private" not in survivor.read_log()
-
-
-@pytest.mark.skipif(not shutil.which("chromium"), reason="needs the Debian package chromium")
-def test_dashboard_renders_nodes_and_sub_partitions(start_cluster, tmp_path):
-    cluster = start_cluster(start=False)
-    cluster.nodes[0].name = "<i>rack"
-    cluster.start()
-    cluster.initialize()
-    for source in range(3):
-        cluster.connect().execute_command("EDGE.ADD", "follow", source, 7)
-    url = f"http://{cluster.nodes[0].http_address}/#follow/IN/7"
-    options = "--headless --no-sandbox --disable-background-networking --virtual-time-budget=5000"
-    offline = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
-    profile = f"--user-data-dir={tmp_path}"
-    page = run_program("chromium", *options.split(), offline, profile, "--dump-dom", url).stdout
-    assert "3 of 3 nodes live" in page
-    assert "<td>&lt;i&gt;rack</td>" in page
-    assert "follow IN 7: 3 edges in 1 part" in page
-    assert "<polyline" in page

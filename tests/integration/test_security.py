@@ -1,11 +1,13 @@
 """Users, roles, the peer secret and TLS."""
 
+import signal
+import socket
 import ssl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import create_tls_options, run_hivegraph
+from harness import BINARY_PATH, HOST, create_tls_options, run_hivegraph, start_program, wait_until
 from http_client import fetch_path
 from raw_client import RawClient
 
@@ -21,7 +23,8 @@ def users_path(tmp_path):
     return path
 
 
-def test_roles_limit_commands_and_http(start_cluster, tmp_path, users_path):
+@pytest.fixture
+def secured_node(start_cluster, tmp_path, users_path):
     secret_path = tmp_path / "secret"
     secret_path.write_text("the shared secret")
     cluster = start_cluster(
@@ -30,7 +33,21 @@ def test_roles_limit_commands_and_http(start_cluster, tmp_path, users_path):
         server_arguments=["--users-file", users_path, "--peer-secret-file", secret_path],
         client_arguments=["--user=admin", "--password-file", tmp_path / "admin"],
     )
-    [node] = cluster.nodes
+    return cluster.nodes[0]
+
+
+def reload_node(node, expected_message):
+    previous_count = node.read_log().count(expected_message)
+    node.process.send_signal(signal.SIGHUP)
+    wait_until(
+        lambda: not node.is_running() or node.read_log().count(expected_message) > previous_count,
+        f"{node.name} logs '{expected_message}'",
+    )
+    assert node.is_running()
+
+
+def test_roles_limit_commands_and_http(secured_node):
+    node = secured_node
     steps = [
         ("EDGE.DEGREE follow IN 1", b"-NOAUTH"),
         ("HELLO 3", b"-NOAUTH"),
@@ -99,3 +116,61 @@ def test_tls_covers_clients_peers_and_http(start_cluster, tmp_path):
     assert fetch_path(first, "/metrics", tls_context=tls_context)[0] == 200
     with RawClient(first) as client:
         assert b"PONG" not in client.execute_command("PING")
+
+
+def test_sighup_applies_new_users_to_logins_and_open_connections(secured_node, users_path):
+    with RawClient(secured_node) as reader, RawClient(secured_node) as writer:
+        assert reader.execute_command("AUTH", "read", "read-secret") == b"+OK\r\n"
+        assert writer.execute_command("AUTH", "write", "write-secret") == b"+OK\r\n"
+        users = users_path.read_text()
+        users_path.write_text("")
+        reload_node(secured_node, "keeping the previous users")
+        assert writer.execute_command("EDGE.ADD", "follow", 1, 2) == b":1\r\n"
+
+        users_path.write_text(users.replace("read:read", "new:read").replace(":write:", ":read:"))
+        reload_node(secured_node, "reloaded the users")
+        assert writer.execute_command("EDGE.ADD", "follow", 1, 2).startswith(b"-NOPERM")
+        assert reader.execute_command("KV.GET", "key").startswith(b"-NOAUTH")
+        assert reader.execute_command("AUTH", "read", "read-secret").startswith(b"-WRONGPASS")
+        assert reader.execute_command("AUTH", "new", "read-secret") == b"+OK\r\n"
+
+
+def test_sighup_replaces_the_certificate_unless_it_is_unusable(start_cluster, tmp_path):
+    [node] = start_cluster(1, replica_count=1, **create_tls_options(tmp_path)).nodes
+    client = node.connect()
+    client_id = client.client_id()
+    create_tls_options(tmp_path)
+    reload_node(node, "reloaded the certificates")
+    (tmp_path / "node.key").write_text("truncated")
+    reload_node(node, "keeping the previous certificates")
+
+    context = ssl.create_default_context(cafile=tmp_path / "node.crt")
+    with context.wrap_socket(
+        socket.create_connection((HOST, node.port)), server_hostname=HOST
+    ) as stream:
+        expected_expiry = ssl.cert_time_to_seconds(stream.getpeercert()["notAfter"])
+    info = client.info()
+    assert info["tls_certificate_expiry_timestamp_seconds"] == expected_expiry
+    assert info["reload_failures_total"] == 1
+    assert client.client_id() == client_id
+
+
+def test_node_and_client_send_the_server_name_and_node_logs_a_mismatch(start_cluster, tmp_path):
+    cluster = start_cluster(1, start=False, **create_tls_options(tmp_path))
+    [node] = cluster.nodes
+    server_names = []
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "node.crt", tmp_path / "node.key")
+    context.sni_callback = lambda stream, name, context: server_names.append(name)
+    with context.wrap_socket(socket.create_server((HOST, 0)), server_side=True) as listener:
+        listener.settimeout(30)
+        address = f"localhost:{listener.getsockname()[1]}"
+        command = (BINARY_PATH, "status", "--address", address, *cluster.client_arguments)
+        with start_program(*command), pytest.raises((ssl.SSLError, ConnectionError)):
+            listener.accept()
+        node.extra_arguments = [f"--join={address}"]
+        node.start()
+        with pytest.raises((ssl.SSLError, ConnectionError)):
+            listener.accept()
+    assert server_names == ["localhost", "localhost"]
+    wait_until(lambda: "hostname mismatch" in node.read_log(), "the node logs the mismatch")

@@ -1,6 +1,7 @@
 // The commands behind the operator's subcommands. Reports are JSON in a bulk string.
 #include <nlohmann/json.hpp>
 
+#include "cluster/status_collector.h"
 #include "server/commands/commands.h"
 #include "server/monitoring/cluster_json.h"
 #include "server/monitoring/monitor.h"
@@ -33,6 +34,22 @@ void reply_with_status(Request& request, StatusFormatter format) {
              request.make_completion([](ReplyWriter& writer, const std::string& text) {
                writer.write_bulk_string(text);
              }));
+}
+
+Task<absl::StatusOr<std::vector<ShardId>>> list_domain_dependent_shards(
+    cluster::Administration& administration, std::string domain) {
+  absl::StatusOr<std::vector<ShardId>> shards =
+      absl::NotFoundError("no node has the failure domain " + quote_argument(domain));
+  const auto inspect = [&](const cluster::ClusterStatus& status) {
+    std::vector<NodeId> nodes;
+    for (const cluster::NodeRecord& node : status.view.nodes) {
+      if (node.failure_domain == domain) nodes.push_back(node.id);
+    }
+    if (!nodes.empty()) shards = cluster::find_dependent_shards(status, nodes);
+  };
+  CO_RETURN_IF_ERROR(co_await await_callback<absl::Status>(
+      [&](auto on_done) { administration.inspect_status(inspect, std::move(on_done)); }));
+  co_return shards;
 }
 
 }  // namespace
@@ -78,11 +95,16 @@ void decommission_node(Request& request, ArgumentReader& arguments) {
 }
 
 void list_dependent_shards(Request& request, ArgumentReader& arguments) {
-  get_administration(request).list_dependent_shards(
-      std::string(arguments.read_string("node")),
-      make_report_completion(request, [](const std::vector<ShardId>& shards) {
-        return Json{{"ok_to_stop", shards.empty()}, {"dependent_shards", shards}};
-      }));
+  const bool is_domain = arguments.size() == 2;
+  if (is_domain && !arguments.consume_keyword("DOMAIN")) {
+    return arguments.set_error("ADMIN.OKTOSTOP needs a node, or DOMAIN and a failure domain");
+  }
+  const std::string name(arguments.read_string("node"));
+  const auto on_done = make_report_completion(request, [](const std::vector<ShardId>& shards) {
+    return Json{{"ok_to_stop", shards.empty()}, {"dependent_shards", shards}};
+  });
+  if (!is_domain) return get_administration(request).list_dependent_shards(name, on_done);
+  spawn_task(list_domain_dependent_shards(get_administration(request), name), on_done);
 }
 
 void split_shard(Request& request, ArgumentReader& arguments) {

@@ -48,7 +48,7 @@ constexpr CommandSpec commands[] = {
     {"ADMIN.STATUS", 0, 0, Role::Read, Local, get_cluster_status},
     {"ADMIN.SHARDS", 0, 0, Role::Read, Local, list_shards},
     {"ADMIN.HOT", 0, 0, Role::Read, Local, list_hot_lists},
-    {"ADMIN.OKTOSTOP", 1, 1, Role::Read, Exclusive, list_dependent_shards},
+    {"ADMIN.OKTOSTOP", 1, 2, Role::Read, Exclusive, list_dependent_shards},
     {"ADMIN.CHECKSUM", 0, 1, Role::Read, Local, compare_checksums},
     {"ADMIN.INIT", 1, 1, Role::Admin, Exclusive, initialize_cluster},
     {"ADMIN.DECOMMISSION", 1, 1, Role::Admin, Exclusive, decommission_node},

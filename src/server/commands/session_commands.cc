@@ -29,12 +29,16 @@ void log_in(Request& request, std::string_view user, std::string_view password,
   Services& services = request.get_services();
   services.authenticator.authenticate_user(
       user, password, services.reactor,
-      [&request, on_success = std::move(on_success)](absl::StatusOr<Role> role) mutable {
+      [&request, name = std::string(user),
+       on_success = std::move(on_success)](absl::StatusOr<Role> role) mutable {
         if (!role.ok()) return request.complete_with_status(role.status());
+        // The users can have been reloaded during the check.
+        if (*role != Role::None) role = request.get_services().authenticator.get_role(name);
         if (*role == Role::None) {
           return request.fail(ErrorKind::WrongPassword, "invalid username-password pair");
         }
         request.get_session().role = *role;
+        request.get_session().user_name = std::move(name);
         on_success();
       });
 }

@@ -138,7 +138,7 @@ void Connection::process_input() {
       state_ = State::Stalled;
     }
   }
-  if (session_.has_quit) set_state(State::Finishing);
+  if (session_.has_quit && state_ == State::Reading) set_state(State::Discarding);
   if (state_ != State::Reading && state_ != State::Discarding) return;
   if (is_socket_drained_) shedder_.record_no_backlog(read_end_time_);
   start_read();
@@ -212,8 +212,6 @@ void Connection::execute_request(Request& request, std::string_view name) {
         ErrorKind::Invalid,
         fmt::format("wrong number of arguments for '{}': expected {} to {}, got {}", command->name,
                     command->min_argument_count, command->max_argument_count, argument_count));
-  } else if (frontend_.is_draining_ && is_ordered(command)) {
-    request.fail(ErrorKind::Unavailable, "the node is shutting down");
   } else {
     request.run_handler();
   }
@@ -315,6 +313,11 @@ bool Connection::flush_replies() {
   is_flush_scheduled_ = false;
   collect_replies();
   if (state_ == State::Closed) return !requests_.empty();
+  if (frontend_.drain_phase_ != DrainPhase::None && should_drain()) {
+    // A client that receives the end of the stream with its last reply sends no further command.
+    stream_->cork_output();
+    state_ = State::Discarding;
+  }
   if (active_output_.empty() && !queued_output_.empty()) {
     active_output_ = std::move(queued_output_.front());
     queued_output_.erase(queued_output_.begin());
@@ -327,12 +330,29 @@ bool Connection::flush_replies() {
     frontend_.schedule_resume(*this);
   }
   if (!requests_.empty() || !active_output_.empty()) return true;
-  if (state_ == State::Discarding && !linger_timer_) {
-    stream_->close_output();
-    linger_timer_ = frontend_.reactor_.create_timer([this] { set_state(State::Closed); });
-    linger_timer_->schedule_after(linger_duration);
-  }
-  return state_ != State::Finishing && !frontend_.is_draining_;
+  if (state_ == State::Discarding && !linger_timer_) start_lingering();
+  return state_ != State::Finishing;
+}
+
+bool Connection::should_drain() const {
+  if (state_ != State::Reading) return false;
+  if (frontend_.drain_phase_ == DrainPhase::All) return true;
+  return requests_.empty() && input_.get_unparsed().empty() && is_socket_drained_ &&
+         (frontend_.drain_phase_ == DrainPhase::Idle || !queued_output_.empty());
+}
+
+// Input that reaches a closed socket resets it, which discards the replies in its send buffer.
+void Connection::start_lingering() {
+  stream_->close_output();
+  const MonotonicTime deadline = frontend_.reactor_.get_time() + progress_timeout;
+  linger_timer_ = frontend_.reactor_.create_timer([this, deadline] {
+    if (stream_ && stream_->has_unacknowledged_output() &&
+        frontend_.reactor_.get_time() < deadline) {
+      return linger_timer_->schedule_after(linger_duration);
+    }
+    set_state(State::Closed);
+  });
+  linger_timer_->schedule_after(linger_duration);
 }
 
 void Connection::collect_replies() {
@@ -389,7 +409,8 @@ void Connection::handle_write(const absl::Status& status) {
   adjust_memory(active_output_.size(), 0);
   frontend_.buffer_pool_.release_buffer(active_output_);
   if (!status.ok()) return set_state(State::Closed);
-  if (state_ != State::Reading || !queued_output_.empty() || frontend_.is_draining_)
+  if (state_ != State::Reading || !queued_output_.empty() ||
+      frontend_.drain_phase_ != DrainPhase::None)
     schedule_flush();
 }
 

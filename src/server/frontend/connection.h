@@ -60,6 +60,8 @@ class Connection {
   void set_request_memory(Request& request, size_t size_bytes);
   void adjust_memory(size_t previous_size_bytes, size_t size_bytes);
 
+  bool should_drain() const;
+  void start_lingering();
   void collect_replies();
   void prefetch_replies(size_t request_index) const;
   void append_output(std::string_view bytes);

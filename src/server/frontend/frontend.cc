@@ -39,7 +39,8 @@ void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& targe
 }
 
 void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time) {
-  if (is_draining_ || reactor_.get_time() - earliest_input_time >= stale_input_age) {
+  if (drain_phase_ == DrainPhase::All ||
+      reactor_.get_time() - earliest_input_time >= stale_input_age) {
     ++statistics_.dropped_connection_count;
     --assigned_connection_count_;
     return;
@@ -50,9 +51,13 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earl
       std::make_unique<Connection>(*this, std::move(stream), session, earliest_input_time);
 }
 
-void Frontend::drain_connections() {
-  is_draining_ = true;
+void Frontend::drain_connections(DrainPhase phase) {
+  drain_phase_ = phase;
   for (const auto& [id, connection] : connections_) connection->schedule_flush();
+}
+
+void Frontend::visit_sessions(absl::FunctionRef<void(Session&)> visit) {
+  for (const auto& [id, connection] : connections_) visit(connection->get_session());
 }
 
 std::unique_ptr<Request> Frontend::allocate_request() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <memory>
@@ -28,6 +29,14 @@ struct FrontendOptions {
   Duration slow_request_threshold = 250ms;
 };
 
+// Which connections a frontend closes. Each phase includes those before it.
+enum class DrainPhase : uint8_t {
+  None,
+  AfterReply,  // Those that are sending their last pending reply.
+  Idle,        // Those without a pending request.
+  All,         // The others start no input that they have not read yet.
+};
+
 // The client connections of one reactor, and what they share. Not thread-safe. It must live until
 // the runtime has stopped.
 class Frontend {
@@ -45,8 +54,10 @@ class Frontend {
   // Hands a stream that this reactor has just accepted to `target`, which may be this frontend.
   void assign_connection(std::unique_ptr<Stream> stream, Frontend& target);
 
-  // Refuses new data commands, and closes each connection once its replies have been sent.
-  void drain_connections();
+  // Closes connections between two replies. Every request that was started gets its reply.
+  void drain_connections(DrainPhase phase);
+
+  void visit_sessions(absl::FunctionRef<void(Session&)> visit);
 
  private:
   friend class Connection;
@@ -105,7 +116,7 @@ class Frontend {
   std::atomic<size_t> assigned_connection_count_ = 0;
   size_t executing_request_count_ = 0;
   size_t recent_log_count_ = 0;
-  bool is_draining_ = false;
+  DrainPhase drain_phase_ = DrainPhase::None;
   std::unique_ptr<Timer> check_timer_;
 };
 

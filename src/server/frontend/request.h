@@ -20,6 +20,7 @@ struct Services;
 struct Session {
   uint64_t id = 0;
   std::string name;
+  std::string user_name;  // Empty until it authenticates.
   Role role = Role::None;
   ProtocolVersion version = ProtocolVersion::Resp2;
   bool has_quit = false;

@@ -7,6 +7,8 @@
 namespace hivegraph::server {
 namespace {
 
+constexpr size_t max_listed_shard_count = 20;
+
 template <typename Range>
 Json transform_to_array(const Range& elements, auto describe) {
   Json array = Json::array();
@@ -39,6 +41,23 @@ Json describe_range(const kv::ShardDescriptor& shard) {
           {"end", absl::BytesToHexString(shard.range.end)}};
 }
 
+Json describe_replicas(const cluster::ClusterView& view, const kv::ShardDescriptor& shard) {
+  return transform_to_array(shard.configuration.members, [&](const raft::Member& member) {
+    return get_client_address(view, member.peer.node);
+  });
+}
+
+Json describe_unavailable_shards(const cluster::ClusterStatus& status) {
+  Json shards = Json::array();
+  for (const cluster::ShardReport& report : status.shards) {
+    if (report.is_available) continue;
+    const kv::ShardDescriptor& shard = report.status.route.descriptor;
+    shards.emplace_back(describe_range(shard))["replicas"] = describe_replicas(status.view, shard);
+    if (shards.size() == max_listed_shard_count) break;
+  }
+  return shards;
+}
+
 }  // namespace
 
 std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
@@ -54,13 +73,11 @@ Json describe_cluster(const cluster::ClusterStatus& status) {
           {"shard_count", status.shards.size()},
           {"unavailable_shard_count", status.unavailable_shard_count},
           {"under_replicated_shard_count", status.under_replicated_shard_count},
+          {"unavailable_shards", describe_unavailable_shards(status)},
           {"nodes", transform_to_array(status.nodes, describe_node)}};
 }
 
 Json describe_shards(const cluster::ClusterView& view, const cluster::ClusterStatus& status) {
-  const auto get_member_address = [&](const raft::Member& member) {
-    return get_client_address(view, member.peer.node);
-  };
   return transform_to_array(status.shards, [&](const cluster::ShardReport& report) {
     const kv::Route& route = report.status.route;
     Json shard = describe_range(route.descriptor);
@@ -69,8 +86,7 @@ Json describe_shards(const cluster::ClusterView& view, const cluster::ClusterSta
     shard["under_replicated"] = report.is_under_replicated;
     shard["changing"] = report.status.is_changing;
     shard["leader"] = route.leader == NodeId{} ? "" : get_client_address(view, route.leader);
-    shard["replicas"] =
-        transform_to_array(route.descriptor.configuration.members, get_member_address);
+    shard["replicas"] = describe_replicas(view, route.descriptor);
     shard["size_bytes"] = report.status.size_bytes;
     shard["requests_per_second"] = report.status.requests_per_second;
     return shard;
@@ -92,6 +108,7 @@ Json describe_hot_lists(const cluster::ClusterView& view, std::span<const graph:
   return transform_to_array(lists, [&](const graph::HotList& hot_list) {
     Json list = describe_list(view, hot_list.list);
     list["reads_per_second"] = hot_list.reads_per_second;
+    list["writes_per_second"] = hot_list.writes_per_second;
     list["relay_count"] = hot_list.relay_count;
     return list;
   });

@@ -50,6 +50,8 @@ Task<HttpResponse> get_overview(Services& services) {
   overview["types"] = services.get_view().names;
   overview["hot_lists"] = describe_hot_lists(services.get_view(), merge_hot_lists(traffic));
   overview["first_latency_bound_ms"] = LatencyHistogram::get_bound_seconds(0) * 1000;
+  overview["last_latency_bound_ms"] =
+      LatencyHistogram::get_bound_seconds(LatencyHistogram::bucket_count - 2) * 1000;
   overview["traffic"] = Json::object();
   for (const NodeTraffic& node : traffic) {
     overview["traffic"][std::to_string(format_as(node.node))] = {
@@ -86,12 +88,14 @@ Task<HttpResponse> get_sub_partitions(Services& services, std::string list_path)
 
 }  // namespace
 
-Task<HttpResponse> route_http_request(Services& services, HttpRequest request) {
+Task<HttpResponse> route_http_request(Services& services, ReadinessProbe& readiness_probe,
+                                      HttpRequest request) {
   const std::string& path = request.path;
-  if (path == "/healthz" || (path == "/readyz" && services.node.is_serving())) {
-    co_return {200, "ok\n"};
+  if (path == "/healthz") co_return {200, "ok\n"};
+  if (path == "/readyz") {
+    const absl::Status status = co_await readiness_probe.check_readiness();
+    co_return status.ok() ? HttpResponse{200, "ok\n"} : make_error_response(status);
   }
-  if (path == "/readyz") co_return {503, "not serving\n"};
 
   const absl::StatusOr<Role> role = co_await authenticate_request(services, request.authorization);
   if (!role.ok()) co_return make_error_response(role.status());

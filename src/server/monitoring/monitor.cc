@@ -13,6 +13,8 @@ namespace {
 
 constexpr rpc::MessageType get_traffic_call{128};
 constexpr size_t max_hot_list_count = 20;
+// About five samples. A single one, which a list that is read once can get, stands for 40 a second.
+constexpr double min_hot_rate = 180;
 constexpr Duration traffic_timeout = 1s;
 
 bool is_decommissioned(const Services& services) {
@@ -25,6 +27,8 @@ Task<ReactorSample> sample_reactor(Services& services, const Frontend& frontend)
   ReactorSample sample{frontend.get_statistics(), store.get_statistics(),
                        services.graph.get_statistics(),
                        services.graph.get_hot_lists(max_hot_list_count)};
+  std::ranges::copy(services.graph.get_write_hot_lists(max_hot_list_count),
+                    std::back_inserter(sample.hot_lists));
   co_await store.visit_replicas([&](const kv::ShardStatus& replica) {
     sample.leaderless_replica_count += replica.route.leader == NodeId{};
     sample.degraded_shard_count += !replica.lagging_nodes.empty();
@@ -44,7 +48,7 @@ NodeTraffic summarize_traffic(const NodeSample& sample) {
           reactor.frontend.command_latencies[table.get_index(command)];
     }
     using enum ErrorKind;
-    for (const ErrorKind kind : {Unavailable, Overloaded, Indeterminate}) {
+    for (const ErrorKind kind : {Unavailable, Overloaded, Full, Indeterminate}) {
       traffic.failure_count += reactor.frontend.error_counts[static_cast<size_t>(kind)];
     }
     std::ranges::copy(reactor.hot_lists, std::back_inserter(traffic.hot_lists));
@@ -107,6 +111,8 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .is_disk_full = record && record->is_disk_full,
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
+                    .certificate_expiry_time = certificate_expiry_time_,
+                    .reload_failure_count = reload_failure_count_,
                     .engine = engine_.get_statistics(),
                     .transport = services.node.get_transport_statistics()};
   for (const auto& [reactor_services, frontend] : reactors_) {
@@ -142,13 +148,21 @@ std::vector<graph::HotList> merge_hot_lists(std::span<const NodeTraffic> nodes) 
     for (const graph::HotList& hot_list : node.hot_lists) {
       graph::HotList& total = totals[hot_list.list];
       total = {hot_list.list, total.reads_per_second + hot_list.reads_per_second,
-               std::max(total.relay_count, hot_list.relay_count)};
+               std::max(total.relay_count, hot_list.relay_count),
+               total.writes_per_second + hot_list.writes_per_second};
     }
   }
   std::vector<graph::HotList> lists;
   lists.reserve(totals.size());
-  for (const auto& [list, total] : totals) lists.push_back(total);
-  std::ranges::sort(lists, std::greater(), &graph::HotList::reads_per_second);
+  const auto get_rate = [](const graph::HotList& list) {
+    return list.reads_per_second + list.writes_per_second;
+  };
+  for (auto& [list, total] : totals) {
+    if (total.reads_per_second < min_hot_rate) total.reads_per_second = 0;
+    if (total.writes_per_second < min_hot_rate) total.writes_per_second = 0;
+    if (get_rate(total) > 0) lists.push_back(total);
+  }
+  std::ranges::sort(lists, std::greater(), get_rate);
   lists.resize(std::min(lists.size(), max_hot_list_count));
   return lists;
 }

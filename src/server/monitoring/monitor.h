@@ -1,6 +1,7 @@
 // Gathers statistics from the reactors of this node and from the other nodes.
 #pragma once
 
+#include <atomic>
 #include <vector>
 
 #include "runtime/task.h"
@@ -31,6 +32,8 @@ struct NodeSample {
   bool is_disk_full = false;
   Duration uptime{};
   size_t memory_limit_bytes = 0;
+  WallTime certificate_expiry_time;
+  uint64_t reload_failure_count = 0;
   ProcessUsage process;
   storage::EngineStatistics engine;
   rpc::TransportStatistics transport;
@@ -42,7 +45,7 @@ struct NodeTraffic {
   NodeId node{};
   std::vector<uint64_t> read_latency_counts;  // By bucket of LatencyHistogram.
   std::vector<uint64_t> write_latency_counts;
-  uint64_t failure_count = 0;  // UNAVAILABLE, OVERLOADED and INDETERMINATE replies.
+  uint64_t failure_count = 0;  // UNAVAILABLE, OVERLOADED, FULL and INDETERMINATE replies.
   uint64_t resident_memory_bytes = 0;
   std::vector<graph::HotList> hot_lists;
 };
@@ -59,12 +62,17 @@ class Monitor {
   // `services` must be those of the calling reactor.
   Task<NodeSample> sample_node(Services& services);
 
+  void set_certificate_expiry_time(WallTime time) { certificate_expiry_time_ = time; }
+  void record_reload_failure() { ++reload_failure_count_; }
+
  private:
   Executor& executor_;
   const storage::RocksDbEngine& engine_;
   const std::string data_directory_;
   const size_t memory_limit_bytes_;
   const MonotonicTime start_time_;
+  std::atomic<WallTime> certificate_expiry_time_;
+  std::atomic<uint64_t> reload_failure_count_ = 0;
   std::vector<std::pair<Services*, const Frontend*>> reactors_;
 };
 
@@ -75,7 +83,8 @@ Task<absl::StatusOr<std::string>> format_cluster_status(Services& services, Stat
 // Returns the traffic of each node that answers within a second.
 Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services);
 
-// Adds up the rates of each list, and returns the hottest lists first.
+// Adds up the rates of each list, and returns the hottest lists first. Omits the rates that are too
+// low for sampling to measure.
 std::vector<graph::HotList> merge_hot_lists(std::span<const NodeTraffic> nodes);
 
 }  // namespace hivegraph::server

@@ -1,4 +1,4 @@
-// Uses a cluster through an unmodified Node.js client. Run by test_node_clients.py.
+// Uses a cluster through an unmodified Node.js client. Run by the Python tests.
 // Usage: node check_client.js {ioredis|node-redis|node-redis-resp3} SCENARIO PORT TYPE
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -38,7 +38,7 @@ async function connectClient() {
       isIoredis ? client.call(...command) : sendWithTimeout(client, command.map(String)),
     sendTransaction: (...command) =>
       (isIoredis ? client.multi().call(...command) : client.multi().addCommand(command)).exec(),
-    close: () => client.quit(),
+    close: () => (isIoredis ? client.quit() : client.close()),
   };
   client.on("ready", () => connection.readyCount++);
   client.on("error", (error) => console.error(`connection error: ${error.message}`));
@@ -114,8 +114,40 @@ async function checkPause(connection) {
   assert.equal(await sendCommand("EDGE.GET", edgeType, 1, 2), null, "the write was resent");
 }
 
-const scenarios = { commands: checkCommands, failover: checkFailover, pause: checkPause };
-const connection = await connectClient();
+// Adds edges from `workerCount` loops until a line of input arrives. Any error ends the process.
+async function addEdgesUntilInput(workerCount, pauseMs) {
+  let isStopping = false;
+  let edgeCount = 0;
+  process.stdin.once("data", () => (isStopping = true));
+  console.log("connected");
+  const runWorker = async () => {
+    while (!isStopping) {
+      assert.equal(await connection.sendCommand("EDGE.ADD", edgeType, edgeCount++, process.pid), 1);
+      if (pauseMs > 0) await sleep(pauseMs);
+    }
+  };
+  await Promise.all(Array.from({ length: workerCount }, runWorker));
+  assert.equal(await connection.sendCommand("EDGE.DEGREE", edgeType, "IN", process.pid), edgeCount);
+}
+
+// Renews the connection as docs/deployment.md describes.
+async function checkBusyWriter() {
+  const isFinished = addEdgesUntilInput(4, 0).then(() => true);
+  while (!(await Promise.race([isFinished, sleep(500)]))) {
+    const previous = connection;
+    connection = await connectClient();
+    await previous.close();
+  }
+}
+
+const scenarios = {
+  commands: checkCommands,
+  failover: checkFailover,
+  pause: checkPause,
+  "paced-writer": () => addEdgesUntilInput(1, 100),
+  "busy-writer": checkBusyWriter,
+};
+let connection = await connectClient();
 await scenarios[scenarioName](connection);
 await connection.close();
 console.log("passed");
