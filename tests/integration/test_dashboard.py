@@ -1,0 +1,129 @@
+"""The dashboard in a real browser."""
+
+import os
+import shutil
+
+import pytest
+from harness import execute_pipeline, wait_until
+from raw_client import RawClient
+
+webdriver = pytest.importorskip("selenium.webdriver", reason="needs the package group `browser`")
+
+
+@pytest.fixture
+def browser(tmp_path):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    for argument in (
+        *["--headless", "--disable-gpu", "--no-first-run", "--window-size=1400,1200"],
+        *["--disable-background-networking", "--disable-component-update", "--disable-sync"],
+        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
+        f"--user-data-dir={tmp_path}",
+        *(["--no-sandbox"] if os.geteuid() == 0 else []),
+    ):
+        options.add_argument(argument)
+    service = webdriver.chrome.service.Service(shutil.which("chromedriver"))
+    with webdriver.Chrome(options=options, service=service) as driver:
+        yield driver
+
+
+def find_element(browser, selector):
+    return browser.find_element("css selector", selector)
+
+
+def wait_for_text(browser, selector, text, timeout_seconds=30):
+    wait_until(
+        lambda: text in find_element(browser, selector).text,
+        f"{selector} contains '{text}'",
+        timeout_seconds,
+    )
+
+
+def open_dashboard(browser, cluster, fragment=""):
+    browser.get(f"http://{cluster.nodes[0].http_address}/{fragment}")
+    wait_for_text(browser, "#health", "Healthy")
+
+
+def repeat_until_hot(browser, client, make_command, list_name):
+    def send_burst():
+        execute_pipeline(client, [make_command(index) for index in range(200)])
+        return list_name in find_element(browser, "#hot-lists").text
+
+    wait_until(send_burst, f"{list_name} is hot", 30)
+
+
+def test_renders_nodes_and_the_list_of_the_fragment_on_a_phone(start_cluster, browser):
+    cluster = start_cluster(start=False)
+    cluster.nodes[0].name = "<i>rack"
+    cluster.start()
+    cluster.initialize()
+    execute_pipeline(cluster.connect(), [("EDGE.ADD", "like", 7, target) for target in range(3)])
+    screen = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": True}
+    browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    open_dashboard(browser, cluster, "#like/OUT/7")
+    wait_for_text(browser, "#summary", "3 of 3 nodes live")
+    wait_for_text(browser, "#nodes", "<i>rack")
+    wait_for_text(browser, "#list-summary", "like OUT 7: 3 edges in 1 part")
+    wait_until(lambda: browser.find_elements("css selector", "polyline"), "a chart is drawn")
+    fields = browser.find_elements("css selector", "#locate [name]")
+    assert [field.get_property("value") for field in fields] == ["like", "OUT", "7"]
+    assert fields[-1].size["width"] >= 150
+
+
+def test_lists_a_write_hot_list_and_keeps_the_focus_on_it(cluster, browser):
+    open_dashboard(browser, cluster)
+    repeat_until_hot(
+        browser, cluster.connect(), lambda source: ("EDGE.ADD", "like", source, 7), "like IN 7"
+    )
+    link = browser.find_element("link text", "like IN 7")
+    browser.execute_script("arguments[0].focus()", link)
+    wait_for_text(browser, "#hot-lists", "like IN 7 \N{EN DASH} \N{EN DASH}")
+    assert browser.switch_to.active_element == link
+    link.click()
+    assert browser.current_url.endswith("#like/IN/7")
+
+
+def test_cooled_list_stays_current_and_shows_a_killed_replica(cluster, browser):
+    client = cluster.connect()
+    open_dashboard(browser, cluster)
+    repeat_until_hot(browser, client, lambda _: ("EDGE.DEGREE", "like", "IN", 7), "like IN 7")
+    wait_for_text(browser, "#hot-lists", "No list")
+    client.execute_command("EDGE.ADD", "like", 1, 7)
+    cluster.nodes[2].kill()
+    wait_for_text(browser, "#list-summary", "like IN 7: 1 edges")
+    wait_for_text(browser, "#placement", f"{cluster.nodes[2].address} (down)")
+    assert find_element(browser, "#placement .bad + .track span").get_attribute("class") == "down"
+
+
+def test_stays_degraded_after_the_replicas_of_a_killed_node_are_rebuilt(start_cluster, browser):
+    cluster = start_cluster(4, thread_count=1, server_arguments=["--dead-node-timeout-ms=1000"])
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "#summary", "4 of 4 nodes live")
+    cluster.nodes[3].kill()
+    wait_for_text(browser, "#summary", "3 of 4 nodes live")
+    wait_for_text(browser, "#summary", " 0 unavailable · 0 under-replicated", 60)
+    assert find_element(browser, "#health").text == "Degraded"
+
+
+def test_is_not_healthy_while_its_own_node_is_paused(cluster, browser):
+    open_dashboard(browser, cluster)
+    cluster.nodes[0].pause()
+    wait_for_text(browser, "#health", "Waiting for status", 8)
+    assert find_element(browser, "main").get_attribute("class") == "stale"
+    cluster.nodes[0].resume()
+    wait_for_text(browser, "#health", "Healthy")
+
+
+def test_shows_failures_timeouts_and_unavailable_shards(cluster, browser):
+    survivor, *others = cluster.nodes
+    open_dashboard(browser, cluster)
+    for node in others:
+        node.kill()
+    with RawClient(survivor) as client:
+        assert client.execute_command("KV.GET", "key").startswith(b"-UNAVAILABLE")
+    script = """return document.querySelector("#failure-rate.bad") &&
+        document.querySelector("#latency").textContent"""
+    latency = wait_until(lambda: browser.execute_script(script), "failures are highlighted", 30)
+    assert latency.startswith("> 4.1 s")
+    wait_for_text(browser, "#health", "Shards unavailable")
+    wait_for_text(browser, "#unavailable-shards", f"{others[0].address} (down)")
