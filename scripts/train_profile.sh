@@ -36,4 +36,13 @@ start_cluster --memory-mib 128
 run_workload standard --rate 30000 --duration 5
 stop_cluster
 
+# Covers split hubs, hundreds of shards and data beyond memory.
+rm -r "$directory/cluster"
+graph=(--seed 101 --deployment --scale 0.05)
+printf 'split-size-mib = 2\nsplit-link-count = 16384\nmerge-link-count = 1024\n' >"$directory/small.toml"
+start_cluster --memory-mib 160 --config "$directory/small.toml"
+run_client generate --load "${graph[@]}"
+run_workload standard --saturate --rate 1000000 --pipeline 64 --duration 25
+stop_cluster
+
 llvm-profdata-19 merge --sparse --output="$output_file" "$directory"/*.profraw

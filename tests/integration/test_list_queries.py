@@ -43,7 +43,11 @@ def test_queries_are_ordered_with_writes_in_a_pipeline(shared_cluster, edge_type
         commands += [("EDGE.ADD", "like", 1, target), ("EDGE.ADD", edge_type, 2, target, "TIME", 5)]
         commands += [query, ("EDGE.REMOVE", edge_type, 2, target), query]
         expected += [1, 1, reply, 1, 0 if reply == 1 else [b"0", []]]
-    assert execute_pipeline(shared_cluster.connect(), commands) == expected
+    # These commands run one at a time, and a node drops writes that have waited for 3 s.
+    client = shared_cluster.connect()
+    for start in range(0, len(commands), 50):
+        batch = slice(start, start + 50)
+        assert execute_pipeline(client, commands[batch]) == expected[batch]
 
 
 def test_cursor_keeps_its_order_and_belongs_to_one_command(shared_cluster, edge_type):
