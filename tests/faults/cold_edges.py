@@ -47,8 +47,5 @@ def write_cold_edges(
     with run_writer(run, model, send_batch):
         yield
     model.wait_until_settled()
-    stored_edges = export_edges(run.cluster, EDGE_TYPE)
-    for edge, state in (constant_edges or {}).items():
-        assert stored_edges.pop(edge, None) == state, f"edge {edge} is no longer {state}"
-    model.check_edges(stored_edges)
+    model.check_edges(export_edges(run.cluster, EDGE_TYPE), constant_edges or {})
     run.totals["acknowledged_cold_writes"] = model.acknowledged_count

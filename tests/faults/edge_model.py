@@ -49,7 +49,10 @@ class EdgeModel:
         assert state in expected_states, f"edge {edge} is {state}, expected {expected_states}"
         self._possible_states[edge] = {state}
 
-    def check_edges(self, stored_edges: dict) -> None:
+    def check_edges(self, stored_edges: dict, constant_edges: dict) -> None:
+        """Removes `constant_edges`, which are not part of the model, from `stored_edges`."""
+        for edge, state in constant_edges.items():
+            assert stored_edges.pop(edge, None) == state, f"edge {edge} is no longer {state}"
         assert stored_edges.keys() <= self._possible_states.keys()
         for edge in self.edges:
             self.observe_state(edge, stored_edges.get(edge))

@@ -2,7 +2,9 @@
 
 import pytest
 from cold_edges import write_cold_edges
+from cold_lists import check_cold_lists
 from fault_types import cut_power, delay_disks, kill_nodes
+from harness import wait_until
 from random_schedule import get_run_options
 from recorded_run import start_unloaded_run
 from shard_churn import churn_shards
@@ -66,3 +68,44 @@ def test_power_losses_with_data_beyond_the_cache(start_run, seed):
         run.wait_for_recovery()
         assert run.cluster.run_json("verify")["findings"] == []
     assert run.totals["files_with_undone_writes"] > 0
+
+
+def test_power_losses_with_many_shards_beyond_the_cache(start_run):
+    """Power also fails while a node catches up from retained logs, and while it is rebuilt."""
+    server_options = {
+        "split-size-mib": 1,
+        "split-link-count": 128,
+        "merge-link-count": 32,
+        "checkpoint-log-mib": 2,
+        "dead-node-timeout-ms": 60000,
+    }
+    options = {"node_count": 4, "memory_mib": 128, "server_options": server_options}
+    with (
+        start_run(seed=1, records_unsynced_writes=True, **options) as run,
+        check_cold_lists(run, "member", edge_count=300_000),
+        write_cold_edges(run),
+    ):
+        wait_until(
+            lambda: len(run.nodes[0].query_json("ADMIN.SHARDS") or []) >= 500,
+            "there are 500 shards",
+            timeout_seconds=300,
+        )
+        with churn_shards(run):
+            cut_power_during_syncs(run, run.nodes)
+            for loses_disk, is_interrupted in ((False, False), (False, True), (True, True)):
+                (node,) = run.choose_minority()
+                with cut_power(run, [node]):
+                    run.sleep_between(8, 12)
+                if loses_disk:
+                    node.delete_data()
+                run.start_stopped_nodes()
+                if is_interrupted:
+                    cut_power_during_syncs(run, run.nodes)
+                else:
+                    run.wait_for_recovery()
+                    assert node.try_command("INFO")["received_log_bytes_total"] > 0
+        run.wait_for_recovery()
+        # Under load, the checksums get only the scheduler's share for bulk work.
+        assert run.cluster.run_json("verify", timeout_seconds=900)["findings"] == []
+    assert run.totals["files_with_undone_writes"] > 0
+    assert run.totals["checked_scans_of_cold_lists"] > 0
