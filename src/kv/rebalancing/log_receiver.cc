@@ -5,6 +5,8 @@
 namespace hivegraph::kv {
 namespace {
 
+constexpr size_t step_size_bytes = 6 * kibibyte;
+constexpr Duration max_chunk_interval = 200ms;
 constexpr Duration poll_interval = 1ms;
 // A stalled transfer fails, so that its sender can run others meanwhile.
 constexpr Duration stall_timeout = 2s;
@@ -27,13 +29,23 @@ std::optional<raft::Index> LogReceiver::find_start_index(const TransferOffer& of
   return std::max(offer.log_base.index, replica->get_raft().get_commit_index());
 }
 
+bool LogReceiver::is_catching_up(ShardId shard) const {
+  return shard == last_shard_ &&
+         context_.reactor.get_time() < last_chunk_time_ + max_chunk_interval;
+}
+
 Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
   const auto chunk = decode_trusted<LogChunk>(request);
+  last_shard_ = chunk.shard;
+  last_chunk_time_ = context_.reactor.get_time();
   for (const std::string_view block : chunk.blocks) {
-    CO_RETURN_IF_ERROR(co_await wait_until([this] { return has_free_memory(); }));
-    absl::Status status;
-    co_await run_step([&] { status = deliver_block(chunk, block); });
-    CO_RETURN_IF_ERROR(status);
+    for (RetainedBlockReader reader(block); !reader.is_at_end();) {
+      CO_RETURN_IF_ERROR(co_await wait_until([this] { return has_free_memory(); }));
+      absl::Status status;
+      co_await run_step([&] { status = deliver_entries(chunk, reader); });
+      CO_RETURN_IF_ERROR(status);
+    }
+    context_.statistics.received_log_bytes += block.size();
   }
   co_return co_await wait_until([&] {
     Replica* replica = find_receiver(chunk.shard, chunk.receiver).value_or(nullptr);
@@ -42,29 +54,28 @@ Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
   });
 }
 
-absl::Status LogReceiver::deliver_block(const LogChunk& chunk, std::string_view bytes) {
+absl::Status LogReceiver::deliver_entries(const LogChunk& chunk, RetainedBlockReader& reader) {
   ASSIGN_OR_RETURN(Replica* const replica, find_receiver(chunk.shard, chunk.receiver));
   // The replicated index does not advance until the transfer ends, because of this replica.
   if (auto& log = replica->get_retained_log(); log && !log->has_absent_member) log.reset();
   replica->compact_log(replica->get_applied_index());
-  RetainedBlock block = decode_retained_block(bytes);
-  const raft::Position last_position = block.entries.back().position;
+  RetainedEntries retained = reader.read_entries(step_size_bytes);
+  const raft::Position last_position = retained.entries.back().position;
   replica->receive_raft_message({.kind = raft::MessageKind::Append,
                                  .from = chunk.leader,
                                  .to = {chunk.receiver, context_.get_node()},
                                  .term = chunk.term,
-                                 .position = block.previous_position,
+                                 .position = retained.previous_position,
                                  .commit_index = last_position.index,
-                                 .entries = std::move(block.entries)});
+                                 .entries = std::move(retained.entries)});
   if (replica->get_raft().needs_snapshot(last_position)) {
     return absl::FailedPreconditionError("the receiving replica has rejected the entries");
   }
-  for (const auto& [position, effects] : block.effects) {
+  for (const auto& [position, effects] : retained.effects) {
     replica->receive_retained_effects(position, effects);
   }
   replica->process_events();  // Within the step, whose processor time the scheduler measures.
   applying_shards_.insert(chunk.shard);
-  context_.statistics.received_log_bytes += bytes.size();
   return absl::OkStatus();
 }
 

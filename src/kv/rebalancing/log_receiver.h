@@ -9,7 +9,7 @@
 
 namespace hivegraph::kv {
 
-// Passes the retained logs of leaders to a reactor's followers. It delivers at most one block in
+// Passes the retained logs of leaders to a reactor's followers. It delivers a few kibibytes in
 // each reactor iteration, and none while many delivered entries are unapplied.
 class LogReceiver {
  public:
@@ -20,6 +20,8 @@ class LogReceiver {
   std::optional<raft::Index> find_start_index(const TransferOffer& offer) const;
   // Completes once the entries are durable.
   Task<absl::Status> receive_chunk(std::string request);
+  // Whether the last chunk was of `shard`, and is recent. More transfers are then likely to follow.
+  bool is_catching_up(ShardId shard) const;
 
  private:
   struct Step {
@@ -28,7 +30,8 @@ class LogReceiver {
   };
 
   absl::StatusOr<Replica*> find_receiver(ShardId shard, ReplicaId receiver) const;
-  absl::Status deliver_block(const LogChunk& chunk, std::string_view bytes);
+  // Consumes the first entries of `reader`.
+  absl::Status deliver_entries(const LogChunk& chunk, RetainedBlockReader& reader);
   bool has_free_memory();
   Task<absl::Status> wait_until(std::function<bool()> condition);
   // Runs `step` once the earlier ones have run and the scheduler permits it.
@@ -37,6 +40,8 @@ class LogReceiver {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
+  ShardId last_shard_{};
+  MonotonicTime last_chunk_time_;
   absl::btree_set<ShardId> applying_shards_;
   std::deque<Step> queued_steps_;
 };

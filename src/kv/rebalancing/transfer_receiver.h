@@ -11,6 +11,8 @@ class TransferReceiver {
   TransferReceiver(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer,
                    ReplicaCollector& collector, CacheWarmer& warmer);
 
+  bool is_catching_up(ShardId shard) const { return log_receiver_.is_catching_up(shard); }
+
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
 

@@ -5,25 +5,25 @@
 namespace hivegraph::kv {
 namespace {
 
-// A follower logs and applies one block in one reactor iteration.
+// Each block costs one read, and each replica keeps one in memory.
 constexpr size_t block_size_bytes = 30 * kibibyte;
 
 }  // namespace
 
-RetainedBlock decode_retained_block(std::string_view bytes) {
-  ByteReader reader(bytes);
-  RetainedBlock block{reader.read_value<raft::Position>()};
-  for (raft::Index index = block.previous_position.index + 1; !reader.empty(); ++index) {
-    raft::Entry& entry = block.entries.emplace_back();
-    entry.position = {reader.read_value<raft::Term>(), index};
-    read_encoded(reader, entry.kind);
-    read_encoded(reader, entry.payload);
+RetainedEntries RetainedBlockReader::read_entries(size_t size_bytes) {
+  RetainedEntries result{position_};
+  const size_t initial_size_bytes = reader_.get_remaining().size();
+  while (!is_at_end() && initial_size_bytes - reader_.get_remaining().size() < size_bytes) {
+    raft::Entry& entry = result.entries.emplace_back();
+    entry.position = position_ = {reader_.read_value<raft::Term>(), position_.index + 1};
+    read_encoded(reader_, entry.kind);
+    read_encoded(reader_, entry.payload);
     std::optional<EffectsView> effects;
-    read_encoded(reader, effects);
-    if (effects) block.effects.emplace_back(entry.position, *effects);
+    read_encoded(reader_, effects);
+    if (effects) result.effects.emplace_back(entry.position, *effects);
   }
-  HIVEGRAPH_CHECK(reader.ok(), "malformed block of {} bytes in a retained log", bytes.size());
-  return block;
+  HIVEGRAPH_CHECK(reader_.ok(), "malformed entry {} in a retained log", position_.index);
+  return result;
 }
 
 RetainedLog::RetainedLog(storage::Spool& spool, const raft::Raft& raft, MonotonicTime now)

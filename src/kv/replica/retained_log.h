@@ -15,14 +15,26 @@ struct EffectsView {
 };
 
 // Consecutive entries of a RetainedLog.
-struct RetainedBlock {
+struct RetainedEntries {
   raft::Position previous_position;
   std::vector<raft::Entry> entries;
   std::vector<std::pair<raft::Position, EffectsView>> effects;  // Of some of the entries.
 };
 
-// The effects of the result point into `bytes`.
-RetainedBlock decode_retained_block(std::string_view bytes);
+// Decodes one block of a RetainedLog.
+class RetainedBlockReader {
+ public:
+  explicit RetainedBlockReader(std::string_view block)
+      : reader_(block), position_(reader_.read_value<raft::Position>()) {}
+
+  bool is_at_end() const { return reader_.empty(); }
+  // Returns about `size_bytes` of entries. Their effects point into the block.
+  RetainedEntries read_entries(size_t size_bytes);
+
+ private:
+  ByteReader reader_;
+  raft::Position position_;  // Of the last entry read.
+};
 
 // The applied entries of one replica that another member still lacks, with their effects. They are
 // stored in blocks of a spool, so reading them does not read other shards' entries. Losing them

@@ -59,7 +59,7 @@ struct LogChunk {
   raft::Peer leader;
   ReplicaId receiver{};
   raft::Term term = 0;
-  std::vector<std::string_view> blocks;  // See decode_retained_block().
+  std::vector<std::string_view> blocks;  // See RetainedBlockReader.
 };
 
 // From a leader whose followers no longer need the retained log.
