@@ -144,12 +144,14 @@ def test_sigterm_lets_started_and_waiting_requests_finish(cluster):
     assert node.process.wait(timeout=30) == 0
 
 
-def test_sigterm_answers_exactly_the_applied_writes_of_a_busy_pipeline(cluster):
+# The greater depth keeps the connection's window full.
+@pytest.mark.parametrize("depth", [100, 5000])
+def test_sigterm_answers_exactly_the_applied_writes_of_a_busy_pipeline(cluster, depth):
     node, other, _ = cluster.nodes
     commands = (encode_command("EDGE.ADD", "like", source, 1) for source in itertools.count())
     reply_count = 0
     with RawClient(node) as client:
-        client.socket.sendall(b"".join(itertools.islice(commands, 100)))
+        client.socket.sendall(b"".join(itertools.islice(commands, depth)))
         while reply := client.read_reply():
             assert reply == b":1\r\n"
             reply_count += 1

@@ -93,7 +93,9 @@ void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
   }
   last_read_size_bytes_ = *size_bytes;
   input_.commit_read(*size_bytes);
-  if (state_ == State::Reading && !update_input_delay()) {
+  if (state_ == State::Reading && frontend_.drain_phase_ == DrainPhase::All) {
+    set_state(State::Discarding);
+  } else if (state_ == State::Reading && !update_input_delay()) {
     drop_connection("the node was paused while its commands were pending", State::Discarding);
   }
   // With TLS a read ends at a record boundary, although more input may be pending.

@@ -315,6 +315,19 @@ TEST_F(FrontendTest, RefusesLargeReservationsBeforeSmallCommands) {
   EXPECT_EQ(get_started_labels().back(), "small");
 }
 
+TEST_F(FrontendTest, DrainsAConnectionWhoseWindowIsAlwaysFull) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("WRITE {} a\n", 200 * window_request_count));
+  frontend_.drain_connections(DrainPhase::All);
+  size_t started_count = 0;
+  for (; !started_requests.empty(); complete_requests("a"))
+    started_count += started_requests.size();
+  simulation_.run_for(1s);
+  EXPECT_LT(started_count, 20 * window_request_count);
+  EXPECT_EQ(client.count_replies('+'), started_count);
+  EXPECT_TRUE(client.is_closed);
+}
+
 TEST_F(FrontendTest, RefusesNothingOfOneLongPipeline) {
   EXPECT_EQ(serve_long_pipelines(1, "READ {} a\n"), 0);
 }
