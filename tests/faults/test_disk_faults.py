@@ -1,5 +1,6 @@
 """Fixed schedules of disk faults. The history check supplies most assertions."""
 
+import itertools
 import os
 import time
 from contextlib import closing
@@ -116,7 +117,11 @@ def test_writes_get_full_before_they_fill_a_disk(tmp_path):
         for vertex in range(source):
             removals = [("EDGE.REMOVE", "follow", vertex, target) for target in range(100)]
             assert execute_pipeline(client, removals) == [1] * 100
-        wait_until(lambda: add_edges(0) == [1] * 100, "the space of the edges returns", 180)
+        # FULL can end within a batch, whose repetition would then find existing edges.
+        sources = itertools.count(source + 1)
+        wait_until(
+            lambda: add_edges(next(sources)) == [1] * 100, "the space of the edges returns", 180
+        )
         assert node.is_running()
 
 
