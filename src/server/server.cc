@@ -160,7 +160,9 @@ class Server {
            .sequence_path =
                std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE",
            .schedulers = std::move(schedulers),
-           .fixed_boundary = {kv::local_key_prefix}});
+           .fixed_boundary = {kv::local_key_prefix},
+           // A byte of an index saves far more disk reads than a byte of the cache.
+           .max_borrowed_bytes = budget_.cache_bytes / 4});
       // A running node opens only the engines of retired stores.
       if (engine.ok() && !node_) engine_ = engine->get();
       return engine;

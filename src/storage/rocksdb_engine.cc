@@ -228,8 +228,9 @@ class IngestingEngine final : public RocksDbEngine {
     database_.environment =
         create_guarded_environment(*database_.table_guard, database_.error_latch);
     database_.options.env = database_.environment.get();
-    database_.catalog.emplace(get_max_catalog_bytes(options.memory_bytes),
-                              get_descriptor_budget().max_open_table_count / 2);
+    database_.catalog.emplace(
+        get_max_catalog_bytes(options.memory_bytes) + options.max_borrowed_bytes,
+        get_descriptor_budget().max_open_table_count / 2);
     database_.options.table_properties_collector_factories = {create_row_sampler_factory()};
     // RocksDB opens, lists and deletes its files by path for as long as it runs.
     const std::string pinned_directory = resolve_pinned_path(options.directory);

@@ -13,7 +13,7 @@ namespace hivegraph::storage {
 
 struct RocksDbOptions {
   std::string directory;
-  // Bounds the cached data, index and filter blocks, the open tables and the I/O buffers.
+  // Bounds the index and filter blocks, the open tables and the I/O buffers.
   size_t memory_bytes = 64 * mebibyte;
   // Obsolete data is reclaimed once writes have nearly stopped for this long. It exceeds the time
   // between checkpoints, which would otherwise count as idle.
@@ -33,6 +33,8 @@ struct RocksDbOptions {
   // Nearly every batch has keys from here on. They get tables of their own, so that the batch's
   // other tables do not overlap everything in between. Empty for none.
   std::string fixed_boundary;
+  // Indexes and filters may exceed `memory_bytes` by this much.
+  size_t max_borrowed_bytes = 0;
 };
 
 struct EngineStatistics {
