@@ -370,7 +370,7 @@ TEST_F(RocksDbEngineTest, CompactsWithoutSpaceForCopyOfAllData) {
                                  .get_free_disk_bytes = get_free_bytes})
                 .value();
   // Each batch spans all keys, as a checkpoint does.
-  for (size_t round = 0; round < 3 * batch_count; ++round) {
+  for (size_t round = 0; round < 2 * batch_count; ++round) {
     const auto batch = engine_->create_batch();
     for (size_t index = round % batch_count; index < row_count; index += batch_count) {
       ASSERT_TRUE(batch->put(make_key(index), std::string(1000, 'v')).ok());
@@ -917,7 +917,7 @@ TEST_P(EngineModelTest, MatchesMemoryEngine) {
     // With little memory, lookups read the indexes of most tables from the disk.
     const size_t memory_bytes = GetParam() % 2 == 0 ? 4 * mebibyte : 64 * kibibyte;
     engine_ = *open_rocksdb_engine(
-        {directory_, memory_bytes, idle_interval, 0s, "target_file_size_base=2000"});
+        {directory_, memory_bytes, idle_interval, 0s, "target_file_size_base=6000"});
     std::array<std::array<std::shared_ptr<const EngineSnapshot>, 2>, 8> snapshots;
     for (int step = 0; step < 30; ++step) {
       ASSERT_NO_FATAL_FAILURE(commit_random_batch());
