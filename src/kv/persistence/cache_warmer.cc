@@ -17,9 +17,9 @@ constexpr size_t cache_bytes_per_worker = 32 * mebibyte;
 constexpr size_t max_worker_count = 4;
 constexpr size_t min_seek_distance_bytes = 128 * kibibyte;
 constexpr size_t prefetch_group_size = 32;
-// An awaited step grows with the reactor's iteration, of which it takes about a third.
-constexpr size_t min_step_size_bytes = 64 * kibibyte;
-constexpr size_t step_bytes_per_iteration_us = 256;
+constexpr Duration min_step_duration = 100us;
+// At this rate loads take a large part of a core, and warming gets its greatest CPU share.
+constexpr double max_backlog_loads_per_second = 8000;
 // Beyond this multiple of the cache, most scanned rows would only be evicted again.
 constexpr uint64_t max_led_size_ratio = 8;
 
@@ -47,6 +47,7 @@ CacheWarmer::CacheWarmer(StoreContext& context, ReplicaSet& replicas)
 Task<> CacheWarmer::check_replicas_periodically() {
   while (true) {
     check_replicas();
+    update_backlog();
     const bool is_busy =
         context_.cache.is_full() &&
         (context_.is_replaying() || context_.reactor.get_scheduler().has_interactive_load());
@@ -142,9 +143,8 @@ Task<> CacheWarmer::run_queued_scans() {
 
 Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   CoreScheduler& scheduler = context_.reactor.get_scheduler();
-  // The log grows until the followers of a restarted node are warm.
-  const bool is_awaited = scan.is_awaited || context_.is_replaying();
-  if (is_awaited && awaited_scan_count_++ == 0) scheduler.set_backlog(WorkClass::Warming, 1);
+  awaited_scan_count_ += scan.is_awaited ? 1 : 0;
+  update_backlog();
   const storage::CacheVersion version = context_.cache.get_version();
   ByteBuffer rows;
   Executor& executor = scan.is_paced ? executor_ : context_.scan_executor;
@@ -156,15 +156,33 @@ Task<> CacheWarmer::warm_first_rows(Scan& scan) {
     if (scan.is_paced) co_await scheduler.wait_for_turn(WorkClass::Warming);
     const MonotonicTime start_time = context_.reactor.get_time();
     co_await scheduler.run_step(WorkClass::Warming, [&] {
-      const size_t iteration_us =
-          scan.is_awaited ? (context_.reactor.get_time() - start_time) / 1us : 0;
-      outdated_key = preload_rows(
-          reader, min_step_size_bytes + (iteration_us * step_bytes_per_iteration_us), version);
+      // One step runs in each iteration. Its evictions, which follow it, take about as long again.
+      const MonotonicTime now = context_.reactor.get_time();
+      const auto duration = std::chrono::duration_cast<Duration>(
+          (now - start_time) * scheduler.get_cpu_share(WorkClass::Warming, now) / 2);
+      outdated_key = preload_rows(reader, std::max(duration, min_step_duration), version);
     });
   }
   // Skipping the key guarantees progress however frequent checkpoints are.
   if (outdated_key) scan.range.start = std::string(*outdated_key) + '\0';
-  if (is_awaited && --awaited_scan_count_ == 0) scheduler.set_backlog(WorkClass::Warming, 0);
+  awaited_scan_count_ -= scan.is_awaited ? 1 : 0;
+}
+
+// Warming delays requests too, so it is only as urgent as the loads that it can end.
+void CacheWarmer::update_backlog() {
+  const MonotonicTime now = context_.reactor.get_time();
+  if (const std::chrono::duration<double> elapsed = now - load_sample_time_;
+      elapsed >= busy_check_interval) {
+    const uint64_t load_count = context_.cache.get_statistics().load_count;
+    loads_per_second_ =
+        static_cast<double>(load_count - std::exchange(sampled_load_count_, load_count)) /
+        elapsed.count();
+    load_sample_time_ = now;
+  }
+  double backlog = awaited_scan_count_ > 0 ? loads_per_second_ / max_backlog_loads_per_second : 0;
+  // The log grows until the followers of a restarted node are warm.
+  if (context_.is_replaying() && !cold_shards_.empty()) backlog = 1;
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Warming, backlog);
 }
 
 absl::Status CacheWarmer::read_rows(Scan& scan, ByteBuffer& rows) const {
@@ -198,21 +216,21 @@ absl::Status CacheWarmer::read_rows(Scan& scan, ByteBuffer& rows) const {
   return context_.engine.create_snapshot()->scan(range, add_row);
 }
 
-std::optional<std::string_view> CacheWarmer::preload_rows(ByteReader& rows, size_t size_bytes,
+std::optional<std::string_view> CacheWarmer::preload_rows(ByteReader& rows, Duration duration,
                                                           storage::CacheVersion version) {
-  for (size_t preloaded_bytes = 0; !rows.empty() && preloaded_bytes < size_bytes;) {
+  const Duration end_time = context_.reactor.read_thread_cpu_time() + duration;
+  do {
     boost::container::static_vector<std::string_view, prefetch_group_size> keys;
     boost::container::static_vector<std::string_view, prefetch_group_size> values;
     while (!rows.empty() && keys.size() < prefetch_group_size) {
       keys.push_back(rows.read_string());
       values.push_back(rows.read_string());
-      preloaded_bytes += keys.back().size() + values.back().size();
     }
     context_.cache.prefetch({keys.data(), keys.size()});
     for (size_t index = 0; index < keys.size(); ++index) {
       if (!context_.cache.preload(keys[index], values[index], version)) return keys[index];
     }
-  }
+  } while (!rows.empty() && context_.reactor.read_thread_cpu_time() < end_time);
   return std::nullopt;
 }
 

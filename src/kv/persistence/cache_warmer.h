@@ -42,9 +42,10 @@ class CacheWarmer {
   Task<> run_queued_scans();
   // Caches the first rows of `scan.range`, and advances its start.
   Task<> warm_first_rows(Scan& scan);
+  void update_backlog();
   absl::Status read_rows(Scan& scan, ByteBuffer& rows) const;
-  // Consumes about `size_bytes` of `rows`. Returns the first key that `version` is too old for.
-  std::optional<std::string_view> preload_rows(ByteReader& rows, size_t size_bytes,
+  // Consumes `rows` for about `duration`. Returns the first key that `version` is too old for.
+  std::optional<std::string_view> preload_rows(ByteReader& rows, Duration duration,
                                                storage::CacheVersion version);
 
   StoreContext& context_;
@@ -55,6 +56,9 @@ class CacheWarmer {
   std::deque<Scan> queued_scans_;             // A shard can split before its turn.
   size_t worker_count_ = 0;
   size_t awaited_scan_count_ = 0;
+  double loads_per_second_ = 0;
+  uint64_t sampled_load_count_ = 0;
+  MonotonicTime load_sample_time_;
   uint64_t led_size_bytes_ = 0;
   // CacheStatistics::net_written_bytes after the last bulk load, and at `growth_check_time_`.
   int64_t loaded_bytes_ = 0;
