@@ -63,3 +63,10 @@ replace `ok-to-stop` while another node is down.
 
 In the run above a node was ready 0.5 to 1.5 s after its start, and exited 0.1 to 0.3 s after its
 delay. The probe was not measured in a large cluster.
+
+## A false refusal of `ok-to-stop`
+
+A fault test once failed because `ok-to-stop` named two shards of a healthy cluster, both created by
+splits. A follower counts as lagging until it acknowledges the first entry of a term. Polling the
+command during 15 splits reproduced the refusal in one of three runs. It now repeats a refused check
+for 500 ms, and approves as soon as one whole status permits the stop.

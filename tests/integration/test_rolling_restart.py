@@ -1,6 +1,7 @@
 """Readiness, SIGTERM and restarts behind a load balancer."""
 
 import itertools
+import json
 import re
 import signal
 import socket
@@ -197,3 +198,21 @@ def test_ok_to_stop_checks_a_whole_failure_domain(start_cluster):
     report = cluster.run_json("node", "ok-to-stop", "--failure-domain=a", check=False)
     assert len(report["dependent_shards"]) == cluster.run_json("status")["shard_count"]
     assert check_domain("a").returncode == 1
+
+
+def test_ok_to_stop_is_not_refused_because_of_a_split(cluster):
+    cluster.wait_until_healthy()
+    client = cluster.connect()
+
+    def split_shards():
+        for index in range(1, 16):
+            shard = cluster.run_json("shard", "list")[-2]  # The last one holds the metadata.
+            cluster.run("shard", "split", shard["id"], "--key", f"{shard['start']}{index:02x}")
+            time.sleep(0.1)
+
+    with ThreadPoolExecutor() as executor:
+        splits = executor.submit(split_shards)
+        while not splits.done():
+            report = client.execute_command("ADMIN.OKTOSTOP", cluster.nodes[0].address)
+            assert json.loads(report)["dependent_shards"] == []
+        splits.result()

@@ -52,6 +52,27 @@ Task<absl::StatusOr<std::vector<ShardId>>> list_domain_dependent_shards(
   co_return shards;
 }
 
+// The followers of a healthy shard lag for a moment after a split or an election, so a refusal is
+// confirmed. An approval always rests on a single status.
+Task<absl::StatusOr<std::vector<ShardId>>> confirm_dependent_shards(Services& services,
+                                                                    std::string name,
+                                                                    bool is_domain) {
+  constexpr Duration confirmation_duration = 500ms;
+  constexpr Duration retry_delay = 50ms;
+  using Result = absl::StatusOr<std::vector<ShardId>>;
+  cluster::Administration& administration = services.get_administration();
+  const MonotonicTime deadline = services.reactor.get_time() + confirmation_duration;
+  while (true) {
+    const bool is_final = services.reactor.get_time() >= deadline;
+    const Result shards = co_await await_callback<Result>([&](auto on_done) {
+      if (!is_domain) return administration.list_dependent_shards(name, std::move(on_done));
+      spawn_task(list_domain_dependent_shards(administration, name), std::move(on_done));
+    });
+    if (is_final || !shards.ok() || shards->empty()) co_return shards;
+    co_await sleep_for(services.reactor, retry_delay);
+  }
+}
+
 }  // namespace
 
 void initialize_cluster(Request& request, ArgumentReader& arguments) {
@@ -103,8 +124,7 @@ void list_dependent_shards(Request& request, ArgumentReader& arguments) {
   const auto on_done = make_report_completion(request, [](const std::vector<ShardId>& shards) {
     return Json{{"ok_to_stop", shards.empty()}, {"dependent_shards", shards}};
   });
-  if (!is_domain) return get_administration(request).list_dependent_shards(name, on_done);
-  spawn_task(list_domain_dependent_shards(get_administration(request), name), on_done);
+  spawn_task(confirm_dependent_shards(request.get_services(), name, is_domain), on_done);
 }
 
 void split_shard(Request& request, ArgumentReader& arguments) {
