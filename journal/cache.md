@@ -81,6 +81,8 @@ simulator, uses the general allocator, which lets AddressSanitizer see dangling 
 
 ## Eviction
 
+[cache-policy.md](cache-policy.md) has since replaced this policy, the entry header and the growth of the table.
+
 Loaded values pass through a probation queue with a ghost table, as in S3-FIFO, and a CLOCK hand
 sweeps the table for the rest. Only this policy was built. In a unit test, a scan of 12 times the
 capacity evicts none of the reused values.
