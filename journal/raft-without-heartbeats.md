@@ -17,7 +17,7 @@ All numbers come from `TestGroup` (simulated time, 0.1 ms one way, 1 ms sync) un
 | Stickiness | A follower with a leader refuses a pre-vote and probes that leader. It forgets the leader after six unanswered probes. |
 | Check-quorum | Eight failed checks of 250 ms, only while an entry or a read round is pending. A probe starts a read round, so an idle leader without a majority cannot hold its remaining followers. |
 | Retransmission | An empty append, only to a follower that is behind and not down. |
-| Commit index | The next append, or an empty one after 3 ms. |
+| Commit index | The next append, or an empty one after 3 ms; after 60 ms in a busy group (`group-cost.md`). |
 
 An append does not count as contact with the leader unless it raises the commit index. Otherwise a
 leader that can send but not receive would keep its followers indefinitely.

@@ -48,3 +48,30 @@ still decodes every change and keeps its own tables.
 The run omits the moves that spread each hub. They would publish about 300,000 routes to 1,000 nodes,
 which is hours for one thread; they were run with 4,000 shards on 30 nodes. Not tried: publishing only
 the last of a move's three configurations.
+
+## Limits that follow the shards per reactor
+
+The 42,000 shards above are 650 replicas on each of 192 reactors, which cost 60% of the cached throughput.
+What matters is the count per reactor, so the rule by 1,024 shards was replaced. Both limits now rise by their base
+for each shard per reactor beyond four, up to 16 times. The counts below are calculated for 3,000 hubs of
+5M to 60M links with exponent 3, and assume that the final limits always applied. With 1 GiB shards nearly
+every boundary is a cut of a hub.
+
+| Link limit | Cuts per hub: random order; time order | Replicas per reactor | Parts of a 5M hub |
+|---|--:|--:|--:|
+| 2M | 5.3; 7.4 | 250; 345 | 4 |
+| 4M | 2.2; 2.9 | 100; 135 | 2 |
+| 2M until a list has four parts, then 4M | 3.4; 4.6 | 160; 215 | 4 |
+| **2M until it has three, then 4M** | 2.8; 3.9 | 130; 185 | 3 |
+
+Shards that were cut while the limits were lower add an estimated 40 replicas per reactor.
+
+Two parts do not spread a hub: both extend over other hashes, and placement has no reason to separate them.
+Three did not either, because the single inner part was already balanced within its group. The last part now
+counts as a load of that group, so the inner one moves away from it.
+
+An explicit limit no longer rises. Tests and benchmarks need exact limits, and an operator who sets one
+means it. Headers of 4M links reach 512 KiB; neither they nor 1 GiB shards were measured under load.
+
+The first limits for the deployment benchmark were proportional to the data per reactor. A hub's cuts are
+`2 × links / limit − 1.5`, though, so a quarter-size run had 72 replicas per reactor and was too easy.
