@@ -40,6 +40,66 @@ was not timed.
 A batch starts at 512 edges, doubles while replies take under 250 ms and halves above 1 s, so that a
 small or busy cluster stays far from the 5 s write deadline.
 
+## Loads beyond memory
+
+That decision held only for cached data, and is superseded. Three nodes of 512 MiB fell to 31,000 edges/s
+by 13.8M edges, after writing 91 GB. In file order each edge changes a random forward list and a random
+2.7 KB block of a reverse list, so each one cost loads, and a whole block in the next checkpoint.
+
+No single order gives both directions locality. The first three options were only estimated.
+
+| Option | Assessment |
+|---|---|
+| Sort by source, or by target | The other direction still misses once for each edge. |
+| Sort by time | Hubs only append, but all short lists are touched at random. |
+| Write all forward links in their order, then all reverse links in theirs, without intents | An estimated 5 to 8 times less CPU. The directions differ for minutes, or for good after an interruption, so the type must be empty and fenced in every shard. That is a new protocol, and blocks other clients. |
+| **Passes.** Each covers as many reverse lists as the caches hold, in the order of the forward lists. | A forward list is loaded at most once in each pass. It is the ordinary protocol, so it keeps every promise on a cluster in use. |
+
+A pass is a range of (hash of the target, time), found from a sample, so it can divide a hub. The records
+of one edge are adjacent after the stable sort, and all take the pass of the first.
+
+The deployment graph at a quarter of its size (40M edges) went into four nodes of one core and 384 MiB, on
+an 8-core guest with 4 to 12% steal time, whose speed varied by up to 2 times. One run each, and other
+changes landed between the rows, so only large differences count.
+
+| Version | Edges/s | Peak disk ratio |
+|---|--:|--:|
+| File order, with 3,072 MiB for each node and the page cache | 153,000 | 4.03 |
+| Passes, direct I/O; stopped at 11.5M edges | 72,000 | |
+| Also a 1 MiB pipe, AIO misses and partitioned compaction; stopped at 5.9M | 107,000 | |
+| Also patches for clean large values | 111,000 | 1.54 |
+| Also for frozen ones | 113,000 | 1.42 |
+| Also idle connections that help, outcome tables in the change file, and prefetched effects | 140,000 | 1.54 |
+
+In the last two rows the rate hardly depends on how much is loaded. Nodes of 128 MiB took a steady 53,000
+edges/s until that run was stopped at 11.4M edges, and peaked at 115 MiB. Their reactors were mostly idle,
+probably because the memory for outcomes limits the rate.
+
+On a quiet 32-core machine with four nodes of two cores and 384 MiB, commit f86e476 loaded all 40M edges at
+292,000, 284,000 and 302,000 a second, with peak disk ratios of 1.52 to 1.62. In the alternating runs it
+lacked the passes, the patches and the partitions. Those were stopped after 30 s to save time, which was
+too early to show their decline: after 25 s they had 4.4M to 4.6M edges, against 5.2M to 5.9M with the
+sort included. The first run shared its disk for a minute with a load through 32 connections instead of
+16, which was no faster.
+
+**The target of 500,000 is missed.** An edge takes about 20 µs of CPU there. On the small guest the reactors
+have 60% of it, compactions 20% and checkpoints 11%, and no function has over 4%. Each edge is an intent,
+two outcomes and two list changes on three replicas, so the remaining factor needs the third option. The
+full size, which has twice the memory for each core, was not measured.
+
+Wrong guesses:
+
+- That the order would suffice. A pass fitted the cache but not the third of it that may be dirty, so every
+  checkpoint still rewrote all of its blocks. Patches made the bytes independent of the pass size.
+- That patching clean values would suffice. With checkpoints back to back, a block was frozen when it next
+  changed, became dirty again, and never got clean. The rate halved within each pass.
+- That parsing limited the first phase to 1.6M rows/s. The generator and the parser took turns on a 64 KiB
+  pipe. With 1 MiB, and a generator with four threads, it reached 4.3M to 5.0M.
+- That one connection for each source is enough. A restore of one large forward list onto slow disks timed
+  out in a fault test, so connections that wait for the end of a pass now take the others' batches.
+- That a bulk write may expire after 1.5 s to save memory. A broken link takes as long to bypass, and the
+  write then had an unknown outcome. It now lasts 3 s, which doubles the outcome tables.
+
 ## Restore order
 
 Reading a backup's files one after another sends all forward writes to one shard at a time. Restore
