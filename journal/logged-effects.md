@@ -36,4 +36,4 @@ the difference is due to this change.
 | | Serves after | Failed requests | Backlog of requests ends after |
 |---|--:|--:|--:|
 | Replay with loads | 9.8 s | For 32 s | Not within 40 s |
-| **Logged effects** | 1.3 s | p99 finite in every second | 18 s |
+| **Logged effects** | 1.3 s | None | 18 s |
