@@ -50,6 +50,9 @@ compactions took their share, and then 6 to 14 MB/s.
 
 The p99 target of 20 ms was missed in every run. It was 10 to 30 ms during the absence.
 
+The target's rate of 25,000 for each core overloads this machine once a node is missing. At c555d76 the
+node still caught up in 33 s without a snapshot, but the p99 was 10.7 s and 230,666 requests failed.
+
 ## Wrong guesses
 
 - Shorter steps and a smaller share did not lower the p99. It was as high after the catch-up, for as

@@ -17,7 +17,7 @@ could not move a large shard, and a lost connection restarted its snapshot.
 | Leader transfers are spaced by their request rates | Idle shards need no spacing. |
 
 Together they rebuilt 307 replicas a second of 498, and 969 of 3,000, in one run. Leaders returned at 137
-and 277 a second. The changes were not timed separately.
+and 277 a second. At c555d76 the replicas' rates were 410 and 2,098. The changes were not timed separately.
 
 ## Large replicas
 
@@ -36,7 +36,8 @@ changes landed between them. Rates marked ~ are from runs that ended before the 
 The target of 50 MB/s with a p99 under 20 ms was missed: the p99 was 25 to 244 ms. Each sender's scan
 yields about 110 MB/s for a core, and gets 15% of one. A scheduler trace showed the senders' cores
 saturated, with 65% for the reactor and 15% for the log. A larger share would trade latency for time, so
-the remaining gain is in the scan, or in more senders.
+the remaining gain is in the scan, or in more senders. At 25,000 for each core, which overloads this
+machine, c555d76 rebuilt 14 MB/s while 265,601 requests failed.
 
 One shard of 1.26 GB was rebuilt in 26 s between nodes of 256 MiB, with the receiver stopped for 4 s in
 the middle. The receiver wrote 1.28 GB, so the snapshot had resumed, and its peak memory was 32 MiB.
