@@ -65,6 +65,18 @@ Counters in a temporary build showed 1.06 to 1.10 reads for each miss; 5% of the
 profile at 0.3 loads for each operation, `io_submit` took 12% of a node's CPU, and searching and verifying
 blocks 5%.
 
+The engine's share of the memory first bounded the indexes and filters. With `--half-memory` they needed
+15 MB and got 12. They may now borrow a quarter of the cache's initial capacity. Other commits lie between
+these two versions, so the bytes show this change better than the rate does.
+
+| `--half-memory` | KB read for each load, compactions included | Operations/s per core |
+|---|--:|--:|
+| Fixed share (09eaf5d) | 19.6, 18.6, 25.1 | 12,825, 12,820, 10,767 |
+| **Borrowing** (81f5a00) | 11.5, 11.4, 12.1 | 18,886, 17,828, 15,547 |
+
+At the 0.37 loads for each operation of these short runs, this disk alone would limit eight cores to
+about 22,000 operations/s each.
+
 | `--mode hub-scan`, beside 25,000 operations/s per core | M links/s, 1 cursor | 16 cursors | Others' p99, ms |
 |---|--:|--:|--:|
 | **Chosen** | 0.96, 1.05, 1.33 | 16.6, 7.8, 7.9 | 56, 57, 45 |
