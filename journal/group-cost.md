@@ -51,7 +51,13 @@ Peer bytes fell from 630 to 330 per operation, and are 320 with 6 shards.
 ## What remains
 
 The target of 80% is missed. With all changes, and rising offered rates for each cluster in turn, 498 shards
-reached 334, 352 and 329 against 480, 480 and 511: 70, 73 and 64%.
+reached 334, 352 and 329 against 480, 480 and 511: 70, 73 and 64%. On an otherwise idle 32-core machine, alternating
+between the parent of c8a5329 and that commit with only these changes:
+
+| Thousands of operations/s | 6 shards | 498 shards | Ratio |
+|---|---|---|---|
+| Before | 615, 621, 566 | 336, 294, 253 | 55, 47, 45% |
+| After | 618, 704, 601 | 455, 482, 404 | 74, 68, 67% |
 
 No function has more than 0.13 µs of the remaining difference. The largest items are the prefetches themselves
 (a replica is 2.4 KB and a leader 1.3 KB more), outcome tables, timers and the atomic reference counts of
