@@ -77,10 +77,6 @@ class FaultyNode(Node):
             if run_program("mount", *options, self.volume, check=not is_limited).returncode == 0:
                 return
 
-    def wait_until_paused(self) -> None:
-        result = os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
-        assert result.si_code == os.CLD_STOPPED, f"{self.name} exited instead of pausing"
-
     def copy_data(self) -> Path:
         """Returns a crash-consistent copy of the running node's data directory."""
         copy_directory = self.volume / "copy"

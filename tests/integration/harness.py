@@ -188,6 +188,10 @@ class Node:
     def pause(self) -> None:
         self.process.send_signal(signal.SIGSTOP)
 
+    def wait_until_paused(self) -> None:
+        result = os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        assert result.si_code == os.CLD_STOPPED, f"{self.name} exited instead of pausing"
+
     def resume(self) -> None:
         self.process.send_signal(signal.SIGCONT)
 

@@ -34,6 +34,7 @@ def test_write_to_a_paused_node_times_out_and_is_not_resent(cluster):
         for process in processes:
             assert process.stdout.readline() == "connected\n"
         node.pause()
+        node.wait_until_paused()
         for process in processes:
             print(file=process.stdin, flush=True)
         for process in processes:

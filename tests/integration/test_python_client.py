@@ -63,6 +63,7 @@ def test_write_whose_reply_is_lost_raises_an_error(shared_cluster):
 def test_command_to_a_paused_node_times_out(start_cluster):
     [node] = start_cluster(1, replica_count=1).nodes
     node.pause()
+    node.wait_until_paused()
     assert "TimeoutError" in run_client(node.port, "PING").stderr
 
 
