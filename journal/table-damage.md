@@ -76,3 +76,12 @@ need neither, at the price of requiring `/proc`.
   blocks with those records, still costs the store. So does a damaged change file.
 - A damaged block counts even if newer tables have overwritten all of its rows.
 - A sector that always fails with `EIO` proves nothing, so the node stops whenever it reads it.
+
+## A deadlock in ingestion
+
+The guard first asked RocksDB for a damaged table's key range, which takes the database's mutex. That
+was safe under universal compaction, where an ingestion reads no table. With partitioned compaction,
+an ingestion searches for overlaps while it holds that mutex. A node with change files and a damaged
+block then hung at every start. One random fault schedule found it. A first reproduction without
+change files passed 771 trials; with them it hung within 10. The guard now has its own copy of the
+ranges.

@@ -48,6 +48,7 @@ struct Database {
 
   // Makes reads use the current tables. Requires `publication_mutex` once there are other threads.
   void publish_tables() {
+    table_guard->set_tables(list_table_ranges(*handle));
     snapshots.update_snapshots(*handle);
     catalog->update_tables(*handle);
   }
@@ -241,7 +242,6 @@ class IngestingEngine final : public RocksDbEngine {
     RETURN_IF_ERROR(
         convert_status(rocksdb::DB::Open(database_.options, pinned_directory, &handle)));
     database_.handle.reset(handle);
-    database_.table_guard->set_database(*handle);
     RETURN_IF_ERROR(database_.error_latch.get_status());
     if (handle->GetLatestSequenceNumber() != manifest.sequence) {
       return absl::InternalError(

@@ -18,8 +18,13 @@ TableGuard::TableGuard(DamageRegistry& registry, ErrorLatch& error_latch,
     : registry_(registry),
       error_latch_(error_latch),
       inspector_(error_latch),
-      initial_tables_(std::move(initial_tables)),
-      readahead_bytes_(readahead_bytes) {}
+      readahead_bytes_(readahead_bytes),
+      tables_(std::move(initial_tables)) {}
+
+void TableGuard::set_tables(TableRanges tables) {
+  const std::lock_guard lock(mutex_);
+  tables_ = std::move(tables);
+}
 
 std::unique_ptr<rocksdb::FSRandomAccessFile> TableGuard::open_table(const std::string& path) {
   auto file = open_verified_table(path);
@@ -86,10 +91,9 @@ absl::Status TableGuard::record_lost_table(const std::string& path, const absl::
 }
 
 absl::StatusOr<KeyRange> TableGuard::find_table_range(const std::string& path) const {
-  const std::string name = get_table_name(path);
-  rocksdb::DB* database = database_;
-  const TableRanges tables = database != nullptr ? list_table_ranges(*database) : initial_tables_;
-  if (const auto table = tables.find(name); table != tables.end()) return table->second;
+  if (const auto table = tables_.find(get_table_name(path)); table != tables_.end()) {
+    return table->second;
+  }
   // It is being written or has been compacted, so a restart finds its rows elsewhere.
   return absl::InternalError(
       fmt::format("the temporary table {} is damaged", restore_pinned_paths(path)));

@@ -20,8 +20,9 @@ class TableGuard {
   TableGuard(DamageRegistry& registry, ErrorLatch& error_latch, TableRanges initial_tables,
              size_t readahead_bytes);
 
-  // Provides the ranges of later tables. It must remain open while tables are read.
-  void set_database(rocksdb::DB& database) { database_ = &database; }
+  // Call it whenever the tables have changed. A read cannot ask the database for them, because an
+  // ingestion reads tables while it holds the database's mutex.
+  void set_tables(TableRanges tables);
 
   // Returns null after setting the latch. Blocks.
   std::unique_ptr<rocksdb::FSRandomAccessFile> open_table(const std::string& path);
@@ -31,7 +32,7 @@ class TableGuard {
       const std::string& path);
   // The block may read as empty if this succeeds.
   absl::Status handle_damaged_block(const std::string& path, uint64_t offset, bool is_data_block);
-  // These two require `mutex_`.
+  // These three require `mutex_`.
   absl::Status record_damaged_blocks(const std::string& path, uint64_t offset);
   absl::Status record_lost_table(const std::string& path, const absl::Status& reason);
   absl::StatusOr<KeyRange> find_table_range(const std::string& path) const;
@@ -39,10 +40,9 @@ class TableGuard {
   DamageRegistry& registry_;
   ErrorLatch& error_latch_;
   const TableInspector inspector_;
-  const TableRanges initial_tables_;
   const size_t readahead_bytes_;
-  std::atomic<rocksdb::DB*> database_ = nullptr;
   std::mutex mutex_;
+  TableRanges tables_;
 };
 
 }  // namespace hivegraph::storage
