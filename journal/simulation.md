@@ -57,7 +57,7 @@ during faults.
 | cluster | A corrupt store on a full disk reported only the corruption, not why it could not rejoin. | The error names both. |
 
 A fix usually shifts the random draws, so the failing seed no longer replays its schedule. The second,
-third and fourth were diagnosed from traces and code, and have not recurred. `node_store_test.cc` and
+third and fourth were diagnosed from traces and code, and have not recurred. `src/kv` and
 `tests/cluster` have regression tests of the kv and cluster defects.
 
 On commit 6f21369, which has all these fixes, seeds 1 to 3,484 passed.

@@ -1,0 +1,114 @@
+// Moves of replicas, and their snapshots.
+#include "kv/testing/node_store_fixture.h"
+#include "raft/timing.h"
+
+namespace hivegraph::kv {
+namespace {
+
+TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
+  start_cluster();
+  put_rows(100);
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  put_rows(100);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  EXPECT_GE(get_statistics(3).cache.hit_count, 100U);
+  EXPECT_EQ(get_statistics(3).cache.load_count, 0U);
+}
+
+TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
+  start_cluster();
+  put_rows(50);
+  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
+                        .nodes = {get_node_id(2), get_node_id(3), get_node_id(4)}});
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  simulation_.run_for(5s);
+  EXPECT_EQ(get_statistics(0).replica_count + get_statistics(1).replica_count, 0U);
+}
+
+TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
+  disable_log_catch_up();
+  start_cluster();
+  put_rows(10);
+  simulation_.run_for(2 * options_.checkpoint_interval);
+  nodes_[2].reset();
+  put_rows(200);
+  const uint64_t sender_checkpoint_count = get_statistics(0).checkpoint_count;
+  start_node(2);
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 1U);
+  EXPECT_EQ(get_statistics(0).checkpoint_count, sender_checkpoint_count);
+  EXPECT_EQ(get_statistics(2).checkpoint_count, 1U);  // The one that ends the replay.
+  restart_servers();
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
+// Node 3 receives about 8 rows a second.
+class SlowSnapshotTest : public NodeStoreTest {
+ protected:
+  void start_move(size_t row_count) {
+    options_.raft_log_size_bytes = 16 * kibibyte;
+    options_.snapshot_chunk_size_bytes = 256;
+    options_.snapshot_bytes_per_second = 2 * kibibyte;
+    start_cluster();
+    put_rows(row_count);
+    start_admin({.operation = AdminOperation::ChangeReplicas,
+                 .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  }
+
+  void expect_move_within(Duration duration) {
+    simulation_.run_for(duration);
+    EXPECT_EQ(get_statistics(3).installed_snapshot_count, 1U);
+    EXPECT_EQ(get_statistics(2).replica_count, 0U);
+    expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  }
+};
+
+TEST_F(SlowSnapshotTest, ResumesAfterLostConnection) {
+  start_move(/*row_count=*/200);
+  simulation_.run_for(18s);
+  ASSERT_EQ(get_statistics(3).installed_snapshot_count, 0U);
+  simulation_.get_network().set_link_blocked(get_host(0), get_host(3), true);
+  simulation_.run_for(12s);
+  simulation_.get_network().heal_partitions();
+  expect_move_within(18s);
+}
+
+TEST_F(SlowSnapshotTest, CompletesMoveThatTakesMinutes) {
+  start_move(/*row_count=*/1500);
+  simulation_.run_for(150s);
+  ASSERT_EQ(get_statistics(3).installed_snapshot_count, 0U);
+  put_rows(100);
+  expect_move_within(150s);
+}
+
+TEST_F(NodeStoreTest, PromotesLearnerOnlyAfterItsQuarantine) {
+  start_cluster();
+  put_rows(10);
+  nodes_[3].reset();
+  start_node(3, /*is_copy=*/true);
+  // The learner receives the leader's entries, but not the reports of the other voters.
+  for (const size_t index : {1, 2}) {
+    simulation_.get_network().set_link_blocked(get_host(index), get_host(3), true);
+  }
+  const auto get_new_replica_role = [&] {
+    const ShardStatus status = nodes_[0]->get_store().list_replicas().front();
+    const raft::Member* member = status.route.descriptor.configuration.find_member(get_node_id(3));
+    return member ? std::optional(member->role) : std::nullopt;
+  };
+  start_admin({.operation = AdminOperation::ChangeReplicas,
+               .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_statistics(3).installed_snapshot_count, 1U);
+  EXPECT_EQ(get_new_replica_role(), raft::MemberRole::Learner);
+
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_new_replica_role(), raft::MemberRole::Voter);
+  expect_all_rows();
+}
+
+}  // namespace
+}  // namespace hivegraph::kv

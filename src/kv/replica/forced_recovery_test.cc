@@ -1,0 +1,40 @@
+// Forced recovery of shards.
+#include "kv/replica/forced_recovery.h"
+#include "kv/testing/appending_state_machine.h"
+#include "kv/testing/node_store_fixture.h"
+
+namespace hivegraph::kv {
+namespace {
+
+TEST_F(NodeStoreTest, RecoveryOfAnotherShardResetsLeaderOnlyState) {
+  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
+    return std::make_unique<AppendingStateMachine>(shard);
+  };
+  start_cluster();
+  simulation_.run_for(1s);
+  AppendingStateMachine::serving_start_count = 0;
+  nodes_[0]->get_store().fence_replicas({Route{{ShardId{2}, get_key_space_range('g'), 2}}});
+  simulation_.run_for(1s);
+  EXPECT_EQ(AppendingStateMachine::serving_start_count, 1);
+}
+
+TEST_F(NodeStoreTest, ServesFromSurvivorAfterForcedRecovery) {
+  start_cluster();
+  put_rows(20);
+  simulation_.run_for(100ms);
+  nodes_[0].reset();
+  nodes_[1].reset();
+  const ShardDescriptor source = nodes_[2]->get_store().list_replicas().at(0).route.descriptor;
+  const ShardDescriptor shard{ShardId{2},
+                              source.range,
+                              source.epoch + 1,
+                              source.lane,
+                              {1, {{{ReplicaId{1}, get_node_id(2)}}}, ReplicaId{1}}};
+  nodes_[2]->get_store().recover_replica({source, {shard}}, nullptr, [](const absl::Status&) {});
+  nodes_.back()->get_store().fence_replicas({{shard}});
+  put_rows(5);
+  expect_all_rows();
+}
+
+}  // namespace
+}  // namespace hivegraph::kv
