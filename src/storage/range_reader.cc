@@ -8,6 +8,7 @@ namespace {
 constexpr Duration index_expiry_interval = 10s;
 // Work is counted in visited keys, each of which is one prefetched memory access.
 constexpr size_t max_step_work = 32 * 1024;
+constexpr size_t work_per_clock_read = 1024;
 constexpr size_t insertion_work = 32;
 constexpr size_t bytes_per_work_unit = 64;
 
@@ -157,6 +158,25 @@ size_t RangeReader::collect_key(Sweep& sweep, std::string_view key) {
   return insertion_work + (change.value.value_or(change.patch).size() / bytes_per_work_unit);
 }
 
+// A request waits for one step in each of its many reactor iterations. So a step ends once it has
+// taken as long as the rest of the iteration, which still gives the sweep half of a busy core.
+bool RangeReader::advance_sweep(Sweep& sweep) {
+  const MonotonicTime start_time = reactor_.get_time();
+  const Duration start_cpu_time = reactor_.read_thread_cpu_time();
+  const auto read_duration = [&] { return reactor_.read_thread_cpu_time() - start_cpu_time; };
+  size_t work = 0;
+  size_t next_clock_read_work = work_per_clock_read;
+  const bool is_finished = cache_.visit_unsaved_keys(sweep.cursor, [&](auto key) {
+    work += collect_key(sweep, key);
+    if (work >= max_step_work_) return false;
+    if (work < next_clock_read_work) return true;
+    next_clock_read_work = work + work_per_clock_read;
+    return read_duration() < start_time - step_end_time_;
+  });
+  step_end_time_ = start_time + read_duration();
+  return is_finished;
+}
+
 void RangeReader::run_step() {
   const auto sweep = std::ranges::find(sweeps_, false, &Sweep::awaits_base);
   if (sweep == sweeps_.end() && expired_indexes_.empty()) return;
@@ -168,9 +188,7 @@ void RangeReader::run_step() {
     if (is_empty) expired_indexes_.pop_back();
     return;
   }
-  size_t work = 0;
-  const auto visit = [&](auto key) { return (work += collect_key(*sweep, key)) < max_step_work_; };
-  if ((sweep->index || sweep->snapshot) && !cache_.visit_unsaved_keys(sweep->cursor, visit)) return;
+  if ((sweep->index || sweep->snapshot) && !advance_sweep(*sweep)) return;
 
   Sweep finished = std::move(*sweep);
   sweeps_.erase(sweep);

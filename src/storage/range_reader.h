@@ -76,6 +76,8 @@ class RangeReader final : private CacheObserver {
 
   // Returns the work, in units of one visited key.
   size_t collect_key(Sweep& sweep, std::string_view key);
+  // Returns whether `sweep` has visited all keys.
+  bool advance_sweep(Sweep& sweep);
   void run_step();
 
   Reactor& reactor_;
@@ -91,6 +93,7 @@ class RangeReader final : private CacheObserver {
   std::list<Sweep> sweeps_;
   std::vector<Callback<>> checkpoint_waiters_;
   DeletedRanges deleted_ranges_;
+  MonotonicTime step_end_time_;
   std::unique_ptr<Timer> step_timer_;
   std::unique_ptr<Timer> expiry_timer_;
 };

@@ -131,6 +131,27 @@ TEST_P(RangeReaderTest, RefusesToCopyMoreThanItsShareOfTheCache) {
   EXPECT_THAT(results, testing::ElementsAre(false, true));
 }
 
+TEST_P(RangeReaderTest, SizesStepsByTimeBetweenThem) {
+  constexpr int key_count = 1000;
+  for (int index = 0; index < key_count; ++index) cache_.put(std::to_string(index), "value");
+  RangeReader reader(runtime_.get_reactor(0), *engine_, cache_, 1024 * mebibyte);
+  static int digest_count;
+  const ValueDigest count_digest = [](std::string_view) -> uint64_t { return ++digest_count; };
+  const auto count_keys_of_step = [&] {
+    digest_count = 0;
+    EXPECT_TRUE(simulation_.run_until([] { return digest_count > 0; }));
+    return digest_count;
+  };
+  simulation_.run_for(1s);
+  for (int count = 0; count < 2; ++count) {
+    spawn_task(reader.create_snapshot({"", "z"}, count_digest), [](const auto&) {});
+  }
+  EXPECT_EQ(count_keys_of_step(), key_count);
+  EXPECT_LT(count_keys_of_step(), key_count / 4);
+  simulation_.run_for(1s);
+  EXPECT_EQ(digest_count, key_count);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RangeReaderTest, testing::Range(0, 4));
 
 TEST(DeletedRangesTest, ExcludesKeysWrittenDuringOrAfterScan) {
