@@ -85,6 +85,7 @@ std::shared_ptr<RangeReader::IndexedRange> RangeReader::open_index(KeyRange rang
   if (entry != indexes_.end() && entry->second->range.start <= range.start &&
       range.end <= entry->first) {
     entry->second->is_used = true;
+    entry->second->write_work = 0;
     return entry->second;
   }
   // The new index covers those that it replaces, so their scans do not replace it in turn.
@@ -116,7 +117,14 @@ void RangeReader::expire_indexes() {
 void RangeReader::on_write(std::string_view key) {
   if (const auto entry = indexes_.upper_bound(key);
       entry != indexes_.end() && entry->second->range.start <= key) {
-    update_index(*entry->second, [&](UnsavedKeyIndex& keys) { keys.record_write(key); });
+    IndexedRange& index = *entry->second;
+    update_index(index, [&](UnsavedKeyIndex& keys) { keys.record_write(key); });
+    if (index.is_complete) index.write_work += insertion_work;
+    // Maintaining the unused index has now cost more than another sweep would.
+    if (index.write_work > index.sweep_work + max_step_work_) {
+      expired_indexes_.push_back(std::move(indexes_.extract(entry).mapped()));
+      step_timer_->schedule_at(reactor_.get_time());
+    }
   }
   for (Sweep& sweep : sweeps_) {
     if (sweep.snapshot) collect_key(sweep, key);
@@ -174,6 +182,7 @@ bool RangeReader::advance_sweep(Sweep& sweep) {
     return read_duration() < start_time - step_end_time_;
   });
   step_end_time_ = start_time + read_duration();
+  if (sweep.index) sweep.index->sweep_work += work;
   return is_finished;
 }
 

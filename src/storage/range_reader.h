@@ -50,6 +50,8 @@ class RangeReader final : private CacheObserver {
     UnsavedKeyIndex keys;
     bool is_complete = false;
     bool is_used = true;  // Since the last check for expiry.
+    size_t sweep_work = 0;
+    size_t write_work = 0;  // Since the last use.
     std::vector<Callback<>> waiters;
   };
 

@@ -152,6 +152,21 @@ TEST_P(RangeReaderTest, SizesStepsByTimeBetweenThem) {
   EXPECT_EQ(digest_count, key_count);
 }
 
+TEST_P(RangeReaderTest, DiscardsIndexOnlyAfterManyWritesWithoutScan) {
+  const auto needs_sweep_after_writes = [this](int write_count) {
+    for (int count = 0; count < write_count; ++count) write_random_value();
+    const size_t previous_count = checked_count_;
+    spawn_task(check_prefix_snapshot({"", "z"}, nullptr));
+    const bool needs_sweep = checked_count_ == previous_count;
+    simulation_.run_for(100ms);
+    return needs_sweep;
+  };
+  EXPECT_TRUE(needs_sweep_after_writes(100));
+  for (int count = 0; count < 100; ++count) EXPECT_FALSE(needs_sweep_after_writes(50));
+  EXPECT_TRUE(needs_sweep_after_writes(1000));
+  EXPECT_EQ(checked_count_, 102);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, RangeReaderTest, testing::Range(0, 4));
 
 TEST(DeletedRangesTest, ExcludesKeysWrittenDuringOrAfterScan) {
