@@ -280,7 +280,9 @@ TEST_F(EngineDamageTest, ConfinesTruncatedTableOrOverwrittenFooterToItsRange) {
   const std::string original = file_system_.read_file(path).value();
   std::vector<std::string> contents = {"", original.substr(0, 50), original.substr(0, 5000)};
   for (size_t offset = original.size() - 53; offset < original.size() - 42; ++offset) {
+    // The largest varint, and one that does not end within its maximum size.
     contents.emplace_back(original).replace(offset, 10, std::string(9, '\xff') + '\1');
+    contents.emplace_back(original).replace(offset, 10, 10, '\x80');
   }
   for (const std::string& content : contents) {
     restore_files();

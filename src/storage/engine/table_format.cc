@@ -10,6 +10,7 @@
 
 #include "base/bytes.h"
 #include "base/status.h"
+#include "base/varint.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -54,8 +55,14 @@ std::optional<TableFooter> parse_footer(std::string_view footer, uint64_t offset
   if (footer.size() != table_footer_size_bytes) return std::nullopt;
   ByteReader start(footer);
   const auto checksum_type = start.read_value<uint8_t>();
-  const BlockHandle metaindex = read_block_handle(start);
-  const BlockHandle index = read_block_handle(start);
+  // read_block_handle() would accept a varint that never ends, which RocksDB refuses.
+  BlockHandle metaindex;
+  BlockHandle index;
+  for (BlockHandle* handle : {&metaindex, &index}) {
+    read_varints(start, handle->offset, handle->size_bytes);
+    handle->size_bytes += block_trailer_size_bytes;
+  }
+  if (!start.ok()) return std::nullopt;
   ByteReader end(footer.substr(footer.size() - sizeof(uint32_t) - sizeof(uint64_t)));
   const bool is_valid = checksum_type == rocksdb::kXXH3 && metaindex.get_end_offset() == offset &&
                         std::max({metaindex.offset, index.offset,
