@@ -2,7 +2,7 @@
 
 Environment variables:
     HIVEGRAPH_BINARY      the binary under test; default build/hivegraph
-    HIVEGRAPH_TEST_PORTS  the inclusive port range to allocate from; default 18000-19999
+    HIVEGRAPH_TEST_PORTS  the inclusive port range to allocate from; default 12000-13999
 """
 
 import json
@@ -92,7 +92,8 @@ def reserve_port(offsets: tuple[int, ...] = (0,)) -> Iterator[int]:
     It reserves the ports at `offsets` from that one. Each lock is an abstract Unix socket, which
     the kernel releases if this process dies.
     """
-    first_port, last_port = os.environ.get("HIVEGRAPH_TEST_PORTS", "18000-19999").split("-")
+    # An outgoing connection can take any ephemeral port. On some systems, those start at 16384.
+    first_port, last_port = os.environ.get("HIVEGRAPH_TEST_PORTS", "12000-13999").split("-")
     for port in range(int(first_port), int(last_port) + 1 - max(offsets)):
         with ExitStack() as locks:
             try:
