@@ -1,6 +1,7 @@
 #include "storage/rocksdb_engine.h"
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <rocksdb/env.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
 #include <fstream>
@@ -149,6 +150,32 @@ TEST_F(RocksDbEngineTest, ReportsMissingManifestPointerAsDataLoss) {
   fs::remove(directory_ + "/CURRENT");
   EXPECT_TRUE(absl::IsDataLoss(reopen_engine()));
   EXPECT_TRUE(absl::IsDataLoss(reopen_engine()));
+}
+
+void exit_with_open_table_count() {
+  _exit(std::ranges::count_if(fs::directory_iterator("/proc/self/fd"), [](const auto& entry) {
+    std::error_code error;
+    return fs::read_symlink(entry, error).string().find(".sst") != std::string::npos;
+  }));
+}
+
+void close_engine_without_background_threads() {
+  const TemporaryDirectory directory;
+  const auto engine = open_rocksdb_engine({directory.get_path("engine")}).value();
+  const auto batch = engine->create_batch();
+  HIVEGRAPH_CHECK(batch->put("key", "value").ok() && batch->commit().ok(), "cannot write a table");
+  rocksdb::Env::Default()->SetBackgroundThreads(0, rocksdb::Env::HIGH);
+}
+
+TEST(RocksDbEngineDeathTest, ReleasesQueuedTablesAtExit) {
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  EXPECT_EXIT(
+      {
+        std::atexit(exit_with_open_table_count);
+        close_engine_without_background_threads();
+        std::exit(EXIT_FAILURE);
+      },
+      testing::ExitedWithCode(0), "");
 }
 
 }  // namespace

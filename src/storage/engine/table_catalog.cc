@@ -44,10 +44,25 @@ ResidentBlocks read_partitions(Table& table, const PartitionList& partitions) {
   return {extent.offset, window.find_range(extent.offset, extent.size_bytes)};
 }
 
+// RocksDB's thread pool discards its queue at exit, so the destructor does the remaining deletions.
+class DeletionQueue {
+ public:
+  ~DeletionQueue() { environment_->UnSchedule(this, rocksdb::Env::HIGH); }
+
+  void schedule_deletion(TableSet* tables) {
+    const auto delete_tables = [](void* object) { delete static_cast<TableSet*>(object); };
+    environment_->Schedule(delete_tables, tables, rocksdb::Env::HIGH, /*tag=*/this,
+                           /*unschedFunction=*/delete_tables);
+  }
+
+ private:
+  rocksdb::Env* const environment_ = rocksdb::Env::Default();
+};
+
 // The last owner can be a reactor, and closing a deleted file waits for the disk.
 void delete_in_background(TableSet* tables) {
-  rocksdb::Env::Default()->Schedule([](void* object) { delete static_cast<TableSet*>(object); },
-                                    tables, rocksdb::Env::HIGH);
+  static DeletionQueue queue;
+  queue.schedule_deletion(tables);
 }
 
 }  // namespace
