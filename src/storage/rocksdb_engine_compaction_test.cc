@@ -86,15 +86,33 @@ TEST_F(RocksDbEngineTest, ReclaimsDeletedRangeBeforeAndAfterRestart) {
   }
 }
 
-TEST_F(RocksDbEngineTest, LeavesSpaceForFullCompactionOnSmallDisk) {
+// The disk holds only the engine's tables.
+class SmallDiskTest : public RocksDbEngineTest {
+ protected:
+  void TearDown() override {
+    std::unique_lock lock(mutex_);
+    const auto closing_engine = std::move(engine_);
+    lock.unlock();
+  }
+
+  // The engine's threads call this until its destructor has joined them.
+  uint64_t compute_free_bytes(uint64_t capacity_bytes) {
+    const std::lock_guard lock(mutex_);
+    if (!engine_) return capacity_bytes;
+    return capacity_bytes - std::min(capacity_bytes, engine_->get_statistics().disk_size_bytes);
+  }
+
+ private:
+  std::mutex mutex_;
+};
+
+TEST_F(SmallDiskTest, LeavesSpaceForFullCompactionOnSmallDisk) {
   constexpr size_t value_size = 1000;
   constexpr size_t batch_row_count = 500;
   constexpr size_t row_count = 8 * batch_row_count;
   constexpr uint64_t live_bytes = row_count * value_size;
   constexpr uint64_t capacity_bytes = 3 * live_bytes;
-  const auto get_free_bytes = [&] {
-    return capacity_bytes - std::min(capacity_bytes, engine_->get_statistics().disk_size_bytes);
-  };
+  const auto get_free_bytes = [&] { return compute_free_bytes(capacity_bytes); };
   engine_.reset();
   engine_ =
       open_rocksdb_engine(
@@ -107,13 +125,11 @@ TEST_F(RocksDbEngineTest, LeavesSpaceForFullCompactionOnSmallDisk) {
   EXPECT_EQ(scan_rows(*engine_->create_snapshot()).size(), row_count);
 }
 
-TEST_F(RocksDbEngineTest, CompactsWithoutSpaceForCopyOfAllData) {
+TEST_F(SmallDiskTest, CompactsWithoutSpaceForCopyOfAllData) {
   constexpr size_t row_count = 8000;
   constexpr size_t batch_count = 16;
   constexpr uint64_t capacity_bytes = row_count * 1000 / 4 * 7;
-  const auto get_free_bytes = [&] {
-    return capacity_bytes - std::min(capacity_bytes, engine_->get_statistics().disk_size_bytes);
-  };
+  const auto get_free_bytes = [&] { return compute_free_bytes(capacity_bytes); };
   engine_.reset();
   engine_ = open_rocksdb_engine({.directory = directory_,
                                  .idle_interval = 1h,

@@ -71,9 +71,7 @@ class RocksDbEngineTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(reopen_engine(), absl::OkStatus()); }
   // Ends the calls of `get_free_disk_bytes`, which can refer to the fixture.
-  void TearDown() override {
-    if (engine_) engine_->begin_shutdown();
-  }
+  void TearDown() override { engine_.reset(); }
 
   absl::Status reopen_engine(Duration idle_interval = 1h) {
     engine_.reset();
