@@ -157,6 +157,17 @@ absl::Status check_no_retired_store(const LocalClusterOptions& options) {
   return absl::OkStatus();
 }
 
+// Waits until each node either serves or reports that it is decommissioned.
+absl::StatusOr<size_t> count_serving_nodes(const LocalClusterOptions& options) {
+  size_t serving_count = 0;
+  RETURN_IF_ERROR(wait_for_nodes(options, [&](InfoFields& info) {
+    if (info["serving"] != "1") return info["decommissioned"] == "1";
+    ++serving_count;
+    return true;
+  }));
+  return serving_count;
+}
+
 // Returns the number of serving nodes, which excludes the decommissioned ones.
 absl::StatusOr<size_t> wait_until_serving(const LocalClusterOptions& options) {
   bool is_initialized = false;
@@ -168,18 +179,16 @@ absl::StatusOr<size_t> wait_until_serving(const LocalClusterOptions& options) {
     RETURN_IF_ERROR(check_no_retired_store(options));
     initialize_cluster(options.get_client_options(0), options.replica_count, start_timeout);
   }
-  size_t serving_count = 0;
-  RETURN_IF_ERROR(wait_for_nodes(options, [&](InfoFields& info) {
-    if (info["serving"] != "1") return info["decommissioned"] == "1";
-    ++serving_count;
-    return true;
-  }));
   client::Client client(options.get_client_options(0));
-  const bool is_available = wait_until(start_timeout, [&] {
+  absl::StatusOr<size_t> serving_count;
+  const bool is_finished = wait_until(start_timeout, [&] {
+    // The count falls when a node learns that it was decommissioned before it stopped.
+    serving_count = count_serving_nodes(options);
+    if (!serving_count.ok()) return true;
     const auto status = fetch_report(client, {"ADMIN.STATUS"});
-    return status.at("unavailable_shard_count") == 0 && status.at("nodes").size() >= serving_count;
+    return status.at("unavailable_shard_count") == 0 && status.at("nodes").size() >= *serving_count;
   });
-  if (!is_available) return absl::UnavailableError("some shards are unavailable");
+  if (!is_finished) return absl::UnavailableError("some shards are unavailable");
   return serving_count;
 }
 
