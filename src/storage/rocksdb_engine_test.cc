@@ -5,6 +5,8 @@
 #include <sys/mman.h>
 #include <sys/vfs.h>
 #include <fstream>
+#include "storage/engine/compaction_policy.h"
+#include "storage/engine/table_catalog.h"
 #include "storage/testing/engine_fixture.h"
 
 namespace hivegraph::storage {
@@ -159,11 +161,24 @@ void exit_with_open_table_count() {
   }));
 }
 
-void close_engine_without_background_threads() {
-  const TemporaryDirectory directory;
-  const auto engine = open_rocksdb_engine({directory.get_path("engine")}).value();
+void write_one_table(const std::string& directory) {
+  const auto engine = open_rocksdb_engine({directory}).value();
   const auto batch = engine->create_batch();
   HIVEGRAPH_CHECK(batch->put("key", "value").ok() && batch->commit().ok(), "cannot write a table");
+}
+
+void destroy_catalog_without_background_threads() {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path("engine");
+  write_one_table(path);
+  rocksdb::Options options;
+  options.num_levels = level_count;
+  rocksdb::DB* database = nullptr;
+  HIVEGRAPH_CHECK(rocksdb::DB::OpenForReadOnly(options, path, &database).ok(), "cannot open {}",
+                  path);
+  TableCatalog catalog(mebibyte, /*max_open_file_count=*/1);
+  // The database closes first, because that waits for its own background jobs.
+  catalog.update_tables(*std::unique_ptr<rocksdb::DB>(database));
   rocksdb::Env::Default()->SetBackgroundThreads(0, rocksdb::Env::HIGH);
 }
 
@@ -172,7 +187,7 @@ TEST(RocksDbEngineDeathTest, ReleasesQueuedTablesAtExit) {
   EXPECT_EXIT(
       {
         std::atexit(exit_with_open_table_count);
-        close_engine_without_background_threads();
+        destroy_catalog_without_background_threads();
         std::exit(EXIT_FAILURE);
       },
       testing::ExitedWithCode(0), "");
