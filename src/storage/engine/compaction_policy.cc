@@ -59,8 +59,8 @@ CompactionPolicy::CompactionPolicy(const TableLayout& layout, const CompactionCo
   }
   max_stack_run_count_ +=
       layout.level_zero_tables.size() / std::max(layout.stacks.size(), merge_trigger_run_count);
-  const uint64_t normal_limit_bytes =
-      (live_bytes / 100 * garbage_limit_percent) + garbage_allowance_bytes;
+  const uint64_t normal_limit_bytes = (live_bytes / 100 * garbage_limit_percent) +
+                                      std::max(garbage_allowance_bytes, context.memory_bytes);
   const uint64_t spare_bytes = std::max(context.free_disk_bytes, log_space_bytes) - log_space_bytes;
   garbage_limit_bytes_ = std::clamp(
       spare_bytes / 4, (live_bytes / 100 * idle_garbage_limit_percent) + negligible_bytes_,

@@ -23,6 +23,9 @@ struct CompactionContext {
   uint64_t table_size_bytes = 0;  // Of outputs.
   uint64_t free_disk_bytes = 0;
   bool is_idle = false;  // Writes have nearly stopped.
+  // Raises the garbage that is allowed beyond a share of the live data. Checkpoints grow with the
+  // memory, and one of them must not take a small store from no backlog to a full one.
+  uint64_t memory_bytes = 0;
 };
 
 class CompactionPolicy {

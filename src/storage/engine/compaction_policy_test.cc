@@ -66,6 +66,16 @@ TEST_F(CompactionPolicyTest, ToleratesLessGarbageOnNearlyFullDisk) {
   EXPECT_TRUE(get_only_job().is_full);
 }
 
+TEST_F(CompactionPolicyTest, ToleratesMoreGarbageWithMoreMemoryUnlessDiskIsNearlyFull) {
+  add_table("a", bottom_level, 600);
+  add_table("a", 62, 500);
+  EXPECT_TRUE(get_only_job().is_full);
+  context_.memory_bytes = 1000 * mebibyte;
+  EXPECT_TRUE(make_policy().list_due_jobs().empty());
+  context_.free_disk_bytes = 1000 * mebibyte;
+  EXPECT_TRUE(get_only_job().is_full);
+}
+
 TEST_F(CompactionPolicyTest, MergesNewestRunsWithoutLargerOnes) {
   add_table("a", bottom_level, 1000);
   add_table("a", 62, 50);

@@ -175,6 +175,7 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
   context_.table_size_bytes =
       std::min(partition_size_bytes / tables_per_partition, max_table_size_bytes_);
   context_.free_disk_bytes = free_bytes;
+  context_.memory_bytes = options_.memory_bytes;
   context_.is_idle = statistics_.committed_bytes < idle_end_committed_bytes_;
   const CompactionPolicy policy(layout_, context_);
   const double backlog = policy.compute_backlog();
