@@ -14,6 +14,12 @@ bool StoreContext::is_cache_too_dirty() const {
 
 Task<> StoreContext::run_storage_job(Executor& executor,
                                      absl::AnyInvocable<absl::Status()> job) const {
+  if (&executor == &commit_executor) {
+    job = [this, commit = std::move(job)]() mutable {
+      if (commit_status.ok()) commit_status = commit();
+      return commit_status;
+    };
+  }
   co_await await_callback([&](auto on_success) {
     executor.submit(std::move(job), reactor,
                     [this, on_success = std::move(on_success)](const absl::Status& status) mutable {

@@ -49,6 +49,9 @@ struct StoreContext : NodeResources {
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
   StorePhase phase = StorePhase::ReplayingControlEntries;
   size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() during the replay.
+  // A batch may rely on all earlier ones, so none commits after a failure. Only the thread of
+  // `commit_executor` uses this.
+  mutable absl::Status commit_status;
 
   bool is_started() const { return phase != StorePhase::ReplayingControlEntries; }
   bool is_replaying() const { return phase != StorePhase::Running; }
