@@ -158,7 +158,10 @@ def erase_disks(run, nodes):
 def restore_old_disks(run, nodes):
     """The nodes run during the block, and then return to the data that they had before it."""
     run.count_fault("old disk", nodes)
-    copies = [node.copy_data() for node in nodes]
+    copies = []
+    for node in nodes:
+        with run.expect_state("unresponsive", [node]):  # copy_data() pauses it.
+            copies.append(node.copy_data())
     yield
     for node, copy_directory in zip(nodes, copies, strict=True):
         node.kill()
