@@ -25,8 +25,7 @@ Only the chosen option was built.
 
 A point-in-time view copies a key's unsaved change when the sweep reaches it, or just before its next
 write. Checksums and sizes copy an 8-byte digest. Snapshots copy values, up to an eighth of the cache,
-and beyond that take a checkpoint, which then writes only a few times what they need. So does a shard
-with over 4,096 unsaved keys and over a ninth of those of its reactor. A paged scan
+and beyond that take a checkpoint, which then writes only a few times what they need. A paged scan
 keeps the swept keys in an index, which writes maintain until it has been unused for 10 to 20 s, or until
 that has cost more than another sweep.
 

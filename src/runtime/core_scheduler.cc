@@ -43,11 +43,8 @@ double CoreScheduler::get_cpu_share(WorkClass work_class, MonotonicTime now) con
     ++active_count;
   }
   const double guaranteed_share = std::min(guarantee_sum, options_.max_guaranteed_cpu_share);
-  // An early compaction helps no request, and its disk traffic delays the log's syncs.
   const double spare_share =
-      work_class == WorkClass::Compaction
-          ? 0
-          : std::min(spare_share_.load(), options_.max_cpu_share - guaranteed_share);
+      std::min(spare_share_.load(), options_.max_cpu_share - guaranteed_share);
   return (guaranteed_share * get_guarantee(own_bucket) / guarantee_sum) +
          (spare_share / active_count);
 }

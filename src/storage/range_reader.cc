@@ -11,9 +11,6 @@ constexpr size_t max_step_work = 32 * 1024;
 constexpr size_t work_per_clock_read = 1024;
 constexpr size_t insertion_work = 32;
 constexpr size_t bytes_per_work_unit = 64;
-// A snapshot copies no more keys than this if the other unsaved keys are under this multiple.
-constexpr size_t max_copied_key_count = 4096;
-constexpr size_t min_outside_key_ratio = 8;
 
 }  // namespace
 
@@ -178,9 +175,7 @@ bool RangeReader::advance_sweep(Sweep& sweep) {
   size_t work = 0;
   size_t next_clock_read_work = work_per_clock_read;
   const bool is_finished = cache_.visit_unsaved_keys(sweep.cursor, [&](auto key) {
-    const size_t key_work = collect_key(sweep, key);
-    ++(key_work < insertion_work ? sweep.outside_key_count : sweep.inside_key_count);
-    work += key_work;
+    work += collect_key(sweep, key);
     if (work >= max_step_work_) return false;
     if (work < next_clock_read_work) return true;
     next_clock_read_work = work + work_per_clock_read;
@@ -188,12 +183,6 @@ bool RangeReader::advance_sweep(Sweep& sweep) {
   });
   step_end_time_ = start_time + read_duration();
   if (sweep.index) sweep.index->sweep_work += work;
-  // A checkpoint sorts off the reactor, and here it writes only a few times the keys of the range.
-  if (!is_finished && !sweep.has_digest &&
-      sweep.inside_key_count >
-          std::max(max_copied_key_count, sweep.outside_key_count / min_outside_key_ratio)) {
-    sweep.snapshot.reset();
-  }
   return is_finished;
 }
 

@@ -29,9 +29,8 @@ class RangeReader final : private CacheObserver {
   ~RangeReader() override { cache_.set_observer(nullptr); }
 
   // Returns `range` exactly as it is when the task starts. Without a `digest`, it returns null if
-  // the copies of unsaved values that all snapshots hold exceed their share of the cache, or if
-  // `range` has thousands of unsaved keys and a large share of all of them. Only the cache's
-  // checkpoints may change the range in the engine until the task ends.
+  // the copies of unsaved values that all snapshots hold exceed their share of the cache. Only the
+  // cache's checkpoints may change the range in the engine until the task ends.
   Task<SnapshotPointer> create_snapshot(KeyRange range, ValueDigest digest = nullptr) {
     return create_shared_snapshot({std::move(range)}, digest);
   }
@@ -65,8 +64,6 @@ class RangeReader final : private CacheObserver {
     bool has_digest = false;
     // The base is taken when the running checkpoint finishes, and so includes its patches.
     bool awaits_base = false;
-    size_t inside_key_count = 0;  // Visited keys in `ranges`.
-    size_t outside_key_count = 0;
     Callback<SnapshotPointer> on_done;
   };
 

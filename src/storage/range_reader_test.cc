@@ -167,20 +167,6 @@ TEST_P(RangeReaderTest, DiscardsIndexOnlyAfterManyWritesWithoutScan) {
   EXPECT_EQ(checked_count_, 102);
 }
 
-TEST_P(RangeReaderTest, RefusesToCopyLargeShareOfManyUnsavedKeys) {
-  for (int index = 0; index < 100'000; ++index) {
-    cache_.put(fmt::format("{:02}-{}", index % 20, index), "value");
-  }
-  RangeReader reader(runtime_.get_reactor(0), *engine_, cache_, 1024 * mebibyte);
-  std::vector<bool> results;
-  const auto add_result = [&](const auto& snapshot) { results.push_back(snapshot != nullptr); };
-  spawn_task(reader.create_snapshot({"", "01"}), add_result);
-  spawn_task(reader.create_snapshot({"", "05"}), add_result);
-  spawn_task(reader.create_snapshot({"", "05"}, get_value_size), add_result);
-  simulation_.run_for(1s);
-  EXPECT_THAT(results, testing::ElementsAre(true, false, true));
-}
-
 INSTANTIATE_TEST_SUITE_P(Seeds, RangeReaderTest, testing::Range(0, 4));
 
 TEST(DeletedRangesTest, ExcludesKeysWrittenDuringOrAfterScan) {
