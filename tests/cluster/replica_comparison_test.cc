@@ -1,0 +1,39 @@
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using ReplicaComparisonTest = ClusterFixture;
+
+TEST_F(ReplicaComparisonTest, WaitsForSlowMove) {
+  options_.is_balancing_enabled = false;
+  options_.store.snapshot_bytes_per_second = 4 * kibibyte;
+  options_.store.snapshot_chunk_size_bytes = kibibyte;
+  create_cluster(3);
+  for (int index = 0; index < 80; ++index) {
+    ASSERT_EQ(put_value(0, fmt::format("m{}", index), std::string(kibibyte, 'v')),
+              absl::OkStatus());
+  }
+  add_nodes(1);
+  ASSERT_TRUE(simulation_.run_until([&] { return nodes_[3].node->is_serving(); }, 20s));
+  ASSERT_TRUE(wait_for_status([](const auto& status) { return status.nodes.size() == 4; }, 10s));
+  const ShardId shard = find_shard("km").id;
+  std::optional<absl::Status> move_status;
+  nodes_[0].node->get_administration(0).move_replica(
+      shard, get_address(2), get_address(3),
+      [&](const absl::Status& status) { move_status = status; });
+  simulation_.run_for(1s);
+
+  const Duration start_time = simulation_.get_elapsed_time();
+  const auto comparison =
+      administer<absl::StatusOr<ReplicaComparison>>(0, &Administration::compare_shard, shard);
+  ASSERT_EQ(comparison.status(), absl::OkStatus());
+  EXPECT_EQ(comparison->shard_count, 1);
+  EXPECT_TRUE(comparison->divergent_shards.empty());
+  EXPECT_GT((simulation_.get_elapsed_time() - start_time) / 1s, 30);
+  ASSERT_TRUE(simulation_.run_until([&] { return move_status.has_value(); }, 1s));
+  EXPECT_EQ(move_status, absl::OkStatus());
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
