@@ -165,3 +165,5 @@ One run each on c22dcd9, with default arguments. The scripts are not part of thi
 | `status_stalls_reactor.py` | 0 | Median stall of 8 ms with 13,572 shards |
 | `placement_rate_by_shard_count.py` | 0 | 411 replicas/s with 498 and with 3,000 shards |
 | `verify_checkpoints_each_shard.py` | 0 | 1.5 s for 500 replicas, with no checkpoint |
+
+Commit 3f01a68 was later reverted; see [fault-testing.md](fault-testing.md#four-failures-with-data-beyond-the-cache).
