@@ -225,3 +225,5 @@ All 313 tests passed on c22dcd9. On c0dc264, four seeds of `test_faults_with_dat
 | 13 | `verify` did not compare the replicas. | It waited 10 s for a busy shard, and a move may take over 60. | It waits as long as a move may take. |
 | 19 | Replies after 6.4 s. | The test paused the node to copy its disk, and did not tell the checker. | The test declares that pause. |
 | 20 | No recovery within 90 s from an old disk. | The leaders' disks were nearly full, so they dropped their retained entries, and the follower needed further snapshots. | Not fixed at its cause. 3f01a68 and c0dc264, which can both slow a snapshot, were reverted. |
+
+All 313 tests then passed on 6fa220c.
