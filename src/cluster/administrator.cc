@@ -1,5 +1,6 @@
 #include "cluster/administrator.h"
 
+#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <deque>
@@ -17,6 +18,7 @@ constexpr Duration poll_interval = 50ms;
 constexpr Duration availability_timeout = 30s;
 constexpr Duration initial_layout_timeout = 3s;
 constexpr size_t concurrent_comparison_count = 4;
+constexpr int max_comparison_attempt_count = 50;
 constexpr Duration comparison_retry_interval = 200ms;
 
 bool has_initial_layout(const ShardReport& shard) {
@@ -199,13 +201,16 @@ ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
 ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
   ReplicaComparison comparison;
   const MonotonicTime start_time = context_.reactor.get_time();
-  while (range.start < range.end) {
+  for (int attempt_count = 0; range.start < range.end;) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
                         co_await shard_client_.describe_shard(range.start));
     const absl::Status status = co_await shard_client_.compare_checksums(shard.route.descriptor);
     // A shard is busy throughout a move.
+    const bool is_busy = absl::StrContains(status.message(), "is busy");
     const MonotonicTime deadline = start_time + get_replica_change_timeout(shard.size_bytes);
-    if (absl::IsFailedPrecondition(status) && context_.reactor.get_time() < deadline) {
+    if (absl::IsFailedPrecondition(status) &&
+        (is_busy ? context_.reactor.get_time() < deadline
+                 : ++attempt_count < max_comparison_attempt_count)) {
       co_await sleep_for(context_.reactor, comparison_retry_interval);
       continue;
     }
