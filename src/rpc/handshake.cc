@@ -72,10 +72,9 @@ void Handshake::handle_greeting() {
     return fail(absl::FailedPreconditionError("it does not use the peer protocol"));
   }
   if (remote_greeting_.version != protocol_version) {
-    return fail(absl::FailedPreconditionError(
-        fmt::format("the peer protocol version must be {}, got {}{}", protocol_version,
-                    remote_greeting_.version,
-                    remote_greeting_.version == 1 ? "; upgrade that node from release 0.1" : "")));
+    return fail(absl::FailedPreconditionError(fmt::format(
+        "the peer protocol version must be {}, got {}; upgrade {} node", protocol_version,
+        remote_greeting_.version, remote_greeting_.version < protocol_version ? "that" : "this")));
   }
   if (is_initiator_) {
     prepare_hello();

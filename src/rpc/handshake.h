@@ -20,7 +20,7 @@
 
 namespace hivegraph::rpc {
 
-inline constexpr uint32_t protocol_version = 2;
+inline constexpr uint32_t protocol_version = 3;
 inline constexpr size_t max_address_length = 264;
 
 // Names a data connection of a session. On each node it belongs to the reactor of `lane`, and it

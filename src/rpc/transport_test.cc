@@ -497,10 +497,13 @@ TEST_P(TransportTest, RefusesOtherProtocolsAndVersions) {
 
   greeting = std::string(100, 'x');
   EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("not use the peer protocol"));
+  greeting = std::string("HIVEGRAPH\r\n\0\x02", 13) + std::string(100, '\0');
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(),
+              HasSubstr("must be 3, got 2; upgrade that node"));
   greeting = std::string("HIVEGRAPH\r\n\0\x09", 13) + std::string(100, '\0');
   EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("must be 2, got 9"));
   greeting[12] = 1;
-  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("node from release 0.1"));
+  EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("got 1; upgrade that node"));
 }
 
 TEST_P(TransportTest, MemberMessagesFlowOnlyAfterJoining) {
