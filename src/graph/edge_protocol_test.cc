@@ -250,7 +250,9 @@ TEST_P(EdgeProtocolTest, ReadsWaitOnlyForIntentsThatCouldChangeThem) {
   EXPECT_TRUE(absl::IsUnavailable(read_page(2).status()));
   EXPECT_TRUE(
       absl::IsUnavailable(call_service<uint64_t>(&GraphService::get_degree, list).status()));
-  EXPECT_FALSE(call_service<std::optional<EdgeValue>>(&GraphService::get_edge, edge).ok());
+  EXPECT_FALSE(
+      call_service<std::optional<EdgeValue>>(&GraphService::get_edge, edge, kv::unlimited_credit)
+          .ok());
 }
 
 TEST_P(EdgeProtocolTest, RefusesWritesForStalledShardWithoutLoggingIntents) {
@@ -384,20 +386,35 @@ TEST_P(EdgeProtocolTest, WriteWithUnknownOutcomeCannotFollowNextWrite) {
   });
 }
 
+TEST_P(EdgeProtocolTest, FailsReadOfPropertiesThatExceedTheCredit) {
+  ASSERT_TRUE(add_edge(edge, time_ms, std::string(100, 'p')).ok());
+  const auto read_with_credit = [&](size_t credit_bytes) {
+    return call_service<std::optional<EdgeValue>>(&GraphService::get_edge, edge, credit_bytes);
+  };
+  EXPECT_EQ(read_with_credit(99).status(), kv::create_credit_error());
+  EXPECT_EQ(read_with_credit(100).status(), absl::OkStatus());
+}
+
 class WriteMemoryTest : public GraphFixture {
  protected:
   WriteMemoryTest() : GraphFixture({.write_state_bytes = 12 * kibibyte}) {}
 };
 
-TEST_F(WriteMemoryTest, RefusesWritesAndDelaysBulkWritesUntilOutcomesExpire) {
+TEST_F(WriteMemoryTest, DelaysWritesUntilOutcomesExpireAndRefusesThemNearTheirDeadline) {
   simulation.run_for(10ms);
   std::vector<BulkEdge> edges(1000);
   for (uint64_t id = 0; id < edges.size(); ++id) edges[id].source = VertexId{id};
   EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 1000);
-  EXPECT_TRUE(absl::IsResourceExhausted(add_edge(edge, time_ms).status()));
+  PendingResult<bool> urgent_result;
+  draw_service().add_edge(edge, time_ms, {}, get_deadline() - 4600ms, store_result(urgent_result));
+  EXPECT_TRUE(absl::IsResourceExhausted(wait_for_result(urgent_result).status()));
+  PendingResult<bool> delayed_result;
+  draw_service().add_edge(make_edge(5000, 5001), time_ms, {}, get_deadline(),
+                          store_result(delayed_result));
   edges.resize(1);
   EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 0);
   EXPECT_GT(simulation.get_elapsed_time(), GraphOptions{}.bulk_write_lifetime);
+  EXPECT_TRUE(wait_for_result(delayed_result).value_or(false));
   simulation.run_for(7s);
   EXPECT_TRUE(add_edge(edge, time_ms).value());
 }

@@ -10,6 +10,7 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "graph/types.h"
+#include "kv/reply_credit.h"
 
 namespace hivegraph::graph {
 
@@ -46,6 +47,7 @@ struct PageRequest {
   // Keeps every link of a neighbor, which a repair needs. Excludes `with_properties`.
   bool with_all_links = false;
   ScanOrder order = ScanOrder::Descending;
+  size_t credit_bytes = kv::unlimited_credit;  // For the properties. See kv/reply_credit.h.
 };
 
 struct Page {
@@ -159,7 +161,8 @@ class GraphService {
   virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
                          ResultCallback<uint64_t> on_done) = 0;
 
-  virtual void get_edge(const EdgeId& edge, MonotonicTime deadline,
+  // `credit_bytes`, which must be positive, is for the properties. See kv/reply_credit.h.
+  virtual void get_edge(const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                         ResultCallback<std::optional<EdgeValue>> on_done) = 0;
 
   // Returns 0 or 1 for each neighbor. Each element is linearizable by itself.

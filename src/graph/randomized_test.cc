@@ -135,12 +135,13 @@ class RandomizedRun : public TestCluster {
   }
 
   void resolve_write(const EdgeId& edge) {
-    draw_service().get_edge(edge, get_deadline(), [=, this](const auto& value) {
-      if (!value.ok()) return resolve_write(edge);
-      const EdgeTime time_ms = *value ? EdgeTime((*value)->time_ms) : std::nullopt;
-      check_observation(edge, histories_[edge].observed_index, time_ms);
-      finish_write(histories_[edge], time_ms);
-    });
+    draw_service().get_edge(
+        edge, kv::unlimited_credit, get_deadline(), [=, this](const auto& value) {
+          if (!value.ok()) return resolve_write(edge);
+          const EdgeTime time_ms = *value ? EdgeTime((*value)->time_ms) : std::nullopt;
+          check_observation(edge, histories_[edge].observed_index, time_ms);
+          finish_write(histories_[edge], time_ms);
+        });
   }
 
   static void finish_write(EdgeHistory& history, EdgeTime state) {
@@ -154,11 +155,12 @@ class RandomizedRun : public TestCluster {
 
   void start_edge_read(const EdgeId& edge) {
     const size_t min_index = histories_[edge].observed_index;
-    draw_service().get_edge(edge, get_deadline(), [=, this](const auto& value) {
-      if (!value.ok()) return;
-      if (*value) EXPECT_EQ((*value)->properties, std::string((*value)->time_ms, 'p'));
-      check_observation(edge, min_index, *value ? EdgeTime((*value)->time_ms) : std::nullopt);
-    });
+    draw_service().get_edge(
+        edge, kv::unlimited_credit, get_deadline(), [=, this](const auto& value) {
+          if (!value.ok()) return;
+          if (*value) EXPECT_EQ((*value)->properties, std::string((*value)->time_ms, 'p'));
+          check_observation(edge, min_index, *value ? EdgeTime((*value)->time_ms) : std::nullopt);
+        });
   }
 
   void start_page_read(const ListId& list) {

@@ -18,10 +18,12 @@ enum class ReadKind : uint8_t {
   Count,      // The 64-bit count of the sub-partition's links in the range.
   Describe,   // An encoded PartDescription.
   CheckEdge,  // Nothing if the edge is absent, or else its 64-bit time.
-  GetEdge,    // Like CheckEdge, followed by the properties.
-  Index,      // Index entries as links, from the edge's target down, least target first.
-  Probe,      // Nothing.
-  Vertices,   // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
+  // Like CheckEdge, followed by the properties. If their size exceeds a nonzero `limit`, nothing,
+  // and `next` is set.
+  GetEdge,
+  Index,     // Index entries as links, from the edge's target down, least target first.
+  Probe,     // Nothing.
+  Vertices,  // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
   // The links of a forward list as one string, then a string of properties for each link, newest
   // first, unless all are empty. Nothing if the caller must use Page and GetEdge instead.
   PropertyPage,

@@ -36,17 +36,19 @@ struct KeyValueService::Scan {
   size_t limit;
   MonotonicTime deadline;
   Callback<absl::StatusOr<Rows>> on_done;
+  size_t remaining_credit_bytes;
   Rows rows;
   size_t size_bytes = 0;
 };
 
 void KeyValueService::get_value(std::string_view key, MonotonicTime deadline,
-                                Callback<absl::StatusOr<std::optional<std::string_view>>> on_done) {
+                                Callback<absl::StatusOr<std::optional<std::string_view>>> on_done,
+                                size_t credit_bytes) {
   if (absl::Status status = validate_size("key", key, max_user_key_size_bytes); !status.ok()) {
     return on_done(status);
   }
   router_.send_request(
-      make_stored_key(key), "", {.deadline = deadline},
+      make_stored_key(key), encode(KeyValueRead{credit_bytes}), {.deadline = deadline},
       [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
         if (!reply.ok()) return on_done(reply.status());
         on_done(reply->empty() ? std::nullopt
@@ -73,12 +75,13 @@ void KeyValueService::write_value(const KeyValueWrite& write, MonotonicTime dead
 }
 
 void KeyValueService::scan_range(std::string_view start, std::string_view end, size_t limit,
-                                 MonotonicTime deadline, Callback<absl::StatusOr<Rows>> on_done) {
+                                 MonotonicTime deadline, Callback<absl::StatusOr<Rows>> on_done,
+                                 size_t credit_bytes) {
   if (absl::Status status = validate_scan(start, end, limit); !status.ok()) return on_done(status);
   KeyRange range{make_stored_key(start),
                  end.empty() ? get_key_space_range(user_key_prefix).end : make_stored_key(end)};
-  continue_scan(
-      std::make_unique<Scan>(Scan{std::move(range), limit, deadline, std::move(on_done)}));
+  continue_scan(std::make_unique<Scan>(
+      Scan{std::move(range), limit, deadline, std::move(on_done), credit_bytes}));
 }
 
 void KeyValueService::continue_scan(std::unique_ptr<Scan> scan) {
@@ -86,7 +89,8 @@ void KeyValueService::continue_scan(std::unique_ptr<Scan> scan) {
   if (range.start >= range.end || scan->rows.size() == scan->limit) {
     return scan->on_done(std::move(scan->rows));
   }
-  const std::string payload = encode(KeyValueScan{range.end, scan->limit - scan->rows.size()});
+  const std::string payload = encode(
+      KeyValueRead{scan->remaining_credit_bytes, scan->limit - scan->rows.size(), range.end});
   const RequestOptions options{.deadline = scan->deadline};
   router_.send_request(
       range.start, payload, options,
@@ -100,6 +104,9 @@ void KeyValueService::continue_scan(std::unique_ptr<Scan> scan) {
                 fmt::format("limit={} selects more than {} bytes; use a limit of at most {}",
                             scan->limit, max_scan_size_bytes, scan->rows.size())));
           }
+          const size_t row_bytes = key.size() + value.size() + scan_row_overhead_bytes;
+          if (row_bytes > scan->remaining_credit_bytes) return scan->on_done(create_credit_error());
+          scan->remaining_credit_bytes -= row_bytes;
           scan->rows.emplace_back(key.substr(1), value.substr(value_marker_size_bytes));
         }
         scan->remaining_range.start = std::move(result.next_key);

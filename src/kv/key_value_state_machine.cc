@@ -66,13 +66,19 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   Progress execute_read(const Request& request) override {
-    if (!request.payload.empty()) {
-      start_scan(request);
+    const auto read =
+        request.payload.empty() ? KeyValueRead{} : decode_trusted<KeyValueRead>(request.payload);
+    if (read.limit != 0) {
+      start_scan(request, read);
       return Progress::Done;
     }
     const std::optional<std::string_view> value = shard_.get_data().find(request.key);
     if (!value) return Progress::Blocked;
-    shard_.send_reply(request.responder, *value);
+    if (!value->empty() && value->size() - value_marker_size_bytes > read.credit_bytes) {
+      shard_.send_error(request.responder, create_credit_error());
+    } else {
+      shard_.send_reply(request.responder, *value);
+    }
     return Progress::Done;
   }
 
@@ -95,13 +101,19 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.get_data().put(write.key, value);
   }
 
-  void start_scan(const Request& request) {
-    const auto scan = decode_trusted<KeyValueScan>(request.payload);
-    shard_.scan_keys(
-        {.range = {std::string(request.key), std::string(scan.end)}, .max_row_count = scan.limit},
-        [this, responder = request.responder](const ScanResult& result) {
-          shard_.send_reply(responder, encode(result));
-        });
+  void start_scan(const Request& request, const KeyValueRead& read) {
+    ScanOptions options{{std::string(request.key), std::string(read.end)}, read.limit};
+    if (read.credit_bytes < options.max_size_bytes) options.max_size_bytes = read.credit_bytes + 1;
+    shard_.scan_keys(std::move(options),
+                     [this, responder = request.responder,
+                      credit_bytes = read.credit_bytes](const ScanResult& result) {
+                       size_t size_bytes = 0;
+                       for (const auto& [key, value] : result.rows)
+                         size_bytes += key.size() + value.size();
+                       if (size_bytes > credit_bytes)
+                         return shard_.send_error(responder, create_credit_error());
+                       shard_.send_reply(responder, encode(result));
+                     });
   }
 
   Shard& shard_;

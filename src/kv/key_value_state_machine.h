@@ -5,6 +5,7 @@
 #include <memory>
 #include <string_view>
 
+#include "kv/reply_credit.h"
 #include "kv/state_machine.h"
 
 namespace hivegraph::kv {
@@ -30,10 +31,11 @@ struct KeyValueCommand {
   KeyValueWrite write;
 };
 
-// The payload of a scan from the request's key. A read without a payload gets that one key.
-struct KeyValueScan {
+// The payload of a read.
+struct KeyValueRead {
+  uint64_t credit_bytes = unlimited_credit;  // Counts values, and for a scan keys too.
+  uint64_t limit = 0;  // The rows to scan from the request's key. Zero gets that one key.
   std::string_view end;
-  uint64_t limit = 0;
 };
 
 // Stored values and replies start with this many bytes, because an empty one means an absent key.

@@ -35,6 +35,8 @@ class Stream {
 
   // The shortest round trip that the transport protocol has measured recently; zero if unknown.
   virtual Duration get_min_round_trip_time() const { return {}; }
+  // The time since data or an acknowledgment last arrived from the remote host; zero if unknown.
+  virtual Duration get_receive_idle_time() const { return {}; }
 
   virtual std::string get_remote_address() const = 0;
 };

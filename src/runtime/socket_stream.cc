@@ -64,6 +64,10 @@ Duration SocketStream::get_min_round_trip_time() const {
   return read_min_round_trip_time(socket_->descriptor);
 }
 
+Duration SocketStream::get_receive_idle_time() const {
+  return read_receive_idle_time(socket_->descriptor);
+}
+
 void SocketStream::discard_callbacks() {
   const auto discarded = std::pair(std::move(on_read_), std::move(on_written_));
 }

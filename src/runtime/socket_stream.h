@@ -33,6 +33,7 @@ class SocketStream final : public Stream, public CallbackOwner {
   void cork_output() override;
   bool has_unacknowledged_output() const override;
   Duration get_min_round_trip_time() const override;
+  Duration get_receive_idle_time() const override;
   std::string get_remote_address() const override { return socket_->remote_address; }
   void discard_callbacks() override;
 

@@ -7,5 +7,7 @@ namespace hivegraph {
 
 // Returns zero if the kernel has no sample for the TCP socket `descriptor`.
 Duration read_min_round_trip_time(int descriptor);
+// Returns the time since the TCP socket `descriptor` last received data or an acknowledgment.
+Duration read_receive_idle_time(int descriptor);
 
 }  // namespace hivegraph

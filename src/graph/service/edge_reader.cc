@@ -123,16 +123,16 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
 
 }  // namespace
 
-void read_edge(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
+void read_edge(Fetcher& fetcher, const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                ResultCallback<std::optional<EdgeValue>> on_done) {
+  ReadRequest request = ReadRequest::for_edge(ReadKind::GetEdge, edge);
+  if (credit_bytes <= UINT16_MAX) request.limit = static_cast<uint16_t>(credit_bytes);
   fetcher.fetch(
-      ReadRequest::for_edge(ReadKind::GetEdge, edge), deadline,
+      request, deadline,
       [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
-        if (reply.ok()) {
-          on_done(parse_edge_reply(*reply));
-        } else {
-          on_done(reply.status());
-        }
+        if (!reply.ok()) return on_done(reply.status());
+        if (ReadReply(*reply).next) return on_done(kv::create_credit_error());
+        on_done(parse_edge_reply(*reply));
       });
 }
 

@@ -9,7 +9,7 @@
 namespace hivegraph::graph {
 
 // See GraphService::get_edge.
-void read_edge(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
+void read_edge(Fetcher& fetcher, const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                ResultCallback<std::optional<EdgeValue>> on_done);
 
 struct NeighborEdgeRead {

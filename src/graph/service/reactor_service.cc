@@ -84,10 +84,10 @@ class ReactorService final : public GraphService {
     bulk_pacer_.add_edges(type, edges, deadline, std::move(on_done));
   }
 
-  void get_edge(const EdgeId& edge, MonotonicTime deadline,
+  void get_edge(const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                 ResultCallback<std::optional<EdgeValue>> on_done) override {
     fetcher_.record_read(edge.get_forward_list());
-    read_edge(fetcher_, edge, deadline, std::move(on_done));
+    read_edge(fetcher_, edge, credit_bytes, deadline, std::move(on_done));
   }
 
   void check_edges(const ListId& list, std::span<const VertexId> neighbors, MonotonicTime deadline,

@@ -399,6 +399,10 @@ ReadResult ReadExecutor::read_edge() {
   const ReadResult result = find_edge(request_.get_edge(), value);
   if (result != ReadResult::Replied) return result;
   if (!value) return send_empty_reply();
+  if (request_.limit != 0 && value->properties.size() > request_.limit) {
+    allocate_reply(request_.range.newest, 0);
+    return ReadResult::Replied;
+  }
   char* output = allocate_reply(std::nullopt, sizeof(uint64_t) + value->properties.size());
   store_bytes(store_value(output, value->time_ms), value->properties);
   return ReadResult::Replied;

@@ -77,7 +77,7 @@ class GraphFixture : public testing::Test, public TestCluster {
     const auto copy_edge = [&](const auto& result) {
       if (const auto& value = result.value()) stored.emplace(value->time_ms, value->properties);
     };
-    visit_result(copy_edge, &GraphService::get_edge, edge);
+    visit_result(copy_edge, &GraphService::get_edge, edge, kv::unlimited_credit);
     return stored;
   }
 

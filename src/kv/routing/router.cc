@@ -18,6 +18,9 @@ constexpr size_t max_cached_route_count = 64;
 constexpr size_t route_prefetch_distance = 3;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr Duration retry_interval = 50ms;
+constexpr Duration max_refusal_backoff = 20ms;
+// Closer to its deadline a refused request is not resent, which would risk an unknown outcome.
+constexpr Duration min_refusal_retry_timeout = 500ms;
 // A proxy gives up first, so that the sender learns whether a write may have been applied.
 // The margins of two proxies together must not exceed 1% of the request's timeout.
 constexpr int timeout_to_proxy_margin_ratio = 200;
@@ -229,6 +232,16 @@ void Router::receive_error(std::string_view message) {
   request->has_unanswered_attempt |= absl::IsUnknown(error);  // An attempt of a proxy.
   if (request->has_unknown_outcome() &&
       (absl::IsUnknown(error) || absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
+    return schedule_retry(*request);
+  }
+  // The entry node has reserved memory for an interactive request, so it waits here for the shard.
+  if (absl::IsResourceExhausted(error) && request->options.kind != RequestKind::Admin &&
+      request->options.priority == Priority::Interactive && request->proxy_count == 0 &&
+      request->options.deadline - reactor_.get_time() > min_refusal_retry_timeout) {
+    if (!retry_timer_->is_scheduled()) {
+      retry_timer_->schedule_after(
+          Duration(reactor_.generate_random() % max_refusal_backoff.count()));
+    }
     return schedule_retry(*request);
   }
   complete_request(*request, error);

@@ -160,7 +160,7 @@ void get_edge(Request& request, ArgumentReader& arguments) {
     writer.write_integer(value->time_ms);
     writer.write_bulk_string(value->properties);
   };
-  request.get_services().graph.get_edge(*edge, request.get_deadline(),
+  request.get_services().graph.get_edge(*edge, kv::unlimited_credit, request.get_deadline(),
                                         request.make_completion(write_edge));
 }
 

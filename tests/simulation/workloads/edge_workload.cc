@@ -107,7 +107,7 @@ Task<> get_edge(SimulatedCluster& cluster, TrackedEdge& edge) {
   };
   const auto outcome = co_await cluster.send_data_request<Operation>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
-        services.graph.get_edge(edge.id, deadline,
+        services.graph.get_edge(edge.id, kv::unlimited_credit, deadline,
                                 convert_result(std::move(on_done), make_operation));
       });
   if (outcome.result.ok()) edge.history.record_outcome(outcome, *outcome.result);
