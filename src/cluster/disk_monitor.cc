@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/logging.h"
+#include "kv/disk_reserve.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -11,10 +12,6 @@ constexpr Duration min_check_interval = 20ms;
 constexpr Duration max_check_interval = 1s;
 constexpr uint64_t max_written_bytes_per_ms = 2 * mebibyte;
 constexpr Duration size_measurement_interval = 10s;
-
-constexpr uint64_t base_reserve_bytes = 64 * mebibyte;
-constexpr uint64_t data_to_compaction_ratio = 8;
-constexpr uint64_t min_capacity_to_reserve_ratio = 4;
 
 uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std::min(left, right); }
 
@@ -48,10 +45,8 @@ Task<Duration> DiskMonitor::check_space() {
   if (!space.ok() || space->capacity_bytes == 0) co_return max_check_interval;
 
   const uint64_t free_bytes = subtract_saturating(space->free_bytes, unsaved_bytes);
-  const uint64_t reserve_bytes =
-      std::min(base_reserve_bytes + (2 * context_.options.store.checkpoint_log_size_bytes) +
-                   (data_size_bytes_ / data_to_compaction_ratio),
-               space->capacity_bytes / min_capacity_to_reserve_ratio);
+  const uint64_t reserve_bytes = kv::compute_disk_reserve_bytes(
+      context_.options.store, data_size_bytes_, space->capacity_bytes);
   const uint64_t usable_bytes = subtract_saturating(free_bytes, reserve_bytes);
   context_.disk_headroom = {
       .repair_bytes = std::bit_floor(usable_bytes),

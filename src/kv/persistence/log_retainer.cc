@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "kv/disk_reserve.h"
 #include "kv/replica/transfer_protocol.h"
 
 namespace hivegraph::kv {
@@ -55,11 +56,11 @@ void LogRetainer::on_entries_logged(size_t size_bytes) {
 
 std::shared_ptr<RetainedLog> LogRetainer::start_retention(Replica& replica) {
   std::shared_ptr<RetainedLog>& log = replica.get_retained_log();
-  if (!log || log->is_abandoned()) {
-    log = std::make_shared<RetainedLog>(spool_, replica.get_raft(), context_.reactor.get_time());
-    is_update_due_ = true;
-    if (!is_updating_) spawn_task(update_periodically());
-  }
+  const MonotonicTime now = context_.reactor.get_time();
+  if (!log) log = std::make_shared<RetainedLog>(spool_, replica.get_raft(), now);
+  if (log->is_abandoned()) log->restart_retention(replica.get_raft(), now);
+  is_update_due_ = true;
+  if (!is_updating_) spawn_task(update_periodically());
   return log;
 }
 
@@ -107,9 +108,11 @@ void LogRetainer::limit_retained_logs() {
   const size_t mean_index_bytes = index_bytes / (replicas.size() + 1);
   for (Replica* replica : replicas) {
     RetainedLog& log = *replica->get_retained_log();
-    if (spool_.get_unwritten_bytes() > spool_budget_bytes) {
+    const bool is_pinned = log.is_pinned(context_.reactor.get_time());
+    const size_t limit_bytes = spool_budget_bytes + (is_pinned ? spool_budget_bytes / 2 : 0);
+    if (spool_.get_unwritten_bytes() > limit_bytes) {
       abandon_log(*replica, "the disk cannot keep up with the retained log");
-    } else if (index_bytes > spool_budget_bytes / 4 && log.get_index_bytes() > mean_index_bytes) {
+    } else if (index_bytes > limit_bytes / 4 && log.get_index_bytes() > mean_index_bytes) {
       index_bytes -= log.get_index_bytes();
       abandon_log(*replica, "the index of the retained log exceeds its memory budget");
     } else if (open_bytes > budget_bytes / 4 && log.get_open_block_bytes() > mean_open_bytes) {
@@ -125,19 +128,21 @@ Task<> LogRetainer::update_periodically() {
   absl::flat_hash_map<ShardId, raft::Index> applied_indexes;
   while (std::exchange(is_update_due_, false) || spool_.get_size_bytes() > 0) {
     co_await sleep_for(context_.reactor, update_interval);
-    const bool is_disk_full = co_await is_disk_space_low();
+    const DiskPressure disk_pressure = co_await measure_disk_pressure();
     const auto previous_indexes = std::exchange(applied_indexes, {});
     std::vector<ShardId> shards;
     for (Replica* replica : replicas_.list_replicas()) {
-      update_retention(*replica, is_disk_full);
-      if (replica->get_retained_log()) shards.push_back(replica->get_name().shard);
+      update_retention(*replica, disk_pressure);
+      const auto& log = replica->get_retained_log();
+      is_update_due_ |= log != nullptr;
+      // Otherwise only memory holds the entries that a member lacks.
+      if (log && !log->is_abandoned()) shards.push_back(replica->get_name().shard);
     }
     // The entries of the last interval stay in memory for the members that are current.
     size_t compacted_bytes = 0;
     for (const ShardId shard : shards) {
       Replica* replica = replicas_.find_replica(shard);
       if (!replica) continue;
-      is_update_due_ = true;
       applied_indexes[shard] = replica->get_applied_index();
       const auto previous = previous_indexes.find(shard);
       if (previous == previous_indexes.end()) continue;
@@ -153,19 +158,27 @@ Task<> LogRetainer::update_periodically() {
   is_updating_ = false;
 }
 
-// The threshold exceeds those at which the node moves replicas away and refuses writes.
-Task<bool> LogRetainer::is_disk_space_low() {
-  if (spool_.get_size_bytes() == 0) co_return false;
+// Between the two thresholds the node moves replicas away, and then refuses new data. A pinned log
+// thus stops growing before it must be abandoned.
+Task<LogRetainer::DiskPressure> LogRetainer::measure_disk_pressure() {
+  const auto has_log = [](Replica* replica) { return replica->get_retained_log() != nullptr; };
+  if (std::ranges::none_of(replicas_.list_replicas(), has_log)) co_return DiskPressure::None;
   const absl::StatusOr<DiskSpace> space = co_await spool_.measure_disk_space();
-  if (!space.ok()) co_return true;
+  if (!space.ok()) co_return DiskPressure::Low;
   uint64_t data_bytes = 0;
   for (const Replica* replica : replicas_.list_replicas()) data_bytes += replica->get_size_bytes();
   data_bytes *= context_.runtime.get_reactor_count();
-  co_return space->free_bytes <
-      std::min(space->capacity_bytes / 2, min_free_disk_bytes + (data_bytes / 2));
+  const uint64_t capacity_bytes = space->capacity_bytes;
+  if (space->free_bytes <
+      compute_disk_reserve_bytes(context_.options, data_bytes, capacity_bytes) / 2) {
+    co_return DiskPressure::Critical;
+  }
+  const bool is_low =
+      space->free_bytes < std::min(capacity_bytes / 2, min_free_disk_bytes + (data_bytes / 2));
+  co_return is_low ? DiskPressure::Low : DiskPressure::None;
 }
 
-void LogRetainer::update_retention(Replica& replica, bool is_disk_full) {
+void LogRetainer::update_retention(Replica& replica, DiskPressure disk_pressure) {
   const raft::Raft& raft = replica.get_raft();
   std::shared_ptr<RetainedLog>& log = replica.get_retained_log();
   if (!log && raft.get_base_index() == replica.get_applied_index()) return;
@@ -176,7 +189,11 @@ void LogRetainer::update_retention(Replica& replica, bool is_disk_full) {
   if (!log && has_absent_member && context_.options.log_retention > 0s) start_retention(replica);
   if (!log) return;
   log->has_absent_member |= has_absent_member;
-  if (is_disk_full) abandon_log(replica, "the disk is nearly full");
+  const MonotonicTime now = context_.reactor.get_time();
+  if (disk_pressure == DiskPressure::Critical ||
+      (disk_pressure == DiskPressure::Low && !log->is_pinned(now))) {
+    abandon_log(replica, "the disk is nearly full");
+  }
   if (log->transfer_count > 0) return;
 
   if (!has_absent_member && log->replicated_index >= raft.get_base_index()) {
@@ -184,7 +201,8 @@ void LogRetainer::update_retention(Replica& replica, bool is_disk_full) {
     return log.reset();
   }
   log->discard_blocks(log->replicated_index);
-  if (context_.reactor.get_time() - log->get_start_time() >= context_.options.log_retention) {
+  if (log->is_pinned(now)) return;
+  if (now - log->get_start_time() >= context_.options.log_retention) {
     abandon_log(replica, "it has lagged for longer than log_retention");
   } else if (!log->has_absent_member &&
              log->get_spooled_bytes() > replica.get_size_bytes() + get_memory_budget_bytes()) {

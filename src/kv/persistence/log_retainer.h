@@ -23,12 +23,18 @@ class LogRetainer {
   uint64_t get_disk_size_bytes() const { return spool_.get_size_bytes(); }
 
  private:
+  enum class DiskPressure : uint8_t {
+    None,
+    Low,       // Only pinned logs are retained.
+    Critical,  // None is. The node's shards already refuse new data.
+  };
+
   size_t get_memory_budget_bytes() const;
   void limit_raft_logs();
   void limit_retained_logs();
   Task<> update_periodically();
-  Task<bool> is_disk_space_low();
-  void update_retention(Replica& replica, bool is_disk_full);
+  Task<DiskPressure> measure_disk_pressure();
+  void update_retention(Replica& replica, DiskPressure disk_pressure);
   void announce_catch_up(Replica& replica);
 
   StoreContext& context_;

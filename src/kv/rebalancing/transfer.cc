@@ -29,10 +29,14 @@ Task<absl::StatusOr<std::string>> Transfer::call_receiver(rpc::MessageType type,
                    Duration(1s) * std::ssize(request) / bytes_per_second;
   if (next_send_time > now) co_await sleep_for(context.reactor, next_send_time - now);
   CO_RETURN_IF_ERROR(find_sender().status());
-  co_return co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
+  auto response = co_await await_callback<absl::StatusOr<std::string>>([&](auto on_response) {
     context.endpoint.call({receiver.node, sender.lane}, type, request, call_timeout,
                           rpc::Channel::Bulk, std::move(on_response));
   });
+  if (response.ok() && type != message_types::transfer_offer) {
+    log->renew_pin(context.reactor.get_time());
+  }
+  co_return response;
 }
 
 // A transfer restores redundancy and must outpace the writes, so it always has a backlog. A reactor

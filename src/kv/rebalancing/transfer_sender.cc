@@ -65,7 +65,13 @@ Task<absl::StatusOr<raft::Index>> TransferSender::run_transfer(Transfer transfer
                       co_await transfer.call_receiver(message_types::transfer_offer, offer));
   std::optional<raft::Index> index = decode_trusted<TransferStart>(response).log_index;
   if (!index) {
-    CO_ASSIGN_OR_RETURN(index, co_await send_snapshot(transfer, scanner_));
+    CO_ASSIGN_OR_RETURN(Replica* const sender, transfer.find_sender());
+    // The log can have been abandoned while the transfer was queued.
+    retainer_.start_retention(*sender)->renew_pin(context_.reactor.get_time());
+    const absl::StatusOr<raft::Index> snapshot_index = co_await send_snapshot(transfer, scanner_);
+    // A receiver that always fails must not fill this node's disk.
+    if (!snapshot_index.ok() && transfer.log->transfer_count == 1) transfer.log->release_pin();
+    CO_ASSIGN_OR_RETURN(index, snapshot_index);
   }
   co_return co_await send_retained_log(transfer, index.value_or(0));
 }

@@ -79,4 +79,12 @@ void RetainedLog::abandon_entries() {
   spooled_bytes_ = 0;
 }
 
+void RetainedLog::restart_retention(const raft::Raft& raft, MonotonicTime now) {
+  is_abandoned_ = false;
+  start_time_ = now;
+  base_ = last_position_ = raft.get_base_position();
+  has_absent_member = false;
+  replicated_index = 0;
+}
+
 }  // namespace hivegraph::kv

@@ -67,6 +67,14 @@ class RetainedLog {
   // Discards every entry, and ignores later ones.
   void abandon_entries();
   bool is_abandoned() const { return is_abandoned_; }
+  // For an abandoned log. Its first entry will follow the base of `raft`.
+  void restart_retention(const raft::Raft& raft, MonotonicTime now);
+
+  // A transfer renews the pin whenever it advances, because abandoning the log would make it start
+  // again with a snapshot. The pin outlasts a call's timeout and the retry of a failed transfer.
+  void renew_pin(MonotonicTime now) { pin_expiry_time_ = now + 60s; }
+  void release_pin() { pin_expiry_time_ = MonotonicTime::min(); }
+  bool is_pinned(MonotonicTime now) const { return now < pin_expiry_time_; }
 
   raft::Position get_base() const { return base_; }
   raft::Index get_last_index() const { return last_position_.index; }
@@ -86,7 +94,8 @@ class RetainedLog {
   };
 
   storage::Spool& spool_;
-  const MonotonicTime start_time_;
+  MonotonicTime start_time_;
+  MonotonicTime pin_expiry_time_ = MonotonicTime::min();
   raft::Position base_;
   raft::Position last_position_;
   std::vector<IndexedBlock> blocks_;
