@@ -1,6 +1,5 @@
 #include "cluster/administrator.h"
 
-#include <absl/strings/match.h>
 #include <fmt/format.h>
 
 #include <deque>
@@ -205,12 +204,10 @@ ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
                         co_await shard_client_.describe_shard(range.start));
     const absl::Status status = co_await shard_client_.compare_checksums(shard.route.descriptor);
-    // A shard is busy throughout a move.
-    const bool is_busy = absl::StrContains(status.message(), "is busy");
+    // Aborted means that another operation is running, which can be a move.
     const MonotonicTime deadline = start_time + get_replica_change_timeout(shard.size_bytes);
-    if (absl::IsFailedPrecondition(status) &&
-        (is_busy ? context_.reactor.get_time() < deadline
-                 : ++attempt_count < max_comparison_attempt_count)) {
+    if ((absl::IsAborted(status) && context_.reactor.get_time() < deadline) ||
+        (absl::IsFailedPrecondition(status) && ++attempt_count < max_comparison_attempt_count)) {
       co_await sleep_for(context_.reactor, comparison_retry_interval);
       continue;
     }

@@ -17,6 +17,7 @@ ResultTask<kv::ShardStatus> ShardClient::run_shard_operation(kv::ShardDescriptor
   request.epoch = shard.epoch;
   Duration timeout = operation_timeout;
   if (request.operation == kv::AdminOperation::ChangeReplicas ||
+      request.operation == kv::AdminOperation::TransferLeader ||
       request.operation == kv::AdminOperation::CompareReplicas) {
     CO_ASSIGN_OR_RETURN(const auto status, co_await describe_shard(shard.range.start));
     timeout = get_replica_change_timeout(status.size_bytes);
@@ -64,9 +65,8 @@ StatusTask ShardClient::align_and_merge(kv::ShardDescriptor left, kv::ShardDescr
   for (int attempt_count = 1;; ++attempt_count) {
     const absl::Status status =
         co_await get_outcome(run_shard_operation(left, {.operation = kv::AdminOperation::Merge}));
-    if (!absl::IsFailedPrecondition(status) || attempt_count == max_merge_attempt_count) {
-      co_return status;
-    }
+    const bool may_retry = absl::IsAborted(status) || absl::IsFailedPrecondition(status);
+    if (!may_retry || attempt_count == max_merge_attempt_count) co_return status;
     co_await sleep_for(reactor_, merge_retry_interval);
   }
 }

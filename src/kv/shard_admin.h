@@ -61,8 +61,8 @@ struct AdminRequest {
 };
 
 // Sends `request` to the shard that owns `key`, and returns its status after the operation. Returns
-// FailedPrecondition if the operation is not possible now, for example during another one. An
-// operation can still complete after its deadline.
+// Aborted during another operation, and FailedPrecondition if the shard's state forbids this one.
+// An operation can still complete after its deadline.
 void send_admin_request(Router& router, std::string_view key, const AdminRequest& request,
                         MonotonicTime deadline, Callback<absl::StatusOr<ShardStatus>> on_done);
 

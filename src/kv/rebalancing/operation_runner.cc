@@ -20,7 +20,7 @@ bool OperationRunner::is_busy() const {
 
 Task<absl::Status> OperationRunner::run_operation(Task<absl::Status> operation) {
   if (is_busy()) {
-    co_return absl::FailedPreconditionError(
+    co_return absl::AbortedError(
         fmt::format("shard {} is busy with another change", replica_.get_name().shard));
   }
   is_running_operation_ = true;

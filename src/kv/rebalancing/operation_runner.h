@@ -21,7 +21,7 @@ class OperationRunner {
   Replica& get_replica() { return replica_; }
 
   bool is_busy() const;
-  // Runs an operation that changes the shard, or returns FailedPrecondition if is_busy().
+  // Runs an operation that changes the shard, or returns Aborted if is_busy().
   Task<absl::Status> run_operation(Task<absl::Status> operation);
   // The same, for an operation that nobody waits for.
   void start_operation(Task<absl::Status> operation);

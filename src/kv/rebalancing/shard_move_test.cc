@@ -48,14 +48,21 @@ TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
 // Node 3 receives about 8 rows a second.
 class SlowSnapshotTest : public NodeStoreTest {
  protected:
-  void start_move(size_t row_count) {
-    options_.raft_log_size_bytes = 16 * kibibyte;
+  void start_move(size_t row_count, size_t raft_log_size_bytes = 16 * kibibyte) {
+    options_.raft_log_size_bytes = raft_log_size_bytes;
     options_.snapshot_chunk_size_bytes = 256;
     options_.snapshot_bytes_per_second = 2 * kibibyte;
     start_cluster();
     put_rows(row_count);
     start_admin({.operation = AdminOperation::ChangeReplicas,
                  .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
+  }
+
+  void write_periodically(size_t rows_per_second, Duration duration) {
+    for (; duration > 0s; duration -= 1s) {
+      put_rows(rows_per_second);
+      simulation_.run_for(1s);
+    }
   }
 
   void expect_move_within(Duration duration) {
@@ -82,6 +89,26 @@ TEST_F(SlowSnapshotTest, CompletesMoveThatTakesMinutes) {
   ASSERT_EQ(get_statistics(3).installed_snapshot_count, 0U);
   put_rows(100);
   expect_move_within(150s);
+}
+
+TEST_F(SlowSnapshotTest, NeedsOneSnapshotWhenLeaderDiskIsNearlyFull) {
+  start_move(/*row_count=*/100);
+  machines_[0]->disk.set_free_bytes(512 * mebibyte);
+  write_periodically(/*rows_per_second=*/100, /*duration=*/8s);
+  expect_move_within(200s);
+}
+
+TEST_F(SlowSnapshotTest, CatchesUpFromMemoryWhenLeaderDiskIsFull) {
+  start_move(/*row_count=*/100, /*raft_log_size_bytes=*/mebibyte);
+  machines_[0]->disk.set_free_bytes(mebibyte);
+  write_periodically(/*rows_per_second=*/100, /*duration=*/40s);
+  expect_move_within(1s);
+}
+
+TEST_F(SlowSnapshotTest, OtherOperationIsAbortedDuringMove) {
+  start_move(/*row_count=*/100);
+  EXPECT_EQ(run_admin({.operation = AdminOperation::CompareReplicas}).code(),
+            absl::StatusCode::kAborted);
 }
 
 TEST_F(NodeStoreTest, PromotesLearnerOnlyAfterItsQuarantine) {
