@@ -47,9 +47,12 @@ StatusTask ShardClient::change_voters(kv::ShardDescriptor shard, std::vector<Nod
       {.operation = kv::AdminOperation::ChangeReplicas, .nodes = std::move(voters)}));
 }
 
-StatusTask ShardClient::transfer_leadership(kv::ShardDescriptor shard, NodeId target) {
-  return get_outcome(run_shard_operation(
-      std::move(shard), {.operation = kv::AdminOperation::TransferLeader, .nodes = {target}}));
+StatusTask ShardClient::transfer_leadership(kv::ShardDescriptor shard, NodeId target,
+                                            bool warms_target) {
+  return get_outcome(
+      run_shard_operation(std::move(shard), {.operation = kv::AdminOperation::TransferLeader,
+                                             .nodes = {target},
+                                             .warms_target = warms_target}));
 }
 
 StatusTask ShardClient::split_at_key(kv::ShardDescriptor shard, std::string split_key) {

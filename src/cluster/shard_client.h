@@ -21,7 +21,8 @@ class ShardClient {
   // These fail with FailedPrecondition unless the shard still has the epoch of its descriptor.
   StatusTask compare_checksums(kv::ShardDescriptor shard);
   StatusTask change_voters(kv::ShardDescriptor shard, std::vector<NodeId> voters);
-  StatusTask transfer_leadership(kv::ShardDescriptor shard, NodeId target);
+  StatusTask transfer_leadership(kv::ShardDescriptor shard, NodeId target,
+                                 bool warms_target = true);
   StatusTask split_at_key(kv::ShardDescriptor shard, std::string split_key);
   // Moves `right` to the nodes of `left`, which then absorbs it.
   StatusTask align_and_merge(kv::ShardDescriptor left, kv::ShardDescriptor right);

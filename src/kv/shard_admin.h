@@ -58,6 +58,8 @@ struct AdminRequest {
   uint64_t epoch = 0;
   std::string split_key;
   std::vector<NodeId> nodes;
+  // For TransferLeader. If the target's cache lacks the shard, this can take many seconds.
+  bool warms_target = true;
 };
 
 // Sends `request` to the shard that owns `key`, and returns its status after the operation. Returns

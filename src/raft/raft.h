@@ -91,8 +91,9 @@ class Raft {
   absl::Status add_learner(NodeId node);
   absl::Status remove_learner(NodeId node);
   // Makes `nodes`, all of them members, the voters through joint consensus, and leaves the joint
-  // configuration unprompted. Other voters leave the group; a leader among them hands over first.
-  absl::Status change_voters(const std::vector<NodeId>& nodes);
+  // configuration unprompted. Other voters leave the group; a leader among them hands over first,
+  // to `successor` if that member is replicating.
+  absl::Status change_voters(const std::vector<NodeId>& nodes, NodeId successor = {});
   // True if the configuration is joint or uncommitted, or no entry of this term is committed.
   bool is_configuration_changing() const;
 
@@ -180,6 +181,7 @@ class Raft {
     MonotonicTime quorum_check_deadline = no_deadline;
     int failed_quorum_check_count = 0;
     Peer transfer_target;
+    NodeId preferred_successor{};  // For the first attempt of an outgoing leader.
     bool is_timeout_now_sent = false;
     // Ends the transfer or, without a target, the pause after a failed one.
     MonotonicTime transfer_deadline = no_deadline;

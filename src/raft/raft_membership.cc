@@ -60,7 +60,7 @@ absl::Status Raft::remove_learner(NodeId node) {
   return absl::OkStatus();
 }
 
-absl::Status Raft::change_voters(const std::vector<NodeId>& nodes) {
+absl::Status Raft::change_voters(const std::vector<NodeId>& nodes, NodeId successor) {
   RETURN_IF_ERROR(check_configuration_changeable());
   if (nodes.empty()) return absl::InvalidArgumentError("nodes must name at least one voter");
   Configuration configuration = get_configuration();
@@ -74,6 +74,7 @@ absl::Status Raft::change_voters(const std::vector<NodeId>& nodes) {
     if (is_listed && member.role == MemberRole::Learner) member.role = MemberRole::IncomingVoter;
     if (!is_listed && member.role == MemberRole::Voter) member.role = MemberRole::OutgoingVoter;
   }
+  leadership_.preferred_successor = successor;
   if (configuration.is_joint()) append_configuration(std::move(configuration));
   return absl::OkStatus();
 }
@@ -120,13 +121,15 @@ void Raft::leave_joint_configuration() {
     append_configuration(std::move(configuration));
     return;
   }
-  const auto get_rank = [](const Follower& follower) {
+  const NodeId preferred_node = std::exchange(leadership_.preferred_successor, {});
+  const auto get_rank = [&](const Follower& follower) {
     const bool is_eligible =
         is_in_voter_set(follower.member, VoterSet::New) && follower.progress.is_replicating();
-    return is_eligible ? follower.progress.get_counted_index() : 0;
+    const Index index = is_eligible ? follower.progress.get_counted_index() : 0;
+    return std::pair(index > 0 && follower.member.peer.node == preferred_node, index);
   };
   const Follower& successor = *std::ranges::max_element(leadership_.followers, {}, get_rank);
-  if (get_rank(successor) > 0) start_transfer(successor.member.peer);
+  if (get_rank(successor).second > 0) start_transfer(successor.member.peer);
 }
 
 absl::Status Raft::transfer_leadership(NodeId node) {

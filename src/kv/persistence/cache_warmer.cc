@@ -22,10 +22,9 @@ constexpr Duration min_step_duration = 100us;
 constexpr double max_backlog_loads_per_second = 8000;
 // Beyond this multiple of the cache, most scanned rows would only be evicted again.
 constexpr uint64_t max_led_size_ratio = 8;
-
-bool has_remote_leader(Replica& replica) {
-  return !replica.get_raft().is_leader() && replica.get_raft().get_leader_node() != NodeId{};
-}
+constexpr Duration incoming_leader_timeout = 3s;
+// No request waits for such a scan, but the cluster is unbalanced until it ends.
+constexpr double leader_transfer_backlog = 0.7;
 
 }  // namespace
 
@@ -34,9 +33,10 @@ CacheWarmer::CacheWarmer(StoreContext& context, ReplicaSet& replicas)
       replicas_(replicas),
       executor_(context.runtime.create_executor("warming", max_worker_count,
                                                 Runtime::JobPriority::Background)) {
-  const auto is_key_served = [&context](std::string_view key) {
+  const auto is_key_served = [this, &context](std::string_view key) {
     const Route* route = context.router.get_routes().find_route(key);
-    return !route || route->leader == NodeId{} || route->leader == context.get_node();
+    return !route || route->leader == NodeId{} || route->leader == context.get_node() ||
+           incoming_leaders_.contains(route->descriptor.id);
   };
   context.cache.set_eviction_hints({context.options.get_key_group, is_key_served});
   if (context.options.on_cache_created)
@@ -60,6 +60,8 @@ void CacheWarmer::check_replicas() {
   // Without requests, all recent hits are those of the load.
   if (has_bulk_load_ended && !context_.reactor.get_scheduler().has_interactive_load())
     context_.cache.reset_eviction_statistics();
+  absl::erase_if(incoming_leaders_,
+                 [&](const auto& entry) { return entry.second < context_.reactor.get_time(); });
   uint64_t stored_size_bytes = 0;
   led_size_bytes_ = 0;
   for (Replica* replica : replicas_.list_replicas()) {
@@ -67,8 +69,10 @@ void CacheWarmer::check_replicas() {
     if (replica->get_raft().is_leader()) {
       led_size_bytes_ += replica->get_size_bytes();
       const bool is_uncached = uncached_shards_.erase(replica->get_name().shard) > 0;
-      if (is_uncached || has_bulk_load_ended) queue_scan(*replica, /*is_awaited=*/is_uncached);
-    } else if (context_.cache.is_full() && has_remote_leader(*replica)) {
+      if (is_uncached || has_bulk_load_ended) {
+        queue_scan({.range = replica->get_descriptor().range, .is_awaited = is_uncached});
+      }
+    } else if (context_.cache.is_full() && is_served_remotely(*replica)) {
       uncached_shards_.insert(replica->get_name().shard);
     }
   }
@@ -107,10 +111,29 @@ bool CacheWarmer::detect_end_of_bulk_load() {
   return true;
 }
 
-void CacheWarmer::queue_scan(const Replica& leader, bool is_awaited) {
-  const KeyRange& range = leader.get_descriptor().range;
-  if (std::ranges::count(queued_scans_, range, &Scan::range) > 0) return;
-  queued_scans_.push_back({.range = range, .is_awaited = is_awaited});
+bool CacheWarmer::is_served_remotely(Replica& replica) const {
+  return !replica.get_raft().is_leader() && replica.get_raft().get_leader_node() != NodeId{} &&
+         !incoming_leaders_.contains(replica.get_name().shard);
+}
+
+bool CacheWarmer::prepare_for_leadership(ShardId shard) {
+  const Replica* replica = replicas_.find_replica(shard);
+  if (!replica || !replica->is_initialized()) return true;
+  incoming_leaders_[shard] = context_.reactor.get_time() + incoming_leader_timeout;
+  const KeyRange& range = replica->get_descriptor().range;
+  if (uncached_shards_.erase(shard) > 0) {
+    queue_scan({.range = range, .is_awaited = false, .precedes_transfer = true});
+  }
+  const auto overlaps_shard = [&](const Scan& scan) { return scan.range.overlaps(range); };
+  return !is_cold(shard) && std::ranges::none_of(queued_scans_, overlaps_shard) &&
+         std::ranges::none_of(running_scans_, overlaps_shard);
+}
+
+void CacheWarmer::queue_scan(Scan scan) {
+  if (std::ranges::count(queued_scans_, scan.range, &Scan::range) > 0) return;
+  const auto position = scan.is_awaited ? std::ranges::find(queued_scans_, false, &Scan::is_awaited)
+                                        : queued_scans_.end();
+  queued_scans_.insert(position, std::move(scan));
   if (worker_count_ < get_max_worker_count()) spawn_task(run_queued_scans());
 }
 
@@ -126,7 +149,7 @@ Task<> CacheWarmer::run_queued_scans() {
     const Route* route = context_.router.get_routes().find_route(key);
     const size_t capacity_bytes = context_.cache.get_statistics().capacity_bytes;
     Replica* replica = route ? replicas_.find_replica(route->descriptor.id) : nullptr;
-    return replica && !has_remote_leader(*replica) &&
+    return replica && !is_served_remotely(*replica) &&
            (context_.cache.has_free_space() ||
             led_size_bytes_ / max_led_size_ratio < capacity_bytes);
   };
@@ -143,7 +166,8 @@ Task<> CacheWarmer::run_queued_scans() {
 
 Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   CoreScheduler& scheduler = context_.reactor.get_scheduler();
-  awaited_scan_count_ += scan.is_awaited ? 1 : 0;
+  // A copy, because another thread advances `scan`.
+  const auto running_scan = running_scans_.insert(running_scans_.end(), scan);
   update_backlog();
   const storage::CacheVersion version = context_.cache.get_version();
   ByteBuffer rows;
@@ -165,7 +189,7 @@ Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   }
   // Skipping the key guarantees progress however frequent checkpoints are.
   if (outdated_key) scan.range.start = std::string(*outdated_key) + '\0';
-  awaited_scan_count_ -= scan.is_awaited ? 1 : 0;
+  running_scans_.erase(running_scan);
 }
 
 // Warming delays requests too, so it is only as urgent as the loads that it can end.
@@ -179,7 +203,12 @@ void CacheWarmer::update_backlog() {
         elapsed.count();
     load_sample_time_ = now;
   }
-  double backlog = awaited_scan_count_ > 0 ? loads_per_second_ / max_backlog_loads_per_second : 0;
+  double backlog = 0;
+  for (const Scan& scan : running_scans_) {
+    if (scan.is_awaited)
+      backlog = std::max(backlog, loads_per_second_ / max_backlog_loads_per_second);
+    if (scan.precedes_transfer) backlog = std::max(backlog, leader_transfer_backlog);
+  }
   // The log grows until the followers of a restarted node are warm.
   if (context_.is_replaying() && !cold_shards_.empty()) backlog = 1;
   context_.reactor.get_scheduler().set_backlog(WorkClass::Warming, backlog);

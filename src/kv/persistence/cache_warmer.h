@@ -1,8 +1,9 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
-#include <deque>
+#include <list>
 
 #include "kv/replica/replica_set.h"
 
@@ -10,8 +11,8 @@ namespace hivegraph::kv {
 
 // Fills the cache by scanning shards, which takes a fraction of the processor time of loading the
 // same keys on demand. If the reactor's replicas fit in the cache, all of their keys are warmed.
-// Otherwise a shard is warmed when its replica becomes the leader and after a bulk load, without
-// its rarely read keys. See journal/failover.md and journal/cache-policy.md.
+// Otherwise a shard is warmed without its rarely read keys: before a planned leader transfer, after
+// an election and after a bulk load. See journal/failover.md and journal/cache-policy.md.
 class CacheWarmer {
  public:
   CacheWarmer(StoreContext& context, ReplicaSet& replicas);
@@ -22,6 +23,10 @@ class CacheWarmer {
   // The shard is cold until this returns. With Foreground, the work is not paced, and a follower's
   // shard is warmed like a leader's.
   Task<> warm_shard(ShardId shard, Runtime::JobPriority priority);
+  // Defers the warming of a new replica until it is about to lead.
+  void mark_uncached(ShardId shard) { uncached_shards_.insert(shard); }
+  // Treats the follower like a leader for the next few seconds. Returns whether it is warm.
+  bool prepare_for_leadership(ShardId shard);
 
  private:
   struct Scan {
@@ -29,6 +34,7 @@ class CacheWarmer {
     bool skips_rarely_read_keys = true;
     bool is_paced = true;
     bool is_awaited = true;  // Requests miss the cache until it ends.
+    bool precedes_transfer = false;
     bool is_at_shard_start = true;
   };
 
@@ -38,7 +44,9 @@ class CacheWarmer {
   bool detect_end_of_bulk_load();
   // Concurrent scans overlap their waits for the disk, but their buffers displace cached values.
   size_t get_max_worker_count() const;
-  void queue_scan(const Replica& leader, bool is_awaited);
+  // Whether another node leads the shard, and is not about to transfer it to this one.
+  bool is_served_remotely(Replica& replica) const;
+  void queue_scan(Scan scan);
   Task<> run_queued_scans();
   // Caches the first rows of `scan.range`, and advances its start.
   Task<> warm_first_rows(Scan& scan);
@@ -53,9 +61,10 @@ class CacheWarmer {
   Executor& executor_;  // Its own, because other background scans can queue for many seconds.
   absl::btree_set<ShardId> cold_shards_;
   absl::btree_set<ShardId> uncached_shards_;  // Followed while the data exceeds the cache.
-  std::deque<Scan> queued_scans_;             // A shard can split before its turn.
+  absl::btree_map<ShardId, MonotonicTime> incoming_leaders_;  // With their expiry times.
+  std::list<Scan> queued_scans_;  // Awaited ones first. A shard can split before its turn.
+  std::list<Scan> running_scans_;
   size_t worker_count_ = 0;
-  size_t awaited_scan_count_ = 0;
   double loads_per_second_ = 0;
   uint64_t sampled_load_count_ = 0;
   MonotonicTime load_sample_time_;

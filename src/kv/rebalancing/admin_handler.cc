@@ -61,7 +61,8 @@ Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
       co_return co_await runner_.run_operation(change_replicas(runner_, request.nodes));
     case TransferLeader:
       if (request.nodes.size() != 1) break;
-      co_return co_await runner_.run_operation(transfer_leadership(runner_, request.nodes[0]));
+      co_return co_await runner_.run_operation(
+          transfer_leadership(runner_, request.nodes[0], request.warms_target));
     case CompareReplicas:
       co_return co_await runner_.run_operation(compare_replicas());
     case Freeze:

@@ -1,6 +1,8 @@
 #include "kv/rebalancing/shard_move.h"
 
+#include "base/codec.h"
 #include "base/containers.h"
+#include "kv/replica/transfer_protocol.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -9,6 +11,38 @@ namespace {
 constexpr Duration catch_up_timeout = 2min;
 constexpr Duration transfer_catch_up_timeout = 1s;
 constexpr raft::Index max_transfer_lag_entry_count = 16;
+// The shard can neither split nor move meanwhile, so it then gets a partly cold leader.
+constexpr Duration warming_timeout = 40s;
+constexpr Duration warming_poll_interval = 50ms;
+constexpr Duration warming_call_timeout = 1s;
+
+// Returns once `node` has cached what it would serve as the leader, or does not answer.
+Task<> warm_successor(OperationRunner& runner, NodeId node) {
+  StoreContext& context = runner.get_context();
+  const ReplicaName& name = runner.get_replica().get_name();
+  const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
+  const auto send_request = [&](Callback<bool> on_result) {
+    context.endpoint.call({node, name.lane}, message_types::warming_request, encode(name.shard),
+                          warming_call_timeout, rpc::Channel::Bulk,
+                          [on_result = std::move(on_result)](const auto& response) mutable {
+                            on_result(!response.ok() || decode_trusted<bool>(*response));
+                          });
+  };
+  while (context.reactor.get_time() < deadline) {
+    if (co_await runner.await_result<bool>(send_request)) co_return;
+    co_await runner.sleep_for(warming_poll_interval);
+  }
+}
+
+// Returns the first member among `nodes` that does not lag, or zero. Placement prefers that leader.
+NodeId find_first_current_member(OperationRunner& runner, const std::vector<NodeId>& nodes) {
+  const std::vector<NodeId> lagging_nodes = runner.list_lagging_nodes();
+  for (const raft::Member& member : runner.get_replica().get_raft().get_configuration().members) {
+    const NodeId node = member.peer.node;
+    if (contains(nodes, node) && !contains(lagging_nodes, node)) return node;
+  }
+  return NodeId{};
+}
 
 Task<bool> wait_for_configuration(OperationRunner& runner) {
   return runner.wait_until([&replica = runner.get_replica()] {
@@ -69,6 +103,12 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
     co_return absl::OkStatus();
   }
   CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
+  const bool remains_voter = contains(nodes, runner.get_context().get_node());
+  const NodeId successor = remains_voter ? NodeId{} : find_first_current_member(runner, nodes);
+  if (successor != NodeId{}) {
+    co_await warm_successor(runner, successor);
+    CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
+  }
 
   const auto lagging_count = std::ranges::count_if(
       runner.list_lagging_nodes(), [&](NodeId node) { return contains(nodes, node); });
@@ -76,7 +116,7 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
     co_return absl::FailedPreconditionError(
         fmt::format("{} of the {} nodes are down or lagging", lagging_count, nodes.size()));
   }
-  CO_RETURN_IF_ERROR(raft.change_voters(nodes));
+  CO_RETURN_IF_ERROR(raft.change_voters(nodes, successor));
   co_await wait_for_configuration(runner);
   co_return absl::OkStatus();
 }
@@ -92,11 +132,12 @@ Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> 
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node) {
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node, bool warms_target) {
   if (node == runner.get_context().get_node()) co_return absl::OkStatus();
   if (contains(runner.list_lagging_nodes(), node)) {
     co_return absl::FailedPreconditionError(fmt::format("node {} is down or lagging", node));
   }
+  if (warms_target) co_await warm_successor(runner, node);
   raft::Raft& raft = runner.get_replica().get_raft();
   // The shard pauses until the target holds the whole log, so it serves while that catches up.
   co_await runner.wait_until(

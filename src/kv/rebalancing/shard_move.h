@@ -15,7 +15,7 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
 Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes);
 
 // Returns only if `node` leads already or the transfer has failed.
-Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node);
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node, bool warms_target);
 
 // Returns a random other voter that is neither down nor lagging, or zero.
 NodeId choose_successor(OperationRunner& runner);

@@ -129,7 +129,11 @@ Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
                                         std::move(transfer.machine_state),
                                         std::move(transfer.rows));
     // The leader sends entries only after the response.
-    if (should_warm) co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
+    if (should_warm) {
+      co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
+    } else {
+      warmer_.mark_uncached(shard);
+    }
     co_return absl::OkStatus();
   }
   // Installing a position that the log contains would drop acknowledged entries.

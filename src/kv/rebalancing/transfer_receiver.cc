@@ -30,6 +30,11 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
       [this](rpc::Address, std::string_view request, rpc::CallResponder respond) {
         respond(answer_offer(decode_trusted<TransferOffer>(request)));
       });
+  context.endpoint.set_call_handler(
+      message_types::warming_request,
+      [&warmer](rpc::Address, std::string_view request, rpc::CallResponder respond) {
+        respond(encode(warmer.prepare_for_leadership(decode_trusted<ShardId>(request))));
+      });
   set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_);
   set_chunk_handler(context.endpoint, message_types::snapshot_chunk, snapshot_receiver_);
 }

@@ -17,6 +17,8 @@ inline constexpr rpc::MessageType snapshot_chunk{34};   // A call with a Snapsho
 inline constexpr rpc::MessageType transfer_offer{45};   // A call: TransferOffer, TransferStart
 inline constexpr rpc::MessageType log_chunk{46};        // A call with a LogChunk
 inline constexpr rpc::MessageType catch_up_notice{47};  // CatchUpNotice
+// A call from a leader to its successor: ShardId, bool. See CacheWarmer::prepare_for_leadership().
+inline constexpr rpc::MessageType warming_request{44};
 }  // namespace message_types
 
 struct SnapshotHeader {
