@@ -52,6 +52,17 @@ class Endpoint {
   // endpoint. Connects on demand. A message to a peer that is down is dropped.
   virtual char* allocate_message(Address destination, MessageType type, size_t size_bytes) = 0;
 
+  // Likewise for a large message. It may take the bulk channel, and then later messages overtake
+  // it.
+  virtual char* allocate_unordered_message(Address destination, MessageType type,
+                                           size_t size_bytes) {
+    return allocate_message(destination, type, size_bytes);
+  }
+
+  // Whether much output waits for `destination`. No message is dropped for that reason, so a sender
+  // without flow control of its own must postpone its work until this returns false.
+  virtual bool is_congested(Address /*destination*/) { return false; }
+
   void send_message(Address destination, MessageType type, std::string_view payload) {
     store_bytes(allocate_message(destination, type, payload.size()), payload);
   }

@@ -89,9 +89,15 @@ struct LeaderReport {
 
 inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
                             size_t size_bytes) {
-  return store_value(endpoint.allocate_message(responder.address, message_types::reply,
-                                               sizeof(responder.attempt_id) + size_bytes),
-                     responder.attempt_id);
+  // Shorter replies, which include those to writes, stay ahead of a later `serving_stopped`.
+  constexpr size_t min_unordered_size_bytes = 16 * kibibyte;
+  size_bytes += sizeof(responder.attempt_id);
+  char* output =
+      size_bytes < min_unordered_size_bytes
+          ? endpoint.allocate_message(responder.address, message_types::reply, size_bytes)
+          : endpoint.allocate_unordered_message(responder.address, message_types::reply,
+                                                size_bytes);
+  return store_value(output, responder.attempt_id);
 }
 
 void send_error(rpc::Endpoint& endpoint, const Responder& responder, const absl::Status& error);
