@@ -75,6 +75,7 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
 
 bool CommandApplier::apply_records(const WriteCommand& command) {
   const size_t edge_count = command.get_header().edge_count;
+  if (progress_.edge_index == 0) state_.outcomes.begin_command(command.get_header());
   for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
     if (!storage_.data.is_replaying_effects()) loader_.prepare_edge(command, index);
     const std::optional<Outcome> outcome = storage_.data.attempt_step(
@@ -124,8 +125,8 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
                             .is_repair = header.is_repair != 0};
   const std::optional<Outcome> outcome = decide_write(command, intent, list);
   if (outcome) {
-    state_.outcomes.record_outcome(request,
-                                   *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
+    state_.outcomes.record_command_outcome(
+        header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
   }
   return outcome;
 }
@@ -213,7 +214,7 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
   if (!storage_.data.write_keys([&] { return list.load_headers(); }) ||
       log_intent(intent, list) == nullptr)
     return std::nullopt;
-  state_.outcomes.record_outcome(fence, Outcome::Applied);
+  state_.outcomes.record_command_outcome(header, fence, Outcome::Applied);
   return Outcome::Applied;
 }
 
@@ -236,7 +237,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
     if (!is_found) return std::nullopt;
     if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
     if (!*is_found && header.step == WriteStep::Commit) {
-      state_.outcomes.record_outcome(fence, Outcome::Aborted);
+      state_.outcomes.record_command_outcome(header, fence, Outcome::Aborted);
       return Outcome::Refused;
     }
   }
@@ -247,7 +248,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
     return true;
   };
   if (!storage_.data.write_keys(change_list)) return std::nullopt;
-  state_.outcomes.record_outcome(fence, Outcome::Applied);
+  state_.outcomes.record_command_outcome(header, fence, Outcome::Applied);
   return Outcome::Applied;
 }
 

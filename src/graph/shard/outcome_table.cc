@@ -7,6 +7,8 @@
 namespace hivegraph::graph {
 namespace {
 
+// The slots follow. If `slot_count` is zero, batches follow to the end of the state, each as its ID
+// and a string.
 struct GenerationHeader {
   ClusterTime end;
   uint64_t outcome_count;
@@ -14,6 +16,8 @@ struct GenerationHeader {
 };
 
 constexpr Duration generation_duration(1 << 28);  // 268 ms.
+// Fewer outcomes take less memory as slots.
+constexpr size_t min_batch_edge_count = 6;
 
 ClusterTime get_generation_end(ClusterTime expiry) {
   constexpr Duration::rep mask = generation_duration.count() - 1;
@@ -82,6 +86,8 @@ OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
 }
 
 void OutcomeTable::remove_oldest_generation() {
+  batches_.erase(batches_.begin(), batches_.lower_bound({.expiry = generations_.begin()->first}));
+  open_batch_ = nullptr;
   generations_.erase(generations_.begin());
   recent_generations_ = {};
   next_expiry_ = generations_.empty() ? std::nullopt : std::optional(generations_.begin()->first);
@@ -117,7 +123,7 @@ void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
 
 std::optional<Outcome> OutcomeTable::find_outcome(const OutcomeKey& key) const {
   const Generation* generation = find_generation(get_generation_end(key.expiry));
-  if (generation == nullptr) return std::nullopt;
+  if (generation == nullptr || generation->slots.empty()) return std::nullopt;
   const Slot& slot = find_slot(generation->slots, make_slot(key, Outcome::Pending));
   if (slot.outcome == 0) return std::nullopt;
   return static_cast<Outcome>(slot.outcome);
@@ -127,15 +133,42 @@ void OutcomeTable::record_outcome(const OutcomeKey& key, Outcome outcome) {
   const ClusterTime end = get_generation_end(key.expiry);
   Generation* generation = find_generation(end);
   size_t added_count = 1;
-  if (generation == nullptr) {
+  if (generation == nullptr || generation->slots.empty()) {
     // At a steady write rate, this size needs no rehashing.
     if (const Generation* previous = find_generation(end - generation_duration)) {
-      added_count = previous->outcome_count;
+      added_count = std::max(added_count, previous->outcome_count);
     }
     generation = &create_generation(end);
   }
   reserve_slots(*generation, added_count);
   insert_slot(*generation, make_slot(key, outcome));
+}
+
+void OutcomeTable::record_command_outcome(const WriteHeader& header, const OutcomeKey& key,
+                                          Outcome outcome) {
+  if (header.edge_count < min_batch_edge_count) return record_outcome(key, outcome);
+  if (open_batch_ == nullptr) {
+    const auto id = OutcomeBatch::Id::from_header(header);
+    open_batch_ = &open_batch(id, header.edge_count * id.get_element_size_bytes());
+  }
+  open_batch_->add_outcome(key, outcome);
+}
+
+OutcomeBatch& OutcomeTable::open_batch(const OutcomeBatch::Id& id, size_t capacity_bytes) {
+  create_generation(get_generation_end(id.expiry));
+  std::shared_ptr<OutcomeBatch>& batch = batches_[id];
+  if (!batch) batch = std::make_shared<OutcomeBatch>(id, capacity_bytes, total_size_bytes_);
+  return *batch;
+}
+
+void OutcomeTable::index_batch(const OutcomeBatch& batch) {
+  batch.visit_outcomes(
+      [this](const OutcomeKey& key, Outcome outcome) { record_outcome(key, outcome); });
+}
+
+void OutcomeTable::index_repeated_batch(const WriteHeader& header) {
+  const auto entry = batches_.extract(OutcomeBatch::Id::from_header(header));
+  if (entry) index_batch(*entry.mapped());
 }
 
 void OutcomeTable::add_outcomes(OutcomeTable& other) {
@@ -146,15 +179,20 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
       create_generation(end) = source;
       continue;
     }
+    if (source.outcome_count == 0) continue;
     reserve_slots(*generation, source.outcome_count);
     for (const Slot& slot : source.slots) {
       if (slot.outcome != 0) insert_slot(*generation, slot);
     }
   }
+  for (const auto& [id, batch] : other.batches_) {
+    if (batches_.try_emplace(id, batch).first->second != batch) index_batch(*batch);
+  }
 }
 
 void OutcomeTable::save_to(absl::Cord& output) {
   for (auto& [end, generation] : generations_) {
+    if (generation.slots.empty()) continue;
     generation.is_shared = true;
     const Slots slots = generation.slots;
     output.Append(
@@ -163,16 +201,30 @@ void OutcomeTable::save_to(absl::Cord& output) {
         {reinterpret_cast<const char*>(slots.data()), slots.size_bytes()},
         [owner = generation.owner] {}));
   }
+  if (batches_.empty()) return;
+  ByteBuffer bytes;
+  bytes.append_value(GenerationHeader{});
+  for (const auto& [id, batch] : batches_) {
+    bytes.append_value(id);
+    bytes.append_string(batch->get_bytes());
+  }
+  output.Append(std::string(bytes.view()));
 }
 
 void OutcomeTable::load_from(ByteReader& input) {
   while (!input.empty()) {
     const auto header = input.read_value<GenerationHeader>();
+    if (header.slot_count == 0) break;
     const std::string_view bytes = input.read_bytes(header.slot_count * sizeof(Slot));
     Generation& generation = create_generation(header.end);
     allocate_slots(generation, bytes.size() / sizeof(Slot));
     store_bytes(reinterpret_cast<char*>(generation.slots.data()), bytes);
     generation.outcome_count = header.outcome_count;
+  }
+  while (!input.empty()) {
+    const auto id = input.read_value<OutcomeBatch::Id>();
+    const std::string_view bytes = input.read_string();
+    open_batch(id, bytes.size()).load_bytes(bytes);
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/strings/cord.h>
 
 #include <array>
@@ -9,16 +10,9 @@
 #include <span>
 #include <vector>
 
-#include "graph/write_messages.h"
+#include "graph/shard/outcome_batch.h"
 
 namespace hivegraph::graph {
-
-// Identifies a request or a fence. Duplicates of a request have the same expiry.
-struct OutcomeKey {
-  ClusterTime expiry;
-  uint64_t sequence = 0;
-  uint64_t scope = 0;  // Random or a hash. Its 62 low bits count.
-};
 
 // Returns the request ID of a Begin, or the fence of a later step.
 OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
@@ -28,6 +22,9 @@ OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
 // Outcomes with nearly the same expiry form a generation, which is one open-addressing table. A
 // lookup therefore touches one small table, expiry frees whole tables, and a checkpoint or a split
 // shares them instead of copying.
+//
+// A command with many edges appends its outcomes to an OutcomeBatch instead. They enter the
+// generation's table only if a command arrives that can repeat one of them, which is rare.
 class OutcomeTable {
  public:
   // Keeps its size included in `total_size_bytes`, which the tables of one reactor share.
@@ -35,10 +32,20 @@ class OutcomeTable {
       : total_size_bytes_(std::move(total_size_bytes)) {}
   OutcomeTable(const OutcomeTable&) = delete;
 
+  // Call it once before the first edge of a command, and not again when the command resumes.
+  void begin_command(const WriteHeader& header) {
+    open_batch_ = nullptr;
+    if (!batches_.empty()) [[unlikely]]
+      index_repeated_batch(header);
+  }
+
   void prefetch_outcome(const OutcomeKey& key) const;
+  // `key` must be of the current command, whose own outcomes may be left out.
   std::optional<Outcome> find_outcome(const OutcomeKey& key) const;
   // `outcome` is Applied, Unchanged or Aborted. Aborted supersedes Applied.
   void record_outcome(const OutcomeKey& key, Outcome outcome);
+  // Like record_outcome(), for a key of the current command.
+  void record_command_outcome(const WriteHeader& header, const OutcomeKey& key, Outcome outcome);
 
   // Returns the time from which remove_expired() has an effect, or nullopt if the table is empty.
   std::optional<ClusterTime> get_next_expiry() const { return next_expiry_; }
@@ -87,10 +94,17 @@ class OutcomeTable {
   void reserve_slots(Generation& generation, size_t added_count);
   void remove_oldest_generation();
 
+  OutcomeBatch& open_batch(const OutcomeBatch::Id& id, size_t capacity_bytes);
+  void index_batch(const OutcomeBatch& batch);
+  void index_repeated_batch(const WriteHeader& header);
+
   // Requests nearly always use one of two consecutive generations, and a search would miss the
   // cache.
   mutable std::array<RecentGeneration, 2> recent_generations_;
   std::optional<ClusterTime> next_expiry_;
+  OutcomeBatch* open_batch_ = nullptr;  // That of the current command, once it has been looked up.
+  // A batch expires with its generation, which can lack slots. The halves of a split share batches.
+  absl::btree_map<OutcomeBatch::Id, std::shared_ptr<OutcomeBatch>> batches_;
   // By the time at which all of a generation's outcomes have expired.
   mutable std::map<ClusterTime, Generation> generations_;
   std::shared_ptr<size_t> total_size_bytes_;

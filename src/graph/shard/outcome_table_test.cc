@@ -23,5 +23,84 @@ TEST(OutcomeTableTest, CountsMemorySharedBySplitOnceUntilBothHalvesExpire) {
   EXPECT_EQ(*total_size_bytes, 0);
 }
 
+class OutcomeBatchTest : public testing::TestWithParam<WriteStep> {
+ protected:
+  static constexpr uint32_t edge_count = 1000;
+
+  static Outcome get_outcome(uint64_t index) {
+    return index % 3 == 0 ? Outcome::Unchanged : Outcome::Applied;
+  }
+  static WriteHeader make_header(uint32_t count) {
+    return {.step = GetParam(),
+            .edge_count = count,
+            .sender = UINT64_MAX,
+            .version = 77,
+            .expiry = ClusterTime(1s)};
+  }
+  static OutcomeKey make_key(uint64_t index) {
+    return get_outcome_key(make_header(1), {VertexId{index}, VertexId{1}, 5, index});
+  }
+
+  static void record_command(OutcomeTable& table, uint32_t begin, uint32_t end) {
+    const WriteHeader header = make_header(end - begin);
+    table.begin_command(header);
+    for (uint64_t index = begin; index < end; ++index) {
+      table.record_command_outcome(header, make_key(index), get_outcome(index));
+    }
+  }
+
+  // Repeats each edge in a command of its own.
+  static void expect_all_outcomes(OutcomeTable& table) {
+    for (uint64_t index = 0; index < edge_count; ++index) {
+      table.begin_command(make_header(1));
+      ASSERT_EQ(table.find_outcome(make_key(index)), get_outcome(index)) << "index=" << index;
+    }
+    EXPECT_EQ(table.find_outcome(make_key(edge_count)), std::nullopt);
+  }
+
+  std::shared_ptr<size_t> total_size_bytes = std::make_shared<size_t>();
+  OutcomeTable left{total_size_bytes};
+  OutcomeTable right{total_size_bytes};
+};
+
+TEST_P(OutcomeBatchTest, TakesUnderNineBytesForEachEdgeUntilBothHalvesExpire) {
+  record_command(left, 0, edge_count);
+  right.add_outcomes(left);
+  EXPECT_LT(*total_size_bytes, 9 * edge_count);
+  left.remove_expired(ClusterTime(2s));
+  right.remove_expired(ClusterTime(1s));
+  expect_all_outcomes(right);
+  right.remove_expired(ClusterTime(2s));
+  EXPECT_EQ(*total_size_bytes, 0);
+}
+
+TEST_P(OutcomeBatchTest, MergeJoinsPartsOfOneRequest) {
+  record_command(left, 0, 300);
+  record_command(right, 300, edge_count);
+  left.add_outcomes(right);
+  expect_all_outcomes(left);
+}
+
+TEST_P(OutcomeBatchTest, SavesBatchesBesideSlots) {
+  record_command(left, 0, 1);
+  record_command(left, 1, edge_count);
+  absl::Cord state;
+  left.save_to(state);
+  const std::string bytes(state);
+  ByteReader input(bytes);
+  right.load_from(input);
+  expect_all_outcomes(right);
+}
+
+TEST_P(OutcomeBatchTest, AbortSupersedesOutcomeInBatch) {
+  record_command(left, 0, edge_count);
+  left.record_outcome(make_key(1), Outcome::Aborted);
+  left.begin_command(make_header(edge_count));
+  EXPECT_EQ(left.find_outcome(make_key(1)), Outcome::Aborted);
+}
+
+INSTANTIATE_TEST_SUITE_P(RequestsAndFences, OutcomeBatchTest,
+                         testing::Values(WriteStep::Begin, WriteStep::Commit));
+
 }  // namespace
 }  // namespace hivegraph::graph

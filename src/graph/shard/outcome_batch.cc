@@ -1,0 +1,38 @@
+#include "graph/shard/outcome_batch.h"
+
+namespace hivegraph::graph {
+
+OutcomeBatch::Id OutcomeBatch::Id::from_header(const WriteHeader& header) {
+  if (header.step == WriteStep::Begin) return {header.expiry, header.version, header.sender};
+  return {.expiry = header.expiry, .version = header.version, .has_fences = 1};
+}
+
+// The second sizeof() stands for the allocations' headers and the entry of the owner's map.
+OutcomeBatch::OutcomeBatch(const Id& id, size_t capacity_bytes,
+                           std::shared_ptr<size_t> total_size_bytes)
+    : id_(id),
+      charged_bytes_(capacity_bytes + sizeof(OutcomeBatch) + sizeof(OutcomeBatch)),
+      total_size_bytes_(std::move(total_size_bytes)) {
+  elements_.reserve(capacity_bytes);
+  *total_size_bytes_ += charged_bytes_;
+}
+
+void OutcomeBatch::add_outcome(const OutcomeKey& key, Outcome outcome) {
+  const uint64_t number = id_.has_fences != 0 ? key.scope : key.sequence - id_.version;
+  const uint64_t element = number << 2 | static_cast<uint64_t>(outcome);
+  elements_ += view_bytes(element).substr(0, id_.get_element_size_bytes());
+}
+
+void OutcomeBatch::visit_outcomes(absl::FunctionRef<void(const OutcomeKey&, Outcome)> visit) const {
+  const bool has_fences = id_.has_fences != 0;
+  for (ByteReader input(elements_); !input.empty();) {
+    const uint64_t element =
+        has_fences ? input.read_value<uint64_t>() : input.read_value<uint32_t>();
+    const uint64_t number = element >> 2;
+    visit(has_fences ? OutcomeKey{id_.expiry, id_.version, number}
+                     : OutcomeKey{id_.expiry, id_.version + number, id_.sender},
+          static_cast<Outcome>(element & 3));
+  }
+}
+
+}  // namespace hivegraph::graph
