@@ -34,6 +34,7 @@ struct BenchmarkOptions {
   double hot_add_share = 1.0 / 120;
   double hot_lookup_share = 0.01;
   bool separates_writes = false;
+  bool is_pooled = false;
   bool moves_hot_spot = false;
   uint64_t edge_count = 1'000'000;  // Of the data that churn and commands create.
   size_t cursor_count = 16;

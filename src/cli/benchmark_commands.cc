@@ -209,6 +209,10 @@ void add_load_options(CLI::App& command, BenchOptions& options) {
   command.add_flag("--separate-writes", options.separates_writes,
                    "Send the writes of each driver thread on a connection of their own");
   command
+      .add_flag("--pooled", options.is_pooled,
+                "Send one request at a time on each connection, and read replies once per tick")
+      ->excludes("--routed", "--separate-writes");
+  command
       .add_flag("--saturate", options.saturates,
                 "Keep --pipeline operations outstanding per connection; --rate is an upper bound")
       ->needs("--rate")

@@ -10,6 +10,7 @@ int main(int argument_count, char** arguments) try {
   CLI::App app("Runs Hivegraph's benchmark against another store", "peer_bench");
   std::string store_name;
   unsigned batch_interval_us = 8000;
+  unsigned wait_timeout_ms = 1;
   bool syncs_primary = false;
   app.add_option("--store", store_name)
       ->required()
@@ -17,11 +18,16 @@ int main(int argument_count, char** arguments) try {
   app.add_option("--batch-interval-us", batch_interval_us, "Between sorted-set write transactions")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  app.add_option("--wait-timeout-ms", wait_timeout_ms, "Valkey: after which WAITAOF is repeated")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
   app.add_flag("--sync-primary", syncs_primary, "Valkey: wait for the primary and one replica");
   cli::add_benchmark_commands(app, [&](const client::ClientOptions& options, bench::AccessOptions) {
     if (store_name == "mariadb") return bench::open_mariadb_store(options);
-    const client::Command valkey_wait = syncs_primary ? client::Command{"WAITAOF", "1", "1", "1"}
-                                                      : client::Command{"WAITAOF", "0", "2", "1"};
+    const std::string timeout = std::to_string(wait_timeout_ms);
+    const client::Command valkey_wait = syncs_primary
+                                            ? client::Command{"WAITAOF", "1", "1", timeout}
+                                            : client::Command{"WAITAOF", "0", "2", timeout};
     return bench::open_sorted_set_store(
         {.connection = options,
          .wait_command = store_name == "valkey" ? valkey_wait : client::Command{"WAIT", "1", "0"},

@@ -18,6 +18,7 @@ constexpr size_t writers_per_shard = 2;
 constexpr int64_t failed_write = -1;
 
 // Reads have connections of their own, so that they never queue behind a durability wait.
+// In a pool, any idle connection takes one page, or one update together with its wait.
 class SortedSetSession final : public StoreSession {
  public:
   SortedSetSession(SessionContext context, const SortedSetOptions& options)
@@ -28,7 +29,18 @@ class SortedSetSession final : public StoreSession {
                                           std::move(on_reply));
       };
       Shard& shard = shards_.emplace_back();
+      if (context_.is_pooled) {
+        shard.writers.resize(
+            std::max<size_t>(1, context_.connection_count / options.connection.addresses.size()));
+        for (Writer& writer : shard.writers) {
+          writer.connection = connect(std::bind_front(&SortedSetSession::handle_pooled_reply, this,
+                                                      std::ref(shard), std::ref(writer)));
+          shard.idle_writers.push_back(&writer);
+        }
+        continue;
+      }
       shard.reader = connect(std::bind_front(&SortedSetSession::handle_page, this));
+      shard.writers.resize(writers_per_shard);
       for (Writer& writer : shard.writers) {
         writer.connection = connect([this, &writer](Operation*, std::string_view reply) {
           handle_write_reply(writer, reply);
@@ -43,15 +55,26 @@ class SortedSetSession final : public StoreSession {
 
   void submit_operation(Operation& operation) override {
     HIVEGRAPH_CHECK(operation.kind != OperationKind::Raw, "only Hivegraph executes raw commands");
-    if (operation.kind == OperationKind::Page) return queue_page(operation);
+    if (operation.kind == OperationKind::Page) {
+      Shard& shard = get_shard(operation.list);
+      if (context_.is_pooled) return shard.waiting_requests.push_back({.operation = &operation});
+      return queue_page(operation, *shard.reader);
+    }
     for (const auto& [list, link] : get_list_entries(operation.edge)) {
-      get_shard(list).queued_writes.push_back({&operation, list, link});
+      Shard& shard = get_shard(list);
+      const LinkWrite write{&operation, list, link};
+      context_.is_pooled ? shard.waiting_requests.push_back(write)
+                         : shard.queued_writes.push_back(write);
     }
   }
 
   void flush_operations() override {
     const int64_t batch_number = Clock::now().time_since_epoch() / options_.batch_interval;
     for (Shard& shard : shards_) {
+      if (context_.is_pooled) {
+        send_waiting_requests(shard);
+        continue;
+      }
       shard.reader->flush_commands();
       if (shard.batch_number != batch_number && send_transaction(shard)) {
         shard.batch_number = batch_number;
@@ -73,20 +96,52 @@ class SortedSetSession final : public StoreSession {
   struct Writer {
     RespConnection* connection = nullptr;
     std::vector<LinkWrite> transaction;
+    bool is_idle = true;  // In a pool.
   };
 
   struct Shard {
     RespConnection* reader = nullptr;
-    std::array<Writer, writers_per_shard> writers;
+    std::vector<Writer> writers;
     std::vector<LinkWrite> queued_writes;
     int64_t batch_number = 0;
+    // Of a pool, whose writers carry pages too. A page's request has only its operation.
+    std::deque<Writer*> idle_writers;
+    std::deque<LinkWrite> waiting_requests;
   };
 
   Shard& get_shard(ListId list) { return shards_[get_shard_index(list, shards_.size())]; }
 
+  void send_waiting_requests(Shard& shard) {
+    while (!shard.waiting_requests.empty() && !shard.idle_writers.empty()) {
+      const LinkWrite request = shard.waiting_requests.front();
+      shard.waiting_requests.pop_front();
+      Writer& writer = *shard.idle_writers.front();
+      shard.idle_writers.pop_front();
+      writer.is_idle = false;
+      if (request.operation->kind == OperationKind::Page) {
+        queue_page(*request.operation, *writer.connection);
+        writer.connection->flush_commands();
+      } else {
+        writer.transaction = {request};
+        send_writes(writer);
+      }
+      release_if_idle(shard, writer);
+    }
+  }
+
+  void handle_pooled_reply(Shard& shard, Writer& writer, Operation* page, std::string_view reply) {
+    page != nullptr ? handle_page(page, reply) : handle_write_reply(writer, reply);
+    release_if_idle(shard, writer);
+  }
+
+  static void release_if_idle(Shard& shard, Writer& writer) {
+    if (writer.connection->get_pending_count() == 0 && !std::exchange(writer.is_idle, true)) {
+      shard.idle_writers.push_back(&writer);
+    }
+  }
+
   // A cursor is the last member and then its score. Other pages do not pay for scores.
-  void queue_page(Operation& operation) {
-    RespConnection& connection = *get_shard(operation.list).reader;
+  void queue_page(Operation& operation, RespConnection& connection) {
     const std::string key = encode_set_key(operation.list);
     const DecimalText last_rank(page_limit - 1);
     if (!connection.is_open()) {
@@ -135,17 +190,19 @@ class SortedSetSession final : public StoreSession {
   // Returns false if the writes must wait for a connection.
   bool send_transaction(Shard& shard) {
     if (shard.queued_writes.empty()) return true;
-    auto* const writer = std::ranges::find_if(
+    const auto writer = std::ranges::find_if(
         shard.writers, [](const Writer& candidate) { return candidate.transaction.empty(); });
     if (writer == shard.writers.end()) return false;
     writer->transaction.swap(shard.queued_writes);
-    RespConnection& connection = *writer->connection;
-    if (!connection.is_open()) {
-      complete_transaction(*writer, /*is_durable=*/false);
-      return true;
-    }
-    connection.queue_command(nullptr, {"MULTI"});
-    for (const LinkWrite& write : writer->transaction) {
+    send_writes(*writer);
+    return true;
+  }
+
+  void send_writes(Writer& writer) {
+    RespConnection& connection = *writer.connection;
+    if (!connection.is_open()) return complete_transaction(writer, /*is_durable=*/false);
+    if (!context_.is_pooled) connection.queue_command(nullptr, {"MULTI"});
+    for (const LinkWrite& write : writer.transaction) {
       const std::string key = encode_set_key(write.list);
       const std::string member = encode_member(write.link.neighbor);
       if (write.operation->kind == OperationKind::Add) {
@@ -155,9 +212,8 @@ class SortedSetSession final : public StoreSession {
         connection.queue_command(nullptr, {"ZREM", key, member});
       }
     }
-    connection.queue_command(nullptr, {"EXEC"});
+    if (!context_.is_pooled) connection.queue_command(nullptr, {"EXEC"});
     send_wait(connection);
-    return true;
   }
 
   void send_wait(RespConnection& connection) const {
@@ -166,14 +222,17 @@ class SortedSetSession final : public StoreSession {
     connection.flush_commands();
   }
 
-  // The last two replies of a transaction are those of EXEC and of the wait.
+  // The last two replies of a transaction are those of EXEC, or of its only update, and of the
+  // wait.
   void handle_write_reply(Writer& writer, std::string_view reply) {
     if (writer.connection->get_pending_count() == 0) {
       if (has_timed_out(client::decode_reply(reply))) return send_wait(*writer.connection);
       complete_transaction(writer, /*is_durable=*/!reply.starts_with('-'));
     } else if (writer.connection->get_pending_count() == 1) {
       const client::Reply results = client::decode_reply(reply);
-      for (size_t index = 0; const client::Reply& result : results.elements) {
+      for (size_t index = 0; const client::Reply& result : context_.is_pooled
+                                                               ? std::span(&results, 1)
+                                                               : std::span(results.elements)) {
         writer.transaction.at(index++).result =
             result.type == client::ReplyType::Integer ? result.integer : failed_write;
       }

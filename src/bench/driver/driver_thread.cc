@@ -1,6 +1,7 @@
 #include "bench/driver/driver_thread.h"
 
 #include <algorithm>
+#include <thread>
 #include <utility>
 
 namespace hivegraph::bench {
@@ -11,6 +12,11 @@ constexpr size_t max_outstanding_count = 500'000;
 // Lets a thread that is behind its schedule still read replies.
 constexpr int max_operations_per_tick = 2000;
 constexpr Duration idle_tick = 1ms;
+
+size_t get_max_pipeline_depth(const RunOptions& options) {
+  if (options.is_pooled) return 1;
+  return options.pipeline_depth > 0 ? options.pipeline_depth : SIZE_MAX;
+}
 
 }  // namespace
 
@@ -30,8 +36,9 @@ DriverThread::DriverThread(Reactor& reactor, Store& store, OperationSource& sour
       {.reactor = reactor,
        .first_connection_index = first_index,
        .connection_count = connection_count_,
-       .max_pipeline_depth = options.pipeline_depth > 0 ? options.pipeline_depth : SIZE_MAX,
+       .max_pipeline_depth = get_max_pipeline_depth(options),
        .separates_writes = options.separates_writes,
+       .is_pooled = options.is_pooled,
        .on_completed = std::bind_front(&DriverThread::complete_operation, this)});
   timer_->schedule_after(idle_tick);
 }
@@ -56,6 +63,12 @@ void DriverThread::handle_tick() {
     return;
   }
   if (unreported_miss_count_ > 0) state_.miss_count += std::exchange(unreported_miss_count_, 0);
+  if (options_.is_pooled && stage_ >= Stage::Running) {
+    if (stage_ == Stage::Draining) flush_operations();
+    std::this_thread::sleep_until(now + options_.tick);
+    // An expired timer makes the reactor poll its sockets without blocking.
+    return timer_->schedule_after(0us);
+  }
   timer_->schedule_after(std::max<Duration>(wake_time - now, 1us));
 }
 
@@ -68,7 +81,7 @@ void DriverThread::submit_due_operations(Clock::time_point now) {
     advance_schedule();
   }
   if (next_time_ > end_time) stage_ = Stage::Draining;
-  session_->flush_operations();
+  flush_operations();
 }
 
 void DriverThread::fill_pipelines() {
@@ -81,7 +94,7 @@ void DriverThread::fill_pipelines() {
     if (get_outstanding_count() == 0) stage_ = Stage::Draining;
     break;
   }
-  session_->flush_operations();
+  flush_operations();
   is_fill_deferred_ = false;
 }
 
@@ -94,7 +107,7 @@ bool DriverThread::submit_operation(Clock::time_point scheduled_time, Clock::tim
   if (get_outstanding_count() > max_outstanding_count) {
     complete_operation(operation, {.error = "BACKLOG too many operations are outstanding"});
   } else {
-    session_->submit_operation(operation);
+    dispatch_operation(operation);
   }
   return true;
 }
@@ -106,8 +119,23 @@ void DriverThread::submit_probes(Clock::time_point now) {
       free_operations_.push_back(&operation);
       return;
     }
+    dispatch_operation(operation);
+  }
+}
+
+void DriverThread::dispatch_operation(Operation& operation) {
+  if (options_.is_pooled) return waiting_operations_.push_back(&operation);
+  session_->submit_operation(operation);
+}
+
+void DriverThread::flush_operations() {
+  while (!waiting_operations_.empty() &&
+         get_outstanding_count() - waiting_operations_.size() < connection_count_) {
+    Operation& operation = *waiting_operations_.front();
+    waiting_operations_.pop_front();
     session_->submit_operation(operation);
   }
+  session_->flush_operations();
 }
 
 void DriverThread::advance_schedule() {

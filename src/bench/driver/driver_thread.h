@@ -40,6 +40,8 @@ class DriverThread {
   void fill_pipelines();
   bool submit_operation(Clock::time_point scheduled_time, Clock::time_point now);
   void submit_probes(Clock::time_point now);
+  void dispatch_operation(Operation& operation);
+  void flush_operations();
   void advance_schedule();
   Operation& acquire_operation(Clock::time_point scheduled_time, Clock::time_point now);
   size_t get_outstanding_count() const { return operations_.size() - free_operations_.size(); }
@@ -52,6 +54,7 @@ class DriverThread {
   RunState& state_;
   std::deque<Operation> operations_;
   std::vector<Operation*> free_operations_;
+  std::deque<Operation*> waiting_operations_;  // For an idle connection of a pool.
   std::unique_ptr<StoreSession> session_;
   std::unique_ptr<Timer> timer_;
   Stage stage_ = Stage::Connecting;

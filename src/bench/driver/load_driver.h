@@ -27,6 +27,9 @@ struct RunOptions {
   // The rates are then only upper bounds, for which writes are reserved.
   size_t pipeline_depth = 0;
   bool separates_writes = false;
+  // A connection carries one request at a time, and an operation waits for an idle one. Replies are
+  // read once per tick: on loopback, the server would pay for waking a driver that sleeps in epoll.
+  bool is_pooled = false;
   size_t connection_count = 64;
   // The operations that fall due within one tick are sent together. The wait counts as latency.
   Duration tick = 500us;

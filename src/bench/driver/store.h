@@ -42,6 +42,7 @@ struct SessionContext {
   size_t connection_count;
   size_t max_pipeline_depth;
   bool separates_writes;  // Writes and reads should use different connections.
+  bool is_pooled;  // Operations must not share a request. At most `connection_count` are submitted.
   std::function<void(Operation&, const Outcome&)> on_completed;
 };
 

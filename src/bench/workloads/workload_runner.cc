@@ -52,6 +52,7 @@ RunOptions WorkloadRunner::create_open_loop(std::string name, double rate,
           .phases = {{rate, duration_seconds}},
           .warmup_seconds = options_.warmup_seconds,
           .separates_writes = options_.separates_writes,
+          .is_pooled = options_.is_pooled,
           .connection_count = options_.connection_count,
           .tick = std::chrono::microseconds(options_.tick_us)};
 }
@@ -86,7 +87,7 @@ RunResult WorkloadRunner::execute_run(const Sources& sources, RunOptions run) {
 void WorkloadRunner::run_or_search(const Sources& sources) {
   if (options_.saturates) {
     RunOptions run = create_open_loop("saturation", get_rate(), options_.duration_seconds);
-    run.pipeline_depth = options_.pipeline_depth;
+    run.pipeline_depth = options_.is_pooled ? 1 : options_.pipeline_depth;
     execute_run(sources, std::move(run));
     return;
   }
