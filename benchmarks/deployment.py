@@ -2,12 +2,16 @@
 
 import socket
 import subprocess
+import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
+from itertools import cycle
 from pathlib import Path
+from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+DEFAULT_USER = "default"
 HOST = "127.0.0.1"
 REPLICA_COUNT = 3
 REPLY_TIMEOUT_SECONDS = 10
@@ -33,10 +37,21 @@ class Deployment:
     directory: Path
     # Returns once every replica has applied the load.
     wait_for_replicas: Callable[[], None] = lambda: None
+    hosts: Sequence[str] = (HOST,)  # Assigned to the ports in rotation.
+    password_path: Path | None = None  # Of DEFAULT_USER.
+
+    @property
+    def connection_arguments(self) -> list[str]:
+        credentials = [f"--user={DEFAULT_USER}", f"--password-file={self.password_path}"]
+        return [f"--address={self.addresses}", *(credentials if self.password_path else [])]
+
+    @property
+    def endpoints(self) -> list[tuple[str, int]]:
+        return list(zip(cycle(self.hosts), self.ports))
 
     @property
     def addresses(self) -> str:
-        return ",".join(f"{HOST}:{port}" for port in self.ports)
+        return ",".join(f"{host}:{port}" for host, port in self.endpoints)
 
 
 def parse_cpu_list(text: str) -> list[int]:
@@ -75,6 +90,30 @@ def run_pinned(cpus: Sequence[int], *arguments: object) -> str:
     if result.returncode != 0:
         raise SystemExit(f"{result.stdout}{' '.join(command)} exited with {result.returncode}")
     return result.stdout
+
+
+@contextmanager
+def start_pinned(
+    cpus: Sequence[int], *arguments: object, **options: Any
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Runs a command until the block ends. `options` go to subprocess.Popen."""
+    with subprocess.Popen(build_pinned_command(cpus, *arguments), **options) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until_listening(endpoints: Sequence[tuple[str, int]], timeout_seconds: float = 60) -> None:
+    deadline = time.monotonic() + timeout_seconds
+    for host, port in endpoints:
+        while True:
+            with socket.socket() as connection:
+                if connection.connect_ex((host, port)) == 0:
+                    break
+            if time.monotonic() > deadline:
+                raise SystemExit(f"{host}:{port} does not listen after {timeout_seconds:g} s")
+            time.sleep(0.05)
 
 
 def fetch_text(port: int, command: str) -> str:

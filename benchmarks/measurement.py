@@ -18,7 +18,9 @@ from deployment import (
     Deployment,
     Layout,
     parse_cpu_list,
+    plan_layout,
     run_pinned,
+    start_hivegraph,
 )
 
 # Where each search starts, which affects only its number of steps.
@@ -76,7 +78,7 @@ def run_driver(
         layout.driver_cpus,
         *deployment.driver_command,
         *arguments,
-        f"--address={deployment.addresses}",
+        *deployment.connection_arguments,
         f"--scale={options.scale}",
         f"--seed={options.seed}",
         f"--hub-followers={options.hub_followers}",
@@ -103,6 +105,23 @@ def load_graph(options: argparse.Namespace, layout: Layout, deployment: Deployme
         flush=True,
     )
     return result
+
+
+def assign_cpus(options: argparse.Namespace) -> Layout:
+    """Plans the layout, and pins this process to the driver's CPUs."""
+    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
+    os.sched_setaffinity(0, layout.driver_cpus)
+    return layout
+
+
+@contextmanager
+def start_loaded_cluster(options: argparse.Namespace, layout: Layout) -> Iterator[Deployment]:
+    with (
+        create_data_directory(options.data_parent) as directory,
+        start_hivegraph(options.binary, layout, directory, options.base_port) as deployment,
+    ):
+        load_graph(options, layout, deployment)
+        yield deployment
 
 
 def run_workload(

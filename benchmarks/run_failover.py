@@ -12,8 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import Any
 
-from deployment import HOST, Deployment, Layout, plan_layout, start_hivegraph, start_nodes
-from measurement import create_data_directory, create_parser, load_graph, run_workload
+from deployment import HOST, Deployment, Layout, start_nodes
+from measurement import assign_cpus, create_parser, run_workload, start_loaded_cluster
 from timeline import LATENCY_TARGET_MS, RECOVERY_SECONDS, compute_worst_p99_ms, sleep_until
 
 LOAD_SHARE = 0.6
@@ -152,13 +152,8 @@ def run_scenario(
 
 def main() -> None:
     options = parse_options()
-    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
-    os.sched_setaffinity(0, layout.driver_cpus)
-    with (
-        create_data_directory(options.data_parent) as directory,
-        start_hivegraph(options.binary, layout, directory, options.base_port) as deployment,
-    ):
-        load_graph(options, layout, deployment)
+    layout = assign_cpus(options)
+    with start_loaded_cluster(options, layout) as deployment:
         results = [
             f"{name}: {run_scenario(options, layout, deployment, SCENARIOS[name])}"
             for name in options.scenario or SCENARIOS

@@ -2,18 +2,17 @@
 """Times the list queries through redis-py, unloaded and beside the standard workload."""
 
 import argparse
-import os
 import statistics
 import time
-from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from typing import Any
 
 import redis
-from deployment import HOST, plan_layout, start_hivegraph
-from measurement import create_data_directory, create_parser, load_graph, run_workload
+from deployment import HOST
+from graph_samples import find_hub, sample_vertices
+from measurement import assign_cpus, create_parser, run_workload, start_loaded_cluster
 
 Command = tuple[object, ...]
 # A type of its own keeps the viewer's edges out of the lists that the workload checks.
@@ -28,38 +27,9 @@ def parse_options() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def sample_vertices(client: redis.Redis) -> list[int]:
-    """Returns 7,000 accounts, from all parts of the hash space."""
-    vertices: list[int] = []
-    partition_count = 70
-    for index in range(partition_count):
-        partition = ("PARTITION", index, partition_count)
-        end_index = 100 * (index + 1)
-        cursor = None
-        while len(vertices) < end_index:
-            if cursor == b"0":
-                raise SystemExit("--scale gives too few accounts")
-            cursor, ids = client.execute_command(
-                "EDGE.VERTICES", "like", "OUT", cursor or 0, *partition
-            )
-            vertices += memoryview(ids).cast("Q")
-        del vertices[end_index:]
-    return vertices
-
-
-def find_hub(client: redis.Redis, accounts: list[int]) -> bytes:
-    follower_counts: Counter[bytes] = Counter()
-    for account in accounts:
-        follower_counts.update(client.execute_command("EDGE.PAGE", "follow", "OUT", account)[1])
-    return max(
-        (vertex for vertex, _ in follower_counts.most_common(100)),
-        key=lambda vertex: int(client.execute_command("EDGE.DEGREE", "follow", "IN", vertex)),
-    )
-
-
 def prepare_queries(client: redis.Redis) -> dict[str, Command]:
     """Adds the viewer's edges, and returns the commands by their description."""
-    accounts = sample_vertices(client)
+    accounts = sample_vertices(client, partition_count=70, count_per_partition=100)
     client.execute_command("EDGE.CREATETYPE", VIEWER_LIST[0])
     for account in accounts[::7]:
         client.execute_command("EDGE.ADD", VIEWER_LIST[0], VIEWER_LIST[2], account)
@@ -126,14 +96,8 @@ def time_queries(port: int, queries: dict[str, Command], duration_seconds: float
 
 def main() -> None:
     options = parse_options()
-    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
-    os.sched_setaffinity(0, layout.driver_cpus)
-    with (
-        create_data_directory(options.data_parent) as directory,
-        start_hivegraph(options.binary, layout, directory, options.base_port) as deployment,
-        ThreadPoolExecutor() as executor,
-    ):
-        load_graph(options, layout, deployment)
+    layout = assign_cpus(options)
+    with start_loaded_cluster(options, layout) as deployment, ThreadPoolExecutor() as executor:
         queries = prepare_queries(redis.Redis(HOST, options.base_port))
         run_standard_workload = partial(
             run_workload, options, layout, deployment, f"--rate={options.rate}"

@@ -3,13 +3,12 @@
 
 import argparse
 import json
-import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from deployment import REPLICA_COUNT, Deployment, Layout, plan_layout, run_pinned, start_hivegraph
-from measurement import create_data_directory, create_parser, load_graph, run_workload
+from deployment import REPLICA_COUNT, Deployment, Layout, run_pinned
+from measurement import assign_cpus, create_parser, run_workload, start_loaded_cluster
 
 GRAPH_KEY_PREFIX = b"g".hex()
 CHANGE_INTERVAL_SECONDS = 0.5
@@ -64,15 +63,10 @@ def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--rate", type=float, default=200_000, help="operations per second")
     options = parser.parse_args()
-    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
+    layout = assign_cpus(options)
     if layout.node_count <= REPLICA_COUNT:
         parser.error(f"a move needs --nodes above {REPLICA_COUNT}, got {layout.node_count}")
-    os.sched_setaffinity(0, layout.driver_cpus)
-    with (
-        create_data_directory(options.data_parent) as directory,
-        start_hivegraph(options.binary, layout, directory, options.base_port) as deployment,
-    ):
-        load_graph(options, layout, deployment)
+    with start_loaded_cluster(options, layout) as deployment:
         print(measure_changes(options, layout, deployment))
 
 

@@ -12,7 +12,7 @@ list_packages() {
         nlohmann-json3-dev zlib1g-dev
       ;;
     demo) echo redis-tools ;;
-    benchmark) echo python3 util-linux-extra ;;
+    benchmark) echo iproute2 python3 python3-redis util-linux-extra ;;
     peers) echo libmariadb-dev mariadb-client-core mariadb-server-core python3 util-linux-extra ;;
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)

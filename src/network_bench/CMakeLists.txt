@@ -1,0 +1,5 @@
+add_layer(network_bench DEPENDS hivegraph_bench)
+
+add_executable(network_bench main.cc)
+set_target_properties(network_bench PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+target_link_libraries(network_bench hivegraph_network_bench)
