@@ -25,10 +25,13 @@ enum class ReadKind : uint8_t {
   Probe,     // Nothing.
   Vertices,  // The request is a VertexScanRequest and the whole reply is an encoded VertexPage.
   // The links of a forward list as one string, then a string of properties for each link, newest
-  // first, unless all are empty. Nothing if the caller must use Page and GetEdge instead.
+  // first, unless all are empty. Nothing if the caller must use Page and GetEdges instead. The
+  // request can be followed by a 64-bit limit for the size of the properties.
   PropertyPage,
   CheckEdges,  // The request is followed by neighbor IDs. An EdgePresence for each.
-  GetEdges,    // Like CheckEdges. The time and a string of properties follow each Present.
+  // Like CheckEdges, with a 64-bit limit for the size of the properties before the IDs. The time
+  // and a string of properties follow each Present. The first edge is never Undetermined.
+  GetEdges,
   // The request is followed by the holder's key. Nothing; `next` is set if the seal is granted.
   Seal,
   RevokeSeal,     // Sent to a holder by the sub-partition that starts at `range.newest`. Nothing.
@@ -42,7 +45,8 @@ enum class ReadKind : uint8_t {
 enum class EdgePresence : uint8_t {
   Absent,
   Present,
-  Undetermined,  // The edge is in another shard, or its read must wait: read it by itself.
+  Undetermined,  // The edge is in another shard, or its read must wait: read it again.
+  Oversized,     // The properties exceed the rest of the limit. Their 32-bit size follows.
 };
 
 // A MergePage request reads at most this many links, which bounds its duration and its reply.

@@ -23,11 +23,9 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
  public:
   NeighborEdgeReader(Fetcher& fetcher, NeighborEdgeRead read)
       : fetcher_(fetcher),
-        kind_(read.kind),
         list_(read.list),
         neighbors_(read.neighbors.begin(), read.neighbors.end()),
         deadline_(read.deadline),
-        visit_edge_(std::move(read.visit_edge)),
         on_done_(std::move(read.on_done)),
         results_(neighbors_.size()) {}
 
@@ -50,9 +48,7 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
 
  private:
   ReadRequest make_edge_request(size_t index) const {
-    return ReadRequest::for_edge(
-        kind_ == ReadKind::GetEdges ? ReadKind::GetEdge : ReadKind::CheckEdge,
-        get_list_edge(list_, neighbors_[index]));
+    return ReadRequest::for_edge(ReadKind::CheckEdge, get_list_edge(list_, neighbors_[index]));
   }
 
   void check_edge(size_t index) {
@@ -60,15 +56,14 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
     fetcher_.fetch(
         make_edge_request(index), deadline_,
         [self = shared_from_this(), index](const absl::StatusOr<std::string_view>& reply) {
-          const auto edge = reply.ok() ? parse_edge_reply(*reply) : std::nullopt;
-          if (edge) self->store_edge(index, *edge);
+          if (reply.ok() && parse_edge_reply(*reply)) self->results_[index] = 1;
           self->finish_request(reply.status());
         });
   }
 
   void check_group(kv::Router& router, std::vector<size_t> indexes) {
     ByteBuffer payload;
-    payload.append_value(ReadRequest::for_list(kind_, list_));
+    payload.append_value(ReadRequest::for_list(ReadKind::CheckEdges, list_));
     for (const size_t index : indexes) payload.append_value(neighbors_[index]);
     const Key key = make_edge_request(indexes.front()).get_key();
     ++pending_count_;
@@ -85,18 +80,9 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
     ByteReader presences(body);
     for (const size_t index : indexes) {
       const auto presence = presences.read_value<EdgePresence>();
-      if (presence == EdgePresence::Present) {
-        store_edge(index, kind_ == ReadKind::GetEdges
-                              ? EdgeValue{presences.read_value<uint64_t>(), presences.read_string()}
-                              : EdgeValue{});
-      }
+      if (presence == EdgePresence::Present) results_[index] = 1;
       if (presence == EdgePresence::Undetermined) check_edge(index);
     }
-  }
-
-  void store_edge(size_t index, const EdgeValue& edge) {
-    results_[index] = 1;
-    if (visit_edge_) visit_edge_(index, edge);
   }
 
   void finish_request(const absl::Status& status) {
@@ -110,11 +96,9 @@ class NeighborEdgeReader : public std::enable_shared_from_this<NeighborEdgeReade
   }
 
   Fetcher& fetcher_;
-  ReadKind kind_;
   ListId list_;
   absl::InlinedVector<VertexId, 4> neighbors_;
   MonotonicTime deadline_;
-  decltype(NeighborEdgeRead::visit_edge) visit_edge_;
   ResultCallback<std::span<const uint8_t>> on_done_;
   absl::InlinedVector<uint8_t, 32> results_;
   size_t pending_count_ = 0;

@@ -13,12 +13,9 @@ void read_edge(Fetcher& fetcher, const EdgeId& edge, size_t credit_bytes, Monoto
                ResultCallback<std::optional<EdgeValue>> on_done);
 
 struct NeighborEdgeRead {
-  ReadKind kind;  // CheckEdges, or GetEdges to include the properties.
   ListId list;
   std::span<const VertexId> neighbors;  // Not empty. Copied.
   MonotonicTime deadline;
-  // Optional. Receives each edge that is present, with its index in `neighbors`.
-  absl::AnyInvocable<void(size_t index, const EdgeValue& edge)> visit_edge;
   ResultCallback<std::span<const uint8_t>> on_done;  // As for GraphService::check_edges.
 };
 

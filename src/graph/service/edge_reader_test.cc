@@ -81,6 +81,84 @@ TEST_F(EdgeReaderTest, ReadsPropertiesOfReverseListWithOneRequestForEachShard) {
   EXPECT_EQ(scan_with_properties(30), expected);
 }
 
+class LargePropertyPageTest : public GraphFixture, public testing::WithParamInterface<Direction> {
+ protected:
+  LargePropertyPageTest() : GraphFixture(GraphOptions{}) {}
+
+  // Adds links that are older than the earlier ones.
+  void add_links(size_t link_count, size_t size_bytes) {
+    for (size_t count = 0; count < link_count; ++count) {
+      const uint64_t time_ms = 100'000 - expected.size();
+      expected.emplace_back(size_bytes, static_cast<char>(time_ms));
+      ASSERT_TRUE(
+          add_edge(get_list_edge(list, VertexId{time_ms}), time_ms, expected.back()).value());
+    }
+  }
+
+  // Appends the properties of the next page to `actual`.
+  absl::Status read_next_page(size_t credit_bytes = kv::unlimited_credit) {
+    absl::Status status;
+    const auto append_page = [&](const absl::StatusOr<Page>& page) {
+      status = page.status();
+      if (!page.ok()) return;
+      range = page->remaining_range;
+      actual.insert(actual.end(), page->properties.begin(), page->properties.end());
+    };
+    PageRequest request{list, range.value(), max_page_limit, true};
+    request.credit_bytes = credit_bytes;
+    request.order = order;
+    visit_result(append_page, &GraphService::read_page, request);
+    return status;
+  }
+
+  ListId list{test_type, GetParam(), VertexId{1}};
+  ScanOrder order = ScanOrder::Descending;
+  std::optional<LinkRange> range = LinkRange{};
+  std::vector<std::string> expected;
+  std::vector<std::string> actual;
+};
+
+TEST_P(LargePropertyPageTest, TakesFewMoreRoundTripsThanSmallPage) {
+  order = ScanOrder::Ascending;  // No single request can answer it.
+  const auto measure_page = [&] {
+    actual.clear();
+    range = LinkRange{};
+    const Duration start_time = simulation.get_elapsed_time();
+    EXPECT_EQ(read_next_page(), absl::OkStatus());
+    EXPECT_TRUE(std::equal(actual.begin(), actual.end(), expected.rbegin(), expected.rend()));
+    return (simulation.get_elapsed_time() - start_time).count();
+  };
+  add_links(128, 100);
+  const int64_t small_page_ns = measure_page();
+  add_links(31 * size_t{128}, 100);
+  EXPECT_LT(measure_page(), 4 * small_page_ns);
+  evict_keys();
+  measure_page();
+}
+
+TEST_P(LargePropertyPageTest, EndsAtSizeLimitWhenLargeValuesFollowSmallOnes) {
+  add_links(200, 1);
+  add_links(70, max_properties_size_bytes);
+  add_links(200, 0);
+  ASSERT_EQ(read_next_page(), absl::OkStatus());
+  EXPECT_EQ(actual.size(), 200 + (max_page_properties_size_bytes / max_properties_size_bytes));
+  ASSERT_EQ(read_next_page(), absl::OkStatus());
+  EXPECT_TRUE(actual == expected && !range);
+}
+
+TEST_P(LargePropertyPageTest, FailsOnlyIfPropertiesExceedCredit) {
+  add_links(1, 3000);
+  add_links(300, 2);
+  add_links(2, 700);
+  add_links(5, 0);
+  EXPECT_EQ(read_next_page(/*credit_bytes=*/4999), kv::create_credit_error());
+  EXPECT_EQ(read_next_page(/*credit_bytes=*/5000), absl::OkStatus());
+  EXPECT_TRUE(actual == expected);
+}
+
+INSTANTIATE_TEST_SUITE_P(BothDirections, LargePropertyPageTest,
+                         testing::Values(Direction::Out, Direction::In));
+
 TEST_F(EdgeReaderTest, SharesSimultaneousReversePagesUntilEachDeadline) {
   GraphService& service = draw_service();
   std::vector<bool> results;

@@ -33,6 +33,7 @@ class Fetcher {
              kv::CallbackObjects objects = {});
 
   std::vector<HotList> get_hot_lists(size_t max_list_count);
+  bool is_hot(const ListId& list) const;
 
  private:
   using Waiter = ReadWaiter<kv::ResponseCallback>;
@@ -52,7 +53,6 @@ class Fetcher {
   static GroupKey make_group_key(const ReadRequest& request, bool is_relayed);
 
   void sample_read(const ListId& list);
-  bool is_hot(const ListId& list) const;
   void send_to_leader(const ReadRequest& request, MonotonicTime deadline,
                       kv::ResponseCallback on_reply, kv::CallbackObjects objects = {});
   void relay_fetch(std::string_view payload, rpc::CallResponder responder);

@@ -88,8 +88,8 @@ class ListIntersector : public std::enable_shared_from_this<ListIntersector> {
     std::vector<VertexId> neighbors(candidates_.size());
     std::ranges::transform(candidates_, neighbors.begin(), &Link::neighbor);
     read_neighbor_edges(readers_.fetcher, readers_.router,
-                        {ReadKind::CheckEdges, lists_[1 - scanned_list_index_], neighbors,
-                         deadline_, nullptr, [self = shared_from_this()](const auto& presences) {
+                        {lists_[1 - scanned_list_index_], neighbors, deadline_,
+                         [self = shared_from_this()](const auto& presences) {
                            if (!presences.ok()) return self->on_done_(presences.status());
                            self->finish_round(*presences);
                          }});

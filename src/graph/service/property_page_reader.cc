@@ -7,13 +7,13 @@
 #include <memory>
 #include <string>
 
-#include "graph/service/edge_reader.h"
+#include "graph/service/link_properties.h"
 
 namespace hivegraph::graph {
 namespace {
 
-// With properties of the maximum size, the replies of one round take 8 MiB.
-constexpr size_t max_round_link_count = 128;
+// Smaller pages of a hot list share their fetches, whose replies have a fixed size limit.
+constexpr size_t max_shared_page_limit = 256;
 
 }  // namespace
 
@@ -28,25 +28,25 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
       start_round(request_.range);
       return;
     }
-    reader_.fetcher_.fetch(
-        ReadRequest::for_list(ReadKind::PropertyPage, request_.list, request_.range,
-                              request_.limit),
-        deadline_, [self = shared_from_this()](const absl::StatusOr<std::string_view>& reply) {
-          if (reply.ok()) {
-            self->handle_property_page(ReadReply(*reply));
-          } else {
-            self->on_done_(reply.status());
-          }
-        });
+    const ReadRequest request = ReadRequest::for_list(ReadKind::PropertyPage, request_.list,
+                                                      request_.range, request_.limit);
+    auto on_reply = [self = shared_from_this()](const absl::StatusOr<std::string_view>& reply) {
+      if (!reply.ok()) return self->on_done_(reply.status());
+      self->handle_property_page(ReadReply(*reply));
+    };
+    if (request_.limit <= max_shared_page_limit && reader_.fetcher_.is_hot(request_.list)) {
+      reader_.fetcher_.fetch(request, deadline_, std::move(on_reply));
+      return;
+    }
+    std::array<char, sizeof(request) + sizeof(uint64_t)> payload{};
+    store_value(store_value(payload.data(), request),
+                uint64_t{std::min(request_.credit_bytes, max_page_properties_size_bytes - 1)});
+    reader_.context_.router.send_request(
+        request.get_key().view(), view_bytes(payload),
+        {kv::RequestKind::Read, kv::Priority::Interactive, deadline_}, std::move(on_reply));
   }
 
  private:
-  struct Element {
-    Link link;
-    bool is_present = false;
-    std::string properties;
-  };
-
   void handle_property_page(const ReadReply& reply) {
     ByteReader body(reply.body);
     if (body.empty()) {
@@ -54,67 +54,58 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
       return;
     }
     const LinkSpan links(body.read_string());
-    absl::InlinedVector<std::string_view, max_round_link_count> properties(links.size());
-    for (size_t index = 0; !body.empty(); ++index) properties[index] = body.read_string();
+    absl::InlinedVector<std::string_view, 128> properties(links.size());
+    for (size_t index = 0; !body.empty(); ++index) {
+      properties[index] = body.read_string();
+      size_bytes_ += properties[index].size();
+    }
+    if (size_bytes_ > request_.credit_bytes) return on_done_(kv::create_credit_error());
     if (reply.next) remaining_range_ = LinkRange{*reply.next, request_.range.oldest};
     on_done_(Page{links, properties, remaining_range_});
   }
 
   void start_round(const LinkRange& range) {
-    const size_t limit = std::min(request_.limit - elements_.size(), max_round_link_count);
     reader_.pages_.read_page({.list = request_.list,
                               .range = range,
-                              .limit = static_cast<uint32_t>(limit),
+                              .limit = static_cast<uint32_t>(request_.limit - elements_.size()),
                               .order = request_.order},
                              deadline_,
                              [self = shared_from_this()](const absl::StatusOr<Page>& page) {
-                               if (page.ok()) {
-                                 self->read_properties(*page);
-                               } else {
-                                 self->on_done_(page);
-                               }
+                               if (!page.ok()) return self->on_done_(page);
+                               self->read_properties(*page);
                              });
   }
 
   void read_properties(const Page& page) {
     remaining_range_ = page.remaining_range;
-    round_.assign(page.size(), {});
-    std::vector<VertexId> neighbors(page.size());
-    for (size_t index = 0; index < page.size(); ++index) {
-      round_[index].link = page.get_link(index);
-      neighbors[index] = round_[index].link.neighbor;
-    }
-    if (neighbors.empty()) {
-      finish_round(absl::OkStatus());
-      return;
-    }
-    read_neighbor_edges(
-        reader_.fetcher_, reader_.context_.router,
-        {ReadKind::GetEdges, request_.list, neighbors, deadline_,
-         [this](size_t index, const EdgeValue& edge) { store_properties(round_[index], edge); },
-         [self = shared_from_this()](const auto& result) { self->finish_round(result.status()); }});
+    std::vector<Link> links;
+    links.reserve(page.size());
+    page.reversed_links.append_reversed(links);
+    const size_t budget_bytes =
+        std::min(request_.credit_bytes, max_page_properties_size_bytes + max_properties_size_bytes);
+    read_link_properties(reader_.context_.router,
+                         {.list = request_.list,
+                          .links = std::move(links),
+                          .target_bytes = max_page_properties_size_bytes - size_bytes_,
+                          .budget_bytes = budget_bytes - size_bytes_,
+                          .deadline = deadline_},
+                         [self = shared_from_this(),
+                          link_count = page.size()](absl::StatusOr<LinkPropertiesResult> result) {
+                           if (!result.ok()) return self->on_done_(result.status());
+                           self->finish_round(*result, link_count);
+                         });
   }
 
-  static void store_properties(Element& element, const EdgeValue& edge) {
-    if (edge.time_ms != element.link.time_ms) return;
-    element.is_present = true;
-    element.properties = edge.properties;
-  }
-
-  void finish_round(const absl::Status& status) {
-    if (!status.ok()) {
-      on_done_(status);
-      return;
+  void finish_round(LinkPropertiesResult& result, size_t link_count) {
+    if (result.read_link_count < link_count) {
+      remaining_range_ = request_.range.get_remainder(
+          get_next_link(result.elements.back().link, request_.order), request_.order);
     }
-    for (const Element& element : std::span(elements_).subspan(earlier_neighbors_.size())) {
+    for (const LinkProperties& element : std::span(elements_).subspan(earlier_neighbors_.size())) {
       earlier_neighbors_.insert(element.link.neighbor);
     }
-    for (Element& element : round_) {
-      if (size_bytes_ >= max_page_properties_size_bytes) {
-        remaining_range_ = request_.range.get_remainder(element.link, request_.order);
-        break;
-      }
-      if (!element.is_present) continue;
+    elements_.reserve(elements_.size() + result.elements.size());
+    for (LinkProperties& element : result.elements) {
       // An edge of an earlier round can have been removed and added with another time.
       if (earlier_neighbors_.contains(element.link.neighbor)) continue;
       size_bytes_ += element.properties.size();
@@ -131,7 +122,8 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
   void complete_page() {
     std::string links(elements_.size() * link_size_bytes, '\0');
     std::vector<std::string_view> properties;
-    for (const Element& element : elements_) {
+    properties.reserve(elements_.size());
+    for (const LinkProperties& element : elements_) {
       properties.push_back(element.properties);
       store_link(&links[links.size() - properties.size() * link_size_bytes], element.link);
     }
@@ -142,10 +134,9 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
   PageRequest request_;
   MonotonicTime deadline_;
   ResultCallback<Page> on_done_;
-  std::vector<Element> elements_;  // In the order of the page.
-  size_t size_bytes_ = 0;          // Of their properties.
+  std::vector<LinkProperties> elements_;  // In the order of the page.
+  size_t size_bytes_ = 0;                 // Of their properties.
   std::optional<LinkRange> remaining_range_;
-  std::vector<Element> round_;
   absl::flat_hash_set<VertexId> earlier_neighbors_;  // Of the elements of earlier rounds.
 };
 
@@ -155,7 +146,8 @@ void PropertyPageReader::read_page(const PageRequest& request, MonotonicTime dea
     std::make_shared<Operation>(*this, request, deadline, std::move(on_done))->read_page();
     return;
   }
-  const auto key = std::bit_cast<decltype(waiters_)::key_type>(ReadRequest::for_page(request));
+  const SharingKey key{std::bit_cast<SharingKey::first_type>(ReadRequest::for_page(request)),
+                       request.credit_bytes};
   std::vector<Waiter>& waiters = waiters_[key];
   waiters.push_back({deadline, std::move(on_done)});
   if (waiters.size() > 1) return;

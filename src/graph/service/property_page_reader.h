@@ -25,6 +25,8 @@ class PropertyPageReader {
  private:
   class Operation;
 
+  // A request and its credit.
+  using SharingKey = std::pair<std::array<char, sizeof(ReadRequest)>, size_t>;
   using Waiter = ReadWaiter<ResultCallback<Page>>;
 
   void start_shared_read(const PageRequest& request, std::vector<Waiter> waiters);
@@ -32,7 +34,7 @@ class PropertyPageReader {
   ReactorContext& context_;
   Fetcher& fetcher_;
   PageReader& pages_;
-  absl::flat_hash_map<std::array<char, sizeof(ReadRequest)>, std::vector<Waiter>> waiters_;
+  absl::flat_hash_map<SharingKey, std::vector<Waiter>> waiters_;
 };
 
 }  // namespace hivegraph::graph

@@ -97,9 +97,7 @@ class ReactorService final : public GraphService {
       return;
     }
     fetcher_.record_read(list);
-    read_neighbor_edges(
-        fetcher_, context_.router,
-        {ReadKind::CheckEdges, list, neighbors, deadline, nullptr, std::move(on_done)});
+    read_neighbor_edges(fetcher_, context_.router, {list, neighbors, deadline, std::move(on_done)});
   }
 
   void read_page(const PageRequest& request, MonotonicTime deadline,

@@ -11,7 +11,8 @@
 namespace hivegraph::graph {
 namespace {
 
-constexpr size_t max_reply_properties_bytes = 256 * kibibyte;
+constexpr size_t default_max_properties_bytes = 256 * kibibyte;
+constexpr size_t prefetch_group_size = 16;
 
 bool is_undecided(const Intent& intent) {
   return intent.phase != IntentPhase::Committed && !intent.is_repair;
@@ -36,6 +37,19 @@ std::vector<Link> undo_intents(const BlockList::Spans& spans,
   std::set_symmetric_difference(stored.begin(), stored.end(), changed.begin(), changed.end(),
                                 std::back_inserter(links), std::greater());
   return links;
+}
+
+// Appends an element of the reply to GetEdges, and deducts its properties from `remaining_bytes`.
+void append_edge_value(const EdgeValue& value, uint64_t& remaining_bytes, ByteBuffer& body) {
+  if (value.properties.size() > remaining_bytes) {
+    body.append_value(EdgePresence::Oversized);
+    body.append_value(static_cast<uint32_t>(value.properties.size()));
+    return;
+  }
+  remaining_bytes -= value.properties.size();
+  body.append_value(EdgePresence::Present);
+  body.append_value(value.time_ms);
+  body.append_string(value.properties);
 }
 
 }  // namespace
@@ -178,12 +192,24 @@ void ReadExecutor::load_next_page(const BlockList& list, Link start) const {
 
 // Waiting for uncached properties could starve, because a small cache may never hold them all.
 bool ReadExecutor::find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const {
+  uint64_t remaining_bytes = request_suffix_.empty() ? default_max_properties_bytes
+                                                     : load_value<uint64_t>(request_suffix_.data());
+  std::array<Key, prefetch_group_size> keys;
+  std::array<std::string_view, prefetch_group_size> key_views;
   for (const LinkSpan& span : spans) {
-    for (size_t index = span.size(); index > 0; --index) {
-      const EdgeId edge{request_.type, request_.vertex, span[index - 1].neighbor};
-      const auto value = storage_.data.find(get_properties_key(edge).view());
-      if (!value || properties.size() + value->size() > max_reply_properties_bytes) return false;
-      properties.append_string(*value);
+    for (size_t end = span.size(); end > 0;) {
+      const std::span group = std::span(key_views).first(std::min(end, prefetch_group_size));
+      for (size_t index = 0; index < group.size(); ++index) {
+        keys[index] = get_properties_key({request_.type, request_.vertex, span[--end].neighbor});
+        group[index] = keys[index].view();
+      }
+      storage_.data.prefetch(group);
+      for (const std::string_view key : group) {
+        const auto value = storage_.data.find(key);
+        if (!value || value->size() > remaining_bytes) return false;
+        remaining_bytes -= value->size();
+        properties.append_string(*value);
+      }
     }
   }
   return true;
@@ -409,12 +435,15 @@ ReadResult ReadExecutor::read_edge() {
 }
 
 ReadResult ReadExecutor::read_edges() {
-  constexpr size_t prefetch_group_size = 16;
+  const bool with_properties = request_.kind == ReadKind::GetEdges;
+  ByteReader neighbors(request_suffix_);
+  uint64_t remaining_bytes = with_properties ? neighbors.read_value<uint64_t>() : 0;
   ForwardList list(storage_, Section(request_.get_list()));
   const bool is_one_list = request_.get_list().direction == Direction::Out && list.load_headers();
   ByteBuffer body;
   size_t neighbor_count = 0;
-  for (ByteReader neighbors(request_suffix_); !neighbors.empty();) {
+  std::optional<ReadResult> first_result;
+  while (!neighbors.empty()) {
     if (is_one_list && neighbor_count++ % prefetch_group_size == 0) {
       list.prefetch_index_entries(
           neighbors.get_remaining().substr(0, prefetch_group_size * sizeof(VertexId)));
@@ -422,17 +451,21 @@ ReadResult ReadExecutor::read_edges() {
     const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
     const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
     std::optional<EdgeValue> value;
-    if (body.size() > max_reply_properties_bytes ||
-        !index.is_position_inside({.neighbor = edge.target}, storage_.range) ||
-        find_edge(edge, value) != ReadResult::Replied) {
+    const ReadResult result = index.is_position_inside({.neighbor = edge.target}, storage_.range)
+                                  ? find_edge(edge, value)
+                                  : ReadResult::NeedsLoad;
+    if (!first_result) first_result = result;
+    if (result != ReadResult::Replied) {
       body.append_value(EdgePresence::Undetermined);
-      continue;
+    } else if (!value || !with_properties) {
+      body.append_value(value ? EdgePresence::Present : EdgePresence::Absent);
+    } else {
+      append_edge_value(*value, remaining_bytes, body);
     }
-    body.append_value(value ? EdgePresence::Present : EdgePresence::Absent);
-    if (!value || request_.kind != ReadKind::GetEdges) continue;
-    body.append_value(value->time_ms);
-    body.append_string(value->properties);
   }
+  // The caller repeats the undetermined edges together, so each of its rounds must make progress.
+  // Meanwhile the other edges load too, but waiting for all of them could starve.
+  if (with_properties && first_result != ReadResult::Replied) return first_result.value();
   store_bytes(allocate_reply(std::nullopt, body.size()), body.view());
   return ReadResult::Replied;
 }
