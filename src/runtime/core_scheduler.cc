@@ -16,8 +16,44 @@ constexpr Duration detection_duration = 200ms;
 constexpr Duration max_pause_duration = 100ms;
 // The base latency follows a disk that has become slower within about this many syncs.
 constexpr int base_latency_sync_count = 4096;
+// A class may make up for this much time that it has spent waiting for the disk or the CPU.
+constexpr Duration max_credit_duration = 4ms;
+
+// The time constants of moving averages.
+constexpr Duration recent_delay_duration = 4ms;
+constexpr Duration usual_delay_duration = 2s;
+constexpr Duration mean_usage_duration = 20s;
+constexpr double tolerated_delay_ratio = 1.25;
+constexpr double min_share_factor = 1.0 / 16;
+
+// The ratio of a recurring class's base share to its mean usage, and 0 for the other classes. A
+// checkpoint holds memory while it runs.
+constexpr double get_pace_ratio(WorkClass work_class) {
+  if (work_class == WorkClass::Checkpoint) return 1.75;
+  return work_class == WorkClass::Compaction ? 1.25 : 0;
+}
+
+double to_seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+void update_average(std::atomic<double>& average, double value, Duration elapsed,
+                    Duration time_constant) {
+  const double weight = to_seconds(elapsed) / to_seconds(elapsed + time_constant + 1ns);
+  average.store(std::lerp(average.load(), value, weight), std::memory_order_relaxed);
+}
 
 }  // namespace
+
+void CoreScheduler::DelayAverages::add_sample(Duration delay, Duration elapsed) {
+  update_average(recent, to_seconds(delay), elapsed, recent_delay_duration);
+  update_average(usual, to_seconds(delay), elapsed, sampled_duration);
+  sampled_duration = std::min(sampled_duration + elapsed, usual_delay_duration);
+}
+
+double CoreScheduler::DelayAverages::compute_share_factor(Duration target) const {
+  const double limit = std::max(to_seconds(target), usual * tolerated_delay_ratio);
+  const double ratio = limit / std::max(recent.load(), limit);
+  return std::max(ratio * ratio, min_share_factor);
+}
 
 void CoreScheduler::set_backlog(WorkClass work_class, double backlog) {
   get_bucket(work_class).backlog.store(std::clamp(backlog, 0.0, 1.0), std::memory_order_relaxed);
@@ -29,10 +65,18 @@ void CoreScheduler::add_usage(WorkClass work_class, Duration cpu_time) {
 
 double CoreScheduler::get_cpu_share(WorkClass work_class, MonotonicTime now) const {
   if (!has_interactive_load(now)) return 1;
-  // The square keeps the share steady at the small backlogs of normal operation.
+  const Share share = compute_share(work_class, now);
+  return share.guaranteed + share.spare;
+}
+
+CoreScheduler::Share CoreScheduler::compute_share(WorkClass work_class, MonotonicTime now) const {
   const auto get_guarantee = [&](const Bucket& bucket) {
-    const double backlog = bucket.backlog;
-    return std::lerp(options_.min_cpu_share, options_.max_guaranteed_cpu_share, backlog * backlog);
+    const double pace_ratio = get_pace_ratio(static_cast<WorkClass>(&bucket - buckets_.data()));
+    const double base_share = std::clamp(pace_ratio * bucket.mean_guaranteed_usage,
+                                         options_.min_cpu_share, options_.max_guaranteed_cpu_share);
+    // The power keeps the share steady at the backlogs of normal operation.
+    return std::lerp(base_share, options_.max_guaranteed_cpu_share,
+                     std::pow(bucket.backlog.load(), pace_ratio > 0 ? 4 : 2));
   };
   const Bucket& own_bucket = buckets_[static_cast<size_t>(work_class)];
   double guarantee_sum = 0;
@@ -43,21 +87,32 @@ double CoreScheduler::get_cpu_share(WorkClass work_class, MonotonicTime now) con
     ++active_count;
   }
   const double guaranteed_share = std::min(guarantee_sum, options_.max_guaranteed_cpu_share);
-  const double spare_share =
-      std::min(spare_share_.load(), options_.max_cpu_share - guaranteed_share);
-  return (guaranteed_share * get_guarantee(own_bucket) / guarantee_sum) +
-         (spare_share / active_count);
+  double spare_share = std::min(spare_share_.load(), options_.max_cpu_share - guaranteed_share);
+  if (get_pace_ratio(work_class) > 0) {
+    // Nobody waits for recurring work without a backlog, so it leaves a busy reactor's spare time.
+    const double busy_ratio =
+        iteration_durations_.recent / to_seconds(options_.target_iteration_duration / 2);
+    spare_share *= std::max(1 - busy_ratio, std::pow(own_bucket.backlog.load(), 4));
+  }
+  const double factor =
+      std::min(iteration_durations_.compute_share_factor(options_.target_iteration_duration),
+               sync_delays_.compute_share_factor(options_.target_sync_delay));
+  return {.guaranteed = factor * guaranteed_share * get_guarantee(own_bucket) / guarantee_sum,
+          .spare = factor * spare_share / active_count};
 }
 
 MonotonicTime CoreScheduler::get_resume_time(WorkClass work_class, MonotonicTime now) {
   Bucket& bucket = get_bucket(work_class);
   const Duration usage(bucket.unpaid_usage_ns.exchange(0));
   if (!has_interactive_load(now)) return now;
-  const auto cost = std::chrono::duration_cast<Duration>(usage / get_cpu_share(work_class, now));
+  const Share share = compute_share(work_class, now);
+  const auto cost = std::chrono::duration_cast<Duration>(usage / (share.guaranteed + share.spare));
+  bucket.sampled_usage_ns += std::chrono::duration_cast<Duration>(cost * share.guaranteed).count();
   MonotonicTime previous_time = bucket.resume_time;
   MonotonicTime resume_time;
   do {
-    resume_time = std::min(std::max(previous_time, now - usage) + cost, now + max_pause_duration);
+    resume_time = std::min(std::max(previous_time, now - usage - max_credit_duration) + cost,
+                           now + max_pause_duration);
   } while (!bucket.resume_time.compare_exchange_weak(previous_time, resume_time));
   return resume_time;
 }
@@ -82,9 +137,16 @@ void CoreScheduler::record_iteration(MonotonicTime start_time, MonotonicTime end
   seen_request_count_ += request_count;
   sample_.request_count += request_count;
   sample_.iteration_duration_sum += (end_time - start_time) * request_count;
+  iteration_durations_.add_sample(end_time - start_time, end_time - start_time);
+  sync_delays_.add_sample(sync_delay_, end_time - start_time);
+  // Linux notices the end of a time slice when it updates the thread's CPU time. A runnable thread,
+  // such as the log's, would otherwise wait for the next tick.
+  reactor_.read_thread_cpu_time();
   if (end_time < sample_.start_time + sample_duration) return;
   detect_interactive_load(sample_.request_count, end_time);
   adjust_spare_share(end_time);
+  update_mean_usage(end_time - sample_.start_time);
+  sync_delay_ = 0s;
   sample_ = {.start_time = end_time};
 }
 
@@ -92,6 +154,15 @@ void CoreScheduler::record_sync_latency(Duration latency) {
   const Duration delay = latency - base_sync_latency_;
   base_sync_latency_ += delay < 0s ? delay : delay / base_latency_sync_count;
   sample_.is_disk_congested |= delay > options_.target_sync_delay;
+  sync_delay_ = std::max<Duration>(delay, 0s);
+}
+
+void CoreScheduler::update_mean_usage(Duration elapsed) {
+  for (Bucket& bucket : buckets_) {
+    const Duration usage(bucket.sampled_usage_ns.exchange(0));
+    update_average(bucket.mean_guaranteed_usage, to_seconds(usage) / to_seconds(elapsed), elapsed,
+                   mean_usage_duration);
+  }
 }
 
 void CoreScheduler::detect_interactive_load(uint64_t request_count, MonotonicTime now) {

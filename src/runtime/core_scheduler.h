@@ -1,4 +1,5 @@
-// Divides one core among interactive requests and background work. See journal/core-scheduler.md.
+// Divides one core, and its use of the disk, among interactive requests and background work. See
+// journal/core-scheduler.md.
 #pragma once
 
 #include <absl/functional/function_ref.h>
@@ -18,6 +19,7 @@ enum class WorkClass : uint8_t {
   Transfer,     // Snapshots, and log entries for a lagging replica.
   Warming,      // Of the cache.
   Bulk,         // Scans and loads that a client has requested.
+  Eviction,     // And defragmentation of the cache.
   Maintenance,  // Scrubbing, size measurements and the release of memory.
 };
 
@@ -37,6 +39,8 @@ struct SchedulerOptions {
 
 // Each class of work is a token bucket that fills at its CPU share. The share has two parts:
 // - A guarantee that rises with the class's backlog, so it settles where the work keeps up.
+//   Checkpoints and compactions recur, so theirs starts slightly above their mean usage, which
+//   keeps their pace even. Guarantees yield while iterations or syncs are slower than usual.
 // - An equal part of the spare share, which rises additively while interactive requests meet the
 //   targets for the reactor and the disk, and otherwise falls multiplicatively.
 // Without interactive load nothing waits. Only performance depends on this class.
@@ -72,8 +76,26 @@ class CoreScheduler {
  private:
   struct Bucket {
     std::atomic<double> backlog = 0;
+    std::atomic<double> mean_guaranteed_usage = 0;  // A share of the core.
+    std::atomic<int64_t> sampled_usage_ns = 0;      // Within the guarantee.
     std::atomic<int64_t> unpaid_usage_ns = 0;
     std::atomic<MonotonicTime> resume_time = MonotonicTime::min();
+  };
+
+  // Moving averages of a delay that requests see, in seconds.
+  struct DelayAverages {
+    void add_sample(Duration delay, Duration elapsed);
+    // Falls below 1 when the recent delay exceeds both `target` and the usual delay.
+    double compute_share_factor(Duration target) const;
+
+    std::atomic<double> recent = 0;
+    std::atomic<double> usual = 0;
+    Duration sampled_duration{};
+  };
+
+  struct Share {
+    double guaranteed;
+    double spare;
   };
 
   // The observations since the last adjustment of the spare share.
@@ -85,6 +107,8 @@ class CoreScheduler {
   };
 
   Bucket& get_bucket(WorkClass work_class) { return buckets_[static_cast<size_t>(work_class)]; }
+  Share compute_share(WorkClass work_class, MonotonicTime now) const;
+  void update_mean_usage(Duration elapsed);
   void detect_interactive_load(uint64_t request_count, MonotonicTime now);
   void adjust_spare_share(MonotonicTime now);
 
@@ -95,9 +119,12 @@ class CoreScheduler {
   MonotonicTime detection_start_time_;
   uint64_t detected_request_count_ = 0;
   Duration base_sync_latency_ = 1s;
+  Duration sync_delay_{};  // Of the last sync in the sample.
 
   // Other threads use these.
   alignas(64) std::array<Bucket, static_cast<size_t>(WorkClass::Maintenance) + 1> buckets_;
+  DelayAverages iteration_durations_;
+  DelayAverages sync_delays_;
   std::atomic<double> spare_share_ = 0;
   std::atomic<MonotonicTime> interactive_end_time_ = MonotonicTime::min();
 };

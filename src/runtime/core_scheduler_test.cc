@@ -23,6 +23,13 @@ class CoreSchedulerTest : public testing::Test {
     }
   }
 
+  void serve_writes(int sync_count, Duration sync_latency, Duration iteration_duration) {
+    for (int sync = 0; sync < sync_count; ++sync) {
+      scheduler_.record_sync_latency(sync_latency);
+      serve_requests(1ms, iteration_duration);
+    }
+  }
+
   // Returns the share of the time that each class obtains if it always has work.
   std::vector<double> measure_shares(const std::vector<WorkClass>& classes,
                                      Duration iteration_duration) {
@@ -83,20 +90,57 @@ TEST_F(CoreSchedulerTest, GrantsSpareTimeUntilIterationsLengthen) {
   const auto shares = measure_shares({Transfer, Bulk}, short_iteration);
   EXPECT_NEAR(shares[0] + shares[1], options.max_cpu_share, 0.05);
   serve_requests(150ms, long_iteration);
+  EXPECT_LT(scheduler_.get_cpu_share(Transfer, now_), options.min_cpu_share + 0.01);
+  serve_requests(10s, long_iteration);
   EXPECT_NEAR(scheduler_.get_cpu_share(Transfer, now_), options.min_cpu_share, 0.01);
 }
 
 TEST_F(CoreSchedulerTest, WithdrawsSpareTimeWhenSyncsSlowDown) {
-  const auto serve_writes = [&](Duration sync_latency) {
-    for (int sync = 0; sync < 1000; ++sync) {
-      scheduler_.record_sync_latency(sync_latency);
-      serve_requests(1ms, short_iteration);
-    }
-    return scheduler_.get_cpu_share(Transfer, now_);
-  };
   // A disk that is always slow is not congested.
-  EXPECT_NEAR(serve_writes(8ms), options.max_cpu_share, 0.01);
-  EXPECT_NEAR(serve_writes(16ms), options.min_cpu_share, 0.01);
+  serve_writes(1000, 8ms, short_iteration);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Transfer, now_), options.max_cpu_share, 0.01);
+  serve_writes(1000, 16ms, short_iteration);
+  EXPECT_LT(scheduler_.get_cpu_share(Transfer, now_), options.min_cpu_share + 0.01);
+  serve_writes(2000, 16ms, short_iteration);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Transfer, now_), options.min_cpu_share, 0.01);
+}
+
+TEST_F(CoreSchedulerTest, GuaranteeYieldsToTransientCongestionOnly) {
+  scheduler_.set_backlog(Compaction, 1);
+  serve_requests(5s, long_iteration);
+  serve_requests(20ms, 4 * long_iteration);
+  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
+  serve_requests(10s, 4 * long_iteration);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Compaction, now_), options.max_guaranteed_cpu_share, 0.01);
+}
+
+TEST_F(CoreSchedulerTest, GuaranteeYieldsToTransientSyncDelayOnly) {
+  scheduler_.set_backlog(Compaction, 1);
+  serve_writes(5000, 1ms, long_iteration);
+  serve_writes(20, 12ms, long_iteration);
+  EXPECT_LT(scheduler_.get_cpu_share(Compaction, now_), 0.1);
+  serve_writes(5000, 12ms, long_iteration);
+  EXPECT_NEAR(scheduler_.get_cpu_share(Compaction, now_), options.max_guaranteed_cpu_share, 0.01);
+}
+
+TEST_F(CoreSchedulerTest, RecurringWorkRunsNearItsMeanShare) {
+  constexpr int period_iteration_count = 4000;
+  constexpr double mean_share = 0.08;
+  double peak_share = 0;
+  for (int period = 0; period < 30; ++period) {
+    peak_share = 0;
+    double remaining_count = period_iteration_count * mean_share;
+    for (int iteration = 0; iteration < period_iteration_count; ++iteration) {
+      serve_requests(long_iteration, long_iteration);
+      scheduler_.set_backlog(Checkpoint, 1.0 * iteration / period_iteration_count);
+      if (remaining_count <= 0 || scheduler_.get_resume_time(Checkpoint, now_) > now_) continue;
+      peak_share = std::max(peak_share, scheduler_.get_cpu_share(Checkpoint, now_));
+      scheduler_.add_usage(Checkpoint, long_iteration);
+      --remaining_count;
+    }
+    ASSERT_LE(remaining_count, 0) << "period " << period;
+  }
+  EXPECT_LT(peak_share, 2.5 * mean_share);
 }
 
 }  // namespace

@@ -47,9 +47,10 @@ class Runtime {
   virtual Reactor& get_reactor(size_t index) = 0;
   virtual FileSystem& get_file_system() = 0;
 
-  enum class JobPriority : uint8_t { Foreground, Background };
+  enum class JobPriority : uint8_t { Urgent, Foreground, Background };
 
-  // The runtime owns the executor. Background threads yield the processor to the others.
+  // The runtime owns the executor. Background threads yield the processor to the others, and
+  // urgent ones preempt reactors if the process may raise priorities.
   virtual Executor& create_executor(const std::string& name, size_t thread_count,
                                     JobPriority priority) = 0;
 

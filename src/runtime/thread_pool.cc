@@ -12,6 +12,7 @@ ThreadPool::ThreadPool(Runtime& runtime, const std::string& name, size_t thread_
         runtime.get_reactor(index % runtime.get_reactor_count()).get_scheduler();
     threads_.emplace_back([this, name, priority, &scheduler] {
       set_up_executor_thread(name);
+      if (priority == Runtime::JobPriority::Urgent) set_urgent_priority();
       std::optional<WorkScope> scope;
       if (priority == Runtime::JobPriority::Background) {
         set_background_priority();

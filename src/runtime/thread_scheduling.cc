@@ -17,6 +17,9 @@ namespace {
 
 // Gives a background thread a quarter of a core that it shares with a busy reactor.
 constexpr int background_nice_increment = 5;
+// A thread preempts at its wake-up only if it has not exceeded its share. With equal shares, one
+// that wakes several times in a row does not.
+constexpr int urgent_nice_increment = -15;
 constexpr size_t max_thread_name_length = 15;
 // A thread with the shorter slice preempts at its wake-up.
 constexpr Duration executor_time_slice = 100us;
@@ -46,6 +49,11 @@ void set_time_slice(Duration time_slice) {
   if (syscall(SYS_sched_getattr, 0, &attributes, sizeof(attributes), 0) != 0) return;
   attributes.runtime_ns = time_slice.count();
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+// On Linux the nice value belongs to a thread.
+void set_nice_increment(int increment) {
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + increment);
 }
 
 // If the process may use exactly one CPU for each reactor, restricts the calling thread to that of
@@ -85,12 +93,12 @@ void set_up_executor_thread(const std::string& name) {
   set_time_slice(executor_time_slice);
 }
 
+void set_urgent_priority() { set_nice_increment(urgent_nice_increment); }
+
 void set_background_priority() {
   is_background_thread = true;
   set_time_slice(executor_time_slice);
-  // On Linux the nice value belongs to a thread.
-  setpriority(PRIO_PROCESS, gettid(),
-              getpriority(PRIO_PROCESS, getpid()) + background_nice_increment);
+  set_nice_increment(background_nice_increment);
 }
 
 WorkScope::WorkScope(CoreScheduler& scheduler, WorkClass work_class)

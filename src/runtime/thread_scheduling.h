@@ -18,6 +18,9 @@ inline MonotonicTime read_monotonic_clock() { return MonotonicTime(read_clock(CL
 void set_up_reactor_thread(size_t reactor_index, size_t reactor_count);
 void set_up_executor_thread(const std::string& name);
 
+// Raises the thread's share of a core, if RLIMIT_NICE or CAP_SYS_NICE permits it.
+void set_urgent_priority();
+
 // Lowers the thread's share of a core, and enables yield_to_reactors(). Idempotent.
 void set_background_priority();
 

@@ -146,8 +146,6 @@ class Server {
     node.store.checkpoint_log_size_bytes =
         std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
                   options_.reactor_count * max_replay_bytes_per_reactor});
-    // With more cores to share their cost, more syncs pay. See journal/background-pacing.md.
-    if (options_.reactor_count >= 3) node.log.min_sync_interval = 650us;
     node.open_engine = [this](const std::string& directory) {
       std::vector<CoreScheduler*> schedulers(runtime_.get_reactor_count());
       for (size_t index = 0; index < schedulers.size(); ++index) {

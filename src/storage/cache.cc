@@ -9,11 +9,18 @@
 #include <cstring>
 #include <utility>
 
+#include "runtime/core_scheduler.h"
+#include "runtime/thread_scheduling.h"
+
 namespace hivegraph::storage {
 namespace {
 
 // The entries that one maintenance step may free, beyond a share for each new allocation.
 constexpr size_t base_maintenance_entry_count = 256;
+// Beside interactive requests, steps are smaller and wait for their turn, until the cache exceeds
+// its capacity by this share.
+constexpr size_t paced_step_divisor = 6;
+constexpr double max_overshoot_share = 0.02;
 constexpr size_t swept_slots_per_entry = 256;
 constexpr size_t shrink_step_entry_count = 16 * 1024;
 constexpr size_t max_shrink_step_count = 16;
@@ -456,10 +463,26 @@ void Cache::run_maintenance() {
     remaining_round_load_count_ = statistics_.pending_load_count;
     round_loaded_bytes_ = 0;
   }
-  if (free_memory(base_maintenance_entry_count + (2 * allocation_count_)) &&
-      !maintenance_timer_->is_scheduled()) {
+  if (run_maintenance_step() && !maintenance_timer_->is_scheduled()) {
     maintenance_timer_->schedule_after(maintenance_interval);
   }
+}
+
+bool Cache::run_maintenance_step() {
+  const size_t entry_count = base_maintenance_entry_count + (2 * allocation_count_);
+  CoreScheduler& scheduler = reactor_.get_scheduler();
+  const double used_share = static_cast<double>(statistics_.used_bytes) /
+                            static_cast<double>(statistics_.capacity_bytes + 1);
+  const double backlog = (used_share - 1) / max_overshoot_share;
+  const MonotonicTime now = reactor_.get_time();
+  if (backlog >= 1 || !scheduler.has_interactive_load(now)) return free_memory(entry_count);
+  scheduler.set_backlog(WorkClass::Eviction, backlog);
+  if (scheduler.get_resume_time(WorkClass::Eviction, now) > now) {
+    update_memory_statistics();
+    return true;
+  }
+  const WorkScope scope(scheduler, WorkClass::Eviction);
+  return free_memory(entry_count / paced_step_divisor);
 }
 
 bool Cache::free_memory(size_t max_entry_count) {

@@ -178,6 +178,8 @@ class Cache {
   size_t get_excess_bytes() const;
   void request_maintenance();
   void run_maintenance();
+  // Returns whether work may remain.
+  bool run_maintenance_step();
   // Returns true if there may be more to free.
   bool free_memory(size_t max_entry_count);
   // Moves about `max_entry_count` entries. Returns true if there may be more to move.

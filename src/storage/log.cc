@@ -41,17 +41,16 @@ struct Retention {
 
 class SegmentedLog final : public Log {
  public:
-  SegmentedLog(Runtime& runtime, SegmentDirectory directory, const RecoveredLog& log,
-               Duration min_sync_interval)
+  SegmentedLog(Runtime& runtime, SegmentDirectory directory, const RecoveredLog& log)
       : runtime_(runtime),
         directory_(std::move(directory)),
-        executor_(runtime.create_executor("log-sync", 1, Runtime::JobPriority::Foreground)),
+        executor_(runtime.create_executor("log-sync", 1, Runtime::JobPriority::Urgent)),
         segment_pool_(runtime, directory_, log,
                       [this] { executor_.submit([this] { resume_batch(); }); }),
         end_position_(log.end_position),
         durable_position_(log.end_position),
         retentions_(runtime.get_reactor_count()),
-        sync_pacer_(min_sync_interval),
+        sync_pacer_(runtime.get_reactor_count()),
         location_(log.end_location),
         frame_buffer_(std::min(max_frame_size_bytes, directory_.get_segment_size())) {
     open_batch_.completions.resize(retentions_.size());
@@ -130,12 +129,16 @@ class SegmentedLog final : public Log {
   }
 
   void write_batch() {
+    const Reactor& clock = runtime_.get_reactor(0);
+    const Duration start_cpu_time = clock.read_thread_cpu_time();
     do {
       if (absl::Status status = write_frame(); !status.ok()) {
         return runtime_.request_stop(std::move(status));
       }
       if (is_awaiting_segment_) return;
     } while (header_.batch_offset < header_.batch_size_bytes);
+    sync_pacer_.record_cost(clock.read_thread_cpu_time() - start_cpu_time,
+                            header_.batch_size_bytes);
     finish_batch();
   }
 
@@ -216,8 +219,7 @@ absl::StatusOr<std::unique_ptr<Log>> open_log(Runtime& runtime, const LogOptions
   if (log.newest_segment_number == log.end_location.segment_number) {
     RETURN_IF_ERROR(directory.create_segment(++log.newest_segment_number));
   }
-  return std::make_unique<SegmentedLog>(runtime, std::move(directory), log,
-                                        options.min_sync_interval);
+  return std::make_unique<SegmentedLog>(runtime, std::move(directory), log);
 }
 
 }  // namespace hivegraph::storage

@@ -18,8 +18,6 @@ using LogPosition = uint64_t;
 struct LogOptions {
   std::string directory;
   size_t segment_size_bytes = 8 * mebibyte;  // A multiple of 4 KiB. Applies to a new log only.
-  // The mean time between syncs under sustained, concurrent appends.
-  Duration min_sync_interval = 1ms;
 };
 
 // The write-ahead log that all reactors of a node share: checksummed, with group commit and

@@ -97,7 +97,8 @@ TEST_F(LogTest, LimitsSyncRateOfConcurrentAppendsOnly) {
     simulation_.run_for(100us);
   }
   const size_t sync_count = (log_->get_durable_position() - start_position) / File::alignment_bytes;
-  EXPECT_NEAR(sync_count, 1000, 200);
+  // A simulated sync costs 100 us, and syncs may take 5% of each core.
+  EXPECT_NEAR(sync_count, reactor_count * 500, 200);
 }
 
 TEST_F(LogTest, RecyclesSegmentsWithoutNewDiskSpace) {

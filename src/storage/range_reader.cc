@@ -2,6 +2,8 @@
 
 #include <absl/cleanup/cleanup.h>
 
+#include "runtime/core_scheduler.h"
+
 namespace hivegraph::storage {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration index_expiry_interval = 10s;
 // Work is counted in visited keys, each of which is one prefetched memory access.
 constexpr size_t max_step_work = 32 * 1024;
 constexpr size_t work_per_clock_read = 1024;
+// Shortens the steps of a sweep that no client awaits, beside interactive requests. Checkpoints
+// would overtake a much slower one.
+constexpr int background_step_divisor = 6;
 constexpr size_t insertion_work = 32;
 constexpr size_t bytes_per_work_unit = 64;
 
@@ -172,6 +177,9 @@ bool RangeReader::advance_sweep(Sweep& sweep) {
   const MonotonicTime start_time = reactor_.get_time();
   const Duration start_cpu_time = reactor_.read_thread_cpu_time();
   const auto read_duration = [&] { return reactor_.read_thread_cpu_time() - start_cpu_time; };
+  const bool is_background = !sweep.index && reactor_.get_scheduler().has_interactive_load();
+  const Duration max_duration =
+      (start_time - step_end_time_) / (is_background ? background_step_divisor : 1);
   size_t work = 0;
   size_t next_clock_read_work = work_per_clock_read;
   const bool is_finished = cache_.visit_unsaved_keys(sweep.cursor, [&](auto key) {
@@ -179,7 +187,7 @@ bool RangeReader::advance_sweep(Sweep& sweep) {
     if (work >= max_step_work_) return false;
     if (work < next_clock_read_work) return true;
     next_clock_read_work = work + work_per_clock_read;
-    return read_duration() < start_time - step_end_time_;
+    return read_duration() < max_duration;
   });
   step_end_time_ = start_time + read_duration();
   if (sweep.index) sweep.index->sweep_work += work;

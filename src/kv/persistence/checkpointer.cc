@@ -8,7 +8,7 @@ constexpr int idle_to_busy_ratio = 8;
 constexpr Duration max_idle_duration = 1s;
 // A restart absorbs a byte of changes several times as fast as it replays a byte of log.
 constexpr size_t change_file_to_log_ratio = 5;
-constexpr double awaited_backlog = 0.75;
+constexpr double awaited_backlog = 0.9;
 constexpr uint32_t machine_state_group = storage::dirty_partition_count;
 
 }  // namespace

@@ -39,8 +39,8 @@ class WarningLogger final : public rocksdb::Logger {
 // syncs. They are truncated in small steps instead.
 void configure_file_deletion(rocksdb::Options& options, Duration delay) {
   constexpr double max_trash_to_live_ratio = 0.2;  // Beyond it, files are deleted at once.
-  constexpr int64_t step_bytes = 4 * mebibyte;
-  // The pause after the first step lasts `delay`. SpaceReclaimer then raises the rate.
+  constexpr int64_t step_bytes = mebibyte;
+  // The pause after the first step lasts `delay`. Compactor then raises the rate.
   const int64_t rate_bytes_per_second =
       delay > 0s ? step_bytes * 1s / delay : file_deletion_bytes_per_second;
   options.sst_file_manager.reset(rocksdb::NewSstFileManager(

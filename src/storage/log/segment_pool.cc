@@ -7,6 +7,9 @@ namespace hivegraph::storage {
 namespace {
 
 constexpr Duration spare_limit_interval = 5s;
+// Together they exceed the time between checkpoints. A shorter history would remove the spares that
+// one has released, and fill new segments before the next.
+constexpr size_t history_interval_count = 8;
 constexpr uint32_t max_spare_count = 32;
 // Removing many segments at once stalls the syncs of a file system that discards freed blocks.
 constexpr Duration removal_pause = 100ms;
@@ -24,8 +27,7 @@ SegmentPool::SegmentPool(Runtime& runtime, const SegmentDirectory& directory,
       first_needed_number_(oldest_number_),
       active_number_(log.end_location.segment_number),
       newest_number_(log.newest_segment_number),
-      previous_interval_number_(active_number_),
-      current_interval_number_(active_number_) {
+      interval_start_numbers_(history_interval_count, active_number_) {
   spare_limit_timer_->schedule_after(spare_limit_interval);
 }
 
@@ -48,7 +50,7 @@ void SegmentPool::release_segments_before(uint32_t segment_number) {
 
 void SegmentPool::schedule_job() {
   const uint32_t spare_limit =
-      std::min(max_spare_count, active_number_ - previous_interval_number_);
+      std::min(max_spare_count, active_number_ - interval_start_numbers_.front());
   const bool has_work =
       newest_number_ == active_number_ || first_needed_number_ - oldest_number_ > spare_limit;
   if (!has_work || std::exchange(is_job_scheduled_, true)) return;
@@ -85,7 +87,10 @@ absl::Status SegmentPool::run_job() {
 void SegmentPool::update_spare_limit() {
   spare_limit_timer_->schedule_after(spare_limit_interval);
   const std::lock_guard lock(mutex_);
-  previous_interval_number_ = std::exchange(current_interval_number_, active_number_);
+  const bool is_idle = interval_start_numbers_[history_interval_count - 2] == active_number_;
+  if (is_idle) std::ranges::fill(interval_start_numbers_, active_number_);
+  interval_start_numbers_.pop_front();
+  interval_start_numbers_.push_back(active_number_);
   schedule_job();
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <mutex>
 
@@ -39,9 +40,8 @@ class SegmentPool {
   uint32_t first_needed_number_;
   uint32_t active_number_;
   uint32_t newest_number_;
-  // The active segment at the start of the previous and the current interval of the timer.
-  uint32_t previous_interval_number_;
-  uint32_t current_interval_number_;
+  // The active segment at the start of each recent interval of the timer, the oldest first.
+  std::deque<uint32_t> interval_start_numbers_;
   bool is_job_scheduled_ = false;
 };
 

@@ -6,11 +6,17 @@
 
 namespace hivegraph::storage {
 
-// A token bucket for syncs, each of which costs about 100 us of processor time however little it
-// writes. See journal/shared-log.md.
+// A token bucket that holds the fixed cost of syncs, as measured, to a share of the node's CPU
+// time. See journal/shared-log.md.
 class SyncPacer {
  public:
-  explicit SyncPacer(Duration interval) : interval_(interval) {}
+  explicit SyncPacer(size_t core_count) : core_count_(static_cast<int>(core_count)) {}
+
+  void record_cost(Duration cpu_time, size_t batch_size_bytes) {
+    if (batch_size_bytes > max_sampled_batch_bytes) return;
+    const Duration interval = std::min(cpu_time * 100 / (cpu_percent * core_count_), max_interval);
+    interval_ += (interval - interval_) / burst_count;
+  }
 
   // Returns the pause between the sync of a batch and the start of the next one.
   Duration record_sync(MonotonicTime last_append_time, size_t record_count) {
@@ -26,8 +32,13 @@ class SyncPacer {
 
  private:
   static constexpr int burst_count = 32;
+  static constexpr int cpu_percent = 5;
+  static constexpr Duration max_interval = 2ms;
+  // The cost of a larger batch depends on its size, which a pause would only increase.
+  static constexpr size_t max_sampled_batch_bytes = 64 * kibibyte;
 
-  Duration interval_;
+  int core_count_;
+  Duration interval_{};        // The mean time between syncs under sustained, concurrent appends.
   MonotonicTime refill_time_;  // When the bucket is full again.
   bool has_paused_ = false;
 };
