@@ -8,7 +8,7 @@
 #include <string>
 #include <string_view>
 
-#include "base/bytes.h"
+#include "base/varint.h"
 
 namespace hivegraph::storage {
 
@@ -30,16 +30,6 @@ struct TableFooter {
   BlockHandle metaindex;
   BlockHandle index;
 };
-
-inline uint64_t read_varint(ByteReader& input) {
-  uint64_t value = 0;
-  for (int shift = 0; shift < 64; shift += 7) {
-    const uint64_t byte = input.read_value<uint8_t>();
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) break;
-  }
-  return value;
-}
 
 inline BlockHandle read_block_handle(ByteReader& input) {
   return {read_varint(input), read_varint(input) + block_trailer_size_bytes};
