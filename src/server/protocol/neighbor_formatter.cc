@@ -21,6 +21,7 @@ char* store_array_length(char* output, size_t element_count) {
 // and three groups of eight digits. Unused bytes, such as leading zeros, are NUL, and a compression
 // removes them.
 constexpr size_t lane_count = 8;
+constexpr uint64_t last_digit_bit = uint64_t{1} << 56;
 
 // Selects the neighbor of link 7 for lane 0, and so on.
 constexpr auto neighbor_byte_indexes = [] {
@@ -31,19 +32,26 @@ constexpr auto neighbor_byte_indexes = [] {
   return indexes;
 }();
 
+bool supports_avx512() {
+  return __builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vbmi") &&
+         __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512cd");
+}
+
 #pragma clang attribute push( \
     __attribute__((target("avx512vbmi2,avx512vbmi,avx512dq,avx512cd,bmi2"))), apply_to = function)
 
 using Vector64 = uint64_t __attribute__((vector_size(64)));
 using Vector16 = uint16_t __attribute__((vector_size(64)));
 
-// With fewer than eight links, the first lanes are zero.
-Vector64 load_neighbors(std::string_view links) {
+// Loads the word at `offset` of each link. With fewer than eight links, the first lanes are zero.
+Vector64 load_words(std::string_view links, char offset) {
   const size_t first_size = std::min(links.size(), sizeof(Vector64));
   const __m512i first = _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, first_size), links.data());
   const __m512i second = _mm512_maskz_loadu_epi8(_bzhi_u64(UINT64_MAX, links.size() - first_size),
                                                  links.data() + first_size);
-  return _mm512_permutex2var_epi8(first, _mm512_loadu_si512(neighbor_byte_indexes.data()), second);
+  const __m512i indexes =
+      _mm512_add_epi8(_mm512_loadu_si512(neighbor_byte_indexes.data()), _mm512_set1_epi8(offset));
+  return _mm512_permutex2var_epi8(first, indexes, second);
 }
 
 // Uses the low 32 bits of each lane.
@@ -97,14 +105,6 @@ char* store_nonzero_bytes(char* output, Vector64 bytes) {
   return output + _mm_popcnt_u64(mask);
 }
 
-// Stores four IDs, of which `first` has the first two words and `second` the last two.
-char* store_word_pairs(char* output, Vector64 first, Vector64 second) {
-  output =
-      store_nonzero_bytes(output, __builtin_shufflevector(first, second, 0, 1, 8, 9, 2, 3, 10, 11));
-  return store_nonzero_bytes(output,
-                             __builtin_shufflevector(first, second, 4, 5, 12, 13, 6, 7, 14, 15));
-}
-
 Vector64 interleave_low_lanes(Vector64 first, Vector64 second) {
   return __builtin_shufflevector(first, second, 0, 8, 1, 9, 2, 10, 3, 11);
 }
@@ -113,29 +113,76 @@ Vector64 interleave_high_lanes(Vector64 first, Vector64 second) {
   return __builtin_shufflevector(first, second, 4, 12, 5, 13, 6, 14, 7, 15);
 }
 
-char* store_ids(char* output, Vector64 ids, __mmask8 used_lanes) {
+// Reorders the words of all vectors so that those of lane 0 come first.
+template <size_t word_count>
+[[gnu::always_inline]] inline void transpose_words(std::array<Vector64, word_count>& words) {
+#pragma unroll
+  for (size_t width = 1; width < word_count; width *= 2) {
+    const std::array<Vector64, word_count> input = words;
+#pragma unroll
+    for (size_t index = 0; index < word_count / 2; ++index) {
+      words[2 * index] = interleave_low_lanes(input[index], input[index + (word_count / 2)]);
+      words[(2 * index) + 1] = interleave_high_lanes(input[index], input[index + (word_count / 2)]);
+    }
+  }
+}
+
+template <size_t word_count>
+[[gnu::always_inline]] inline char* store_words(char* output,
+                                                std::array<Vector64, word_count> words,
+                                                __mmask8 used_lanes) {
+#pragma unroll
+  for (Vector64& word : words) word = _mm512_maskz_mov_epi64(used_lanes, word);
+  transpose_words(words);
+#pragma unroll
+  for (const Vector64& bytes : words) output = store_nonzero_bytes(output, bytes);
+  return output;
+}
+
+[[gnu::always_inline]] inline std::array<Vector64, 4> format_ids(Vector64 ids) {
   constexpr uint64_t base = decimal_internal::group_base;
   const Vector64 upper = divide_by_group_base(ids);
   const Vector64 top = multiply_lanes(upper >> 8, 2'882'303'762) >> 50;  // 2^50 / (base >> 8).
   Vector64 digit_counts = _mm512_set1_epi64(24);
-  Vector64 words[] = {{},
-                      format_group(top, Vector64{}, 0, digit_counts),
+  std::array words = {Vector64{}, format_group(top, Vector64{}, 0, digit_counts),
                       format_group(upper - multiply_lanes(top, base), top, 0, digit_counts),
-                      format_group(ids - (upper * base), upper, uint64_t{1} << 56, digit_counts)};
+                      format_group(ids - (upper * base), upper, last_digit_bit, digit_counts)};
   words[0] = format_headers(digit_counts);
-  for (Vector64& word : words) word = _mm512_maskz_mov_epi64(used_lanes, word);
-  output = store_word_pairs(output, interleave_low_lanes(words[0], words[1]),
-                            interleave_low_lanes(words[2], words[3]));
-  return store_word_pairs(output, interleave_high_lanes(words[0], words[1]),
-                          interleave_high_lanes(words[2], words[3]));
+  return words;
 }
 
-char* store_neighbor_array_with_avx512(char* output, graph::LinkSpan links) {
+Vector64 broadcast_text(std::array<char, 8> text) {
+  return _mm512_set1_epi64(std::bit_cast<int64_t>(text));
+}
+
+[[gnu::always_inline]] inline std::array<Vector64, 8> format_links(Vector64 ids, Vector64 times) {
+  const auto [header, top, middle, bottom] = format_ids(ids);
+  const Vector64 upper = divide_by_group_base(times);
+  const Vector64 lower = times - multiply_lanes(upper, decimal_internal::group_base);
+  Vector64 digit_counts{};
+  return {broadcast_text({"\r\n*2"}),
+          header,
+          top,
+          middle,
+          bottom,
+          broadcast_text({"\r\n:"}),
+          format_group(upper, Vector64{}, 0, digit_counts),
+          format_group(lower, upper, last_digit_bit, digit_counts)};
+}
+
+template <bool with_times>
+char* store_array_with_avx512(char* output, graph::LinkSpan links) {
   output = store_array_length(output, links.size());
   for (size_t end = links.size(); end != 0;) {
     const size_t count = std::min(end, lane_count);
-    const Vector64 ids = load_neighbors(links.slice(end - count, end).get_bytes());
-    output = store_ids(output, ids, 0xFF00 >> count);
+    const std::string_view bytes = links.slice(end - count, end).get_bytes();
+    const Vector64 ids = load_words(bytes, 0);
+    if constexpr (with_times) {
+      const Vector64 times = load_words(bytes, sizeof(graph::VertexId)) & graph::max_time_ms;
+      output = store_words(output, format_links(ids, times), 0xFF00 >> count);
+    } else {
+      output = store_words(output, format_ids(ids), 0xFF00 >> count);
+    }
     end -= count;
   }
   return store_line_end(output);
@@ -154,14 +201,29 @@ char* store_neighbor_array_portably(char* output, graph::LinkSpan links) {
   return output;
 }
 
+char* store_link_array_portably(char* output, graph::LinkSpan links) {
+  output = store_line_end(store_array_length(output, links.size()));
+  for (size_t index = links.size(); index-- > 0;) {
+    output = store_bulk_decimal(store_bytes(output, "*2\r\n"), format_as(links[index].neighbor));
+    output = store_value(output, ':');
+    output = store_line_end(
+        std::to_chars(output, output + max_bulk_decimal_size_bytes, links[index].time_ms).ptr);
+  }
+  return output;
+}
+
 char* store_neighbor_array(char* output, graph::LinkSpan links) {
 #ifdef __x86_64__
-  if (__builtin_cpu_supports("avx512vbmi2") && __builtin_cpu_supports("avx512vbmi") &&
-      __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512cd")) {
-    return store_neighbor_array_with_avx512(output, links);
-  }
+  if (supports_avx512()) return store_array_with_avx512</*with_times=*/false>(output, links);
 #endif
   return store_neighbor_array_portably(output, links);
+}
+
+char* store_link_array(char* output, graph::LinkSpan links) {
+#ifdef __x86_64__
+  if (supports_avx512()) return store_array_with_avx512</*with_times=*/true>(output, links);
+#endif
+  return store_link_array_portably(output, links);
 }
 
 }  // namespace hivegraph::server

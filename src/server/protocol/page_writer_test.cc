@@ -20,7 +20,27 @@ std::vector<char> encode_links(const std::vector<uint64_t>& neighbors) {
   return bytes;
 }
 
+// The low bits of each neighbor are the time of the link at the opposite index.
+void check_link_formatters(const std::vector<uint64_t>& neighbors) {
+  std::vector<char> links(neighbors.size() * graph::link_size_bytes);
+  std::string expected;
+  for (size_t index = 0; index < neighbors.size(); ++index) {
+    const uint64_t id = neighbors[index];
+    const uint64_t time_ms = neighbors[neighbors.size() - 1 - index] & graph::max_time_ms;
+    graph::store_link(&links[index * graph::link_size_bytes], {time_ms, graph::VertexId{id}});
+    expected.insert(
+        0, fmt::format("*2\r\n${}\r\n{}\r\n:{}\r\n", std::to_string(id).size(), id, time_ms));
+  }
+  expected.insert(0, fmt::format("*{}\r\n", neighbors.size()));
+  for (const auto format : {store_link_array, store_link_array_portably}) {
+    std::vector<char> output(get_max_link_array_size(neighbors.size()));
+    char* end = format(output.data(), graph::LinkSpan({links.data(), links.size()}));
+    ASSERT_EQ(std::string(output.data(), end), expected);
+  }
+}
+
 void check_formatters(const std::vector<uint64_t>& neighbors) {
+  check_link_formatters(neighbors);
   std::string expected = fmt::format("*{}\r\n", neighbors.size());
   for (const uint64_t id : neighbors) {
     expected += fmt::format("${}\r\n{}\r\n", std::to_string(id).size(), id);
