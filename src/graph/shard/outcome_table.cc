@@ -24,6 +24,10 @@ ClusterTime get_generation_end(ClusterTime expiry) {
   return ClusterTime(Duration((expiry.time_since_epoch().count() | mask) + 1));
 }
 
+size_t get_parity(ClusterTime end) {
+  return static_cast<size_t>(end.time_since_epoch() / generation_duration) % 2;
+}
+
 }  // namespace
 
 // A fence records that a link has admitted a version, until that write expires. It need not refuse
@@ -63,47 +67,67 @@ void OutcomeTable::insert_slot(Generation& generation, const Slot& slot) {
   if (slot.outcome > destination.outcome) destination = slot;
 }
 
-OutcomeTable::RecentGeneration& OutcomeTable::get_recent_generation(ClusterTime end) const {
-  const auto number = static_cast<size_t>(end.time_since_epoch() / generation_duration);
-  RecentGeneration& recent = recent_generations_[number % recent_generations_.size()];
-  if (recent.generation == nullptr || recent.end != end) {
-    const auto entry = generations_.find(end);
-    recent = {};
-    if (entry != generations_.end()) recent = {end, &entry->second, entry->second.slots};
-  }
-  return recent;
+const OutcomeTable::Generation* OutcomeTable::find_generation(ClusterTime end) const {
+  const std::optional<Generation>& recent = recent_generations_[get_parity(end)];
+  if (!recent || recent->end < end) return nullptr;
+  if (recent->end == end) [[likely]]
+    return &*recent;
+  const auto older = std::ranges::lower_bound(older_generations_, end, {}, &Generation::end);
+  return older != older_generations_.end() && older->end == end ? &*older : nullptr;
 }
 
-OutcomeTable::Generation* OutcomeTable::find_generation(ClusterTime end) const {
-  RecentGeneration& recent = get_recent_generation(end);
-  if (recent.generation != nullptr) recent.slots = recent.generation->slots;
-  return recent.generation;
+std::vector<OutcomeTable::Generation*> OutcomeTable::list_generations() {
+  std::vector<Generation*> generations;
+  generations.reserve(older_generations_.size() + recent_generations_.size());
+  for (Generation& generation : older_generations_) generations.push_back(&generation);
+  for (std::optional<Generation>& recent : recent_generations_) {
+    if (recent) generations.push_back(&*recent);
+  }
+  std::ranges::sort(generations, {}, &Generation::end);
+  return generations;
 }
 
 OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
+  if (Generation* existing = find_generation(end)) return *existing;
+  const auto insert_older = [this](Generation generation) -> Generation& {
+    auto next = older_generations_.end();
+    while (next != older_generations_.begin() && std::prev(next)->end > generation.end) --next;
+    return *older_generations_.insert(next, std::move(generation));
+  };
   next_expiry_ = std::min(next_expiry_.value_or(end), end);
-  return generations_[end];
+  std::optional<Generation>& recent = recent_generations_[get_parity(end)];
+  if (recent && end < recent->end) return insert_older({end});
+  if (recent) insert_older(*std::move(recent));
+  return recent.emplace(Generation{end});
 }
 
 void OutcomeTable::remove_oldest_generation() {
-  batches_.erase(batches_.begin(), batches_.lower_bound({.expiry = generations_.begin()->first}));
+  const ClusterTime end = *std::exchange(next_expiry_, std::nullopt);
+  batches_.erase(batches_.begin(), batches_.lower_bound({.expiry = end}));
   open_batch_ = nullptr;
-  generations_.erase(generations_.begin());
-  recent_generations_ = {};
-  next_expiry_ = generations_.empty() ? std::nullopt : std::optional(generations_.begin()->first);
+  if (!older_generations_.empty() && older_generations_.front().end == end) {
+    older_generations_.pop_front();
+  } else {
+    recent_generations_[get_parity(end)].reset();
+  }
+  if (!older_generations_.empty()) next_expiry_ = older_generations_.front().end;
+  for (const std::optional<Generation>& recent : recent_generations_) {
+    if (recent) next_expiry_ = std::min(next_expiry_.value_or(recent->end), recent->end);
+  }
 }
 
 void OutcomeTable::allocate_slots(Generation& generation, size_t slot_count) {
-  auto owner = std::make_shared<std::vector<Slot>>(slot_count);
-  const Slots slots(*owner);
+  auto owner = std::make_shared<Slot[]>(slot_count);
+  const Slots slots(owner.get(), slot_count);
   for (const Slot& slot : generation.slots) {
     if (slot.outcome != 0) find_slot(slots, slot) = slot;
   }
   *total_size_bytes_ += slots.size_bytes();
   std::shared_ptr<void> charge(
       nullptr, [total = total_size_bytes_, slots](void*) { *total -= slots.size_bytes(); });
-  generation = {slots, generation.outcome_count, /*is_shared=*/false, std::move(owner),
-                std::move(charge)};
+  generation = {generation.end,           slots,
+                generation.outcome_count, /*is_shared=*/false,
+                std::move(owner),         std::move(charge)};
 }
 
 // Makes the slots writable, with a load factor of at most 3/4 after `added_count` insertions.
@@ -115,9 +139,9 @@ void OutcomeTable::reserve_slots(Generation& generation, size_t added_count) {
 }
 
 void OutcomeTable::prefetch_outcome(const OutcomeKey& key) const {
-  const auto& [end, generation, slots] = get_recent_generation(get_generation_end(key.expiry));
+  const Generation* generation = find_generation(get_generation_end(key.expiry));
+  const Slots slots = generation != nullptr ? generation->slots : Slots();
   if (slots.empty()) return;
-  __builtin_prefetch(generation);
   __builtin_prefetch(slots.data() + get_home_index(slots, make_slot(key, Outcome::Pending)));
 }
 
@@ -172,16 +196,16 @@ void OutcomeTable::index_repeated_batch(const WriteHeader& header) {
 }
 
 void OutcomeTable::add_outcomes(OutcomeTable& other) {
-  for (auto& [end, source] : other.generations_) {
-    Generation* generation = find_generation(end);
+  for (Generation* source : other.list_generations()) {
+    Generation* generation = find_generation(source->end);
     if (generation == nullptr) {
-      source.is_shared = true;
-      create_generation(end) = source;
+      source->is_shared = true;
+      create_generation(source->end) = *source;
       continue;
     }
-    if (source.outcome_count == 0) continue;
-    reserve_slots(*generation, source.outcome_count);
-    for (const Slot& slot : source.slots) {
+    if (source->outcome_count == 0) continue;
+    reserve_slots(*generation, source->outcome_count);
+    for (const Slot& slot : source->slots) {
       if (slot.outcome != 0) insert_slot(*generation, slot);
     }
   }
@@ -191,15 +215,15 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
 }
 
 void OutcomeTable::save_to(absl::Cord& output) {
-  for (auto& [end, generation] : generations_) {
-    if (generation.slots.empty()) continue;
-    generation.is_shared = true;
-    const Slots slots = generation.slots;
-    output.Append(
-        std::string(view_bytes(GenerationHeader{end, generation.outcome_count, slots.size()})));
+  for (Generation* generation : list_generations()) {
+    const Slots slots = generation->slots;
+    if (slots.empty()) continue;
+    generation->is_shared = true;
+    output.Append(std::string(
+        view_bytes(GenerationHeader{generation->end, generation->outcome_count, slots.size()})));
     output.Append(absl::MakeCordFromExternal(
         {reinterpret_cast<const char*>(slots.data()), slots.size_bytes()},
-        [owner = generation.owner] {}));
+        [owner = generation->owner] {}));
   }
   if (batches_.empty()) return;
   ByteBuffer bytes;

@@ -4,7 +4,7 @@
 #include <absl/strings/cord.h>
 
 #include <array>
-#include <map>
+#include <deque>
 #include <memory>
 #include <optional>
 #include <span>
@@ -68,18 +68,13 @@ class OutcomeTable {
   using Slots = std::span<Slot>;  // The size is a power of two.
 
   struct Generation {
+    ClusterTime end;  // The time at which all of its outcomes have expired.
     Slots slots;
     size_t outcome_count = 0;
     bool is_shared = false;  // `slots` must be copied before a write.
-    std::shared_ptr<std::vector<Slot>> owner;
+    std::shared_ptr<Slot[]> owner;
     // Counts `slots` once, however many tables share them. Unlike `owner`, it stays on the reactor.
     std::shared_ptr<void> memory_charge;
-  };
-
-  struct RecentGeneration {
-    ClusterTime end;
-    Generation* generation = nullptr;
-    Slots slots;  // For prefetching only, because it can be outdated.
   };
 
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
@@ -87,8 +82,12 @@ class OutcomeTable {
   static Slot& find_slot(Slots slots, const Slot& slot);
   static void insert_slot(Generation& generation, const Slot& slot);
 
-  RecentGeneration& get_recent_generation(ClusterTime end) const;
-  Generation* find_generation(ClusterTime end) const;
+  const Generation* find_generation(ClusterTime end) const;
+  Generation* find_generation(ClusterTime end) {
+    return const_cast<Generation*>(std::as_const(*this).find_generation(end));
+  }
+  std::vector<Generation*> list_generations();  // Oldest first.
+  // Returns an existing generation, or else invalidates all pointers to generations.
   Generation& create_generation(ClusterTime end);
   void allocate_slots(Generation& generation, size_t slot_count);
   void reserve_slots(Generation& generation, size_t added_count);
@@ -98,15 +97,14 @@ class OutcomeTable {
   void index_batch(const OutcomeBatch& batch);
   void index_repeated_batch(const WriteHeader& header);
 
-  // Requests nearly always use one of two consecutive generations, and a search would miss the
-  // cache.
-  mutable std::array<RecentGeneration, 2> recent_generations_;
+  // The newest generations with an even and an odd number. Requests nearly always use one of them,
+  // and a search would miss the cache.
+  std::array<std::optional<Generation>, 2> recent_generations_;
   std::optional<ClusterTime> next_expiry_;
   OutcomeBatch* open_batch_ = nullptr;  // That of the current command, once it has been looked up.
   // A batch expires with its generation, which can lack slots. The halves of a split share batches.
   absl::btree_map<OutcomeBatch::Id, std::shared_ptr<OutcomeBatch>> batches_;
-  // By the time at which all of a generation's outcomes have expired.
-  mutable std::map<ClusterTime, Generation> generations_;
+  std::deque<Generation> older_generations_;  // Oldest first.
   std::shared_ptr<size_t> total_size_bytes_;
 };
 
