@@ -7,6 +7,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/bytes.h"
 #include "base/prefetch.h"
 
 namespace hivegraph::storage {
@@ -73,6 +74,19 @@ class CacheEntry {
   std::string_view get_value() const {
     return {get_key().data() + get_key().size(),
             has_long_sizes() ? size_t{get_long_sizes().value_size} : size_t{short_value_size_}};
+  }
+  // The wide loads of memcmp() would wait for a preceding store to the start of the value.
+  bool has_key(std::string_view key) const {
+    const std::string_view own_key = get_key();
+    if (key.size() != own_key.size() || key.size() < sizeof(uint64_t)) return key == own_key;
+    const auto is_word_equal = [&](size_t offset) {
+      return load_value<uint64_t>(&key[offset]) == load_value<uint64_t>(&own_key[offset]);
+    };
+    const size_t last_offset = key.size() - sizeof(uint64_t);
+    for (size_t offset = 0; offset < last_offset; offset += sizeof(uint64_t)) {
+      if (!is_word_equal(offset)) return false;
+    }
+    return is_word_equal(last_offset);
   }
   std::span<char> get_mutable_key() { return remove_const(get_key()); }
   std::span<char> get_mutable_value() { return remove_const(get_value()); }

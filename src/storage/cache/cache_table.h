@@ -21,9 +21,15 @@ struct [[gnu::packed]] alignas(4) CacheSlot {
   // The state of EvictionPolicy.
   uint64_t key_group : 3 = 0;
   uint64_t is_reused : 1 = 0;
-  uint64_t age : 3 = 0;
-  uint64_t access_round : 4 = 0;
+  uint64_t is_probationary : 1 = 0;
+  uint64_t has_aged : 1 = 0;
+  uint64_t round_or_age : 4 = 0;  // The round of the last access, until the value has aged.
 
+  size_t get_age() const { return has_aged ? round_or_age : 0; }
+  void set_age(size_t positive_age) {
+    has_aged = true;
+    round_or_age = positive_age;
+  }
   bool is_empty() const { return shifted_address == 0; }
   uintptr_t get_address() const { return uintptr_t{shifted_address} << address_shift; }
   CacheEntry& get_entry() const { return *reinterpret_cast<CacheEntry*>(get_address()); }
@@ -50,11 +56,14 @@ class CacheTable {
 
   CacheSlot* find_slot(std::string_view key, uint32_t hash) const {
     return probe_slots(hash,
-                       [key](const CacheSlot& slot) { return slot.get_entry().get_key() == key; });
+                       [key](const CacheSlot& slot) { return slot.get_entry().has_key(key); });
   }
-  // Reads no entry, so it can return the slot of another key.
+  // These two read no entry, so they can return the slot of another key.
   CacheSlot* find_slot_by_hash(uint32_t hash) const {
     return probe_slots(hash, [](const CacheSlot&) { return true; });
+  }
+  CacheSlot* find_probationary_slot(uint32_t hash) const {
+    return probe_slots(hash, [](const CacheSlot& slot) { return slot.is_probationary; });
   }
   void prefetch_slot(uint32_t hash) const {
     const CacheSlot* slot = &slots_[get_home_index(hash)];

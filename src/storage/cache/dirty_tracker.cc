@@ -44,7 +44,7 @@ bool visit_patch_keys(UnsavedKeyCursor::Interval& interval, uint64_t first_numbe
 
 DirtyTracker::DirtyTracker(size_t cache_capacity_bytes)
     : negligible_change_bytes_(cache_capacity_bytes / 32 / dirty_partition_count),
-      patches_(std::clamp<size_t>(cache_capacity_bytes / 512, 1, 512 * 1024)) {}
+      patches_(std::clamp<size_t>(cache_capacity_bytes / 1024, 1, 512 * 1024)) {}
 
 DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
   Sequences boundaries;
@@ -77,11 +77,20 @@ void DirtyTracker::add_overhead(Partition& partition, size_t size_bytes) {
   dirty_size_.overhead_bytes += size_bytes;
 }
 
+size_t DirtyTracker::get_dirty_index(const CacheEntry& entry) const {
+  return (entry.sequence - first_dirty_sequences_[get_partition_index(entry)]) /
+         dirty_partition_count;
+}
+
+void DirtyTracker::prefetch_replacement(const CacheEntry& entry) const {
+  __builtin_prefetch(
+      &partitions_[get_partition_index(entry)].values.entries[get_dirty_index(entry)]);
+}
+
 void DirtyTracker::replace_dirty_entry(const CacheEntry& previous_entry, CacheEntry& entry) {
   entry.sequence = previous_entry.sequence;
-  const size_t index = get_partition_index(entry);
-  DirtyEntries& values = partitions_[index].values;
-  values.entries[(entry.sequence - first_dirty_sequences_[index]) / dirty_partition_count] = &entry;
+  DirtyEntries& values = partitions_[get_partition_index(entry)].values;
+  values.entries[get_dirty_index(entry)] = &entry;
   const size_t growth_bytes = entry.get_allocation_size() - previous_entry.get_allocation_size();
   values.entry_bytes += growth_bytes;
   dirty_size_.entry_bytes += growth_bytes;

@@ -58,6 +58,8 @@ class DirtyTracker {
 
   // `entry` must be clean. `hash` is that of its key.
   void mark_dirty(CacheEntry& entry, uint32_t hash);
+  // Starts the memory access of replace_entry() for a predecessor that is dirty.
+  void prefetch_replacement(const CacheEntry& entry) const;
   // Makes `entry` dirty, and frees its predecessor as soon as no checkpoint needs it.
   void replace_entry(CacheEntryPointer previous_entry, CacheEntry& entry, uint32_t hash);
   // Like replace_entry(), but `entry` is a copy that keeps the state of its predecessor.
@@ -129,6 +131,7 @@ class DirtyTracker {
   }
   static Sequences make_initial_boundaries();
 
+  size_t get_dirty_index(const CacheEntry& entry) const;  // Among the values of its partition.
   void replace_dirty_entry(const CacheEntry& previous_entry, CacheEntry& entry);
   void retain_frozen_entry(CacheEntryPointer entry);
   void add_overhead(Partition& partition, size_t size_bytes);

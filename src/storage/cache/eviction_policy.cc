@@ -25,12 +25,20 @@ constexpr float key_sample_weight = 1.0F / 1024;
 // One of this many values reaches the last age in any case, so that every class has a measured
 // rate.
 constexpr uint32_t values_per_exemption = 251;
+// One of this many probations ends without an eviction in any case, for the same reason.
+constexpr uint32_t probations_per_exemption = 16;
+// Of the bytes of all entries. Without evictions the queues are twice as long.
+constexpr size_t probation_share_divisor = 32;
 // For the classes of a family that has no hits.
 constexpr float default_reused_hit_rate = 1.0F / 8;
 constexpr float negligible_hit_rate = 1e-12F;
 
 size_t get_footprint_bytes(const CacheSlot& slot) {
   return size_class_bytes[slot.size_class_index] + table_bytes_per_entry;
+}
+
+float get_fraction(uint64_t random) {
+  return static_cast<float>(static_cast<uint16_t>(random >> 40)) / 65536;
 }
 
 constexpr size_t get_bucket_start_bytes(size_t bucket) {
@@ -58,12 +66,13 @@ void EvictionPolicy::assign_key_group(CacheSlot& slot) const {
 void EvictionPolicy::record_load(CacheSlot& slot) {
   assign_key_group(slot);
   record_access(slot);
+  start_probation(slot);
   unaged_load_bytes_ += static_cast<double>(get_footprint_bytes(slot));
 }
 
 void EvictionPolicy::record_preload(CacheSlot& slot) const {
   assign_key_group(slot);
-  slot.age = age_count - 1;
+  slot.set_age(age_count - 1);
 }
 
 void EvictionPolicy::reset_statistics() {
@@ -79,6 +88,13 @@ bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_slot_count) {
   unaged_load_bytes_ = 0;
   has_found_candidate_ = false;
   size_t cost = 0;
+  const size_t retained_bytes = table_.get_entry_bytes() / probation_share_divisor;
+  while (cost < max_slot_count && table_.get_entry_bytes() > target_entry_bytes) {
+    const size_t batch_cost = advance_probations(retained_bytes, /*may_evict=*/true);
+    has_found_candidate_ |= batch_cost > 0 || observed_values_.get_value_bytes() > retained_bytes;
+    if (batch_cost == 0) break;
+    cost += batch_cost;
+  }
   for (size_t chunk_count = table_.get_chunk_count();
        chunk_count > 0 && cost < max_slot_count && table_.get_entry_bytes() > target_entry_bytes;
        --chunk_count) {
@@ -92,10 +108,64 @@ void EvictionPolicy::age_entries(size_t capacity_bytes, size_t max_slot_count) {
   const double revolution_bytes = static_cast<double>(capacity_bytes) * min_target_share;
   const double chunk_bytes = revolution_bytes / static_cast<double>(table_.get_chunk_count());
   unaged_load_bytes_ = std::min(unaged_load_bytes_, revolution_bytes);
-  for (size_t cost = 0; cost < max_slot_count && unaged_load_bytes_ > chunk_bytes;) {
+  size_t cost = 0;
+  const size_t retained_bytes = table_.get_entry_bytes() / probation_share_divisor * 2;
+  for (size_t batch_cost = 1; batch_cost > 0 && cost < max_slot_count; cost += batch_cost) {
+    batch_cost = advance_probations(retained_bytes, /*may_evict=*/false);
+  }
+  while (cost < max_slot_count && unaged_load_bytes_ > chunk_bytes) {
     cost += sweep_chunk(/*may_evict=*/false);
     unaged_load_bytes_ -= chunk_bytes;
   }
+}
+
+void EvictionPolicy::start_probation(CacheSlot& slot) {
+  slot.is_probationary = true;
+  new_values_.push_item(ProbationQueue::Item(slot.hash, slot.size_class_index, round_));
+}
+
+size_t EvictionPolicy::advance_probations(size_t retained_bytes, bool may_evict) {
+  using Item = ProbationQueue::Item;
+  const auto new_items =
+      new_values_.pop_items(table_, retained_bytes / 4, [](Item) { return true; });
+  for (const Item item : new_items) {
+    if (CacheSlot* slot = table_.find_probationary_slot(item.hash)) {
+      slot->set_age(1);
+      observed_values_.push_item(Item(item.hash, slot->size_class_index, round_));
+    }
+  }
+
+  // The wait replaces the protection that the new age has ended.
+  const auto due_items =
+      observed_values_.pop_items(table_, retained_bytes / 4 * 3, [this](Item item) {
+        return static_cast<uint16_t>(round_ - item.round) >= protected_round_count;
+      });
+  for (const Item item : due_items) {
+    const CacheSlot* slot = table_.find_probationary_slot(item.hash);
+    if (may_evict && slot != nullptr && should_reject_value(*slot))
+      slot->get_entry().prefetch_lines(1);
+  }
+  for (const Item item : due_items) {
+    CacheSlot* slot = table_.find_probationary_slot(item.hash);
+    if (slot == nullptr) continue;
+    slot->is_probationary = false;
+    if (may_evict && should_reject_value(*slot) && dirty_tracker_.is_clean(slot->get_entry())) {
+      table_.erase_entry(*slot);
+    } else if (slot->has_aged) {
+      // Age 1 must last a whole revolution, or its measured rate would be too low.
+      slot->has_aged = false;
+      slot->round_or_age = round_ - protected_round_count;
+    }
+  }
+  return (new_items.size() + due_items.size()) * slots_per_entry_read;
+}
+
+bool EvictionPolicy::should_reject_value(const CacheSlot& slot) const {
+  if (!slot.has_aged) return false;
+  const uint64_t random = mix_bits(slot.hash + (uint64_t{round_} << 32));
+  return is_disposable(slot) ||
+         (random % probations_per_exemption != 0 &&
+          get_fraction(random) < classes_[get_class_index(slot)].eviction_probability);
 }
 
 size_t EvictionPolicy::sweep_chunk(bool may_evict) {
@@ -122,11 +192,11 @@ size_t EvictionPolicy::sweep_chunk(bool may_evict) {
   // Descending, because a removal moves the following slots.
   for (size_t index = chunk.size(); index-- > 0;) {
     CacheSlot& slot = chunk[index];
-    if (slot.is_empty() || slot.is_loading || is_protected(slot)) continue;
+    if (slot.is_empty() || slot.is_loading || slot.is_probationary || is_protected(slot)) continue;
     has_found_candidate_ = true;
     const bool is_unneeded = is_disposable(slot) || (checks_keys && sample_unserved_key(slot));
-    if (!is_unneeded && slot.age == 0) {
-      slot.age = 1;
+    if (!is_unneeded && !slot.has_aged) {
+      slot.set_age(1);
       continue;
     }
     const bool is_victim = is_unneeded || visit_value(slot, slot.hash * multiplier);
@@ -159,10 +229,10 @@ bool EvictionPolicy::visit_value(CacheSlot& slot, uint64_t random) {
   if (value_class.sampled_bytes == 0) sampled_classes_.emplace_back(0, class_index);
   value_class.sampled_bytes += static_cast<float>(get_footprint_bytes(slot));
 
-  const bool is_oldest = slot.age == age_count - 1;
-  slot.age += !is_oldest && random >> (64 - slot.age) == 0;
-  const float fraction = static_cast<float>(static_cast<uint16_t>(random >> 40)) / 65536;
-  return fraction < value_class.eviction_probability &&
+  const size_t age = slot.get_age();
+  const bool is_oldest = age == age_count - 1;
+  slot.round_or_age += !is_oldest && random >> (64 - age) == 0;
+  return get_fraction(random) < value_class.eviction_probability &&
          (is_oldest || slot.hash % values_per_exemption != 0);
 }
 

@@ -7,6 +7,7 @@
 #include "storage/cache/cache_table.h"
 #include "storage/cache/dirty_tracker.h"
 #include "storage/cache/key_group.h"
+#include "storage/cache/probation_queue.h"
 
 namespace hivegraph::storage {
 
@@ -19,7 +20,11 @@ struct EvictionHints {
 
 // Evicts the values with the fewest hits per byte. Values are classified by key group, size, reuse
 // and time since their last use, and each class's hit rate is measured. A CLOCK hand that sweeps
-// the table ages the values, counts them, and evicts those of the worst classes. See
+// the table ages the values, counts them, and evicts those of the worst classes.
+//
+// The hand passes hundreds of slots for each victim, and most victims are recent loads. A loaded
+// value therefore starts in a probation queue, at whose end it is evicted if it was not reused and
+// its class is among the worst. The hand moves only to make room for the others. See
 // journal/cache-policy.md.
 class EvictionPolicy {
  public:
@@ -30,16 +35,17 @@ class EvictionPolicy {
 
   void record_access(CacheSlot& slot) {
     // Accesses in quick succession, such as the retries of one operation, count once.
-    if (slot.age != 0) {
+    if (slot.has_aged) {
       ++classes_[get_class_index(slot)].hit_count;
       slot.is_reused = true;
-      slot.age = 0;
+      slot.has_aged = false;
     }
-    slot.access_round = round_;
+    slot.round_or_age = round_;
   }
   void record_load(CacheSlot& slot);
   void record_preload(CacheSlot& slot) const;
-  // For a value that is cheap to restore or unlikely to be read. The hand evicts it when it passes.
+  // For a value that is cheap to restore or unlikely to be read. It is evicted when its probation
+  // ends, or else when the hand passes.
   static void mark_disposable(CacheSlot& slot) { slot.key_group = disposable_group; }
   static bool is_disposable(const CacheSlot& slot) { return slot.key_group == disposable_group; }
   // Also ends the effect of mark_disposable().
@@ -60,12 +66,12 @@ class EvictionPolicy {
 
  private:
   static constexpr KeyGroup disposable_group = key_group_count;
-  static constexpr unsigned round_modulus = 16;  // The range of CacheSlot::access_round.
+  static constexpr unsigned round_modulus = 16;  // The range of CacheSlot::round_or_age.
   static constexpr unsigned protected_round_count = 3;
   static constexpr size_t age_count = 8;  // Each age above zero lasts twice as long as the last.
   static constexpr size_t size_bucket_count = 32;  // Two for each doubling.
   // The classes of a family have the same key group and reuse.
-  static constexpr size_t family_count = size_t{2} * key_group_count;
+  static constexpr size_t family_count = size_t{2} * (disposable_group + 1);
   static constexpr size_t classes_per_family = size_bucket_count * age_count;
 
   struct ValueClass {
@@ -80,11 +86,17 @@ class EvictionPolicy {
 
   static size_t get_class_index(const CacheSlot& slot) {
     return (((size_t{slot.key_group} * 2) + slot.is_reused) * classes_per_family) +
-           (size_buckets[slot.size_class_index] * age_count) + slot.age;
+           (size_buckets[slot.size_class_index] * age_count) + slot.get_age();
   }
   bool is_protected(const CacheSlot& slot) const {
-    return slot.age == 0 && (round_ - slot.access_round) % round_modulus < protected_round_count;
+    return !slot.has_aged && (round_ - slot.round_or_age) % round_modulus < protected_round_count;
   }
+
+  void start_probation(CacheSlot& slot);
+  // Ends a batch of the probations beyond `retained_bytes`. Returns its cost, which is zero if none
+  // is due.
+  size_t advance_probations(size_t retained_bytes, bool may_evict);
+  bool should_reject_value(const CacheSlot& slot) const;
 
   // Returns its cost, in visits of slots.
   size_t sweep_chunk(bool may_evict);
@@ -99,6 +111,10 @@ class EvictionPolicy {
   const DirtyTracker& dirty_tracker_;
   EvictionHints hints_;
   unsigned round_ = 0;
+
+  // A value passes through both. In the first, an access is part of the operation that loaded it.
+  ProbationQueue new_values_;
+  ProbationQueue observed_values_;
 
   CacheTable::ChunkPosition hand_;
   uint64_t step_count_ = 0;

@@ -14,9 +14,17 @@ void PendingPatches::add_change(std::string_view key, uint32_t hash, const Splic
   changes_.add_change(key, splice);
   if (ByteReader change(changes_.view().substr(offset)); read_change_key(change).empty()) return;
   buckets_.resize(bucket_count_);
-  uint32_t& bucket = buckets_[hash % bucket_count_];
-  nodes_.push_back({hash, bucket, offset});
-  bucket = nodes_.size();
+  Bucket& bucket = buckets_[hash % bucket_count_];
+  nodes_.push_back({hash, bucket.newest_number, offset});
+  bucket.newest_number = nodes_.size();
+  bucket.filter_bits |= get_filter_bits(hash);
+}
+
+const PendingPatches::Node* PendingPatches::find_newest_node(uint32_t hash) const {
+  if (buckets_.empty()) return nullptr;
+  const Bucket& bucket = buckets_[hash % bucket_count_];
+  if ((get_filter_bits(hash) & ~bucket.filter_bits) != 0) return nullptr;
+  return find_node(bucket.newest_number, hash);
 }
 
 const PendingPatches::Node* PendingPatches::find_node(uint32_t first_number, uint32_t hash) const {
@@ -28,7 +36,7 @@ const PendingPatches::Node* PendingPatches::find_node(uint32_t first_number, uin
 
 void PendingPatches::append_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const {
   std::vector<uint64_t> offsets;
-  for (const Node* node = find_node(get_bucket(hash), hash); node != nullptr;
+  for (const Node* node = find_newest_node(hash); node != nullptr;
        node = find_node(node->previous_number, hash)) {
     offsets.push_back(node->offset);
   }

@@ -22,7 +22,7 @@ class PendingPatches {
   void add_change(std::string_view key, uint32_t hash, const Splice& splice);
 
   // Reads no key, so it can return true for another key's changes.
-  bool may_contain(uint32_t hash) const { return find_node(get_bucket(hash), hash) != nullptr; }
+  bool may_contain(uint32_t hash) const { return find_newest_node(hash) != nullptr; }
   void append_patch(std::string_view key, uint32_t hash, ByteBuffer& patch) const;
 
   // The keys are in the order of their changes, and can repeat.
@@ -35,7 +35,7 @@ class PendingPatches {
   std::string_view get_change_list() const { return changes_.view(); }
   // Reserved memory does not count, because it is not resident until it is written.
   size_t get_used_bytes() const {
-    return changes_.size() + (nodes_.size() * sizeof(Node)) + (buckets_.size() * sizeof(uint32_t));
+    return changes_.size() + (nodes_.size() * sizeof(Node)) + (buckets_.size() * sizeof(Bucket));
   }
 
  private:
@@ -46,15 +46,21 @@ class PendingPatches {
     uint64_t offset;
   };
 
-  uint32_t get_bucket(uint32_t hash) const {
-    return buckets_.empty() ? 0 : buckets_[hash % bucket_count_];
+  struct Bucket {
+    uint32_t newest_number = 0;
+    uint32_t filter_bits = 0;  // A Bloom filter of its hashes, because each node is a cache miss.
+  };
+
+  static uint32_t get_filter_bits(uint32_t hash) {
+    return (1U << (hash >> 27)) | (1U << ((hash >> 22) % 32));
   }
+  const Node* find_newest_node(uint32_t hash) const;
   const Node* find_node(uint32_t first_number, uint32_t hash) const;
 
   size_t bucket_count_;
   ChangeListWriter changes_;
   std::vector<Node> nodes_;
-  std::vector<uint32_t> buckets_;  // The number of the newest node, or zero.
+  std::vector<Bucket> buckets_;
 };
 
 }  // namespace hivegraph::storage
