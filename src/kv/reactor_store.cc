@@ -259,6 +259,7 @@ void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId r
 }
 
 void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes) {
+  for (const RaftEnvelope& envelope : envelopes) replicas_.prefetch_lookup(envelope.shard);
   for (const RaftEnvelope& envelope : envelopes) {
     Replica* replica = find_replica(envelope.shard);
     if (!replica) continue;
@@ -268,10 +269,6 @@ void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope
     } else {
       replica->get_raft().prefetch_leader_state();
     }
-  }
-  for (const RaftEnvelope& envelope : envelopes) {
-    if (Replica* replica = find_replica(envelope.shard))
-      replica->get_raft().prefetch_oldest_payloads();
   }
   for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
 }
@@ -303,9 +300,9 @@ void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope)
 }
 
 void ReactorStore::receive_effects(rpc::Address /*source*/, std::string_view message) {
-  auto effects = decode_trusted<EffectsMessage>(message);
-  Replica* replica = find_replica(effects.shard);
-  if (context_.is_started() && replica) replica->receive_effects(std::move(effects));
+  const auto [shard, position, effects] = parse_effects_message(message);
+  Replica* replica = find_replica(shard);
+  if (context_.is_started() && replica) replica->receive_effects(position, effects);
 }
 
 void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view message) {

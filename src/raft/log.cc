@@ -7,14 +7,13 @@
 namespace hivegraph::raft {
 namespace {
 
-// A slot, the shared string and the allocator's rounding.
+// A slot, the unused capacity of its queue and the allocator's rounding.
 constexpr size_t entry_overhead_bytes = 112;
 
 }  // namespace
 
 Entry make_configuration_entry(Position position, const Configuration& configuration) {
-  return {position, EntryKind::Configuration,
-          std::make_shared<const std::string>(encode(configuration))};
+  return {position, EntryKind::Configuration, Payload(encode(configuration))};
 }
 
 Log::Log(Position base, Configuration configuration, std::vector<Entry> entries)

@@ -52,12 +52,6 @@ class Log {
   std::vector<Entry> start_write(uint64_t sequence);
   void finish_writes(uint64_t sequence);
 
-  void prefetch_oldest_payloads() const {
-    for (size_t offset = 0; offset < std::min<size_t>(slots_.size(), 3); ++offset) {
-      __builtin_prefetch(slots_[offset].entry.payload.get());
-    }
-  }
-
  private:
   struct Slot {
     Entry entry;

@@ -85,7 +85,7 @@ class Raft {
   void mark_damaged();
 
   // For a leader with no transfer in progress. Returns the entry's index.
-  Index propose(std::shared_ptr<const std::string> payload);
+  Index propose(Payload payload);
 
   // For a leader. Each returns FailedPrecondition while is_configuration_changing().
   absl::Status add_learner(NodeId node);
@@ -156,8 +156,6 @@ class Raft {
   // cache.
   void prefetch_common_state() const { prefetch_range(this, &read_rounds_); }
   void prefetch_leader_state() const { prefetch_range(&read_rounds_, &answered_nonces_); }
-  // For the entries that are compacted or applied next. Reads the common state.
-  void prefetch_oldest_payloads() const { log_.prefetch_oldest_payloads(); }
 
  private:
   // The leader's state for one member.

@@ -14,7 +14,7 @@ void update_timer(MonotonicTime& deadline, bool is_needed, MonotonicTime new_dea
 
 }  // namespace
 
-Index Raft::propose(std::shared_ptr<const std::string> payload) {
+Index Raft::propose(Payload payload) {
   HIVEGRAPH_CHECK(is_leader(), "replica {} does not lead term {}", self_.replica, hard_state_.term);
   const MonotonicTime now = environment_.get_time();
   const bool is_busy =

@@ -76,7 +76,7 @@ TEST_F(LeaderTest, BoundsMessageSizeAndBytesInFlight) {
     if (message.to.node == TestGroup::get_node_id(1)) sent_bytes += size_bytes;
   };
   group_.sync_delay = 1s;
-  const auto payload = std::make_shared<const std::string>(entry_size_bytes, 'x');
+  const auto payload = Payload(std::string(entry_size_bytes, 'x'));
   for (int count = 0; count < 200; ++count) group_.get_raft(0).propose(payload);
   group_.flush_output(0);
   group_.run_for(900ms);
@@ -105,7 +105,7 @@ class CatchUpTest : public LeaderTest {
   }
 
   void propose_entries(size_t entry_count) {
-    const auto payload = std::make_shared<const std::string>(kibibyte, 'x');
+    const auto payload = Payload(std::string(kibibyte, 'x'));
     for (size_t count = 0; count < entry_count; ++count) group_.get_raft(0).propose(payload);
     group_.flush_output(0);
   }

@@ -120,6 +120,7 @@ class TestGroup {
   std::set<std::pair<int, int>> blocked_links_;
   std::map<Index, Entry> committed_;
   std::map<Term, Peer> leaders_;
+  size_t proposal_count_ = 0;
   size_t confirmed_read_count_ = 0;
   size_t snapshot_request_count_ = 0;
 };

@@ -72,7 +72,9 @@ void TestGroup::flush_output(int node) {
 }
 
 Index TestGroup::propose_entry(int node, size_t size_bytes) {
-  const Index index = get_raft(node).propose(std::make_shared<const std::string>(size_bytes, 'x'));
+  // check_safety() distinguishes entries by their content.
+  const Index index =
+      get_raft(node).propose(Payload(fmt::format("{:x<{}}", ++proposal_count_, size_bytes)));
   flush_output(node);
   return index;
 }

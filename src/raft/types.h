@@ -5,10 +5,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "base/types.h"
+#include "raft/payload.h"
 
 namespace hivegraph::raft {
 
@@ -63,7 +65,7 @@ struct Configuration {
 };
 
 enum class EntryKind : uint8_t {
-  Empty,          // Starts a term. The payload is null.
+  Empty,          // Starts a term. It has no payload.
   Command,        // The payload is the caller's.
   Configuration,  // The payload is an encoded Configuration.
 };
@@ -71,7 +73,7 @@ enum class EntryKind : uint8_t {
 struct Entry {
   Position position;
   EntryKind kind = EntryKind::Empty;
-  std::shared_ptr<const std::string> payload;
+  std::optional<Payload> payload;
 };
 
 struct HardState {

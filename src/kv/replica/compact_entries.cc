@@ -24,7 +24,7 @@ void read_compact_entries(ByteReader& input, raft::Position base,
     raft::Entry& entry = entries.emplace_back(base);
     read_varints(input, entry.kind);
     if (const uint64_t biased_size = read_varint(input); biased_size > 0) {
-      entry.payload = std::make_shared<const std::string>(input.read_bytes(biased_size - 1));
+      entry.payload.emplace(input.read_bytes(biased_size - 1));
     }
   }
 }

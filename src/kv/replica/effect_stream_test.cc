@@ -14,9 +14,8 @@ class EffectReceiverTest : public testing::Test {
     return position;
   }
   void add_effects(raft::Index index, size_t size_bytes = 1) {
-    receiver_.add_effects(
-        {.position = make_position(index), .changes = std::string(size_bytes, 'c')}, now_,
-        kibibyte);
+    receiver_.add_effects(make_position(index), {.changes = std::string(size_bytes, 'c')}, now_,
+                          kibibyte);
   }
 
   EffectReceiver receiver_;
@@ -28,6 +27,23 @@ TEST_F(EffectReceiverTest, ReturnsEffectsOnlyForTheirPosition) {
   EXPECT_FALSE(receiver_.take_effects(make_position(4)));
   EXPECT_FALSE(receiver_.take_effects(make_position(6, /*term=*/2)));
   EXPECT_TRUE(receiver_.take_effects(make_position(7)));
+}
+
+TEST_F(EffectReceiverTest, KeepsQueuedEffectsWhileDiscardingTakenOnes) {
+  constexpr raft::Index lag = 3;
+  const auto make_changes = [](raft::Index index) {
+    return std::string(index * index % 1500, static_cast<char>(index));
+  };
+  for (raft::Index index = 1; index < 500; ++index) {
+    receiver_.add_effects(make_position(index), {std::to_string(index), make_changes(index)}, now_,
+                          8 * kibibyte);
+    if (index <= lag) continue;
+    ASSERT_EQ(receiver_.get_next_changes(), make_changes(index - lag));
+    const EffectsView effects = receiver_.take_effects(make_position(index - lag)).value();
+    ASSERT_EQ(effects.observations, std::to_string(index - lag));
+    ASSERT_EQ(effects.changes, make_changes(index - lag));
+    receiver_.discard_taken_effects();
+  }
 }
 
 TEST_F(EffectReceiverTest, DoesNotWaitForSkippedOrDroppedEffects) {

@@ -9,6 +9,7 @@ namespace {
 // A replica that is catching up yields the reactor after this much.
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
 constexpr size_t min_applied_bytes_per_iteration = 4 * kibibyte;
+constexpr size_t max_prefetched_body_bytes = 2 * kibibyte;
 constexpr raft::Index max_prefetched_entry_count = 32;
 constexpr raft::Index prefetch_extension_entry_count = 3;
 
@@ -170,10 +171,10 @@ Progress EntryApplier::apply_command_entry(raft::Position position, std::string_
       replay_effects(position, *effects, body);
       return Progress::Done;
     }
-    if (const auto message = effect_receiver_.take_effects(position)) {
-      const EffectsView effects{message->observations, message->changes};
-      replay_effects(position, effects, body);
-      log_effects(position, effects);
+    if (const auto effects = effect_receiver_.take_effects(position)) {
+      replay_effects(position, *effects, body);
+      log_effects(position, *effects);
+      effect_receiver_.discard_taken_effects();
       return Progress::Done;
     }
     const auto deadline = effect_receiver_.get_wait_deadline(position.index, now);
@@ -224,6 +225,8 @@ void EntryApplier::replay_effects(raft::Position position, EffectsView effects,
 }
 
 Progress EntryApplier::apply_commands(std::string_view body) {
+  // Each length determines the address of the next one.
+  prefetch_bytes(body.data(), std::min(body.size(), max_prefetched_body_bytes));
   parse_commands(body, parsed_commands);
   uint32_t& index = state_.applied_command_count;
   machine_->begin_commands(std::span(parsed_commands).subspan(index));

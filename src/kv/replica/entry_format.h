@@ -2,6 +2,7 @@
 // machine commands or one ControlCommand.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -42,12 +43,10 @@ struct EntryPayload {
   std::string_view body;
 };
 
-inline std::string format_entry_payload(const EntryPayload& payload) {
-  std::string bytes;
-  bytes.reserve(sizeof(int64_t) + sizeof(PayloadKind) + payload.body.size());
-  bytes.append(view_bytes(payload.stamp.time_since_epoch().count()));
-  bytes.append(view_bytes(payload.kind)).append(payload.body);
-  return bytes;
+inline raft::Payload format_entry_payload(const EntryPayload& payload) {
+  std::array<char, sizeof(int64_t) + sizeof(PayloadKind)> header;
+  store_value(store_value(header.data(), payload.stamp.time_since_epoch().count()), payload.kind);
+  return raft::Payload({header.data(), header.size()}, payload.body);
 }
 
 inline EntryPayload parse_entry_payload(std::string_view bytes) {

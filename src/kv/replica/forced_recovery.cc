@@ -32,10 +32,10 @@ std::vector<ShardDescriptor> cover_source_range(const ForcedRecovery& recovery, 
 void append_committed_control(ReplicaRecord& record, const ControlCommand& command) {
   raft::PersistentState& raft = record.raft;
   raft.commit_index = raft.base.index + raft.entries.size() + 1;
-  raft.entries.push_back({.position = {raft.hard_state.term, raft.commit_index},
-                          .kind = raft::EntryKind::Command,
-                          .payload = std::make_shared<const std::string>(format_entry_payload(
-                              {ClusterTime(), PayloadKind::Control, encode(command)}))});
+  raft.entries.push_back(
+      {.position = {raft.hard_state.term, raft.commit_index},
+       .kind = raft::EntryKind::Command,
+       .payload = format_entry_payload({ClusterTime(), PayloadKind::Control, encode(command)})});
 }
 
 }  // namespace

@@ -13,7 +13,7 @@ LogRecord make_record() {
           .log_sequence = 300,
           .hard_state = {.term = 5, .vote = ReplicaId{1}},
           .commit_index = 7,
-          .entries = {{{5, 9}, raft::EntryKind::Command, std::make_shared<std::string>("ab")}}};
+          .entries = {{{5, 9}, raft::EntryKind::Command, raft::Payload("ab")}}};
 }
 
 // Returns the records in `bytes` in the encoding of version 1, or the error message.

@@ -159,16 +159,15 @@ void Replica::add_effect_subscriber(NodeId node) {
   applier_.get_effect_sender().add_subscriber(node, context_.reactor.get_time());
 }
 
-void Replica::receive_effects(EffectsMessage message) {
-  applier_.get_effect_receiver().add_effects(std::move(message), context_.reactor.get_time(),
+void Replica::receive_effects(raft::Position position, EffectsView effects) {
+  applier_.get_effect_receiver().add_effects(position, effects, context_.reactor.get_time(),
                                              context_.get_queue_limit_bytes());
   if (has_unapplied_commits()) schedule_processing();
 }
 
 void Replica::receive_retained_effects(raft::Position position, EffectsView effects) {
-  applier_.get_effect_receiver().add_effects(
-      {name_.shard, position, std::string(effects.observations), std::string(effects.changes)},
-      context_.reactor.get_time(), /*max_size_bytes=*/SIZE_MAX);
+  applier_.get_effect_receiver().add_effects(position, effects, context_.reactor.get_time(),
+                                             /*max_size_bytes=*/SIZE_MAX);
 }
 
 void Replica::resume_blocked_work(LoadId load) {
@@ -285,8 +284,7 @@ void Replica::flush_raft_output(bool force_log_record) {
 
 raft::Index Replica::propose_entry(PayloadKind kind, std::string_view body) {
   schedule_processing();
-  return raft_.propose(std::make_shared<const std::string>(
-      format_entry_payload({context_.endpoint.get_cluster_time(), kind, body})));
+  return raft_.propose(format_entry_payload({context_.endpoint.get_cluster_time(), kind, body}));
 }
 
 void Replica::watch_nodes(const raft::Configuration& configuration) {

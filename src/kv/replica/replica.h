@@ -89,7 +89,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // For a leader: the last index that every member holds durably.
   raft::Index get_replicated_index() const;
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence);
-  void receive_effects(EffectsMessage message);
+  void receive_effects(raft::Position position, EffectsView effects);
   // Unlike the effects of current entries, these are never dropped. The caller bounds their memory.
   void receive_retained_effects(raft::Position position, EffectsView effects);
   // `load` has ended. Without one, a checkpoint has finished or the cache accepts loads again.
@@ -156,6 +156,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   }
   void prefetch_applier_state() const { prefetch_bytes(&applier_, sizeof(applier_)); }
   void prefetch_leader_state() const;
+  const EffectReceiver& get_effect_receiver() { return applier_.get_effect_receiver(); }
 
   // Shard
   Reactor& get_reactor() override { return context_.reactor; }

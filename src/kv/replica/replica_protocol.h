@@ -19,14 +19,6 @@ inline constexpr rpc::MessageType epoch_probe{42};      // See ReadConfirmer
 inline constexpr rpc::MessageType epoch_report{43};
 }  // namespace message_types
 
-// The EntryEffects of a committed entry.
-struct EffectsMessage {
-  ShardId shard{};
-  raft::Position position;
-  std::string observations;
-  std::string changes;
-};
-
 struct ChecksumReport {
   ShardId shard{};
   raft::Index index = 0;

@@ -12,7 +12,7 @@ constexpr size_t max_small_entry_size_bytes = kibibyte;
 
 struct DueEntry {
   StateMachine* machine;
-  const std::string* payload;
+  std::string_view payload;
   size_t first_command_index = 0;
   size_t command_count = 0;
 };
@@ -42,6 +42,7 @@ void ReplicaScheduler::process_replicas() {
 // Applying a command follows a chain of six cache misses. Each loop reads what the previous one
 // requested, so the chains of the group overlap.
 void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
+  for (const ShardId shard : shards) replicas_.prefetch_lookup(shard);
   boost::container::static_vector<Replica*, group_size> replicas;
   for (const ShardId shard : shards) {
     Replica* replica = replicas_.find_replica(shard);
@@ -56,6 +57,7 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
     replica->prefetch_leader_state();
     if (!replica->has_unapplied_commits() || !replica->is_initialized()) continue;
     prefetch_state_machine(replica->get_state_machine());
+    replica->get_effect_receiver().prefetch_queue();
     const raft::Raft& raft = replica->get_raft();
     const raft::Index applied_index = replica->get_applied_index();
     const raft::Index last_index =
@@ -63,13 +65,15 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
     for (raft::Index index = applied_index + 1; index <= last_index; ++index) {
       const raft::Entry& entry = raft.get_entry(index);
       if (entry.kind != raft::EntryKind::Command) continue;
-      entries.push_back({&replica->get_state_machine(), entry.payload.get()});
-      __builtin_prefetch(entry.payload.get());
+      const std::string_view payload = *entry.payload;
+      entries.push_back({&replica->get_state_machine(), payload});
+      prefetch_range(payload.begin(), payload.substr(0, max_small_entry_size_bytes).end());
     }
   }
-  for (const DueEntry& entry : entries) {
-    const char* bytes = entry.payload->data();
-    prefetch_range(bytes, bytes + std::min(entry.payload->size(), max_small_entry_size_bytes));
+
+  for (Replica* replica : replicas) {
+    if (replica->has_unapplied_commits())
+      cache_.prefetch_changes(replica->get_effect_receiver().get_next_changes());
   }
 
   const auto get_commands = [this](const DueEntry& entry) {
@@ -78,7 +82,7 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
   commands_.clear();
   key_bytes_.clear();
   for (DueEntry& entry : entries) {
-    const EntryPayload payload = parse_entry_payload(*entry.payload);
+    const EntryPayload payload = parse_entry_payload(entry.payload);
     if (payload.kind != PayloadKind::Commands || payload.body.size() > max_small_entry_size_bytes)
       continue;
     entry.first_command_index = commands_.size();
