@@ -32,16 +32,26 @@ class StoreResult:
     load: LoadResult
 
 
+def add_peer_options(parser: argparse.ArgumentParser) -> None:
+    """Adds the options of start_store."""
+    add = parser.add_argument
+    add("--shards", type=int, help="default: 1 per core, or 2 per 3 cores for pipelined Valkey")
+    add("--batch-interval-us", type=int, default=8000, help="between their write transactions")
+    # Keeps a shard writable while one replica is down, as in Hivegraph. Off because it lowers
+    # Valkey's rate; turn it on to compare at equal availability. See journal/peer-comparison.md.
+    add(
+        "--sync-primary",
+        action=argparse.BooleanOptionalAction,
+        help="Valkey waits for its primary and one replica",
+    )
+
+
 def parse_options() -> argparse.Namespace:
     parser = create_parser(__doc__)
     add = parser.add_argument
     add("--store", action="append", choices=STORE_NAMES, help="repeatable; default: all")
-    add("--shards", type=int, help="default: 2 per 3 cores for Valkey, 1 per core for Kvrocks")
-    add("--batch-interval-us", type=int, default=8000, help="between their write transactions")
     add("--driver-threads", type=int, help=f"for the peers; default: {DRIVER_THREAD_COUNTS}")
-    # Keeps a shard writable while one replica is down, as in Hivegraph. Off because it lowers
-    # Valkey's rate; turn it on to compare at equal availability. See journal/peer-comparison.md.
-    add("--sync-primary", action="store_true", help="Valkey waits for its primary and one replica")
+    add_peer_options(parser)
     return parser.parse_args()
 
 

@@ -52,6 +52,8 @@ def measure_zones(testbed: Testbed) -> Figures:
     deployment = start_zoned_cluster(options, layout, directory, zones)
     testbed.load_cluster(deployment)
     saturation_per_core = testbed.warm_caches(deployment) / testbed.core_count
+    with create_client(deployment.endpoints[0], deployment.password_path) as client:
+        vertices = network_probe.choose_cached_vertices(client)
     start_argument = f"--start-time={time.time() + DRIVER_STARTUP_SECONDS}"
     probes = [
         zone.executor.submit(
@@ -59,7 +61,7 @@ def measure_zones(testbed: Testbed) -> Figures:
             layout.driver_cpus,
             *(*probe_command, "measure", start_argument, f"--duration={options.duration}"),
             *replace(deployment, hosts=[zone.host], ports=[port]).connection_arguments,
-            "--echo",
+            *("--vertices", *vertices, "--echo"),
             *(f"{other.host}:{echo_port}" for other in zones if other is not zone),
         )
         for zone, port in zip(zones, deployment.ports, strict=False)

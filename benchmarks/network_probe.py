@@ -20,6 +20,7 @@ from graph_samples import create_client, sample_vertices
 from timeline import sleep_until
 
 MESSAGE = bytes(64)
+PAGE_COMMAND = ("EDGE.PAGE", "follow", "OUT")
 MEAN_INTERVAL_SECONDS = 0.002
 Endpoint = tuple[str, int]
 Samples = dict[str, list[float]]  # Milliseconds, by the name of the figure.
@@ -49,7 +50,7 @@ def time_echo_ms(connection: socket.socket) -> float:
 
 def time_page_ms(connection: Any, vertex: int) -> float:
     """Excludes the time that redis-py takes to encode the command and to parse the reply."""
-    command = connection.pack_command("EDGE.PAGE", "follow", "OUT", vertex)
+    command = connection.pack_command(*PAGE_COMMAND, vertex)
     start_time = time.perf_counter()
     connection.send_packed_command(command)
     connection.can_read(REPLY_TIMEOUT_SECONDS)
@@ -58,24 +59,32 @@ def time_page_ms(connection: Any, vertex: int) -> float:
     return latency_ms
 
 
+def choose_cached_vertices(client: redis.Redis) -> list[int]:
+    """Can take seconds, because listing vertices makes their shards checkpoint."""
+    vertices = sample_vertices(client, partition_count=32, count_per_partition=2)
+    for vertex in vertices:
+        client.execute_command(*PAGE_COMMAND, vertex)
+    return vertices
+
+
 def collect_samples(
     echo_endpoints: Sequence[Endpoint],
     client: redis.Redis,
+    vertices: Sequence[int],
     start_time: float,
     duration_seconds: float,
 ) -> Samples:
     """Alternates echoes and pages from the Unix time `start_time` on, one request at a time."""
     samples: Samples = {"round_trip": [], "own_page": []}
     with ExitStack() as cleanup:
-        vertices = sample_vertices(client, partition_count=32, count_per_partition=2)
         page_connection = client.connection_pool.get_connection("EDGE.PAGE")
         cleanup.callback(client.connection_pool.release, page_connection)
-        for vertex in vertices:
-            time_page_ms(page_connection, vertex)  # Caches the list.
         connections = [
             cleanup.enter_context(socket.create_connection(endpoint, REPLY_TIMEOUT_SECONDS))
             for endpoint in echo_endpoints
         ]
+        if 0 < start_time < time.time():
+            raise SystemExit(f"--start-time {start_time} passed before the probe was ready")
         sleep_until(start_time)
         end_time = time.monotonic() + duration_seconds
         while time.monotonic() < end_time:
@@ -118,6 +127,7 @@ def parse_options() -> argparse.Namespace:
     add("--address", type=parse_endpoint, required=True, help="HOST:PORT that serves the pages")
     add("--user", default=DEFAULT_USER)
     add("--password-file", type=Path)
+    add("--vertices", type=int, nargs="+", help="whose lists are read (default: a sample)")
     add("--start-time", type=float, default=0, help="Unix time in seconds (default: at once)")
     add("--duration", type=float, default=20, help="seconds (default 20)")
     add = commands.add_parser("report", help="merge samples and print the figures").add_argument
@@ -132,7 +142,10 @@ def main() -> None:
         EchoServer(options.listen, EchoHandler).serve_forever()
     elif options.command == "measure":
         client = create_client(options.address, options.password_file, options.user)
-        samples = collect_samples(options.echo, client, options.start_time, options.duration)
+        vertices = options.vertices or choose_cached_vertices(client)
+        samples = collect_samples(
+            options.echo, client, vertices, options.start_time, options.duration
+        )
         print(json.dumps(samples))
     else:
         probes = [json.loads(path.read_text()) for path in options.samples]

@@ -9,6 +9,7 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import network_modes
+from compare_peers import add_peer_options
 from deployment import REPLICA_COUNT
 from deployment_report import format_figures
 from measurement import assign_cpus, create_parser
@@ -39,12 +40,12 @@ def parse_options() -> argparse.Namespace:
     add("--store", action="append", choices=STORE_STARTERS, help="pooled (default: all but valkey)")
     add("--connections-per-core", type=int, default=500, help="pooled (default 500)")
     add("--no-search", action="store_true", help="pooled: measure only the saturation rate")
-    add("--shards", type=int, help="pooled: of Valkey (default: 2 per 3 cores)")
-    add("--wait-timeout-ms", type=int, default=100, help="pooled: of each WAITAOF (default 100)")
+    add("--wait-timeout-ms", type=int, default=5, help="pooled: of each WAITAOF (default 5)")
     add("--round-trip-ms", type=float, default=1, help="zones: between two zones (default 1)")
     add("--replicas-per-node", type=int, default=500, help="peer-bytes (default 500)")
     add("--split-link-count", type=int, default=262_144, help="hot-hub (default 262144)")
-    parser.set_defaults(sync_primary=False, batch_interval_us=8000)  # For loading Valkey.
+    add_peer_options(parser)
+    parser.set_defaults(sync_primary=True)  # Faster with pools; see journal/network-benchmark.md.
     options = parser.parse_args()
     if options.warmup <= 0:
         parser.error(f"--warmup must be positive, got {options.warmup:g}")
@@ -66,6 +67,7 @@ def parse_options() -> argparse.Namespace:
 def main() -> None:
     options = parse_options()
     layout = assign_cpus(options)
+    options.shards = options.shards or len(layout.server_cpus)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the servers too.
     _, descriptor_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (descriptor_limit, descriptor_limit))
