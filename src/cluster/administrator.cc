@@ -193,7 +193,7 @@ ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
     CO_RETURN_IF_ERROR(
         co_await resume_retired_cluster(context_, peer_client_, node_files_, discovery_));
   co_return co_await recover_lost_shards(context_, peer_client_, stores_, cache_, client_,
-                                         collector_, fence_);
+                                         collector_, fence_, node_files_.executor);
 }
 
 // Follows the key range and not one shard, which can split or merge meanwhile.

@@ -2,6 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
+#include <random>
+
 #include "base/logging.h"
 #include "cluster/recovery/recovery_service.h"
 
@@ -18,17 +20,17 @@ constexpr int max_attempt_count = 4;
 class RecoveryCoordinator {
  public:
   RecoveryCoordinator(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence)
+                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence, Executor& executor)
       : context_(context),
         peer_client_(peer_client),
         stores_(stores),
         cache_(cache),
         client_(client),
-        fence_(fence) {}
+        fence_(fence), executor_(executor) {}
 
   ResultTask<std::vector<kv::ShardDescriptor>> recover_shards() {
     // The first change of a recovered metadata shard can overwrite records that only caches have.
-    const MetadataUpdate cached_metadata = cache_.get_metadata().export_update();
+    const ChangePage cached_metadata = co_await cache_.copy_changes();
     RecoveryPlan plan;
     for (int attempt_count = 0;; ++attempt_count) {
       CO_ASSIGN_OR_RETURN(plan, co_await create_plan());
@@ -123,6 +125,16 @@ class RecoveryCoordinator {
     });
   }
 
+  Task<std::vector<LostRange>> evaluate_survey() {
+    return run_job(executor_, context_.reactor,
+                   [this, routes = stores_.get_router().get_routes().list_shared_routes()] {
+                     std::vector<kv::Route> directory;
+                     directory.reserve(routes.size());
+                     for (const kv::SharedRoute& route : routes) directory.push_back(*route);
+                     return find_lost_ranges(directory, survey_);
+                   });
+  }
+
   // Repeats the survey while the cluster can still change its result without a recovery.
   ResultTask<std::vector<LostRange>> wait_for_lost_ranges() {
     const MonotonicTime replay_deadline = context_.reactor.get_time() + replay_timeout;
@@ -132,9 +144,10 @@ class RecoveryCoordinator {
       const MonotonicTime now = context_.reactor.get_time();
       if (status.ok()) {
         co_await spread_recovered_routes();
-        std::vector<LostRange> lost_ranges =
-            find_lost_ranges(stores_.get_router().get_routes().list_routes(), survey_);
-        bool may_change = has_replaying_survivor(lost_ranges, now >= replay_deadline);
+        std::vector<LostRange> lost_ranges = co_await evaluate_survey();
+        bool may_change = co_await run_job(executor_, context_.reactor, [&] {
+          return has_replaying_survivor(lost_ranges, now >= replay_deadline);
+        });
         auto previous_loss_times = std::exchange(first_loss_times, {});
         for (const LostRange& lost : lost_ranges) {
           if (!lost.has_live_majority) continue;
@@ -177,8 +190,10 @@ class RecoveryCoordinator {
     // The time orders two recoveries of which the later has no record of the earlier.
     const auto age_seconds =
         static_cast<uint64_t>(peer_client_.endpoint.get_cluster_time().time_since_epoch() / 1s);
-    co_return plan_recovery(lost_ranges, survivors, age_seconds * recovery_epoch_increment, [this] {
-      return kv::make_shard_id(context_.reactor.generate_random());
+    std::mt19937_64 generator(context_.reactor.generate_random());
+    co_return co_await run_job(executor_, context_.reactor, [&] {
+      return plan_recovery(lost_ranges, survivors, age_seconds * recovery_epoch_increment,
+                           [&] { return kv::make_shard_id(generator()); });
     });
   }
 
@@ -197,7 +212,12 @@ class RecoveryCoordinator {
   }
 
   // The first attempts fail at once, until the router finds the shard reachable again.
-  Task<> restore_metadata(const MetadataUpdate& update) {
+  Task<> restore_metadata(const ChangePage& cached_metadata) {
+    const MetadataUpdate update = co_await run_job(executor_, context_.reactor, [&] {
+      Metadata metadata;
+      for (const SharedChange& change : cached_metadata.changes) metadata.apply_change(change);
+      return metadata.export_update();
+    });
     const MonotonicTime deadline = context_.reactor.get_time() + metadata_timeout;
     while (context_.reactor.get_time() < deadline) {
       if ((co_await client_.send_update(update)).ok()) co_return;
@@ -212,6 +232,7 @@ class RecoveryCoordinator {
   MetadataCache& cache_;
   MetadataClient& client_;
   RecoveryFence& fence_;
+  Executor& executor_;
   ReplicaSurvey survey_;
   // A retired replica is tried once, so that one with a damaged table yields to an older one.
   absl::btree_set<SurvivorName> used_survivors_;
@@ -222,9 +243,9 @@ class RecoveryCoordinator {
 
 ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(
     NodeContext& context, PeerClient& peer_client, ReactorStores& stores, MetadataCache& cache,
-    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence) {
+    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence, Executor& executor) {
   co_await collector.collect_reports();  // Updates `cache` from the node with the newest metadata.
-  RecoveryCoordinator coordinator(context, peer_client, stores, cache, client, fence);
+  RecoveryCoordinator coordinator(context, peer_client, stores, cache, client, fence, executor);
   co_return co_await coordinator.recover_shards();
 }
 
