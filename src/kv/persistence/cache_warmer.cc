@@ -116,16 +116,22 @@ bool CacheWarmer::is_served_remotely(Replica& replica) const {
          !incoming_leaders_.contains(replica.get_name().shard);
 }
 
-bool CacheWarmer::prepare_for_leadership(ShardId shard) {
+void CacheWarmer::prepare_for_leadership(ShardId shard) {
   const Replica* replica = replicas_.find_replica(shard);
-  if (!replica || !replica->is_initialized()) return true;
+  if (!replica || !replica->is_initialized()) return;
   incoming_leaders_[shard] = context_.reactor.get_time() + incoming_leader_timeout;
   const KeyRange& range = replica->get_descriptor().range;
   if (uncached_shards_.erase(shard) > 0) {
     queue_scan({.range = range, .is_awaited = false, .precedes_transfer = true});
   }
+}
+
+bool CacheWarmer::is_warm(ShardId shard) const {
+  const Replica* replica = replicas_.find_replica(shard);
+  if (!replica || !replica->is_initialized()) return true;
+  const KeyRange& range = replica->get_descriptor().range;
   const auto overlaps_shard = [&](const Scan& scan) { return scan.range.overlaps(range); };
-  return !is_cold(shard) && std::ranges::none_of(queued_scans_, overlaps_shard) &&
+  return !is_cold(shard) && !uncached_shards_.contains(shard) && std::ranges::none_of(queued_scans_, overlaps_shard) &&
          std::ranges::none_of(running_scans_, overlaps_shard);
 }
 

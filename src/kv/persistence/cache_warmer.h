@@ -25,8 +25,10 @@ class CacheWarmer {
   Task<> warm_shard(ShardId shard, Runtime::JobPriority priority);
   // Defers the warming of a new replica until it is about to lead.
   void mark_uncached(ShardId shard) { uncached_shards_.insert(shard); }
-  // Treats the follower like a leader for the next few seconds. Returns whether it is warm.
-  bool prepare_for_leadership(ShardId shard);
+  // Treats the follower like a leader for the next few seconds.
+  void prepare_for_leadership(ShardId shard);
+  // Whether no scan remains before the replica can lead without additional loads.
+  bool is_warm(ShardId shard) const;
 
  private:
   struct Scan {

@@ -16,20 +16,27 @@ constexpr Duration warming_timeout = 40s;
 constexpr Duration warming_poll_interval = 50ms;
 constexpr Duration warming_call_timeout = 1s;
 
-// Returns once `node` has cached what it would serve as the leader, or does not answer.
-Task<> warm_successor(OperationRunner& runner, NodeId node) {
-  StoreContext& context = runner.get_context();
-  const ReplicaName& name = runner.get_replica().get_name();
-  const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
-  const auto send_request = [&](Callback<bool> on_result) {
-    context.endpoint.call({node, name.lane}, message_types::warming_request, encode(name.shard),
+// Starts the warming unless `node` is the leader. Returns true also if `node` does not answer.
+Task<bool> poll_warming(OperationRunner& runner, NodeId node) {
+  return runner.await_result<bool>([&runner, node](Callback<bool> on_result) {
+    StoreContext& context = runner.get_context();
+    const ReplicaName& name = runner.get_replica().get_name();
+    const WarmingRequest request{name.shard, /*is_successor=*/node != context.get_node()};
+    context.endpoint.call({node, name.lane}, message_types::warming_request, encode(request),
                           warming_call_timeout, rpc::Channel::Bulk,
                           [on_result = std::move(on_result)](const auto& response) mutable {
                             on_result(!response.ok() || decode_trusted<bool>(*response));
                           });
-  };
-  while (context.reactor.get_time() < deadline) {
-    if (co_await runner.await_result<bool>(send_request)) co_return;
+  });
+}
+
+// Returns once `node` has cached what it would serve as the leader, or does not answer.
+Task<> warm_successor(OperationRunner& runner, NodeId node) {
+  const StoreContext& context = runner.get_context();
+  // After a cold start, waiting would only prolong the imbalance and warm the shard twice.
+  if (!co_await poll_warming(runner, context.get_node())) co_return;
+  const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
+  while (!co_await poll_warming(runner, node) && context.reactor.get_time() < deadline) {
     co_await runner.sleep_for(warming_poll_interval);
   }
 }

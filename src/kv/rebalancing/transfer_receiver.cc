@@ -33,7 +33,9 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
   context.endpoint.set_call_handler(
       message_types::warming_request,
       [&warmer](rpc::Address, std::string_view request, rpc::CallResponder respond) {
-        respond(encode(warmer.prepare_for_leadership(decode_trusted<ShardId>(request))));
+        const auto [shard, is_successor] = decode_trusted<WarmingRequest>(request);
+        if (is_successor) warmer.prepare_for_leadership(shard);
+        respond(encode(warmer.is_warm(shard)));
       });
   set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_);
   set_chunk_handler(context.endpoint, message_types::snapshot_chunk, snapshot_receiver_);

@@ -17,8 +17,7 @@ inline constexpr rpc::MessageType snapshot_chunk{34};   // A call with a Snapsho
 inline constexpr rpc::MessageType transfer_offer{45};   // A call: TransferOffer, TransferStart
 inline constexpr rpc::MessageType log_chunk{46};        // A call with a LogChunk
 inline constexpr rpc::MessageType catch_up_notice{47};  // CatchUpNotice
-// A call from a leader to its successor: ShardId, bool. See CacheWarmer::prepare_for_leadership().
-inline constexpr rpc::MessageType warming_request{44};
+inline constexpr rpc::MessageType warming_request{44};  // A call: WarmingRequest, bool
 }  // namespace message_types
 
 struct SnapshotHeader {
@@ -62,6 +61,12 @@ struct LogChunk {
   ReplicaId receiver{};
   raft::Term term = 0;
   std::vector<std::string_view> blocks;  // See RetainedBlockReader.
+};
+
+// From a leader that plans to hand over. The response tells whether the replica's cache is warm.
+struct WarmingRequest {
+  ShardId shard{};
+  bool is_successor = false;  // Otherwise the request has no effect.
 };
 
 // From a leader whose followers no longer need the retained log.
