@@ -20,13 +20,15 @@ constexpr int max_attempt_count = 4;
 class RecoveryCoordinator {
  public:
   RecoveryCoordinator(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence, Executor& executor)
+                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence,
+                      Executor& executor)
       : context_(context),
         peer_client_(peer_client),
         stores_(stores),
         cache_(cache),
         client_(client),
-        fence_(fence), executor_(executor) {}
+        fence_(fence),
+        executor_(executor) {}
 
   ResultTask<std::vector<kv::ShardDescriptor>> recover_shards() {
     // The first change of a recovered metadata shard can overwrite records that only caches have.

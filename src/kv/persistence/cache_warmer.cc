@@ -13,6 +13,7 @@ constexpr Duration growth_check_interval = 2s;
 constexpr int64_t min_bulk_growth_bytes = 64 * kibibyte;  // In that interval.
 // Each scan seeks in every sorted run and starts its readahead anew.
 constexpr size_t max_scan_size_bytes = 8 * mebibyte;
+constexpr size_t max_size_divisor = 64;
 constexpr size_t cache_bytes_per_worker = 32 * mebibyte;
 constexpr size_t max_worker_count = 4;
 constexpr size_t min_seek_distance_bytes = 128 * kibibyte;
@@ -131,7 +132,8 @@ bool CacheWarmer::is_warm(ShardId shard) const {
   if (!replica || !replica->is_initialized()) return true;
   const KeyRange& range = replica->get_descriptor().range;
   const auto overlaps_shard = [&](const Scan& scan) { return scan.range.overlaps(range); };
-  return !is_cold(shard) && !uncached_shards_.contains(shard) && std::ranges::none_of(queued_scans_, overlaps_shard) &&
+  return !is_cold(shard) && !uncached_shards_.contains(shard) &&
+         std::ranges::none_of(queued_scans_, overlaps_shard) &&
          std::ranges::none_of(running_scans_, overlaps_shard);
 }
 
@@ -195,6 +197,8 @@ Task<> CacheWarmer::warm_first_rows(Scan& scan) {
   }
   // Skipping the key guarantees progress however frequent checkpoints are.
   if (outdated_key) scan.range.start = std::string(*outdated_key) + '\0';
+  scan.size_divisor = std::clamp<size_t>(
+      outdated_key ? scan.size_divisor * 2 : scan.size_divisor - 1, 1, max_size_divisor);
   running_scans_.erase(running_scan);
 }
 
@@ -223,14 +227,15 @@ void CacheWarmer::update_backlog() {
 absl::Status CacheWarmer::read_rows(Scan& scan, ByteBuffer& rows) const {
   const StoreOptions& options = context_.options;
   const size_t max_size_bytes =
-      std::min(context_.get_reactor_share(options.cache_size_bytes) / 48, max_scan_size_bytes);
+      std::min(context_.get_reactor_share(options.cache_size_bytes) / 48, max_scan_size_bytes) /
+      scan.size_divisor;
   const auto skip_keys = scan.skips_rarely_read_keys ? options.skip_rarely_read_keys : nullptr;
   const KeyRange range{std::exchange(scan.range.start, scan.range.end), scan.range.end};
   rows.reserve(max_size_bytes + (max_size_bytes / 8));
   size_t visited_bytes = 0;
   size_t skipped_bytes = 0;  // Since the last row.
   const auto add_row = [&](std::string_view key, std::string_view value) {
-    if (rows.size() > max_size_bytes || visited_bytes > max_scan_size_bytes) {
+    if (rows.size() > max_size_bytes || visited_bytes > max_scan_size_bytes / scan.size_divisor) {
       scan.range.start = key;
       return false;
     }

@@ -38,6 +38,8 @@ class CacheWarmer {
     bool is_awaited = true;  // Requests miss the cache until it ends.
     bool precedes_transfer = false;
     bool is_at_shard_start = true;
+    // A checkpoint invalidates the rows that are not yet cached, so each one shortens the reads.
+    size_t size_divisor = 1;
   };
 
   Task<> check_replicas_periodically();

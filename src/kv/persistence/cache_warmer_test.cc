@@ -37,6 +37,15 @@ TEST_F(ColdFollowerTest, WarmsShardBeforeLeaderTransfer) {
   expect_warming_before_election();
 }
 
+TEST_F(ColdFollowerTest, ShardIsNotBusyWhileTransferAwaitsWarming) {
+  nodes_[1]->runtime.pause();
+  start_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
+  simulation_.run_for(300ms);
+  EXPECT_FALSE(nodes_[0]->get_store().list_replicas().front().is_changing);
+  nodes_[1]->runtime.resume();
+  expect_warming_before_election();
+}
+
 TEST_F(ColdFollowerTest, WarmsShardBeforeItsLeaderMovesAway) {
   start_admin({.operation = AdminOperation::ChangeReplicas,
                .nodes = {get_node_id(1), get_node_id(2), get_node_id(3)}});

@@ -33,6 +33,9 @@ Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest req
 
 Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
   using enum AdminOperation;
+  if (request.operation == TransferLeader && request.warms_target && request.nodes.size() == 1) {
+    co_await warm_successor(runner_, request.nodes[0]);
+  }
   if (request.operation != Describe) {
     co_await runner_.wait_until([this] { return !runner_.is_busy(); }, busy_timeout);
   }
@@ -61,8 +64,7 @@ Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
       co_return co_await runner_.run_operation(change_replicas(runner_, request.nodes));
     case TransferLeader:
       if (request.nodes.size() != 1) break;
-      co_return co_await runner_.run_operation(
-          transfer_leadership(runner_, request.nodes[0], request.warms_target));
+      co_return co_await runner_.run_operation(transfer_leadership(runner_, request.nodes[0]));
     case CompareReplicas:
       co_return co_await runner_.run_operation(compare_replicas());
     case Freeze:

@@ -11,8 +11,8 @@ namespace {
 constexpr Duration catch_up_timeout = 2min;
 constexpr Duration transfer_catch_up_timeout = 1s;
 constexpr raft::Index max_transfer_lag_entry_count = 16;
-// The shard can neither split nor move meanwhile, so it then gets a partly cold leader.
-constexpr Duration warming_timeout = 40s;
+// Placement starts no other action for the shard meanwhile, so it then gets a partly cold leader.
+constexpr Duration warming_timeout = 20s;
 constexpr Duration warming_poll_interval = 50ms;
 constexpr Duration warming_call_timeout = 1s;
 
@@ -28,17 +28,6 @@ Task<bool> poll_warming(OperationRunner& runner, NodeId node) {
                             on_result(!response.ok() || decode_trusted<bool>(*response));
                           });
   });
-}
-
-// Returns once `node` has cached what it would serve as the leader, or does not answer.
-Task<> warm_successor(OperationRunner& runner, NodeId node) {
-  const StoreContext& context = runner.get_context();
-  // After a cold start, waiting would only prolong the imbalance and warm the shard twice.
-  if (!co_await poll_warming(runner, context.get_node())) co_return;
-  const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
-  while (!co_await poll_warming(runner, node) && context.reactor.get_time() < deadline) {
-    co_await runner.sleep_for(warming_poll_interval);
-  }
 }
 
 // Returns the first member among `nodes` that does not lag, or zero. Placement prefers that leader.
@@ -87,6 +76,16 @@ Task<absl::Status> wait_for_learners(OperationRunner& runner) {
 }
 
 }  // namespace
+
+Task<> warm_successor(OperationRunner& runner, NodeId node) {
+  const StoreContext& context = runner.get_context();
+  // After a cold start, waiting would only prolong the imbalance and warm the shard twice.
+  if (!co_await poll_warming(runner, context.get_node())) co_return;
+  const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
+  while (!co_await poll_warming(runner, node) && context.reactor.get_time() < deadline) {
+    co_await runner.sleep_for(warming_poll_interval);
+  }
+}
 
 bool has_learner(const raft::Configuration& configuration) {
   return std::ranges::count(configuration.members, raft::MemberRole::Learner, &raft::Member::role) >
@@ -139,12 +138,11 @@ Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> 
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node, bool warms_target) {
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node) {
   if (node == runner.get_context().get_node()) co_return absl::OkStatus();
   if (contains(runner.list_lagging_nodes(), node)) {
     co_return absl::FailedPreconditionError(fmt::format("node {} is down or lagging", node));
   }
-  if (warms_target) co_await warm_successor(runner, node);
   raft::Raft& raft = runner.get_replica().get_raft();
   // The shard pauses until the target holds the whole log, so it serves while that catches up.
   co_await runner.wait_until(

@@ -9,13 +9,17 @@ namespace hivegraph::kv {
 
 bool has_learner(const raft::Configuration& configuration);
 
+// Returns once `node` has cached what it would serve as the leader, does not answer, or times out.
+// It changes nothing, so it can run beside an operation.
+Task<> warm_successor(OperationRunner& runner, NodeId node);
+
 // Makes `nodes` the voters. New ones catch up as learners first.
 Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes);
 
 Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes);
 
 // Returns only if `node` leads already or the transfer has failed.
-Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node, bool warms_target);
+Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node);
 
 // Returns a random other voter that is neither down nor lagging, or zero.
 NodeId choose_successor(OperationRunner& runner);
