@@ -47,6 +47,11 @@ groups:
         expr: hivegraph_disk_full == 1
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses new data with FULL"}
+      - alert: HivegraphNodeSlow
+        expr: hivegraph_slow == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is too slow to lead shards"}
       - alert: HivegraphCertificateExpiring
         expr: (hivegraph_tls_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
         labels: {severity: warning}

@@ -79,6 +79,10 @@ void print_status(const Json& status) {
       fmt::print("Node {} is short of disk space; its shards refuse new data\n",
                  node.value("address", ""));
     }
+    if (const std::string resource = node.value("slow_resource", ""); !resource.empty()) {
+      fmt::print("Node {} is slow ({}); other nodes lead its shards\n", node.value("address", ""),
+                 resource);
+    }
     if (const int count = node.value("damaged_replica_count", 0); count > 0) {
       fmt::print("Node {} has {} damaged replicas\n", node.value("address", ""), count);
     }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "cluster/cluster_view.h"
+#include "cluster/slowness.h"
 #include "kv/shard_admin.h"
 
 namespace hivegraph::cluster {
@@ -19,6 +20,7 @@ struct NodeStatus {
   uint64_t size_bytes = 0;               // Of its replicas.
   double requests_per_second = 0;        // Of the shards that it leads.
   uint64_t replaying_replica_count = 0;  // Far behind in applying their log after a restart.
+  Slowness slowness = Slowness::None;
 };
 
 struct ShardReport {

@@ -17,6 +17,7 @@ inline constexpr rpc::MessageType release_capacity{56};
 inline constexpr rpc::MessageType collect_reports{57};
 inline constexpr rpc::MessageType check_replacement{58};
 inline constexpr rpc::MessageType ping{59};
+inline constexpr rpc::MessageType report_delays{60};
 inline constexpr rpc::MessageType survey_replicas{61};
 inline constexpr rpc::MessageType survey_retired_replicas{62};
 inline constexpr rpc::MessageType exchange_recovered_routes{63};

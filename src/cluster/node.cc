@@ -11,6 +11,7 @@
 #include "cluster/local_store.h"
 #include "cluster/membership_manager.h"
 #include "cluster/metadata_state_machine.h"
+#include "cluster/placement/delay_prober.h"
 #include "cluster/placement/placement_driver.h"
 #include "cluster/progress_recorder.h"
 #include "cluster/recovering_runtime.h"
@@ -42,6 +43,7 @@ struct Components {
   Administrator administrator{context, peer_client, node_files, stores,    shard_client,
                               cache,   client,      discovery,  collector, fence};
   ProgressRecorder recorder{context, peer_client, node_files, stores, progress_files};
+  DelayProber delay_prober{context, peer_client, stores, cache};
   PlacementDriver placement{context, peer_client, stores, shard_client, cache};
 };
 
@@ -82,6 +84,7 @@ class ClusterNode final : public Node {
     return *components_->cache.get_view(reactor_index);
   }
   bool is_serving() const override { return components_->context.is_serving; }
+  Slowness get_slowness() const override { return components_->context.slowness; }
   void shut_down() override {
     reactor_.post([this] { spawn_task(drain_and_stop()); });
   }
@@ -225,6 +228,7 @@ class ClusterNode final : public Node {
     spawn_task(components_->disk_monitor.check_periodically());
     spawn_task(components_->recorder.save_periodically());
     spawn_task(components_->membership.maintain_membership());
+    spawn_task(components_->delay_prober.probe_periodically());
     spawn_task(components_->placement.run_rounds());
   }
 

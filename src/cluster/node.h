@@ -30,6 +30,7 @@ class Node {
   // Whether the node is a member of a cluster, has started its replicas and is not shutting down.
   // Thread-safe. Requests may be routed as soon as the view has a cluster ID.
   virtual bool is_serving() const = 0;
+  virtual Slowness get_slowness() const = 0;
 
   // Thread-safe.
   virtual rpc::TransportStatistics get_transport_statistics() const = 0;

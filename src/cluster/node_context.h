@@ -4,6 +4,7 @@
 #include "cluster/disk_headroom.h"
 #include "cluster/node_options.h"
 #include "cluster/node_record.h"
+#include "cluster/slowness.h"
 #include "runtime/runtime.h"
 
 namespace hivegraph::cluster {
@@ -19,6 +20,7 @@ struct NodeContext {
   NodeRecord self;  // As configured; the state is always Active.
   NodePhase phase = NodePhase::Starting;
   std::atomic<bool> is_serving = false;
+  std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
 };
 

@@ -18,6 +18,7 @@ struct ReplicaReport {
   // Each is an encoded ShardStatus, so that no reactor decodes those of the whole cluster.
   std::string encoded_replicas;
   NodeRecord node;  // As configured, which the metadata may not show yet.
+  Slowness slowness = Slowness::None;
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.

@@ -75,6 +75,8 @@ class Store {
   virtual void fence_replicas(const std::vector<Route>& routes) = 0;
 
   virtual StoreStatistics get_statistics() const = 0;
+  // These two take constant time.
+  virtual uint64_t get_lookup_count() const = 0;
 };
 
 // The key-value layer of one node: the shared log and a store for each reactor.

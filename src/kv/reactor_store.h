@@ -34,6 +34,7 @@ class ReactorStore final : public Store, private ReplicaHost {
                        Callback<absl::Status> on_done) override;
   void fence_replicas(const std::vector<Route>& routes) override;
   StoreStatistics get_statistics() const override;
+  uint64_t get_lookup_count() const override { return cache_.get_statistics().hit_count; }
 
  private:
   // ReplicaHost
@@ -97,6 +98,8 @@ class ReactorStore final : public Store, private ReplicaHost {
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   Callback<const Route&> route_listener_;
   bool is_draining_ = false;
+  // When writes were first found waiting, and the number of checkpoints until then.
+  std::optional<std::pair<MonotonicTime, uint64_t>> write_wait_start_;
 };
 
 }  // namespace hivegraph::kv

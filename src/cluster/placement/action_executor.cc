@@ -34,7 +34,9 @@ StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
       is_transfer
           ? compute_gain(source.leaders, target.leaders, weight.lane, weight.get_leader_weight())
           : compute_gain(source.replicas, target.replicas, weight.lane, weight.replica_weight);
-  if (gain > 0 || action.kind == ActionKind::RestoreLeader) co_return absl::OkStatus();
+  const bool is_balancing =
+      action.kind == ActionKind::BalanceLeader || action.kind == ActionKind::BalanceReplica;
+  if (gain > 0 || !is_balancing) co_return absl::OkStatus();
   co_return absl::ResourceExhaustedError("another action has corrected the imbalance");
 }
 
@@ -42,7 +44,8 @@ StatusTask change_shard(ShardClient& shard_client, PlacementAction action,
                         kv::ShardDescriptor shard) {
   if (action.is_leader_transfer()) {
     log_debug("transferring the leadership of shard {} to node {}", shard.id, action.target);
-    return shard_client.transfer_leadership(shard, action.target);
+    return shard_client.transfer_leadership(
+        shard, action.target, /*warms_target=*/action.kind != ActionKind::EvacuateLeader);
   }
   log_info("{} shard {}: moving a replica from node {} to node {}",
            action.kind == ActionKind::RepairReplica ? "repairing" : "balancing", shard.id,

@@ -40,7 +40,9 @@ Task<std::vector<kv::ShardStatus>> LoadTracker::measure_load() {
     return entry.second.expiry_time < context_.reactor.get_time() ||
            peer_client_.endpoint.is_peer_down(entry.second.owner);
   });
-  load_ = {.reactor_count = context_.self.reactor_count, .disk_headroom = context_.disk_headroom};
+  load_ = {.reactor_count = context_.self.reactor_count,
+           .disk_headroom = context_.disk_headroom,
+           .is_slow = context_.slowness != Slowness::None};
   fingerprint_.reset();
   has_measured_ = true;
   measurement_expiry_ =

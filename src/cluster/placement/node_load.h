@@ -38,6 +38,7 @@ struct NodeLoad {
   absl::btree_set<NodeId> peers;  // The nodes with which it shares a shard.
   absl::btree_map<std::string, GroupLoad> groups;
   DiskHeadroom disk_headroom;
+  bool is_slow = false;
 
   // Returns the load of the shard's group, which it creates if necessary.
   GroupLoad& get_group(const ShardWeight& shard);

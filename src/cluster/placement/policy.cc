@@ -147,7 +147,23 @@ class Planner {
     return PlacementAction{.kind = ActionKind::Split};
   }
 
+  bool can_take_leader(NodeId id) {
+    const PlacementNode& node = get_node(id);
+    return node.health == NodeHealth::Healthy && !node.load.is_slow && !lagging_nodes_.contains(id);
+  }
+
+  Decision plan_evacuation(const PlacementShard& shard, Voters targets) {
+    std::erase_if(targets, [this](NodeId target) { return !can_take_leader(target); });
+    if (targets.empty()) return std::nullopt;
+    const NodeId target = std::ranges::min(targets, {}, [&](NodeId id) {
+      return get_lane_weight(get_group(id, shard).leaders, shard.weight.lane);
+    });
+    return PlacementAction{
+        .kind = ActionKind::EvacuateLeader, .source = input_.self, .target = target};
+  }
+
   Decision plan_leader_transfer(const PlacementShard& shard, const Voters& voters) {
+    if (get_node(input_.self).load.is_slow) return plan_evacuation(shard, voters);
     if (prefers_first_voter(shard, voters)) {
       if (voters.front() == input_.self || lagging_nodes_.contains(voters.front()))
         return std::nullopt;
@@ -157,8 +173,7 @@ class Planner {
     Decision best;
     double best_gain = 0;
     for (const NodeId target : voters) {
-      if (get_node(target).health != NodeHealth::Healthy || lagging_nodes_.contains(target))
-        continue;
+      if (!can_take_leader(target)) continue;
       const double gain =
           compute_gain(get_group(input_.self, shard).leaders, get_group(target, shard).leaders,
                        shard.weight.lane, shard.weight.get_leader_weight());
@@ -179,7 +194,7 @@ class Planner {
     const double expected_weight = get_weight(voters.front());
     return std::ranges::all_of(voters, [&](NodeId voter) {
       const PlacementNode& node = get_node(voter);
-      return node.health == NodeHealth::Healthy && !node.load.is_disturbed &&
+      return node.health == NodeHealth::Healthy && !node.load.is_disturbed && !node.load.is_slow &&
              std::abs(get_weight(voter) - expected_weight) <=
                  first_voter_tolerance * expected_weight;
     });

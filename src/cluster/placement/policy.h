@@ -50,6 +50,7 @@ enum class ActionKind : uint8_t {
   BalanceReplica,
   RestoreLeader,  // To the first voter.
   BalanceLeader,
+  EvacuateLeader,  // From a slow node.
   Split,
 };
 
@@ -60,7 +61,8 @@ struct PlacementAction {
   NodeId target{};
 
   bool is_leader_transfer() const {
-    return kind == ActionKind::RestoreLeader || kind == ActionKind::BalanceLeader;
+    return kind == ActionKind::RestoreLeader || kind == ActionKind::BalanceLeader ||
+           kind == ActionKind::EvacuateLeader;
   }
   bool operator==(const PlacementAction&) const = default;
 };

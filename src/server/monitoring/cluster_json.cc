@@ -27,6 +27,7 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"max_cluster_version", node.record.supported_versions.max_version},
           {"live", node.is_live},
           {"disk_full", node.record.is_disk_full},
+          {"slow_resource", format_as(node.slowness)},
           {"reactor_count", node.record.reactor_count},
           {"replica_count", node.replica_count},
           {"damaged_replica_count", node.damaged_replica_count},

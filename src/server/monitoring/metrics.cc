@@ -80,6 +80,7 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
       {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},
       {"disk_full", sample.is_disk_full, "1 while its shards refuse new data."},
+      {"slow", sample.is_slow, "1 while the node is too slow to lead shards."},
       {"tls_certificate_expiry_timestamp_seconds",
        static_cast<uint64_t>(sample.certificate_expiry_time.time_since_epoch() / 1s),
        "Unix time of the first expiry in the certificate chain; 0 without TLS."},

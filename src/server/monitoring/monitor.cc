@@ -109,6 +109,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .is_serving = services.node.is_serving(),
                     .is_decommissioned = is_decommissioned(services),
                     .is_disk_full = record && record->is_disk_full,
+                    .is_slow = services.node.get_slowness() != cluster::Slowness::None,
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
                     .certificate_expiry_time = certificate_expiry_time_,

@@ -30,6 +30,7 @@ struct NodeSample {
   bool is_serving = false;
   bool is_decommissioned = false;
   bool is_disk_full = false;
+  bool is_slow = false;
   Duration uptime{};
   size_t memory_limit_bytes = 0;
   WallTime certificate_expiry_time;
