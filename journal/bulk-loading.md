@@ -100,6 +100,43 @@ Wrong guesses:
 - That a bulk write may expire after 1.5 s to save memory. A broken link takes as long to bypass, and the
   write then had an unknown outcome. It now lasts 3 s, which doubles the outcome tables.
 
+## Outcome batches and the opposite order
+
+These runs used an 8-core guest on a busy host, without the compiler profile. Its speed varied too much to
+prove a small gain.
+
+A command of six or more edges now appends its outcomes to one list, of 4 bytes for a request and 8 for a
+fence, instead of hashing a slot of 16 bytes for each. The list is indexed only when a command with the same
+version and expiry arrives, so the protocol and its replies are unchanged. One outcome for a whole command
+was rejected: a resend after a split groups the edges differently, and the count must stay exact.
+
+| `generate --load --scale 0.1`, three cached nodes of two cores, alternating | Thousand edges/s | Server µs for an edge |
+|---|--:|--:|
+| Slots (4e40602) | 398, 403, 492 | 11.4, 12.0, 9.9 |
+| **Batches** | 438, 486, 441 | 10.6, 9.7, 11.0 |
+| The binary of release 0.1 | 477, 501, 534 | 10.5, 9.4, 8.8 |
+
+| The deployment import at a quarter of its size, four nodes of one core; one run each | Edges/s | Peak disk ratio |
+|---|--:|--:|
+| 4e40602 | 192,000 | 1.64 |
+| Passes over the sources, each in the order of the reverse links (`experiments/load_in_reverse_order.patch`) | 190,000 | 1.71 |
+| Batches | 131,000 | 1.46 |
+
+The last run left its cores idle for up to half of the time, and the reads that followed it had ten times their
+usual median, so the host was probably disturbed. That is unconfirmed. The outcome table left the profile, in
+which it had 4% of the CPU.
+
+Wrong guesses:
+
+- That random insertions into the hubs' blocks dominate. The opposite order makes them sequential, and started
+  at 280,000 edges/s, but each later pass reads and rewrites every block: the disk read 460 to 560 MB/s instead
+  of 140.
+- That fewer passes would pay, since each visits every forward list. With 80 instead of 256 bytes of memory for
+  an edge of a pass, a later commit had loaded 11.5M edges after 65 s, against 11.0M.
+
+The profile remains flat. The largest groups are the cache's lookups and splices, of which an edge makes more
+than ten on each replica, then compactions (19%) and checkpoints (13%). Intents have about 6%.
+
 ## Restore order
 
 Reading a backup's files one after another sends all forward writes to one shard at a time. Restore
