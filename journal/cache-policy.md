@@ -74,8 +74,7 @@ core, one run each.
 | Highest backlog, steps in bytes | 158, 162, 152, 141, 93, 80 | 94 | 69 |
 | **Backlog by load rate, steps by time** | 22, 15, 69, 21, 16, 12 | 40 | 21 |
 
-That still misses the target of 20 ms. A planned transfer could warm its target before it moves the
-leadership, which was not built.
+That still misses the target of 20 ms. A planned transfer now [warms its target first](leader-warming.md).
 
 ## Results
 

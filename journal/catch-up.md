@@ -62,3 +62,24 @@ node still caught up in 33 s without a snapshot, but the p99 was 10.7 s and 230,
 - The returning node retained 33 MB for itself, because its replayed log exceeded the memory budget.
 - Replaying only six followers at a time was tried against the loads of a restart. Logged effects then
   removed those loads, so it was dropped.
+
+## Snapshots that repeated
+
+In one fault run a follower did not recover within 90 s, because its leaders' disks were nearly full. Reading
+the code gave three causes:
+
+- Below 1 GiB of free space a leader abandoned every log, also that of a running snapshot. It refuses
+  writes only much later, so the snapshot was outdated when it ended.
+- An abandoned log still limited the entries in memory to the last second.
+- A queued transfer kept its abandoned log, so its snapshot could never be followed by entries.
+
+| Option | Assessment |
+|---|---|
+| Delay the shard's writes until the snapshot ends | It makes a shard with a healthy majority unavailable while the disk still has room. Not built. |
+| Never abandon the log of a running transfer | Built first. A receiver that always fails would fill the leader's disk. |
+| **Pin the log for 60 s after each accepted chunk** | A pinned log is abandoned only below half of the reserve at which the node refuses new data. That refusal is the backpressure. |
+
+`NeedsOneSnapshotWhenLeaderDiskIsNearlyFull` and `CatchesUpFromMemoryWhenLeaderDiskIsFull` failed before.
+A snapshot can still repeat if removals alone exceed the memory for entries on such a full disk, or if the
+disk writes more slowly than the log grows. A follower that is always slower than the writes catches up only
+once its leader refuses them.

@@ -224,6 +224,6 @@ All 313 tests passed on c22dcd9. On c0dc264, four seeds of `test_faults_with_dat
 | 9 | A node aborted at its second start after a full disk: "shard 0 exists". | By reading: replacing an unchanged replica relies on a full checkpoint that is already queued. If that checkpoint fails, the replacement could still commit, and the change file then restored state of a replica that no longer existed. The simulator stops a node too quickly to show it. | No batch commits after a failed one. |
 | 13 | `verify` did not compare the replicas. | It waited 10 s for a busy shard, and a move may take over 60. | It waits as long as a move may take. |
 | 19 | Replies after 6.4 s. | The test paused the node to copy its disk, and did not tell the checker. | The test declares that pause. |
-| 20 | No recovery within 90 s from an old disk. | The leaders' disks were nearly full, so they dropped their retained entries, and the follower needed further snapshots. | Not fixed at its cause. 3f01a68 and c0dc264, which can both slow a snapshot, were reverted. |
+| 20 | No recovery within 90 s from an old disk. | The leaders' disks were nearly full, so they dropped their retained entries, and the follower needed further snapshots. | 3f01a68 and c0dc264, which can both slow a snapshot, were reverted. The cause was [fixed later](catch-up.md#snapshots-that-repeated). |
 
 All 313 tests then passed on 6fa220c.

@@ -48,3 +48,18 @@ divides such a range. Only the first scan pays: 150 to 370 ms for 300,000 keys.
 - Exporting 1M freshly loaded edges in short lists takes 0.31 to 0.35 s. Release 0.1 took 0.18 to
   0.23 s once an earlier export had forced its checkpoint. The probable cause is that each page merges
   the dirty keys again.
+
+## Sorting off the reactor
+
+With few shards, a snapshot's sweep inserted a large share of all unsaved keys into a B-tree on the reactor.
+It now adds them to a hash set, and the first scan sorts them on its own thread.
+
+`benchmarks/run_failover.py --nodes 4 --cores-per-node 1 --scale 0.1 --duration 8 --capacity 300000
+--scenario erase` gave this p99 from 3 s on, in ms. The first and last columns alternated.
+
+| 4e40602 | With this change | Also with shorter sweep steps and the scheduler of 0c07361 |
+|---|---|---|
+| 174, 160, 182 | 52, 34 | 54, 35, 47 |
+
+The target of 20 ms is still missed, during the two seconds of the rebuild. A trace of one sender had no
+iteration over 4 ms and no sync over 10 ms, so the remaining delay is elsewhere.

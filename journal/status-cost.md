@@ -26,6 +26,7 @@ These were found by reading, and not timed.
 | Loading its snapshot | In steps, unless a read, a reply or a checkpoint needs the result first |
 | Pages of 10,000 gossiped changes | 512 |
 | Saving a node's copy; `EDGE.ROUTES` | In steps |
+| Planning `shard recover`, and its copy of the metadata | On a background thread, and in steps |
 
-Still proportional to the shard count are the planning of `shard recover`, the routes that a node
-publishes before it serves, and the copying of reports and replies.
+Still proportional to the shard count are the routes that a node publishes before it serves, the copying
+of reports and replies, and in `shard recover` the listing of routes and survivors and the final update.
