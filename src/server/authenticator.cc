@@ -4,6 +4,7 @@ namespace hivegraph::server {
 namespace {
 
 constexpr size_t max_pending_check_count = 1024;
+constexpr size_t max_name_count = 1024;
 
 }  // namespace
 
@@ -18,6 +19,7 @@ void Authenticator::replace_users(UserMap users) {
   for (const auto& [name, previous_user] : std::exchange(users_, std::move(users))) {
     if (get_user(name) != previous_user) verified_users_.erase(name);
   }
+  rejected_users_.clear();
 }
 
 Role Authenticator::get_role(std::string_view name) {
@@ -35,39 +37,62 @@ void Authenticator::authenticate_user(std::string_view name, std::string_view pa
                                       Reactor& reactor, Callback<absl::StatusOr<Role>> on_done) {
   if (!is_enabled()) return on_done(Role::Admin);
   if (std::max(name.size(), password.size()) > max_password_size_bytes) return on_done(Role::None);
-  if (const Role role = check_cached_password(name, password); role != Role::None) {
-    return on_done(role);
+  std::unique_lock lock(mutex_);
+  if (const std::optional<Role> role = find_cached_result(name, password)) {
+    lock.unlock();
+    return on_done(*role);
   }
-  if (pending_check_count_ >= max_pending_check_count) {
+  const bool is_pending = pending_checks_.contains(name);
+  if (is_pending ? pending_check_count_ >= max_pending_check_count
+                 : pending_names_.size() >= max_name_count) {
+    lock.unlock();
     return on_done(absl::ResourceExhaustedError("too many pending password checks"));
   }
+  if (!is_pending) pending_names_.emplace_back(name);
+  pending_checks_[std::string(name)].push_back(
+      {std::string(password), &reactor, std::move(on_done)});
   ++pending_check_count_;
-  executor_->submit(
-      [this, name = std::string(name), password = std::string(password)] {
-        --pending_check_count_;
-        const Role role = check_cached_password(name, password);
-        return role != Role::None ? role : check_stored_password(name, password);
-      },
-      reactor, std::move(on_done));
+  executor_->submit([this] { run_next_check(); });
 }
 
-Role Authenticator::check_cached_password(std::string_view name, std::string_view password) {
-  const std::scoped_lock lock(mutex_);
-  const auto entry = verified_users_.find(name);
-  const bool is_valid = entry != verified_users_.end() && verify_password(entry->second, password);
-  return is_valid ? entry->second.role : Role::None;
+std::optional<Role> Authenticator::find_cached_result(std::string_view name,
+                                                      std::string_view password) const {
+  for (const UserMap* users : {&verified_users_, &rejected_users_}) {
+    const auto entry = users->find(name);
+    if (entry != users->end() && verify_password(entry->second, password))
+      return entry->second.role;
+  }
+  return std::nullopt;
 }
 
-Role Authenticator::check_stored_password(const std::string& name, std::string_view password) {
+void Authenticator::run_next_check() {
   std::unique_lock lock(mutex_);
-  const User user = get_user(name);
-  lock.unlock();
-  // An unknown name takes as long as a wrong password.
-  if (!verify_password(user, password)) return Role::None;
-  lock.lock();
-  if (get_user(name) != user) return Role::None;
-  verified_users_[name] = create_user(user.role, password, /*iteration_count=*/1);
-  return user.role;
+  const std::string name = std::move(pending_names_.front());
+  pending_names_.pop_front();
+  std::deque<PendingCheck>& checks = pending_checks_[name];
+  PendingCheck check = std::move(checks.front());
+  checks.pop_front();
+  --pending_check_count_;
+  if (checks.empty()) {
+    pending_checks_.erase(name);
+  } else {
+    pending_names_.push_back(name);
+  }
+  std::optional<Role> role = find_cached_result(name, check.password);
+  while (!role) {
+    const User user = get_user(name);
+    lock.unlock();
+    // An unknown name takes as long as a wrong password.
+    const bool is_valid = verify_password(user, check.password);
+    lock.lock();
+    if (get_user(name) != user) continue;
+    role = is_valid ? user.role : Role::None;
+    if (rejected_users_.size() >= max_name_count) rejected_users_.clear();
+    (is_valid ? verified_users_ : rejected_users_)[name] =
+        create_user(*role, check.password, /*iteration_count=*/1);
+  }
+  check.reactor->post(
+      [on_done = std::move(check.on_done), role = *role]() mutable { on_done(role); });
 }
 
 }  // namespace hivegraph::server

@@ -1,7 +1,8 @@
 #pragma once
 
-#include <atomic>
+#include <deque>
 #include <mutex>
+#include <optional>
 #include <string_view>
 
 #include "runtime/runtime.h"
@@ -9,7 +10,9 @@
 
 namespace hivegraph::server {
 
-// Checks passwords without blocking a reactor. Thread-safe. It must live until the runtime stops.
+// Checks passwords without blocking a reactor. User names take turns, and a repeated password is
+// checked only once, so the clients of one user cannot delay those of another. Thread-safe. It must
+// live until the runtime stops.
 class Authenticator {
  public:
   // Without users, authentication is disabled and every client has the role Admin.
@@ -28,17 +31,26 @@ class Authenticator {
                          Callback<absl::StatusOr<Role>> on_done);
 
  private:
-  // Requires `mutex_`. The result for an unknown name matches no password.
+  struct PendingCheck {
+    std::string password;
+    Reactor* reactor;
+    Callback<absl::StatusOr<Role>> on_done;
+  };
+
+  // These two require `mutex_`. The user of an unknown name matches no password.
   User get_user(std::string_view name) const;
-  Role check_cached_password(std::string_view name, std::string_view password);
-  Role check_stored_password(const std::string& name, std::string_view password);
+  std::optional<Role> find_cached_result(std::string_view name, std::string_view password) const;
+  void run_next_check();
 
   Executor* executor_ = nullptr;
-  std::atomic<size_t> pending_check_count_ = 0;
   std::mutex mutex_;
   UserMap users_;
-  // Verified passwords, hashed with one iteration, so that reconnecting clients do not queue.
+  // The last correct and the last wrong password of each name, hashed with one iteration.
   UserMap verified_users_;
+  UserMap rejected_users_;
+  std::map<std::string, std::deque<PendingCheck>, std::less<>> pending_checks_;  // By name.
+  std::deque<std::string> pending_names_;  // In the order of their turns.
+  size_t pending_check_count_ = 0;
 };
 
 }  // namespace hivegraph::server

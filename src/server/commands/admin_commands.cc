@@ -12,6 +12,7 @@ namespace {
 
 // A report queries every node, so a connection runs few at a time.
 constexpr size_t report_reservation_bytes = mebibyte;
+constexpr size_t min_report_bytes = 64 * kibibyte;
 
 cluster::Administration& get_administration(const Request& request) {
   return request.get_services().get_administration();
@@ -29,6 +30,7 @@ auto make_report_completion(Request& request, auto describe) {
 }
 
 void reply_with_status(Request& request, StatusFormatter format) {
+  if (!request.reserve_memory(min_report_bytes)) return;
   request.reserve_window(report_reservation_bytes);
   spawn_task(format_cluster_status(request.get_services(), format),
              request.make_completion([](ReplyWriter& writer, const std::string& text) {
@@ -92,6 +94,7 @@ void list_shards(Request& request, ArgumentReader& /*arguments*/) {
 }
 
 void list_hot_lists(Request& request, ArgumentReader& /*arguments*/) {
+  if (!request.reserve_memory(min_report_bytes)) return;
   request.reserve_window(report_reservation_bytes);
   spawn_task(fetch_cluster_traffic(request.get_services()), [&request](const auto& nodes) {
     request.complete_with_string(serialize_json(

@@ -13,6 +13,8 @@ namespace hivegraph::server {
 namespace {
 
 constexpr size_t estimated_link_reply_bytes = 40;
+// The state of one lookup of EDGE.EXISTS, which can need a request of its own.
+constexpr size_t edge_check_bytes = 256;
 
 struct PageOptions : ScanOptions {
   PageFormat format;
@@ -53,11 +55,40 @@ struct PageContext {
   graph::EdgeType type;
   graph::Direction direction;
   PageFormat format;
-  graph::CursorKind cursor_kind;
+  graph::CursorKind cursor_kind : 6;
+  bool has_credit : 1;
+  bool has_reduced_limit : 1;  // The credit holds fewer links than the client asked for.
 };
+
+// The greatest size of a link in a reply, without its properties.
+size_t get_link_reply_bytes(PageFormat format) {
+  if (format.is_packed) return 16;
+  return 27 + (format.with_times ? 22 : 0) + (format.with_properties ? 14 : 0);
+}
+
+// Most lists are far shorter than a large LIMIT, unless a cursor continues them.
+size_t acquire_page_credit(Request& request, const PageOptions& options, size_t links_bytes) {
+  constexpr size_t max_properties_bytes =
+      graph::max_page_properties_size_bytes + graph::max_properties_size_bytes;
+  return request.acquire_credit(
+      options.has_cursor() ? links_bytes : std::min(links_bytes, max_small_size_bytes),
+      links_bytes + (options.format.with_properties ? max_properties_bytes : 0));
+}
+
+[[gnu::noinline]] bool consume_page_credit(Request& request, PageContext context,
+                                           const graph::Page& page) {
+  if (context.has_reduced_limit && page.remaining_range) {
+    request.complete_with_status(kv::create_credit_error());
+    return false;
+  }
+  size_t size_bytes = page.size() * get_link_reply_bytes(context.format);
+  for (const std::string_view properties : page.properties) size_bytes += properties.size();
+  return request.consume_credit(size_bytes);
+}
 
 void complete_page(Request& request, PageContext context, const absl::StatusOr<graph::Page>& page) {
   if (!page.ok()) return request.complete_with_status(page.status());
+  if (context.has_credit && !consume_page_credit(request, context, *page)) return;
   request.complete([&](ReplyWriter& writer) {
     const graph::ListId list{context.type, context.direction,
                              graph::VertexId{request.get_vertex()}};
@@ -125,9 +156,13 @@ void reply_with_routes(Request& request, std::vector<graph::VertexRoute> routes)
 void read_page(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
   PageOptions options = read_page_options(arguments);
-  request.reserve_window(options.format.with_properties
-                             ? Request::variable_size
-                             : options.limit * estimated_link_reply_bytes);
+  const size_t link_bytes = get_link_reply_bytes(options.format);
+  const size_t links_bytes = options.limit * link_bytes;
+  const bool has_credit = options.format.with_properties || links_bytes > max_small_size_bytes;
+  const size_t credit_bytes =
+      has_credit ? acquire_page_credit(request, options, links_bytes) : kv::unlimited_credit;
+  if (has_credit ? credit_bytes == 0 : !request.reserve_memory(links_bytes)) return;
+  const uint32_t limit = credit_bytes < links_bytes ? credit_bytes / link_bytes : options.limit;
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
   if (options.has_cursor() && !options.apply_cursor(request, get_page_scope(*list))) return;
@@ -138,20 +173,25 @@ void read_page(Request& request, ArgumentReader& arguments) {
                         fmt::format("cursor {} continues a newest-first scan, which excludes ASC",
                                     quote_argument(options.cursor_text)));
   }
-  const PageContext context{list->type, list->direction, options.format,
+  const PageContext context{list->type,
+                            list->direction,
+                            options.format,
                             options.order == graph::ScanOrder::Ascending
                                 ? graph::CursorKind::Ascending
-                                : graph::CursorKind::Descending};
+                                : graph::CursorKind::Descending,
+                            has_credit,
+                            limit < options.limit};
   request.get_services().graph.read_page(
-      {*list, options.range, options.limit, options.format.with_properties, &request,
-       options.with_all_links, options.order},
+      {*list, options.range, limit, options.format.with_properties, &request,
+       options.with_all_links, options.order, credit_bytes},
       request.get_deadline(), [&request, context](const absl::StatusOr<graph::Page>& page) {
         complete_page(request, context, page);
       });
 }
 
 void get_edge(Request& request, ArgumentReader& arguments) {
-  request.reserve_window(graph::max_properties_size_bytes / 4);
+  const size_t credit_bytes = request.acquire_credit(0, graph::max_properties_size_bytes);
+  if (credit_bytes == 0) return;
   const auto edge = claim_edge_for_read(request, arguments, read_edge_name(arguments));
   if (!edge) return;
   const auto write_edge = [](ReplyWriter& writer, const std::optional<graph::EdgeValue>& value) {
@@ -160,8 +200,11 @@ void get_edge(Request& request, ArgumentReader& arguments) {
     writer.write_integer(value->time_ms);
     writer.write_bulk_string(value->properties);
   };
-  request.get_services().graph.get_edge(*edge, kv::unlimited_credit, request.get_deadline(),
-                                        request.make_completion(write_edge));
+  const auto measure_credit = [](const std::optional<graph::EdgeValue>& value) {
+    return value ? value->properties.size() : 0;
+  };
+  request.get_services().graph.get_edge(*edge, credit_bytes, request.get_deadline(),
+                                        request.make_completion(write_edge, measure_credit));
 }
 
 void check_edges(Request& request, ArgumentReader& arguments) {
@@ -170,6 +213,8 @@ void check_edges(Request& request, ArgumentReader& arguments) {
     arguments.set_error(fmt::format("neighbor count must be at most {}, got {}",
                                     graph::max_exists_neighbor_count, arguments.size()));
   }
+  if (!arguments.ok() || !request.reserve_memory(arguments.size() * edge_check_bytes)) return;
+  request.reserve_window(arguments.size() * AdmissionController::min_window_bytes / 4);
   absl::InlinedVector<graph::VertexId, 32> neighbors;
   while (!arguments.empty()) {
     neighbors.push_back(graph::VertexId{arguments.read_integer("neighbor")});
@@ -216,7 +261,7 @@ void get_cursors(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
   const uint32_t count = arguments.read_integer("count", 1, graph::max_scan_range_count);
   const graph::LinkRange window = read_time_window(arguments);
-  request.reserve_window(count * sizeof(graph::CursorBuffer));
+  if (!request.reserve_memory(count * sizeof(graph::CursorBuffer))) return;
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
   const auto write_cursors = [list](ReplyWriter& writer, std::span<const graph::LinkRange> ranges) {
@@ -251,7 +296,7 @@ void list_vertices(Request& request, ArgumentReader& arguments) {
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
   page_request.type = *type;
-  request.reserve_window(page_request.limit * estimated_link_reply_bytes);
+  if (!request.reserve_memory(page_request.limit * estimated_link_reply_bytes)) return;
   const auto write_vertices = [](ReplyWriter& writer, const graph::VertexPage& page) {
     writer.write_array_header(2);
     writer.write_bulk_decimal(page.next_cursor);
@@ -272,7 +317,7 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
     return request.complete_with_status(absl::InvalidArgumentError(
         "cursor must be 0 or a result of EDGE.LISTS, got " + quote_argument(cursor)));
   }
-  request.reserve_window(page_request.limit * estimated_link_reply_bytes);
+  if (!request.reserve_memory(page_request.limit * estimated_link_reply_bytes)) return;
   const auto write_lists = [](ReplyWriter& writer, const graph::VertexPage& page) {
     const auto next_type = static_cast<uint16_t>(page.next_type);
     writer.write_array_header(2);
@@ -295,7 +340,7 @@ void read_index(Request& request, ArgumentReader& arguments) {
                       graph::VertexId{arguments.read_integer("source")}};
   const graph::VertexId max_target{arguments.read_integer("cursor") - 1};
   const uint32_t limit = arguments.read_integer("limit", 1, graph::max_page_limit);
-  request.reserve_window(limit * estimated_link_reply_bytes);
+  if (!request.reserve_memory(limit * estimated_link_reply_bytes)) return;
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
   const auto write_entries = [](ReplyWriter& writer, const graph::Page& page) {

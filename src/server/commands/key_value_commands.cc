@@ -11,6 +11,15 @@ using enum kv::KeyValueOperation;
 // Stands for all keys, and orders scans with writes. It is even, and every key's resource is odd.
 constexpr uint64_t key_space_resource = 0;
 
+// A scan reads the storage engine, which costs its shard about as much as 16 other requests.
+constexpr size_t scan_window_bytes = 16 * AdmissionController::min_window_bytes;
+
+size_t measure_rows(const kv::KeyValueService::Rows& rows) {
+  size_t size_bytes = rows.size() * kv::scan_row_overhead_bytes;
+  for (const auto& [key, value] : rows) size_bytes += key.size() + value.size();
+  return size_bytes;
+}
+
 uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()) | 1; }
 
 void write_value(Request& request, const kv::KeyValueWrite& write) {
@@ -32,13 +41,18 @@ void write_value(Request& request, const kv::KeyValueWrite& write) {
 
 void get_value(Request& request, ArgumentReader& arguments) {
   const std::string_view key = arguments.read_string("key");
-  request.reserve_window(Request::variable_size);
-  if (!require_cluster(request) || !request.acquire_claims({{hash_key(key)}})) return;
+  if (!require_cluster(request)) return;
+  const size_t credit_bytes = request.acquire_credit(0, kv::max_user_value_size_bytes);
+  if (credit_bytes == 0 || !request.acquire_claims({{hash_key(key)}})) return;
+  const auto measure_credit = [](std::optional<std::string_view> value) {
+    return value.value_or("").size();
+  };
   const auto write_result = [](ReplyWriter& writer, std::optional<std::string_view> value) {
     value ? writer.write_bulk_string(*value) : writer.write_null();
   };
   request.get_services().key_values.get_value(key, request.get_deadline(),
-                                              request.make_completion(write_result));
+                                              request.make_completion(write_result, measure_credit),
+                                              credit_bytes);
 }
 
 void put_value(Request& request, ArgumentReader& arguments) {
@@ -63,10 +77,16 @@ void scan_values(Request& request, ArgumentReader& arguments) {
   const std::string_view start = arguments.read_string("start");
   const std::string_view end = arguments.read_string("end");
   const size_t limit = arguments.read_integer("limit", 1, kv::max_scan_row_count);
-  request.reserve_window(Request::variable_size);
   if (!arguments.ok() || !require_cluster(request)) return;
-  if (!request.acquire_claims({{key_space_resource}})) return;
+  request.reserve_window(scan_window_bytes);
+  const size_t max_bytes =
+      std::min(kv::max_scan_size_bytes,
+               limit * (kv::max_user_key_size_bytes + kv::max_user_value_size_bytes));
+  const size_t overhead_bytes = limit * kv::scan_row_overhead_bytes;
+  const size_t credit_bytes = request.acquire_credit(overhead_bytes, max_bytes + overhead_bytes);
+  if (credit_bytes == 0 || !request.acquire_claims({{key_space_resource}})) return;
   const auto write_rows = [](ReplyWriter& writer, const kv::KeyValueService::Rows& rows) {
+    writer.reserve_bytes(measure_rows(rows));
     writer.write_array_header(2 * rows.size());
     for (const auto& [key, value] : rows) {
       writer.write_bulk_string(key);
@@ -74,7 +94,8 @@ void scan_values(Request& request, ArgumentReader& arguments) {
     }
   };
   request.get_services().key_values.scan_range(start, end, limit, request.get_deadline(),
-                                               request.make_completion(write_rows));
+                                               request.make_completion(write_rows, measure_rows),
+                                               credit_bytes);
 }
 
 }  // namespace hivegraph::server

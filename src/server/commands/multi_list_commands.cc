@@ -94,6 +94,9 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
   while (!arguments.empty()) {
     if (!options.consume_paging_option(arguments)) arguments.reject_option();
   }
+  const size_t memory_bytes =
+      intersection_round_bytes + options.limit * intersection_bytes_per_neighbor;
+  if (!request.reserve_memory(memory_bytes)) return;
   const auto lists = claim_lists_for_read(request, arguments, first, second);
   if (!lists) return;
   const graph::CursorScope scope = get_intersection_scope(*lists);
@@ -103,9 +106,6 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
     intersection.position = {options.cursor->kind == CursorKind::IntersectFirst ? 0U : 1U,
                              options.range};
   }
-  const size_t memory_bytes =
-      intersection_round_bytes + options.limit * intersection_bytes_per_neighbor;
-  if (!request.reserve_memory(memory_bytes)) return;
   request.get_services().graph.intersect_lists(
       intersection, request.get_deadline(),
       request.make_completion([scope](auto& writer, const auto& page) {

@@ -1,107 +1,103 @@
 #pragma once
 
 #include <memory>
-#include <vector>
 
 #include "runtime/network.h"
 #include "runtime/reactor.h"
+#include "server/frontend/admission_controller.h"
+#include "server/frontend/deadline_clock.h"
 #include "server/frontend/input_buffer.h"
-#include "server/frontend/load_shedder.h"
-#include "server/frontend/request.h"
+#include "server/frontend/reply_queue.h"
 
 namespace hivegraph::server {
 
-// One client connection. It starts commands as they arrive and sends their replies in order. While
-// its window or its share of memory is full, it does not read.
-class Connection {
+class Frontend;
+
+// The socket of one client. It starts commands as they arrive and writes their replies. While its
+// next command has to wait, it does not read.
+class alignas(cache_line_size_bytes) Connection {
  public:
   // No input can have arrived before `earliest_input_time`.
   Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
              MonotonicTime earliest_input_time);
-  ~Connection();
+  ~Connection() { stream_.reset(); }  // Before the buffers that it uses.
 
+  Frontend& get_frontend() const { return frontend_; }
   Session& get_session() { return session_; }
-  ReplyArena& get_replies() { return replies_; }
+  AdmissionController& get_admission() { return admission_; }
+  ReplyQueue& get_replies() { return replies_; }
+  const DeadlineClock& get_clock() const { return clock_; }
+  // Loads what a request of an unpipelined client uses into the processor's cache.
+  void prefetch_fields() const;
 
-  void reserve_window(Request& request, size_t size_bytes);
-  bool reserve_memory(Request& request, size_t size_bytes);
+  // Call it once.
+  void start_reading() { start_read(/*command_size_bytes=*/0); }
+  // Sends an error after the pending replies, and then closes the connection.
+  void reject_input(ErrorKind kind, std::string_view message);
+  // `request` has written its reply.
   void finish_request(Request& request);
 
   void schedule_flush();
   // Sends the replies that are ready. Returns false if the connection must now be destroyed.
   bool flush_replies();
-  // Continues with the input that had to wait.
-  void resume_input();
+  // Continues with the requests and the input that had to wait.
+  void resume_commands();
   // Closes the connection if it holds memory without making progress. Call it periodically.
   void check_progress();
 
  private:
   enum class State : uint8_t {
     Reading,     // A read is in progress, or its input is being processed.
-    Stalled,     // A received command waits for earlier ones.
-    Resuming,    // A call of resume_input() is scheduled.
+    Stalled,     // The next command waits for earlier ones or for memory.
     Discarding,  // Ignores input, because closing with unread input would discard replies too.
     Finishing,   // Closes after the last reply.
     Closed,      // Waits for its requests to complete.
   };
-  enum class Admission : uint8_t { Start, Wait, Refuse };
 
-  void start_read();
-  size_t choose_input_capacity() const;
+  MonotonicTime get_time() const;
+  void start_read(size_t command_size_bytes);
   void handle_read(const absl::StatusOr<size_t>& size_bytes);
-  bool update_input_delay();
+  bool record_read(size_t size_bytes);
   void process_input();
   bool dispatch_command(Arguments arguments, size_t size_bytes);
-  Admission decide_admission(const CommandSpec* command);
-  void execute_request(Request& request, std::string_view name);
+  bool validate_request(Request& request, Arguments arguments);
   void reject_unsupported_command(Request& request, std::string_view name);
   void refuse_command();
-  Request& append_request(const CommandSpec* command, size_t size_bytes);
-  void set_request_memory(Request& request, size_t size_bytes);
-  void adjust_memory(size_t previous_size_bytes, size_t size_bytes);
+  Request& append_request(const CommandSpec* command);
 
+  void resume_starved_requests();
+  void wait_for_memory(Request& request);
+  void resume_request(Request& request, bool has_memory);
+
+  bool is_output_blocked() const;
   bool should_drain() const;
   void start_lingering();
-  void collect_replies();
-  void prefetch_replies(size_t request_index) const;
-  void append_output(std::string_view bytes);
   void handle_write(const absl::Status& status);
 
-  void release_blocked_reservations(MonotonicTime now);
-  void reject_input(ErrorKind kind, std::string_view message);
+  void release_blocked_windows(MonotonicTime now);
   void drop_connection(std::string_view reason, State next_state);
   void set_state(State state);
 
   Frontend& frontend_;
-  Session session_;
   State state_ = State::Reading;
   bool is_flush_scheduled_ = false;
+  bool is_resume_scheduled_ = false;
   bool is_socket_drained_ = true;   // The last read took all pending input.
   bool is_in_transaction_ = false;  // Between a refused MULTI and its EXEC or DISCARD.
-  CommandKind executing_kind_ = CommandKind::Keyed;
-  uint32_t executing_kind_count_ = 0;  // Requests in progress, except those of kind Local.
-  uint32_t executing_write_count_ = 0;
-  uint32_t executing_wide_read_count_ = 0;
-  size_t window_bytes_ = 0;
-  size_t memory_bytes_ = 0;
-  std::vector<std::unique_ptr<Request>> requests_;  // Oldest first.
-  LoadShedder shedder_;
-
-  InputBuffer input_;
-  size_t last_read_size_bytes_ = 0;
+  // The size of the newest request's command, while that waits for memory in the input buffer.
+  uint32_t unstarted_command_bytes_ = 0;
+  uint32_t recent_input_bytes_ = 0;  // Read since `input_progress_time_`.
+  MonotonicTime input_progress_time_;
   MonotonicTime read_start_time_;
   MonotonicTime read_end_time_;
-  Duration input_delay_{};  // How long the input may have waited before it was read.
-  MonotonicTime input_delay_expiry_;
-
-  ReplyArena replies_;
-  std::vector<ByteBuffer> queued_output_;
-  ByteBuffer active_output_;  // Not empty while a write is in progress.
   MonotonicTime write_start_time_;
-  MonotonicTime slow_write_end_time_;  // When replies last waited for the client.
-
+  std::unique_ptr<Stream> stream_;
+  Session session_;
+  DeadlineClock clock_;
+  AdmissionController admission_;
+  ReplyQueue replies_;
+  InputBuffer input_;
   std::unique_ptr<Timer> linger_timer_;
-  std::unique_ptr<Stream> stream_;  // Destroyed before the buffers that it uses.
 };
 
 }  // namespace hivegraph::server

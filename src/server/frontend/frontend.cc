@@ -10,15 +10,14 @@ namespace {
 
 constexpr Duration check_interval = 1s;
 constexpr size_t max_log_count_per_check = 5;
-constexpr size_t max_pooled_request_count = 4096;
 
 }  // namespace
 
-Frontend::Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& counters,
+Frontend::Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& node_state,
                    const FrontendOptions& options)
     : reactor_(reactor),
       commands_(commands),
-      counters_(counters),
+      node_state_(node_state),
       options_(options),
       poll_monitor_(reactor),
       check_timer_(reactor.create_timer([this] { check_connections(); })) {
@@ -27,6 +26,15 @@ Frontend::Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCou
 }
 
 Frontend::~Frontend() = default;
+
+FrontendStatistics Frontend::get_statistics() const {
+  FrontendStatistics statistics = statistics_;
+  statistics.connection_count = connections_.size();
+  statistics.request_memory_bytes =
+      budget_.small_memory.get_used_bytes() + budget_.large_memory.get_used_bytes();
+  statistics.input_memory_bytes = budget_.input_memory.get_used_bytes();
+  return statistics;
+}
 
 void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& target) {
   const MonotonicTime polled_time = poll_monitor_.record_completion(MonotonicTime::min());
@@ -45,10 +53,14 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earl
     --assigned_connection_count_;
     return;
   }
-  const Session session{.id = ++counters_.accepted_count, .role = options_.initial_role};
-  ++statistics_.connection_count;
-  connections_[session.id] =
+  const Session session{.id = ++node_state_.accepted_count, .role = options_.initial_role};
+  const auto& connection = connections_[session.id] =
       std::make_unique<Connection>(*this, std::move(stream), session, earliest_input_time);
+  if (connections_.size() > options_.max_connection_count) {
+    connection->reject_input(ErrorKind::Overloaded,
+                             "too many connections for --memory-mib or the limit of open files");
+  }
+  connection->start_reading();
 }
 
 void Frontend::drain_connections(DrainPhase phase) {
@@ -60,33 +72,19 @@ void Frontend::visit_sessions(absl::FunctionRef<void(Session&)> visit) {
   for (const auto& [id, connection] : connections_) visit(connection->get_session());
 }
 
-std::unique_ptr<Request> Frontend::allocate_request() {
-  ++executing_request_count_;
-  if (request_pool_.empty()) return std::make_unique<Request>(*this);
-  std::unique_ptr<Request> request = std::move(request_pool_.back());
-  request_pool_.pop_back();
-  prefetch_free_object(request_pool_);
-  return request;
-}
-
-void Frontend::release_request(std::unique_ptr<Request> request) {
-  if (request_pool_.size() == max_pooled_request_count) return;
-  request->reset();
-  request_pool_.push_back(std::move(request));
-}
-
 void Frontend::finish_request(Request& request) {
-  --executing_request_count_;
   // Deferred, because the caller can be a lower layer that is not reentrant.
   const bool was_scheduled = !unblocked_requests_.empty();
   conflicts_.release_claims(request, unblocked_requests_);
   if (!was_scheduled && !unblocked_requests_.empty()) {
     reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
   }
-  if (request.command_ == nullptr) return;
-  const Duration latency = reactor_.get_time() - request.start_time_;
-  statistics_.command_latencies[commands_.get_index(*request.command_)].record_latency(latency);
-  if (latency >= options_.slow_request_threshold && request.command_->kind == CommandKind::Keyed) {
+  if (request.get_command() == nullptr) return;
+  const Duration latency = reactor_.get_time() - request.get_start_time();
+  statistics_.command_latencies[commands_.get_index(*request.get_command())].record_latency(
+      latency);
+  if (latency >= options_.slow_request_threshold &&
+      request.get_command()->kind == CommandKind::Keyed) {
     log_slow_request(request, latency);
   }
 }
@@ -96,9 +94,9 @@ void Frontend::log_slow_request(const Request& request, Duration latency) {
   if (!acquire_log_permit()) return;
   const Session& session = request.get_session();
   log_warning("slow request: command={}{} duration_ms={} client_id={} client_name={}",
-              request.command_->name,
-              request.has_vertex_ ? fmt::format(" vertex={}", request.vertex_) : "", latency / 1ms,
-              session.id, quote_argument(session.name));
+              request.get_command()->name,
+              request.has_vertex() ? fmt::format(" vertex={}", request.get_vertex()) : "",
+              latency / 1ms, session.id, quote_argument(session.name));
 }
 
 bool Frontend::acquire_log_permit() { return ++recent_log_count_ <= max_log_count_per_check; }
@@ -120,16 +118,17 @@ void Frontend::schedule_resume(Connection& connection) {
   // Posted, so that the new requests join the batches of the next iteration.
   reactor_.post([this, id = connection.get_session().id] {
     if (const auto entry = connections_.find(id); entry != connections_.end()) {
-      entry->second->resume_input();
+      entry->second->resume_commands();
     }
   });
 }
 
 void Frontend::flush_connections() {
-  for (Connection* connection : flush_queue_) {
+  for (size_t index = 0; index < flush_queue_.size(); ++index) {
+    Connection* connection = flush_queue_[index];
+    if (index + 1 < flush_queue_.size()) flush_queue_[index + 1]->prefetch_fields();
     if (connection->flush_replies()) continue;
     connections_.erase(connections_.find(connection->get_session().id));
-    --statistics_.connection_count;
     --assigned_connection_count_;
   }
   flush_queue_.clear();

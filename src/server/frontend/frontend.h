@@ -9,21 +9,15 @@
 
 #include "runtime/network.h"
 #include "server/frontend/poll_monitor.h"
-#include "server/frontend/request.h"
+#include "server/frontend/request_pool.h"
 #include "server/frontend/statistics.h"
 
 namespace hivegraph::server {
 
-// Shared by the frontends of a node.
-struct ConnectionCounters {
-  std::atomic<uint64_t> accepted_count = 0;
-  std::atomic<size_t> backlogged_count = 0;
-};
-
 struct FrontendOptions {
   Services* services = nullptr;  // For the command handlers.
   Role initial_role = Role::None;
-  // Bounds the requests and replies, and separately the input buffers.
+  // Bounds the small requests and replies. Large ones and the input buffers each get half as much.
   size_t memory_bytes = 32 * mebibyte;
   size_t max_connection_count = 10'000;
   Duration slow_request_threshold = 250ms;
@@ -41,12 +35,12 @@ enum class DrainPhase : uint8_t {
 // the runtime has stopped.
 class Frontend {
  public:
-  Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& counters,
+  Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& node_state,
            const FrontendOptions& options);
   ~Frontend();
 
   Reactor& get_reactor() const { return reactor_; }
-  const FrontendStatistics& get_statistics() const { return statistics_; }
+  FrontendStatistics get_statistics() const;
 
   // Counts the connections, including those being transferred to this frontend. Thread-safe.
   size_t get_assigned_connection_count() const { return assigned_connection_count_; }
@@ -59,62 +53,49 @@ class Frontend {
 
   void visit_sessions(absl::FunctionRef<void(Session&)> visit);
 
- private:
-  friend class Connection;
-  friend class Request;
+  // The remaining calls are for its connections and requests.
 
-  void add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time);
+  Services& get_services() const { return *options_.services; }
+  const CommandTable& get_commands() const { return commands_; }
+  DrainPhase get_drain_phase() const { return drain_phase_; }
+  ConnectionCounters& get_node_state() const { return node_state_; }
+  ClientBudget& get_budget() { return budget_; }
+  ConflictTable& get_conflicts() { return conflicts_; }
+  PollMonitor& get_poll_monitor() { return poll_monitor_; }
+  RequestPool& get_request_pool() { return request_pool_; }
+  // Holds the command that is being dispatched.
+  ParsedCommand& get_parsed_command() { return parsed_command_; }
 
-  std::unique_ptr<Request> allocate_request();
-  void release_request(std::unique_ptr<Request> request);
+  // Releases the claims of `request`, and records its latency.
   void finish_request(Request& request);
-  void log_slow_request(const Request& request, Duration latency);
+  void record_error(ErrorKind kind) { ++statistics_.error_counts[static_cast<size_t>(kind)]; }
+  void record_dropped_connection() { ++statistics_.dropped_connection_count; }
   bool acquire_log_permit();
-
-  bool is_memory_exhausted() const {
-    return statistics_.request_memory_bytes >= options_.memory_bytes;
-  }
-  bool is_memory_scarce() const {
-    return statistics_.request_memory_bytes >= options_.memory_bytes / 4 * 3;
-  }
-  bool is_input_memory_exhausted() const {
-    return statistics_.input_memory_bytes >= options_.memory_bytes;
-  }
-  bool is_input_memory_scarce() const {
-    return statistics_.input_memory_bytes >= options_.memory_bytes / 2;
-  }
-  // Bounds the reservations of a connection's requests in progress. It shrinks while the reactor
-  // has many, which keeps its iterations short enough for Raft and liveness messages.
-  size_t get_window_size() const {
-    return executing_request_count_ < 4096 ? 4 * mebibyte : 128 * kibibyte;
-  }
-  size_t get_connection_memory_limit() const {
-    if (!is_memory_scarce()) return options_.memory_bytes / 2;
-    return is_memory_exhausted() ? 0 : 64 * kibibyte;
-  }
 
   void schedule_flush(Connection& connection);
   void schedule_resume(Connection& connection);
+
+ private:
+  void add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time);
+  void log_slow_request(const Request& request, Duration latency);
   void run_unblocked_requests();
   void flush_connections();
   void check_connections();
 
   Reactor& reactor_;
   const CommandTable& commands_;
-  ConnectionCounters& counters_;
+  ConnectionCounters& node_state_;
   const FrontendOptions options_;
   FrontendStatistics statistics_;
+  ClientBudget budget_{reactor_, options_.memory_bytes, node_state_};
   PollMonitor poll_monitor_;
   ConflictTable conflicts_;
-  // Covers the replies that a short stall accumulates, for which new pages would prolong it.
-  BufferPool buffer_pool_{std::max(mebibyte, options_.memory_bytes / 8)};
   ParsedCommand parsed_command_;
-  std::vector<std::unique_ptr<Request>> request_pool_;
+  RequestPool request_pool_;
   std::vector<ClaimSet*> unblocked_requests_;
   std::vector<Connection*> flush_queue_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Connection>> connections_;  // By session ID.
   std::atomic<size_t> assigned_connection_count_ = 0;
-  size_t executing_request_count_ = 0;
   size_t recent_log_count_ = 0;
   DrainPhase drain_phase_ = DrainPhase::None;
   std::unique_ptr<Timer> check_timer_;

@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/logging.h"
+#include "kv/reply_credit.h"
 #include "simulated_runtime/simulation.h"
 
 namespace hivegraph::server {
@@ -41,7 +42,19 @@ void start_wide_read(Request& request, ArgumentReader& arguments) {
 }
 
 void send_large_reply(Request& request, ArgumentReader& /*arguments*/) {
-  request.complete_with_string(std::string(100'000, 'x'));
+  constexpr size_t size_bytes = 100'000;
+  if (request.reserve_memory(size_bytes))
+    request.complete_with_string(std::string(size_bytes, 'x'));
+}
+
+// Behaves like a read of a stored value of `size_kib`.
+void read_value(Request& request, ArgumentReader& arguments) {
+  const size_t size_bytes = arguments.read_integer("size_kib") * kibibyte;
+  const size_t credit_bytes = request.acquire_credit(0, 20 * mebibyte);
+  if (credit_bytes == 0) return;
+  if (size_bytes > credit_bytes) return request.complete_with_status(kv::create_credit_error());
+  if (request.consume_credit(size_bytes))
+    request.complete_with_string(std::string(size_bytes, 'x'));
 }
 
 constexpr CommandSpec test_commands[] = {
@@ -51,6 +64,7 @@ constexpr CommandSpec test_commands[] = {
     {"SCAN", 2, 2, Role::Read, CommandKind::Keyed, start_large_read},
     {"WIDE", 2, 2, Role::Read, CommandKind::Keyed, start_wide_read, /*is_wide_read=*/true},
     {"LARGE", 0, 0, Role::Read, CommandKind::Keyed, send_large_reply},
+    {"GET", 1, 1, Role::Read, CommandKind::Keyed, read_value},
     {"ADMIN", 0, 0, Role::Admin, CommandKind::Exclusive, send_large_reply},
 };
 constexpr size_t memory_bytes = 32 * mebibyte;
@@ -290,13 +304,51 @@ TEST_F(FrontendTest, BoundsTheMemoryOfASlowReaderAndLaterDeliversEveryReply) {
   EXPECT_EQ(client.count_replies('$'), 1000);
 }
 
-TEST_F(FrontendTest, DropsClientsThatDoNotReadWhenMemoryIsScarce) {
-  for (int index = 0; index < 4; ++index) {
-    send_commands(connect_client(/*is_reading=*/false), repeat_command("LARGE\n", 1000));
+TEST_F(FrontendTest, ServesOtherClientsBesideSlowReadersAndDropsThoseOnlyForTheirMemory) {
+  for (int index = 0; index < 6; ++index) {
+    send_commands(connect_client(/*is_reading=*/false), repeat_command("GET 7000\n", 100));
   }
   EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes);
-  simulation_.run_for(3s);
-  EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes / 4 * 3);
+  TestClient& client = connect_client();
+  send_commands(client, "GET 1\nLARGE\nGET 7000\n");
+  EXPECT_EQ(client.count_replies('$'), 2);
+  EXPECT_EQ(frontend_.get_statistics().dropped_connection_count, 0);
+  simulation_.run_for(4500ms);
+  EXPECT_EQ(client.count_replies('$'), 3);
+  EXPECT_GT(frontend_.get_statistics().dropped_connection_count, 0);
+}
+
+TEST_F(FrontendTest, ServesRepliesThatExceedThePoolOneAtATime) {
+  for (int index = 0; index < 2; ++index) connect_client().send_bytes("GET 17000\nGET 1\n");
+  EXPECT_TRUE(simulation_.run_until([&] {
+    EXPECT_LT(frontend_.get_statistics().request_memory_bytes, memory_bytes);
+    return std::ranges::all_of(clients_, [](const TestClient& client) {
+      return client.received.size() > 17'001 * kibibyte;
+    });
+  }));
+}
+
+TEST_F(FrontendTest, DelaysLargeCommandsUntilTheirMemoryIsFree) {
+  const std::string label(2 * mebibyte, 'a');
+  const std::string command =
+      fmt::format("*3\r\n$5\r\nWRITE\r\n$1\r\n1\r\n${}\r\n{}\r\n", label.size(), label);
+  for (int index = 0; index < 8; ++index) send_commands(connect_client(), command + command);
+  for (int remaining_count = 16; remaining_count > 0; --remaining_count) {
+    simulation_.run_for(100ms);
+    ASSERT_THAT(started_requests.size(), testing::AllOf(testing::Gt(0), testing::Le(3)));
+    started_requests.front().request->complete_with_status(absl::OkStatus());
+    started_requests.pop_front();
+  }
+  EXPECT_EQ(frontend_.get_statistics().dropped_connection_count, 0);
+}
+
+TEST_F(FrontendTest, CompletesDependentPipelinesThatOutlastTheTimeout) {
+  constexpr size_t command_count = 2 * window_request_count;
+  for (int index = 0; index < 5; ++index) {
+    send_commands(connect_client(), repeat_command("WRITE 1 a\n", command_count));
+  }
+  while (!started_requests.empty()) complete_requests("a");
+  for (const TestClient& client : clients_) EXPECT_EQ(client.count_replies('+'), command_count);
 }
 
 TEST_F(FrontendTest, OrdersWideReadsWithEveryWriteAndWithNoRead) {
@@ -308,11 +360,15 @@ TEST_F(FrontendTest, OrdersWideReadsWithEveryWriteAndWithNoRead) {
   EXPECT_THAT(get_started_labels(), testing::ElementsAre("b", "d", "e"));
 }
 
-TEST_F(FrontendTest, RefusesLargeReservationsBeforeSmallCommands) {
-  for (int index = 0; index < 6; ++index) send_commands(connect_client(), "WIDE 8 large\n");
-  EXPECT_THAT(clients_.back().received, StartsWith("-OVERLOADED no memory for a query"));
+TEST_F(FrontendTest, DelaysLargeReservationsButNotSmallCommands) {
+  for (int index = 0; index < 6; ++index) send_commands(connect_client(), "WIDE 9 large\n");
   send_commands(connect_client(), "READ 1 small\n");
-  EXPECT_EQ(get_started_labels().back(), "small");
+  EXPECT_THAT(get_started_labels(), ElementsAre("large", "large", "small"));
+  complete_requests("large");
+  EXPECT_THAT(get_started_labels(), ElementsAre("small", "large", "large"));
+  EXPECT_EQ(clients_[5].received, "");
+  simulation_.run_for(4900ms);
+  EXPECT_THAT(clients_[5].received, StartsWith("-OVERLOADED no memory for the command"));
 }
 
 TEST_F(FrontendTest, DrainsAConnectionWhoseWindowIsAlwaysFull) {

@@ -34,9 +34,9 @@ class LoadShedder {
   bool record_full_window(MonotonicTime now);
 
   // A request starts while no other awaits its reply.
-  void record_first_request(MonotonicTime now) { progress_time_ = now; }
-  // The oldest request has completed.
-  void record_replies(MonotonicTime now);
+  void record_first_request(MonotonicTime now) { progress_time_ = round_start_time_ = now; }
+  // The oldest `reply_count` requests have completed, and `pending_count` remain.
+  void record_replies(MonotonicTime now, size_t reply_count, size_t pending_count);
 
   // All input has been consumed, or the connection is waiting for its client.
   void record_no_backlog(MonotonicTime now);
@@ -52,6 +52,10 @@ class LoadShedder {
   MonotonicTime catch_up_deadline_;  // Until then a backlog is attributed to an outage.
   Duration backlog_duration_{};
   uint64_t consecutive_write_count_ = 0;
+  // A round ends when the requests that were pending at its start have their replies.
+  MonotonicTime round_start_time_;
+  uint32_t round_pending_count_ = 0;
+  uint8_t consecutive_slow_round_count_ = 0;
   bool is_backlogged_ = false;
 };
 

@@ -11,12 +11,12 @@ class LoadShedderTest : public testing::Test {
 
   void wait_for_window(Duration duration) {
     ASSERT_FALSE(shedder.record_full_window(now));
-    shedder.record_replies(now += duration);
+    shedder.record_replies(now += duration, 1, 1);
   }
 
-  Duration measure_time_until_refusal() {
+  Duration measure_time_until_refusal(Duration round_duration = 10ms) {
     const MonotonicTime start_time = now;
-    while (!shedder.record_full_window(now)) shedder.record_replies(now += 10ms);
+    while (!shedder.record_full_window(now)) shedder.record_replies(now += round_duration, 1, 1);
     return now - start_time;
   }
 
@@ -33,6 +33,11 @@ TEST_F(LoadShedderTest, LetsTheBacklogOfAnOutageDrain) {
   wait_for_window(700ms);
   wait_for_window(300ms);
   EXPECT_GT(measure_time_until_refusal(), 3s);
+}
+
+TEST_F(LoadShedderTest, RefusesTheBacklogIfRepliesStaySlowAfterAnOutage) {
+  wait_for_window(1500ms);
+  EXPECT_LE(measure_time_until_refusal(/*round_duration=*/300ms), 2s);
 }
 
 TEST_F(LoadShedderTest, RefusesNothingWhileTheOldestRequestIsBlocked) {

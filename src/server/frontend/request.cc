@@ -2,59 +2,145 @@
 
 #include <fmt/format.h>
 
+#include "kv/reply_credit.h"
 #include "server/frontend/connection.h"
 #include "server/frontend/frontend.h"
 
 namespace hivegraph::server {
 namespace {
 
-// A reply up to this size, such as a page of the default limit, is never discarded.
-constexpr size_t max_small_reply_size_bytes = 6 * kibibyte;
-constexpr size_t min_variable_reply_size_bytes = 16 * kibibyte;
+// Bounds both the number of attempts of a read and the share of its work that is repeated.
+constexpr size_t credit_growth_factor = 16;
+constexpr size_t max_reused_argument_bytes = 256;
 
 static_assert(sizeof(Request) == 2 * cache_line_size_bytes);
 
 }  // namespace
 
-Services& Request::get_services() const { return *frontend_.options_.services; }
+void Request::start_command(Connection& connection, const CommandSpec* command,
+                            MonotonicTime start_time, MonotonicTime deadline) {
+  is_complete_ = is_retried_ = has_vertex_ = has_retained_arguments_ = false;
+  connection_ = &connection;
+  command_ = command;
+  start_time_ = start_time;
+  deadline_ = deadline;
+  reply_ = {};
+  reservation_ = connection.get_admission().start_request(command);
+  credit_bytes_ = 0;
+}
+
+Services& Request::get_services() const { return connection_->get_frontend().get_services(); }
 
 Session& Request::get_session() const { return connection_->get_session(); }
 
 void Request::reserve_window(size_t size_bytes) {
-  has_variable_size_ = size_bytes == variable_size;
-  connection_->reserve_window(
-      *this, has_variable_size_ ? get_session().variable_reply_size_bytes : size_bytes);
+  if (size_bytes <= reservation_.window_bytes) return;
+  connection_->get_admission().resize_window(reservation_, size_bytes);
 }
 
 bool Request::reserve_memory(size_t size_bytes) {
-  if (connection_->reserve_memory(*this, size_bytes)) return true;
-  fail(ErrorKind::Overloaded, fmt::format("no memory for a query of {} bytes", size_bytes));
+  if (connection_->get_admission().try_reserve_memory(reservation_, size_bytes)) [[likely]] {
+    reserve_window(size_bytes);
+    return true;
+  }
+  retain_arguments();
+  set_awaited_bytes(size_bytes);
   return false;
+}
+
+void Request::set_awaited_bytes(size_t size_bytes) {
+  awaited_bytes_ = size_bytes;
+  connection_->get_admission().adjust_starved_count(size_bytes != 0 ? 1 : -1);
+  connection_->schedule_flush();
+}
+
+// Credits are powers of two, so that the reads of a hot key can still be coalesced.
+size_t Request::acquire_credit(size_t expected_bytes, size_t max_bytes) {
+  retain_arguments();
+  if (credit_bytes_ == 0) {
+    max_credit_bytes_ = max_bytes;
+    const auto likely_bytes = std::max<size_t>({expected_bytes, get_session().expected_credit_bytes,
+                                                AdmissionController::min_memory_bytes});
+    credit_bytes_ = std::min(std::bit_ceil(likely_bytes), max_bytes);
+    AdmissionController& admission = connection_->get_admission();
+    const size_t spare_bytes = admission.get_spare_bytes();
+    if (!reserve_memory(credit_bytes_)) return 0;
+    // Memory that would be idle saves a second attempt.
+    const size_t generous_bytes =
+        spare_bytes >= max_bytes ? max_bytes : std::bit_floor(spare_bytes);
+    if (generous_bytes > std::max<size_t>(credit_bytes_, max_small_size_bytes) &&
+        admission.try_reserve_memory(reservation_, generous_bytes)) {
+      credit_bytes_ = generous_bytes;
+    }
+  }
+  return credit_bytes_ == max_credit_bytes_ ? kv::unlimited_credit : credit_bytes_;
+}
+
+bool Request::consume_credit(size_t size_bytes) {
+  uint32_t& expected_bytes = get_session().expected_credit_bytes;
+  expected_bytes = std::max<size_t>(size_bytes, expected_bytes - (expected_bytes / 8));
+  if (size_bytes <= credit_bytes_ || credit_bytes_ == max_credit_bytes_ ||
+      connection_->get_admission().try_reserve_memory(reservation_, size_bytes)) {
+    return true;
+  }
+  raise_credit(size_bytes);
+  return false;
+}
+
+// The handler runs later even if memory is free, because the caller is a lower layer.
+void Request::raise_credit(size_t size_bytes) {
+  size_bytes = std::max<size_t>(size_bytes, get_session().expected_credit_bytes);
+  credit_bytes_ = std::min<size_t>(std::bit_ceil(size_bytes), max_credit_bytes_);
+  AdmissionController& admission = connection_->get_admission();
+  admission.get_large_memory().adjust_usage(std::exchange(reservation_.large_bytes, 0), 0);
+  admission.resize_window(reservation_, AdmissionController::min_window_bytes);
+  set_awaited_bytes(credit_bytes_);
 }
 
 bool Request::acquire_claims(std::initializer_list<Claim> claims) {
-  const uint64_t scope = get_session().id;
-  if (has_claims() || frontend_.conflicts_.acquire_claims(*this, scope, claims)) return true;
+  ConflictTable& conflicts = connection_->get_frontend().get_conflicts();
+  if (has_claims() || conflicts.acquire_claims(*this, get_session().id, claims)) return true;
   retain_arguments();
+  connection_->get_admission().adjust_dependent_count(1);
   return false;
 }
 
+void Request::resume_with_claims() {
+  connection_->get_admission().adjust_dependent_count(-1);
+  run_handler();
+}
+
 Arguments Request::get_arguments() const {
-  if (retained_arguments_) return retained_arguments_->views;
-  return Arguments(frontend_.parsed_command_.arguments).subspan(1);
+  if (has_retained_arguments_) return retained_arguments_->views;
+  return Arguments(connection_->get_frontend().get_parsed_command().arguments).subspan(1);
 }
 
 void Request::retain_arguments() {
-  if (retained_arguments_) return;
+  if (has_retained_arguments_) return;
+  if (!retained_arguments_) retained_arguments_ = std::make_unique<RetainedArguments>();
+  auto& [bytes, views] = *retained_arguments_;
   const Arguments arguments = get_arguments();
-  retained_arguments_ = std::make_unique<RetainedArguments>();
-  auto& [strings, views] = *retained_arguments_;
-  strings = std::vector<std::string>(arguments.begin(), arguments.end());
-  views.assign(strings.begin(), strings.end());
+  size_t size_bytes = 0;
+  for (const std::string_view argument : arguments) size_bytes += argument.size();
+  bytes.resize(size_bytes);
+  views.clear();
+  views.reserve(arguments.size());
+  char* output = bytes.data();
+  for (const std::string_view argument : arguments) {
+    views.emplace_back(output, argument.size());
+    output = store_bytes(output, argument);
+  }
+  has_retained_arguments_ = true;
+}
+
+MonotonicTime Request::update_deadline() {
+  const MonotonicTime now = connection_->get_frontend().get_reactor().get_time();
+  return deadline_ = connection_->get_clock().extend_deadline(deadline_, command_->is_write(), now);
 }
 
 void Request::run_handler() {
-  if (command_->is_refusable() && frontend_.reactor_.get_time() >= deadline_) [[unlikely]] {
+  if (command_->is_refusable() &&
+      update_deadline() <= connection_->get_frontend().get_reactor().get_time()) [[unlikely]] {
     return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
   }
   ArgumentReader reader(get_arguments());
@@ -65,49 +151,37 @@ void Request::run_handler() {
 // A request has usually left the processor's cache while it waited, so its misses are overlapped.
 ReplyWriter Request::start_reply() {
   prefetch_fields();
-  frontend_.conflicts_.prefetch_claims(*this);
-  return {connection_->get_replies().start_reply(reply_), get_session().version};
+  connection_->get_frontend().get_conflicts().prefetch_claims(*this);
+  return {connection_->get_replies().start_reply(reply_, reservation_.large_bytes != 0),
+          get_session().version};
 }
 
 void Request::complete_with_status(const absl::Status& status) {
   if (status.ok()) return complete([](ReplyWriter& writer) { writer.write_simple_string("OK"); });
+  if (credit_bytes_ != 0 && kv::is_credit_error(status)) {
+    return raise_credit(credit_growth_factor * credit_bytes_);
+  }
   fail(get_error_kind(status), {status.message().data(), status.message().size()});
 }
 
 void Request::fail(ErrorKind kind, std::string_view message) {
-  complete([&](ReplyWriter& writer) { write_error(writer, kind, message); });
+  connection_->get_frontend().record_error(kind);
+  complete([&](ReplyWriter& writer) {
+    writer.write_error(fmt::format("{} {}", error_prefixes[static_cast<size_t>(kind)], message));
+  });
 }
 
-void Request::write_error(ReplyWriter& writer, ErrorKind kind, std::string_view message) {
-  const auto index = static_cast<size_t>(kind);
-  ++frontend_.statistics_.error_counts[index];
-  writer.write_error(fmt::format("{} {}", error_prefixes[index], message));
-}
-
-void Request::finish_reply(ReplyWriter& writer) {
-  const size_t size_bytes = writer.get_buffer().size() - reply_.offset;
-  if (has_variable_size_) {
-    size_t& estimate = get_session().variable_reply_size_bytes;
-    estimate = std::max({size_bytes, estimate - (estimate / 8), min_variable_reply_size_bytes});
-  }
-  // Only reads have large replies, so discarding one hides no effect.
-  if (size_bytes > max_small_reply_size_bytes && frontend_.is_memory_exhausted() &&
-      command_->is_refusable()) [[unlikely]] {
-    ByteBuffer earlier_replies;
-    earlier_replies.append(writer.get_buffer().view().substr(0, reply_.offset));
-    writer.get_buffer() = std::move(earlier_replies);
-    write_error(writer, ErrorKind::Overloaded, "no memory for the reply");
-  }
-  connection_->get_replies().finish_reply(reply_);
+void Request::finish_reply() {
   is_complete_ = true;
-  frontend_.finish_request(*this);
+  // A handler can find an invalid argument after it has started to wait.
+  if (awaited_bytes_ != 0) set_awaited_bytes(0);
+  if (has_retained_arguments_ &&
+      std::max(retained_arguments_->bytes.capacity(),
+               retained_arguments_->views.capacity() * sizeof(std::string_view)) >
+          max_reused_argument_bytes) {
+    retained_arguments_.reset();
+  }
   connection_->finish_request(*this);
-}
-
-void Request::reset() {
-  retained_arguments_.reset();
-  window_bytes_ = memory_bytes_ = following_refusal_count_ = 0;
-  is_complete_ = is_retried_ = has_variable_size_ = has_vertex_ = false;
 }
 
 }  // namespace hivegraph::server

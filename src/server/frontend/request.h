@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "server/frontend/admission_controller.h"
 #include "server/frontend/command_table.h"
 #include "server/frontend/conflict_table.h"
 #include "server/frontend/reply_arena.h"
@@ -13,50 +14,59 @@
 namespace hivegraph::server {
 
 class Connection;
-class Frontend;
 struct Services;
 
 // The state of a connection that commands read and change.
 struct Session {
   uint64_t id = 0;
-  std::string name;
-  std::string user_name;  // Empty until it authenticates.
   Role role = Role::None;
   ProtocolVersion version = ProtocolVersion::Resp2;
   bool has_quit = false;
-  // A decaying maximum of the replies whose size the arguments do not determine.
-  size_t variable_reply_size_bytes = 256 * kibibyte;
+  // A decaying maximum of the credits that recent replies needed.
+  uint32_t expected_credit_bytes = 0;
+  std::string name;
+  std::string user_name;  // Empty until it authenticates.
+};
+
+// A reply that awaits those of earlier requests. Only a ReplyQueue changes it.
+struct StoredReply {
+  ReplyArena::Handle handle;             // Unless it is large.
+  uint32_t following_refusal_count = 0;  // Refused commands between this request and the next.
+  std::unique_ptr<ByteBuffer> large_bytes;
 };
 
 // One command, from its parsing until its reply is queued for the socket. Requests are pooled.
 // A request outlives its client's disconnection, so a callback may capture it by reference.
+//
+// A handler reserves memory, then acquires claims, and then starts the work. When one of these
+// steps has to wait, the handler must return; it runs again from its start after the wait.
 class alignas(cache_line_size_bytes) Request : public ClaimSet {
  public:
-  // Stands for a reply size that depends on stored data.
-  static constexpr size_t variable_size = SIZE_MAX;
-
-  explicit Request(Frontend& frontend) : frontend_(frontend) {}
-
   Services& get_services() const;
   Session& get_session() const;
   MonotonicTime get_deadline() const { return deadline_; }
   // The source or the list's vertex, which also names the request in the slow-request log.
   uint64_t get_vertex() const { return vertex_; }
+  bool has_vertex() const { return has_vertex_; }
   void set_vertex(uint64_t vertex) {
     vertex_ = vertex;
     has_vertex_ = true;
   }
 
-  // Declares the memory that the request and its reply need, which delays later commands of the
-  // connection if it is large.
+  // Declares the cost of the request as a reply size, which delays later commands if it is large.
   void reserve_window(size_t size_bytes);
-  // Like reserve_window(), for memory that is in use while the request executes. It also counts
-  // toward the reactor's memory for requests. Fails the request and returns false if that is too
-  // scarce.
+  // Also reserves that much memory, for the request and its reply. Returns false if it has to wait.
   [[nodiscard]] bool reserve_memory(size_t size_bytes);
+  // Reserves memory for a reply whose size depends on stored data and is at most `max_bytes`.
+  // Returns the credit of the read (see kv/reply_credit.h), which is unlimited if `max_bytes` is
+  // reserved, or zero if it has to wait. Completing the request with the credit error runs the
+  // handler again, and this call then returns more.
+  [[nodiscard]] size_t acquire_credit(size_t expected_bytes, size_t max_bytes);
+  // Call it with the credit that a result needs, before writing the reply. Returns false if that
+  // exceeds the credit, which has the effect of the credit error.
+  [[nodiscard]] bool consume_credit(size_t size_bytes);
 
-  // Returns whether no earlier request of the connection conflicts with `claims`. Otherwise the
-  // handler must return; it runs again from its start when the claims have been granted.
+  // Returns false if it has to wait for an earlier request of the connection.
   bool acquire_claims(std::initializer_list<Claim> claims);
 
   // Copies the arguments. A handler calls it before it returns if run_handler() is to follow.
@@ -65,11 +75,12 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // True from the second call on. Bounds a handler that reruns itself.
   bool test_and_set_retried() { return std::exchange(is_retried_, true); }
 
-  // Exactly one of the following calls ends a request. `write_reply` receives a ReplyWriter&.
+  // Exactly one of the following calls ends a request, and invalidates its arguments. `write_reply`
+  // receives a ReplyWriter&.
   void complete(auto write_reply) {
     ReplyWriter writer = start_reply();
     write_reply(writer);
-    finish_reply(writer);
+    finish_reply();
   }
   void complete_with_string(std::string_view text) {
     complete([text](ReplyWriter& writer) { writer.write_bulk_string(text); });
@@ -84,6 +95,13 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
       complete([&](ReplyWriter& writer) { write_reply(writer, *result); });
     };
   }
+  // The same after acquire_credit(). measure_credit(value) returns the credit that the value needs.
+  auto make_completion(auto write_reply, auto measure_credit) {
+    return [this, write_reply, measure_credit](const auto& result) {
+      if (result.ok() && !consume_credit(measure_credit(*result))) return;
+      make_completion(write_reply)(result);
+    };
+  }
   auto make_integer_completion() {
     return make_completion(
         [](ReplyWriter& writer, uint64_t value) { writer.write_integer(value); });
@@ -92,38 +110,51 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
     return [this](const absl::Status& status) { complete_with_status(status); };
   }
 
+  // The remaining calls are for the front end.
+
+  // `command` is null for an unknown or malformed command.
+  void start_command(Connection& connection, const CommandSpec* command, MonotonicTime start_time,
+                     MonotonicTime deadline);
+  const CommandSpec* get_command() const { return command_; }
+  MonotonicTime get_start_time() const { return start_time_; }
+  bool is_complete() const { return is_complete_; }
+  Reservation& get_reservation() { return reservation_; }
+  StoredReply& get_reply() { return reply_; }
+  // The memory for which the request waits, or zero.
+  size_t get_awaited_bytes() const { return awaited_bytes_; }
+  void set_awaited_bytes(size_t size_bytes);
+  // Returns the deadline after any extension by the connection's DeadlineClock.
+  MonotonicTime update_deadline();
+  void resume_with_claims();
+  void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
+
  private:
-  friend class Connection;
-  friend class Frontend;
+  struct RetainedArguments {
+    ByteBuffer bytes;
+    std::vector<std::string_view> views;
+  };
 
   Arguments get_arguments() const;  // Without the command's name.
-  void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
+  void raise_credit(size_t size_bytes);
   ReplyWriter start_reply();
-  void write_error(ReplyWriter& writer, ErrorKind kind, std::string_view message);
-  void finish_reply(ReplyWriter& writer);
-  void reset();
+  void finish_reply();
 
   // Ordered so that a request takes two cache lines.
   bool is_complete_ = false;
   bool is_retried_ = false;
-  bool has_variable_size_ = false;
   bool has_vertex_ = false;
-  Frontend& frontend_;
+  bool has_retained_arguments_ = false;
   Connection* connection_ = nullptr;
-  const CommandSpec* command_ = nullptr;  // Null for an unknown or malformed command.
+  const CommandSpec* command_ = nullptr;
   uint64_t vertex_ = 0;
   MonotonicTime start_time_;
   MonotonicTime deadline_;
-  ReplyArena::Handle reply_;
-  uint32_t window_bytes_ = 0;
-  uint32_t memory_bytes_ = 0;
-  uint32_t following_refusal_count_ = 0;  // Refused commands between this request and the next.
-
-  struct RetainedArguments {
-    std::vector<std::string> strings;
-    std::vector<std::string_view> views;
-  };
-  std::unique_ptr<RetainedArguments> retained_arguments_;
+  StoredReply reply_;
+  Reservation reservation_;
+  uint32_t awaited_bytes_ = 0;
+  uint32_t credit_bytes_ = 0;
+  uint32_t max_credit_bytes_ = 0;
+  std::unique_ptr<RetainedArguments> retained_arguments_;  // Kept for reuse if it is small.
 };
 
 }  // namespace hivegraph::server

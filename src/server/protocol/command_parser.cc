@@ -62,7 +62,7 @@ ParseResult parse_array(std::string_view input, ParsedCommand& command) {
           command, fmt::format("argument {} of {} bytes makes the command exceed {} bytes", index,
                                end - offset, max_command_size_bytes));
     }
-    if (end + 2 > input.size()) return {};
+    if (end + 2 > input.size()) return {ParseOutcome::Incomplete, end + 2};
     if (input[end] != '\r' || input[end + 1] != '\n') {
       return reject_command(command, fmt::format("expected CRLF after argument {}", index));
     }

@@ -11,7 +11,8 @@
 
 namespace hivegraph::server {
 
-inline constexpr size_t max_command_size_bytes = 2 * mebibyte;
+// Holds a KV.CAS whose key and values have their maximum sizes.
+inline constexpr size_t max_command_size_bytes = (2 * mebibyte) + (8 * kibibyte);
 inline constexpr size_t max_inline_command_size_bytes = 64 * kibibyte;
 inline constexpr size_t max_argument_count = 16384;
 
@@ -29,7 +30,7 @@ enum class ParseOutcome : uint8_t { Complete, Incomplete, Malformed };
 
 struct ParseResult {
   ParseOutcome outcome = ParseOutcome::Incomplete;
-  size_t consumed_bytes = 0;  // Nonzero if and only if the command is complete.
+  size_t size_bytes = 0;  // The size of a complete command, or a lower bound for an incomplete one.
 };
 
 // Parses the first command of `input`. The result depends on `input` only, and is never Incomplete

@@ -15,7 +15,7 @@ constexpr std::string_view array_command = "*3\r\n$4\r\nECHO\r\n$0\r\n\r\n$4\r\n
 TEST(CommandParserTest, ConsumesOnlyTheFirstCommand) {
   const std::string input = std::string(array_command) + "PING\r\n";
   ParsedCommand command;
-  EXPECT_EQ(parse_command(input, command).consumed_bytes, array_command.size());
+  EXPECT_EQ(parse_command(input, command).size_bytes, array_command.size());
   EXPECT_THAT(command.arguments, ElementsAre("ECHO", "", "a\r\nb"));
 }
 
@@ -33,7 +33,7 @@ TEST(CommandParserTest, UnquotesInlineArguments) {
                 "\r\n",
                 command);
   EXPECT_THAT(command.arguments, ElementsAre("put", "a b\nA\"", "it's\\n", "", "x"));
-  EXPECT_EQ(parse_command("\r\n", command).consumed_bytes, 2);
+  EXPECT_EQ(parse_command("\r\n", command).size_bytes, 2);
   EXPECT_THAT(command.arguments, ElementsAre());
 }
 
@@ -66,11 +66,12 @@ TEST(CommandParserTest, DependsOnlyOnConsumedBytesWhenInputIsMutated) {
     }
     ParsedCommand expected;
     const ParseResult result = parse_command(input, expected);
-    ASSERT_EQ(result.consumed_bytes != 0, result.outcome == ParseOutcome::Complete);
-    if (result.consumed_bytes == 0) continue;
-    const std::string prefix = input.substr(0, result.consumed_bytes);
+    const bool is_complete = result.outcome == ParseOutcome::Complete;
+    ASSERT_EQ(result.size_bytes != 0 && result.size_bytes <= input.size(), is_complete);
+    if (!is_complete) continue;
+    const std::string prefix = input.substr(0, result.size_bytes);
     ParsedCommand actual;
-    ASSERT_EQ(parse_command(prefix, actual).consumed_bytes, result.consumed_bytes);
+    ASSERT_EQ(parse_command(prefix, actual).size_bytes, result.size_bytes);
     ASSERT_EQ(actual.arguments, expected.arguments);
   }
 }

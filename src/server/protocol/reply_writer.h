@@ -17,6 +17,8 @@ class ReplyWriter {
   ReplyWriter(ByteBuffer& output, ProtocolVersion version) : output_(output), version_(version) {}
 
   ByteBuffer& get_buffer() { return output_; }
+  // Saves the reallocations of a large reply.
+  void reserve_bytes(size_t size_bytes) { output_.reserve(output_.size() + size_bytes); }
 
   void write_integer(int64_t value) { write_number(':', value); }
   void write_array_header(size_t element_count) { write_number('*', element_count); }

@@ -1,0 +1,78 @@
+#include "server/frontend/input_buffer.h"
+
+#include <algorithm>
+#include <bit>
+#include <cstring>
+
+#include "server/protocol/command_parser.h"
+
+namespace hivegraph::server {
+
+std::span<char> InputBuffer::prepare_read(size_t command_size_bytes, size_t max_read_bytes) {
+  if (end_ - begin_ == capacity_) {
+    if (!try_resize(compute_grown_capacity(command_size_bytes))) return {};
+  } else if (capacity_ != min_capacity_bytes || is_full()) {
+    try_resize(choose_capacity(max_read_bytes));
+  }
+  end_ -= begin_;
+  if (begin_ != 0 && end_ != 0) std::memmove(get_data(), get_data() + begin_, end_);
+  begin_ = 0;
+  return {get_data() + end_, capacity_ - end_};
+}
+
+void InputBuffer::wait_for_capacity(size_t command_size_bytes, Callback<> on_done) {
+  if (memory_.is_waiting()) return;
+  const size_t capacity_bytes = compute_grown_capacity(command_size_bytes);
+  memory_.wait_for_memory(capacity_bytes - memory_.get_used_bytes(), MonotonicTime::max(),
+                          [this, capacity_bytes, on_done = std::move(on_done)](bool) mutable {
+                            reallocate_data(capacity_bytes);
+                            on_done();
+                          });
+}
+
+// The slack holds short arguments that follow a large one.
+size_t InputBuffer::compute_grown_capacity(size_t command_size_bytes) const {
+  return std::max(command_size_bytes + min_capacity_bytes,
+                  std::min(size_t{2} * capacity_, max_command_size_bytes));
+}
+
+size_t InputBuffer::choose_capacity(size_t max_read_bytes) const {
+  if (begin_ == 0 && end_ != 0) return capacity_;  // The same command is still incomplete.
+  const size_t required_bytes =
+      std::clamp<size_t>(std::bit_ceil(end_ - begin_ + 1), min_capacity_bytes, capacity_);
+  const MemoryPool& pool = memory_.get_pool();
+  // After a full buffer more input is pending, so the next buffer is not pinned for long.
+  if (pool.has_waiters() || (!is_full() && pool.get_used_bytes() >= pool.get_limit_bytes() / 2)) {
+    return required_bytes;
+  }
+  size_t preferred_bytes = capacity_;
+  if (is_full()) preferred_bytes *= 8;
+  if (last_read_bytes_ < capacity_ / 32) preferred_bytes /= 2;
+  return std::max(required_bytes, std::min(preferred_bytes, max_read_bytes));
+}
+
+bool InputBuffer::try_resize(size_t capacity_bytes) {
+  if (capacity_bytes == capacity_) return true;
+  const size_t used_bytes = memory_.get_used_bytes();
+  if (capacity_bytes < capacity_) {
+    memory_.adjust_usage(used_bytes, capacity_bytes == min_capacity_bytes ? 0 : capacity_bytes);
+  } else if (!memory_.try_acquire(capacity_bytes - used_bytes)) {
+    return false;
+  }
+  reallocate_data(capacity_bytes);
+  return true;
+}
+
+void InputBuffer::reallocate_data(size_t capacity_bytes) {
+  const std::string_view unparsed = get_unparsed();
+  const std::unique_ptr<char[]> previous_data = std::exchange(heap_data_, nullptr);
+  if (capacity_bytes != min_capacity_bytes) {
+    heap_data_ = std::make_unique_for_overwrite<char[]>(capacity_bytes);
+  }
+  std::ranges::copy(unparsed, get_data());
+  capacity_ = capacity_bytes;
+  begin_ = 0;
+  end_ = unparsed.size();
+}
+
+}  // namespace hivegraph::server
