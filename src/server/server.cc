@@ -174,7 +174,7 @@ class Server {
     rpc::Endpoint& endpoint = node_->get_endpoint(reactor_index);
     services_.push_back({reactor, *node_, graph_.create_service(reactor, router, endpoint),
                          kv::KeyValueService(reactor, endpoint, router), authenticator_,
-                         *monitor_});
+                         &*monitor_});
     const size_t max_connection_count =
         std::min(budget_.max_connection_count, get_descriptor_budget().max_client_connection_count);
     const FrontendOptions options{
@@ -183,7 +183,7 @@ class Server {
         .memory_bytes = budget_.client_bytes / options_.reactor_count,
         .max_connection_count = max_connection_count / options_.reactor_count,
         .slow_request_threshold = options_.slow_request_threshold};
-    frontends_.emplace_back(reactor, get_command_table(), connection_counters_, options);
+    frontends_.emplace_back(reactor, get_command_table(), client_state_, options);
     monitor_->add_reactor(services_.back(), frontends_.back());
   }
 
@@ -215,7 +215,7 @@ class Server {
   storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.
   std::unique_ptr<cluster::Node> node_;
   std::optional<Monitor> monitor_;
-  ConnectionCounters connection_counters_;
+  NodeClientState client_state_;
   std::deque<Services> services_;
   std::deque<Frontend> frontends_;
   std::optional<ReadinessProbe> readiness_probe_;

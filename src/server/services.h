@@ -16,7 +16,7 @@ struct Services {
   graph::GraphService& graph;
   kv::KeyValueService key_values;
   Authenticator& authenticator;
-  Monitor& monitor;
+  Monitor* monitor;  // Null in the simulator, which sends no INFO.
 
   const cluster::ClusterView& get_view() const { return node.get_view(reactor.get_index()); }
   cluster::Administration& get_administration() const {

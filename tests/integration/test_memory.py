@@ -51,8 +51,9 @@ def test_cache_takes_unused_memory_and_returns_it_to_clients(start_cluster):
 
     # Incomplete requests hold input buffers, and unread replies hold output buffers.
     incomplete_request = b"*3\r\n$6\r\nKV.PUT\r\n$1\r\nk\r\n$100000\r\n" + bytes(60_000)
+    unread_requests = [b"KV.GET 1\r\n" * 5000] * 8 + [b"KV.SCAN 0 a 4000\r\n"]
     with ExitStack() as stack:
-        for request in [incomplete_request] * 400 + [b"KV.GET 1\r\n" * 5000] * 8:
+        for request in [incomplete_request] * 400 + unread_requests:
             connection = stack.enter_context(socket.create_connection((HOST, node.port)))
             connection.sendall(request)
         wait_until(

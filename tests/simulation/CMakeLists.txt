@@ -1,4 +1,4 @@
-add_layer(simulation DEPENDS hivegraph_graph hivegraph_cluster hivegraph_simulated_runtime)
+add_layer(simulation DEPENDS hivegraph_server hivegraph_client hivegraph_simulated_runtime)
 
 add_executable(hivegraph_simulate main.cc)
 target_link_libraries(hivegraph_simulate hivegraph_simulation)

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "graph/layout/cache_hints.h"
+#include "server/commands/commands.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -22,7 +23,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
   options.data_directory = data_directory;
   options.boot_id = fmt::format("{}", boot_count_);
   options.peer_listen_address = options.peer_address = get_peer_address();
-  options.client_address = get_host() + ":7400";
+  options.client_address = get_client_address();
   options.failure_domain = get_host();
   for (size_t index = 0; index < scenario_.node_count; ++index) {
     options.join_addresses.push_back(format_peer_address(get_host_name(index)));
@@ -36,7 +37,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
   options.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                          graph::get_spread_group};
-  options.initial_names = {"follow"};
+  options.initial_names = {"follow", "like"};
   return options;
 }
 
@@ -64,6 +65,25 @@ void SimulatedNode::start_process() {
                          graph_node_->create_service(reactor, router, endpoint),
                          kv::KeyValueService(reactor, endpoint, router)});
   }
+  start_frontends();
+}
+
+void SimulatedNode::start_frontends() {
+  server::Authenticator& authenticator = authenticator_.emplace(*runtime_, server::UserMap());
+  server::NodeClientState& client_state = client_state_.emplace();
+  const size_t memory_bytes = draw_choice<size_t>(machine_.scheduler, {32, 256, 4096}) * kibibyte;
+  for (Services& services : services_) {
+    server_services_.push_back(
+        {services.reactor, *node_, services.graph, services.key_value, authenticator, nullptr});
+    frontends_.emplace_back(
+        services.reactor, server::get_command_table(), client_state,
+        server::FrontendOptions{&server_services_.back(), server::Role::Admin, memory_bytes});
+  }
+  listener_ = *runtime_->get_reactor(0).get_network().listen(
+      get_client_address(), [this](std::unique_ptr<Stream> stream) {
+        server::Frontend& target = frontends_[machine_.scheduler.draw_below(frontends_.size())];
+        frontends_.front().assign_connection(std::move(stream), target);
+      });
 }
 
 void SimulatedNode::crash_process(const CrashOptions& options) {
@@ -72,6 +92,9 @@ void SimulatedNode::crash_process(const CrashOptions& options) {
   runtime_->crash(options);
   if (!options.resets_connections) ++boot_count_;
   add_event_counts();
+  listener_.reset();
+  frontends_.clear();
+  server_services_.clear();
   services_.clear();
   node_.reset();
   graph_node_.reset();
@@ -97,6 +120,12 @@ void SimulatedNode::retire_machine() {
 }
 
 void SimulatedNode::add_event_counts() {
+  for (const server::Frontend& frontend : frontends_) {
+    const server::FrontendStatistics statistics = frontend.get_statistics();
+    count_event<"client memory waits">(statistics.memory_wait_count);
+    count_event<"credit retries">(statistics.credit_retry_count);
+    count_event<"dropped client connections">(statistics.dropped_connection_count);
+  }
   for (const Services& services : services_) {
     const kv::StoreStatistics store =
         node_->get_store(services.reactor.get_index()).get_statistics();

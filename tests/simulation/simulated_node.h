@@ -1,11 +1,14 @@
 #pragma once
 
+#include <deque>
 #include <memory>
 #include <vector>
 
 #include "cluster/node.h"
 #include "graph/graph_node.h"
 #include "kv/key_value_service.h"
+#include "server/frontend/frontend.h"
+#include "server/services.h"
 #include "simulated_runtime/simulation.h"
 #include "simulation/coverage.h"
 #include "simulation/scenario.h"
@@ -21,8 +24,8 @@ struct Services {
   kv::KeyValueService key_value;
 };
 
-// A machine that runs every production layer below the server. A supervisor restarts a process
-// that stops by itself.
+// A machine that runs every production layer up to the RESP front end. A supervisor restarts a
+// process that stops by itself.
 class SimulatedNode {
  public:
   static constexpr const char* data_directory = "/data";
@@ -35,6 +38,7 @@ class SimulatedNode {
   Machine& get_machine() { return machine_; }
   const std::string& get_host() const { return machine_.host; }
   std::string get_peer_address() const;
+  std::string get_client_address() const { return get_host() + ":7400"; }
   NodeId get_id() const { return id_; }  // Of the last process.
   bool is_serving() const { return node_ && node_->is_serving(); }
   bool is_retired() const { return is_retired_; }
@@ -53,6 +57,7 @@ class SimulatedNode {
 
  private:
   cluster::NodeOptions make_options();
+  void start_frontends();
   void add_event_counts();
   void on_stopped(const absl::Status& reason);
 
@@ -66,6 +71,11 @@ class SimulatedNode {
   std::unique_ptr<graph::GraphNode> graph_node_;
   std::unique_ptr<cluster::Node> node_;
   std::vector<Services> services_;
+  std::optional<server::Authenticator> authenticator_;
+  std::optional<server::NodeClientState> client_state_;
+  std::deque<server::Services> server_services_;
+  std::deque<server::Frontend> frontends_;
+  std::unique_ptr<Listener> listener_;
 };
 
 }  // namespace hivegraph::simulation

@@ -132,7 +132,7 @@ void quit_session(Request& request, ArgumentReader& /*arguments*/) {
 
 void get_info(Request& request, ArgumentReader& /*arguments*/) {
   Services& services = request.get_services();
-  spawn_task(services.monitor.sample_node(services), [&request](const NodeSample& sample) {
+  spawn_task(services.monitor->sample_node(services), [&request](const NodeSample& sample) {
     request.complete_with_string(format_info(sample));
   });
 }

@@ -34,7 +34,7 @@ class AdmissionController {
   // The share of the window that any request takes, which permits 1,024 at a time.
   static constexpr size_t min_window_bytes = 4 * kibibyte;
 
-  AdmissionController(ClientBudget& budget, ConnectionCounters& node)
+  AdmissionController(ClientBudget& budget, NodeClientState& node)
       : budget_(budget),
         small_memory_(budget.small_memory),
         large_memory_(budget.large_memory),

@@ -12,7 +12,7 @@ namespace hivegraph::server {
 inline constexpr size_t max_small_size_bytes = 16 * kibibyte;
 
 // Shared by the frontends of a node. Thread-safe.
-struct ConnectionCounters {
+struct NodeClientState {
   std::atomic<uint64_t> accepted_count = 0;
   std::atomic<size_t> backlogged_count = 0;
   // Separate, because a command holds its input while it waits for the memory of its request.
@@ -21,7 +21,7 @@ struct ConnectionCounters {
 };
 
 struct ClientBudget {
-  ClientBudget(Reactor& reactor, size_t memory_bytes, ConnectionCounters& node)
+  ClientBudget(Reactor& reactor, size_t memory_bytes, NodeClientState& node)
       : small_memory(reactor, memory_bytes),
         large_memory(reactor, memory_bytes / 2, &node.request_overdraft),
         input_memory(reactor, memory_bytes / 2, &node.input_overdraft),

@@ -249,6 +249,7 @@ void Connection::resume_starved_requests() {
 }
 
 void Connection::wait_for_memory(Request& request) {
+  frontend_.record_memory_wait();
   admission_.get_large_memory().wait_for_memory(
       request.get_awaited_bytes() - request.get_reservation().large_bytes, request.get_deadline(),
       [this, &request](bool is_granted) {

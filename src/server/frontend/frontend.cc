@@ -13,7 +13,7 @@ constexpr size_t max_log_count_per_check = 5;
 
 }  // namespace
 
-Frontend::Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& node_state,
+Frontend::Frontend(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
                    const FrontendOptions& options)
     : reactor_(reactor),
       commands_(commands),

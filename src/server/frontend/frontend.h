@@ -35,7 +35,7 @@ enum class DrainPhase : uint8_t {
 // the runtime has stopped.
 class Frontend {
  public:
-  Frontend(Reactor& reactor, const CommandTable& commands, ConnectionCounters& node_state,
+  Frontend(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
            const FrontendOptions& options);
   ~Frontend();
 
@@ -58,7 +58,7 @@ class Frontend {
   Services& get_services() const { return *options_.services; }
   const CommandTable& get_commands() const { return commands_; }
   DrainPhase get_drain_phase() const { return drain_phase_; }
-  ConnectionCounters& get_node_state() const { return node_state_; }
+  NodeClientState& get_node_state() const { return node_state_; }
   ClientBudget& get_budget() { return budget_; }
   ConflictTable& get_conflicts() { return conflicts_; }
   PollMonitor& get_poll_monitor() { return poll_monitor_; }
@@ -70,6 +70,8 @@ class Frontend {
   void finish_request(Request& request);
   void record_error(ErrorKind kind) { ++statistics_.error_counts[static_cast<size_t>(kind)]; }
   void record_dropped_connection() { ++statistics_.dropped_connection_count; }
+  void record_memory_wait() { ++statistics_.memory_wait_count; }
+  void record_credit_retry() { ++statistics_.credit_retry_count; }
   bool acquire_log_permit();
 
   void schedule_flush(Connection& connection);
@@ -84,7 +86,7 @@ class Frontend {
 
   Reactor& reactor_;
   const CommandTable& commands_;
-  ConnectionCounters& node_state_;
+  NodeClientState& node_state_;
   const FrontendOptions options_;
   FrontendStatistics statistics_;
   ClientBudget budget_{reactor_, options_.memory_bytes, node_state_};

@@ -163,11 +163,11 @@ class FrontendTest : public testing::Test {
   simulation::SimulatedRuntime server_{simulation_.add_machine("server")};
   simulation::SimulatedRuntime client_runtime_{simulation_.add_machine("client")};
   CommandTable commands_{test_commands};
-  ConnectionCounters counters_;
+  NodeClientState client_state_;
   Frontend frontend_{
       server_.get_reactor(0),
       commands_,
-      counters_,
+      client_state_,
       {.initial_role = Role::Write, .memory_bytes = memory_bytes, .max_connection_count = 8}};
   std::unique_ptr<Listener> listener_;
   std::deque<TestClient> clients_;
@@ -395,7 +395,7 @@ TEST_F(FrontendTest, RefusesNothingOfBulkLoads) {
 TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
   EXPECT_GT(serve_long_pipelines(5, "READ {} a\n"), 5 * 10 * window_request_count);
   simulation_.run_for(2s);
-  EXPECT_EQ(counters_.backlogged_count, 0);
+  EXPECT_EQ(client_state_.backlogged_count, 0);
 }
 
 }  // namespace

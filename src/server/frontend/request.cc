@@ -89,6 +89,7 @@ bool Request::consume_credit(size_t size_bytes) {
 
 // The handler runs later even if memory is free, because the caller is a lower layer.
 void Request::raise_credit(size_t size_bytes) {
+  connection_->get_frontend().record_credit_retry();
   size_bytes = std::max<size_t>(size_bytes, get_session().expected_credit_bytes);
   credit_bytes_ = std::min<size_t>(std::bit_ceil(size_bytes), max_credit_bytes_);
   AdmissionController& admission = connection_->get_admission();

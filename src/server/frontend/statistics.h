@@ -45,6 +45,8 @@ struct FrontendStatistics {
   std::array<uint64_t, error_prefixes.size()> error_counts{};  // By ErrorKind.
   uint64_t slow_request_count = 0;
   uint64_t dropped_connection_count = 0;  // Closed by the node.
+  uint64_t memory_wait_count = 0;         // Requests that queued for large memory.
+  uint64_t credit_retry_count = 0;        // Reads repeated with a larger credit.
   size_t connection_count = 0;
   size_t request_memory_bytes = 0;  // Requests in progress and unsent replies.
   size_t input_memory_bytes = 0;    // Input buffers, beyond their minimum size.

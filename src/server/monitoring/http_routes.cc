@@ -103,7 +103,7 @@ Task<HttpResponse> route_http_request(Services& services, ReadinessProbe& readin
 
   if (path == "/") co_return {200, std::string(dashboard_page), "text/html; charset=utf-8"};
   if (path == "/metrics") {
-    const NodeSample sample = co_await services.monitor.sample_node(services);
+    const NodeSample sample = co_await services.monitor->sample_node(services);
     co_return {200, format_prometheus_metrics(sample), "text/plain; version=0.0.4; charset=utf-8"};
   }
   if (path == "/api/overview") co_return co_await get_overview(services);

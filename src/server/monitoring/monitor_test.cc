@@ -99,8 +99,9 @@ class MonitorTest : public testing::Test {
     rpc::Endpoint& endpoint = node_->get_endpoint(index);
     services_.push_back({reactors_.emplace_back(reactor, running_reactor_), *node_,
                          graph_.create_service(reactor, router, endpoint),
-                         kv::KeyValueService(reactor, endpoint, router), authenticator_, monitor_});
-    frontends_.emplace_back(reactor, get_command_table(), counters_, FrontendOptions{});
+                         kv::KeyValueService(reactor, endpoint, router), authenticator_,
+                         &monitor_});
+    frontends_.emplace_back(reactor, get_command_table(), client_state_, FrontendOptions{});
     monitor_.add_reactor(services_.back(), frontends_.back());
   }
 
@@ -116,7 +117,7 @@ class MonitorTest : public testing::Test {
   graph::GraphNode graph_{reactor_count, {}};
   std::unique_ptr<cluster::Node> node_;
   Monitor monitor_{monitor_runtime_, *engine_, directory_, /*memory_limit_bytes=*/0};
-  ConnectionCounters counters_;
+  NodeClientState client_state_;
   std::deque<Services> services_;
   std::deque<Frontend> frontends_;
 };

@@ -124,6 +124,7 @@ Task<> check_settled_state(SimulatedCluster& cluster, Workload& workload) {
 }
 
 Task<> check_writes_succeed(SimulatedCluster& cluster, Workload& workload) {
+  co_await workload.get_resp().check_pipeline_succeeds();
   for (TrackedEdge& edge : workload.get_graph().get_edges()) {
     co_await expect_success(cluster, "an edge write", workload.write_edge(edge));
   }

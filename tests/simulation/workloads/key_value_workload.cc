@@ -59,7 +59,7 @@ Task<> KeyValueWorkload::scan_keys() {
   for (auto key = keys_.begin(); key != keys_.end();) {
     const auto outcome = co_await cluster_.send_data_request<kv::KeyValueService::Rows>(
         [&](Services& services, MonotonicTime deadline, auto on_done) {
-          services.key_value.scan_range(start_key, "", limit, deadline, std::move(on_done));
+          services.key_value.scan_range(start_key, "key~", limit, deadline, std::move(on_done));
         });
     if (!outcome.result.ok()) co_return;
     const kv::KeyValueService::Rows& rows = *outcome.result;

@@ -28,6 +28,7 @@ void Workload::start_operation(Task<> operation) {
 Task<> Workload::generate_load(Duration duration) {
   const Duration end_time = cluster_.get_elapsed_time() + duration;
   while (cluster_.get_elapsed_time() < end_time) {
+    if (cluster_.draw_boolean(0.05)) start_operation(resp_.run_pipeline());
     co_await generate_burst(1 + cluster_.draw_below(8));
     co_await cluster_.sleep_for({0ms, 60ms});
   }

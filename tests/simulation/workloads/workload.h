@@ -2,6 +2,7 @@
 
 #include "simulation/workloads/graph_model.h"
 #include "simulation/workloads/key_value_workload.h"
+#include "simulation/workloads/resp_workload.h"
 
 namespace hivegraph::simulation {
 
@@ -12,10 +13,12 @@ class Workload {
       : cluster_(cluster),
         graph_(cluster),
         key_value_(cluster),
+        resp_(cluster),
         scans_vertices_(cluster.draw_boolean(0.5)) {}
 
   GraphModel& get_graph() { return graph_; }
   KeyValueWorkload& get_key_value() { return key_value_; }
+  RespWorkload& get_resp() { return resp_; }
 
   Task<> load_graph();
   // Removes all edges in the background. Most sub-partitions then stay empty for long enough to be
@@ -39,6 +42,7 @@ class Workload {
   SimulatedCluster& cluster_;
   GraphModel graph_;
   KeyValueWorkload key_value_;
+  RespWorkload resp_;
   // A vertex scan forces a checkpoint, so seeds with them rarely replay a long log.
   bool scans_vertices_;
   size_t pending_operation_count_ = 0;
