@@ -174,11 +174,13 @@ void Cache::put(std::string_view key, std::string_view value) {
 
 void Cache::prefetch_changes(std::string_view change_list) const {
   ByteReader changes(change_list);
-  for (const std::string_view key : read_keys_of_next_changes(changes)) {
-    const uint64_t hash = hash_key(key);
-    table_.prefetch_slot(hash);
-    dirty_tracker_.prefetch_patches(hash);
-  }
+  for (const std::string_view key : read_keys_of_next_changes(changes)) prefetch_indexes(key);
+}
+
+void Cache::prefetch_indexes(std::string_view key) const {
+  const uint64_t hash = hash_key(key);
+  table_.prefetch_slot(hash);
+  dirty_tracker_.prefetch_patches(hash);
 }
 
 void Cache::apply_changes(std::string_view change_list, CacheGeneration min_generation) {
@@ -196,7 +198,7 @@ void Cache::apply_changes(std::string_view change_list, CacheGeneration min_gene
     if (splice.replaces_value()) {
       put(key, splice.inserted);
       if (slot == nullptr && is_full())
-        EvictionPolicy::mark_disposable(*table_.find_slot(key, hash));
+        eviction_policy_.mark_disposable(*table_.find_slot(key, hash));
       return;
     }
     if (observer_) observer_->on_write(key);
@@ -278,10 +280,11 @@ void Cache::finish_checkpoint() {
 
 std::optional<std::string_view> Cache::handle_miss(std::string_view key, uint64_t hash) {
   request_maintenance();
+  dirty_tracker_.prefetch_patches(hash);
   if (!engine_.may_contain(key)) {
     CacheSlot& slot = table_.insert_entry(hash, heap_.allocate_entry(key, 0, generation_));
     eviction_policy_.record_access(slot);
-    EvictionPolicy::mark_disposable(slot);
+    eviction_policy_.mark_disposable(slot);
     ++allocation_count_;
     return slot.get_entry().get_value();
   }
@@ -310,6 +313,9 @@ CacheSlot* Cache::find_loading_slot(std::string_view key, uint64_t hash, const L
 void Cache::install_values(const LoadBatch& batch) {
   request_maintenance();
   round_loaded_bytes_ += batch.rows.size();
+  for (ByteReader rows(batch.rows.view()); !rows.empty(); rows.read_string()) {
+    prefetch_indexes(rows.read_string());
+  }
   for (ByteReader rows(batch.rows.view()); !rows.empty();) {
     const std::string_view key = rows.read_string();
     install_value(key, rows.read_string(), batch);
@@ -391,6 +397,7 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
       std::memmove(start, splice.inserted.data(), splice.inserted.size());
     if (is_clean && !is_patched) dirty_tracker_.mark_dirty(entry, slot.hash);
   } else {
+    if (is_dirty) dirty_tracker_.prefetch_replacement(entry);
     CacheEntryPointer copy =
         is_patched && is_clean
             ? heap_.allocate_clean_entry(entry.get_key(), size_bytes, generation_)

@@ -155,6 +155,7 @@ class Cache {
 
  private:
   uint64_t hash_key(std::string_view key) const;
+  void prefetch_indexes(std::string_view key) const;  // The table, and that of the patches.
   bool is_current(const CacheEntry& entry, CacheGeneration min_generation) const {
     return dirty_tracker_.has_generation(entry, min_generation) || !dirty_tracker_.is_clean(entry);
   }

@@ -27,6 +27,8 @@ constexpr float key_sample_weight = 1.0F / 1024;
 constexpr uint32_t values_per_exemption = 251;
 // One of this many probations ends without an eviction in any case, for the same reason.
 constexpr uint32_t probations_per_exemption = 16;
+// Replacing a victim with a value of about the same hit density would only cost a sweep.
+constexpr float min_admission_gain = 1.5F;
 // Of the bytes of all entries. Without evictions the queues are twice as long.
 constexpr size_t probation_share_divisor = 32;
 // For the classes of a family that has no hits.
@@ -67,7 +69,6 @@ void EvictionPolicy::record_load(CacheSlot& slot) {
   assign_key_group(slot);
   record_access(slot);
   start_probation(slot);
-  unaged_load_bytes_ += static_cast<double>(get_footprint_bytes(slot));
 }
 
 void EvictionPolicy::record_preload(CacheSlot& slot) const {
@@ -85,7 +86,6 @@ bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_slot_count) {
   const size_t target_entry_bytes = table_.get_entry_bytes() - size_bytes;
   target_share_ = std::max(min_target_share, static_cast<float>(size_bytes) /
                                                  static_cast<float>(table_.get_entry_bytes()));
-  unaged_load_bytes_ = 0;
   has_found_candidate_ = false;
   size_t cost = 0;
   const size_t retained_bytes = table_.get_entry_bytes() / probation_share_divisor;
@@ -100,10 +100,11 @@ bool EvictionPolicy::evict_entries(size_t size_bytes, size_t max_slot_count) {
        --chunk_count) {
     cost += sweep_chunk(/*may_evict=*/true);
   }
+  unaged_load_bytes_ = 0;
   return has_found_candidate_;
 }
 
-// The hand moves as fast as it would if each load needed an eviction.
+// The hand moves as fast as it would if each admitted value needed an eviction.
 void EvictionPolicy::age_entries(size_t capacity_bytes, size_t max_slot_count) {
   const double revolution_bytes = static_cast<double>(capacity_bytes) * min_target_share;
   const double chunk_bytes = revolution_bytes / static_cast<double>(table_.get_chunk_count());
@@ -151,7 +152,10 @@ size_t EvictionPolicy::advance_probations(size_t retained_bytes, bool may_evict)
     slot->is_probationary = false;
     if (may_evict && should_reject_value(*slot) && dirty_tracker_.is_clean(slot->get_entry())) {
       table_.erase_entry(*slot);
-    } else if (slot->has_aged) {
+      continue;
+    }
+    unaged_load_bytes_ += static_cast<double>(get_footprint_bytes(*slot));
+    if (slot->has_aged) {
       // Age 1 must last a whole revolution, or its measured rate would be too low.
       slot->has_aged = false;
       slot->round_or_age = round_ - protected_round_count;
@@ -165,7 +169,7 @@ bool EvictionPolicy::should_reject_value(const CacheSlot& slot) const {
   const uint64_t random = mix_bits(slot.hash + (uint64_t{round_} << 32));
   return is_disposable(slot) ||
          (random % probations_per_exemption != 0 &&
-          get_fraction(random) < classes_[get_class_index(slot)].eviction_probability);
+          classes_[get_class_index(slot)].hit_density < max_victim_density_ * min_admission_gain);
 }
 
 size_t EvictionPolicy::sweep_chunk(bool may_evict) {
@@ -254,10 +258,13 @@ void EvictionPolicy::rank_classes() {
     victim_bytes += classes_[class_index].sampled_bytes * victim_share_;
   }
   std::ranges::sort(sampled_classes_);
+  max_victim_density_ = 0;
   for (const auto& [hit_density, class_index] : sampled_classes_) {
     ValueClass& value_class = classes_[class_index];
     value_class.eviction_probability =
         std::clamp(victim_bytes / value_class.sampled_bytes, 0.0F, 1.0F);
+    value_class.hit_density = hit_density;
+    if (victim_bytes > 0) max_victim_density_ = hit_density;
     victim_bytes -= std::exchange(value_class.sampled_bytes, 0);
   }
   sampled_classes_.clear();

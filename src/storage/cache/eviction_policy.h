@@ -2,6 +2,7 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <limits>
 #include <vector>
 
 #include "storage/cache/cache_table.h"
@@ -46,7 +47,10 @@ class EvictionPolicy {
   void record_preload(CacheSlot& slot) const;
   // For a value that is cheap to restore or unlikely to be read. It is evicted when its probation
   // ends, or else when the hand passes.
-  static void mark_disposable(CacheSlot& slot) { slot.key_group = disposable_group; }
+  void mark_disposable(CacheSlot& slot) {
+    slot.key_group = disposable_group;
+    start_probation(slot);
+  }
   static bool is_disposable(const CacheSlot& slot) { return slot.key_group == disposable_group; }
   // Also ends the effect of mark_disposable().
   void assign_key_group(CacheSlot& slot) const;
@@ -80,6 +84,7 @@ class EvictionPolicy {
     uint32_t visit_count = 0;
     float sampled_bytes = 0;  // Visited since the last ranking.
     float eviction_probability = 0;
+    float hit_density = std::numeric_limits<float>::infinity();  // At its last ranking.
   };
 
   static const std::array<uint8_t, size_class_count> size_buckets;
@@ -134,7 +139,8 @@ class EvictionPolicy {
   static constexpr float min_target_share = 1.0F / 32;
   float target_share_ = min_target_share;
   float victim_share_ = min_target_share;
-  float unserved_share_ = 0;  // A moving average over the keys that the hand has sampled.
+  float max_victim_density_ = 0;  // Of the classes that the last ranking selected.
+  float unserved_share_ = 0;      // A moving average over the keys that the hand has sampled.
 };
 
 }  // namespace hivegraph::storage

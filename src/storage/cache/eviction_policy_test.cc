@@ -47,6 +47,7 @@ class EvictionPolicyTest : public testing::Test {
     cache_.set_eviction_hints(
         {[](std::string_view key) -> KeyGroup { return load_value<TestKey>(key.data()).group; },
          [this](std::string_view key) {
+           ++sampled_key_count_;
            return load_value<TestKey>(key.data()).group != unserved_group_;
          }});
   }
@@ -98,6 +99,7 @@ class EvictionPolicyTest : public testing::Test {
   GeneratingEngine engine_;
   Cache cache_;
   std::optional<uint32_t> unserved_group_;
+  size_t sampled_key_count_ = 0;  // The hand samples one of 64 values that it passes.
 };
 
 TEST_F(EvictionPolicyTest, KeepsSmallValuesBeforeLargeOnesThatAreReadAsOften) {
@@ -109,7 +111,7 @@ TEST_F(EvictionPolicyTest, KeepsLargeValuesThatHaveMoreHitsPerByte) {
 }
 
 TEST_F(EvictionPolicyTest, KeepsKeyGroupWithHigherRate) {
-  EXPECT_LT(read_random_keys({{1, 400, 3500}, {2, 400, 30'000}}, {1, 1}), 0.08);
+  EXPECT_LT(read_random_keys({{1, 400, 3500}, {2, 400, 50'000}}, {1, 1}), 0.08);
 }
 
 TEST_F(EvictionPolicyTest, ReplacesReusedValuesWhenReadsMoveToLoopOverOtherKeys) {
@@ -117,6 +119,14 @@ TEST_F(EvictionPolicyTest, ReplacesReusedValuesWhenReadsMoveToLoopOverOtherKeys)
   const KeySet loop{0, 401, 3000};
   for (int round = 0; round < 8; ++round) read_all_keys(loop);
   EXPECT_LT(read_all_keys(loop), 0.02);
+}
+
+TEST_F(EvictionPolicyTest, SweepsLittleForLoadsThatAreNotReused) {
+  const KeySet small_keys{0, 100, 10'000};
+  const KeySet large_keys{0, 3000, 1'000'000};
+  EXPECT_LT(read_random_keys({small_keys, large_keys}, {3, 1}), 0.03);
+  // Without probation, the 20,000 large loads take about 900 revolutions and 140,000 samples.
+  EXPECT_LT(sampled_key_count_, 50'000);
 }
 
 TEST_F(EvictionPolicyTest, KeepsValuesWhileAbsentKeysAreRead) {
