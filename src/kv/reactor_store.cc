@@ -44,11 +44,12 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors), recovered.has_copy_flag),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
-      collector_(context_, replicas_, replacer_),
+      collector_(reactor, router_, replicas_, replacer_),
       log_retainer_(context_, replicas_),
       transfer_sender_(context_, replicas_, scanner_, log_retainer_),
       transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
-      log_batcher_(context_, replicas_, log_retainer_) {
+      log_batcher_(reactor, resources.log, context_.effect_log, resources.options.cache_size_bytes,
+                   replicas_, log_retainer_) {
   for (auto& [shard, items] : recovered.effect_items) {
     context_.effect_log.add_recovered_items(shard, std::move(items));
   }
@@ -264,11 +265,9 @@ void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope
     Replica* replica = find_replica(envelope.shard);
     if (!replica) continue;
     replica->prefetch_raft_state();
-    if (envelope.message.is_request()) {
+    if (envelope.message.is_request() || envelope.requests_effects)
       replica->prefetch_applier_state();
-    } else {
-      replica->get_raft().prefetch_leader_state();
-    }
+    if (!envelope.message.is_request()) replica->get_raft().prefetch_leader_state();
   }
   for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
 }

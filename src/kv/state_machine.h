@@ -138,7 +138,7 @@ class StateMachine {
 
 // Starts loading the members of `machine` into the CPU cache, without reading any of them.
 inline void prefetch_state_machine(const StateMachine& machine) {
-  constexpr size_t typical_size_bytes = 11 * cache_line_size_bytes;
+  constexpr size_t typical_size_bytes = 12 * cache_line_size_bytes;
   prefetch_bytes(&machine, typical_size_bytes);
 }
 

@@ -3,12 +3,14 @@
 #include <algorithm>
 
 #include "base/codec.h"
+#include "base/prefetch.h"
 
 namespace hivegraph::raft {
 namespace {
 
 // A slot, the unused capacity of its queue and the allocator's rounding.
 constexpr size_t entry_overhead_bytes = 112;
+constexpr size_t max_prefetched_payload_bytes = 4 * cache_line_size_bytes;
 
 }  // namespace
 
@@ -102,6 +104,10 @@ void Log::compact_through(Index index) {
   while (base_.index < index) {
     base_ = slots_.front().entry.position;
     base_offset_ = slots_.front().end_offset;
+    // The allocator returns this memory for the next payload of its size.
+    if (const auto& payload = slots_.front().entry.payload) {
+      prefetch_bytes(payload->data(), std::min(payload->size(), max_prefetched_payload_bytes));
+    }
     slots_.pop_front();
   }
   while (configurations_.size() > 1 && configurations_[1].index <= index) {

@@ -29,8 +29,12 @@ class CommandLoader {
 
   // Call it before applying each edge of the current command.
   void prepare_edge(const WriteCommand& command, size_t edge_index) {
-    if (prepared_edge_count_ == 0)
-      prepared_edge_count_ = load_edges(command, edge_index, batch_size);
+    if (prepared_edge_count_ == 0) {
+      // The last edge of an entry has no other edge whose accesses could overlap its own.
+      const bool is_last =
+          commands_.size() == 1 && edge_index + 1 == command.get_header().edge_count;
+      prepared_edge_count_ = is_last ? 1 : load_edges(command, edge_index, batch_size);
+    }
     --prepared_edge_count_;
     ++attempt_count_;
   }

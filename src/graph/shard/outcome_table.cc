@@ -97,7 +97,7 @@ OutcomeTable::Generation& OutcomeTable::create_generation(ClusterTime end) {
   next_expiry_ = std::min(next_expiry_.value_or(end), end);
   std::optional<Generation>& recent = recent_generations_[get_parity(end)];
   if (recent && end < recent->end) return insert_older({end});
-  if (recent) insert_older(*std::move(recent));
+  if (recent) insert_older(*std::exchange(recent, std::nullopt));
   return recent.emplace(Generation{end});
 }
 

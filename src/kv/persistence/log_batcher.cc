@@ -12,11 +12,10 @@ void LogBatcher::add_record(const LogRecord& record, uint64_t write_sequence) {
 
 // Effects usually accompany other records, so they cause no sync of their own.
 size_t LogBatcher::flush_effects() {
-  const std::string_view record = context_.effect_log.get_record();
-  const size_t min_size_bytes = std::min(context_.options.cache_size_bytes / 128, 8 * kibibyte);
-  if (record.size() <= min_size_bytes * (records_.empty() ? 16 : 1)) return 0;
-  context_.log.append(context_.reactor, record, [] {});
-  context_.effect_log.clear_record();
+  const std::string_view record = effect_log_.get_record();
+  if (record.size() <= min_effect_record_bytes_ * (records_.empty() ? 16 : 1)) return 0;
+  log_.append(reactor_, record, [] {});
+  effect_log_.clear_record();
   return record.size();
 }
 
@@ -24,13 +23,11 @@ size_t LogBatcher::flush_records() {
   const size_t effect_bytes = flush_effects();
   const size_t size_bytes = records_.size();
   if (size_bytes == 0) return effect_bytes;
-  context_.log.append(
-      context_.reactor, records_.view(),
-      [this, count = std::exchange(record_count_, 0), start_time = context_.reactor.get_time()] {
-        context_.reactor.get_scheduler().record_sync_latency(context_.reactor.get_time() -
-                                                             start_time);
-        complete_writes(count);
-      });
+  log_.append(reactor_, records_.view(),
+              [this, count = std::exchange(record_count_, 0), start_time = reactor_.get_time()] {
+                reactor_.get_scheduler().record_sync_latency(reactor_.get_time() - start_time);
+                complete_writes(count);
+              });
   records_.clear();
   retainer_.on_entries_logged(size_bytes);
   return size_bytes + effect_bytes;
@@ -39,6 +36,9 @@ size_t LogBatcher::flush_records() {
 void LogBatcher::complete_writes(size_t write_count) {
   constexpr size_t prefetch_distance = 4;
   for (; write_count > 0; --write_count, pending_writes_.pop_front()) {
+    if (write_count > 2 * prefetch_distance) {
+      replicas_.prefetch_lookup(pending_writes_[2 * prefetch_distance].name.shard);
+    }
     if (write_count > prefetch_distance) {
       const ShardId upcoming_shard = pending_writes_[prefetch_distance].name.shard;
       if (const Replica* upcoming = replicas_.find_replica(upcoming_shard))

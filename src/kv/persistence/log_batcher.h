@@ -9,8 +9,14 @@ namespace hivegraph::kv {
 // Turns the Raft writes of one reactor iteration into one record of the shared log.
 class LogBatcher {
  public:
-  LogBatcher(StoreContext& context, ReplicaSet& replicas, LogRetainer& retainer)
-      : context_(context), replicas_(replicas), retainer_(retainer) {}
+  LogBatcher(Reactor& reactor, storage::Log& log, EffectLog& effect_log, size_t cache_size_bytes,
+             ReplicaSet& replicas, LogRetainer& retainer)
+      : reactor_(reactor),
+        log_(log),
+        effect_log_(effect_log),
+        min_effect_record_bytes_(std::min(cache_size_bytes / 128, 8 * kibibyte)),
+        replicas_(replicas),
+        retainer_(retainer) {}
 
   void add_record(const LogRecord& record, uint64_t write_sequence);
   // Appends the added records and logged effects to the log, and returns their size.
@@ -26,7 +32,10 @@ class LogBatcher {
   size_t flush_effects();
   void complete_writes(size_t write_count);
 
-  StoreContext& context_;
+  Reactor& reactor_;
+  storage::Log& log_;
+  EffectLog& effect_log_;
+  const size_t min_effect_record_bytes_;
   ReplicaSet& replicas_;
   LogRetainer& retainer_;
   ByteBuffer records_;

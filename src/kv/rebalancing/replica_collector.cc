@@ -9,13 +9,13 @@ constexpr Duration describe_timeout = 2s;
 }  // namespace
 
 Task<> ReplicaCollector::check_periodically() {
-  co_await sleep_for(context_.reactor, 1ms);  // The replicas first compute their backlogs.
+  co_await sleep_for(reactor_, 1ms);  // The replicas first compute their backlogs.
   // A node that has been down for long must not replay the replicas that others have rebuilt.
   for (Replica* replica : replicas_.list_replicas()) {
     if (replica->is_initialized() && replica->has_long_replay()) check_replica(*replica);
   }
   for (size_t round = 0;; ++round) {
-    co_await sleep_for(context_.reactor, check_interval);
+    co_await sleep_for(reactor_, check_interval);
     const std::vector<Replica*> replicas = replicas_.list_replicas();
     for (Replica* replica : replicas) {
       if (replica->is_initialized() &&
@@ -31,7 +31,7 @@ Task<> ReplicaCollector::check_periodically() {
 void ReplicaCollector::check_replica(Replica& replica) {
   const ShardId shard = replica.get_name().shard;
   if (!checked_shards_.insert(shard).second) return;
-  context_.router.update_route(replica.get_route());
+  router_.update_route(replica.get_route());
   spawn_task(destroy_if_obsolete(replica.get_name(), replica.get_descriptor()),
              [this, shard] { checked_shards_.erase(shard); });
 }
@@ -57,7 +57,7 @@ Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor d
 
 Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::string key) {
   const auto status = co_await await_callback<absl::StatusOr<ShardStatus>>([&](auto on_done) {
-    send_admin_request(context_.router, key, {}, context_.reactor.get_time() + describe_timeout,
+    send_admin_request(router_, key, {}, reactor_.get_time() + describe_timeout,
                        std::move(on_done));
   });
   co_return status.ok() ? std::optional(status->route.descriptor) : std::nullopt;

@@ -10,8 +10,9 @@ namespace hivegraph::kv {
 // confirmed leader's descriptor counts as proof, because a destroyed voter has lost its log.
 class ReplicaCollector {
  public:
-  ReplicaCollector(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer)
-      : context_(context), replicas_(replicas), replacer_(replacer) {}
+  ReplicaCollector(Reactor& reactor, Router& router, ReplicaSet& replicas,
+                   ReplicaReplacer& replacer)
+      : reactor_(reactor), router_(router), replicas_(replicas), replacer_(replacer) {}
 
   // Checks the replicas that are frozen, obsolete or leaderless periodically, and the others in
   // turn.
@@ -24,7 +25,8 @@ class ReplicaCollector {
   Task<std::optional<ShardDescriptor>> read_descriptor(std::string key);
   Task<bool> is_needed_for_merge(std::string start_key);
 
-  StoreContext& context_;
+  Reactor& reactor_;
+  Router& router_;
   ReplicaSet& replicas_;
   ReplicaReplacer& replacer_;
   absl::flat_hash_set<ShardId> checked_shards_;  // With a check in progress.

@@ -62,7 +62,7 @@ bool Replica::is_term_confirmation(const raft::Message& message) const {
 }
 
 void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
-  discard_replicated_entries(envelope.replicated_index);
+  if (envelope.replicated_index != 0) discard_replicated_entries(envelope.replicated_index);
   if (envelope.requests_effects) add_effect_subscriber(source.node);
   if (envelope.vote_epoch != 0 && leader_ && is_term_confirmation(envelope.message) &&
       raft_.is_quorum_with(envelope.message.from)) {

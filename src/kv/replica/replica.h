@@ -154,7 +154,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
     prefetch_range(this, &raft_);
     raft_.prefetch_common_state();
   }
-  void prefetch_applier_state() const { prefetch_bytes(&applier_, sizeof(applier_)); }
+  void prefetch_applier_state() const { prefetch_range(&applier_, &watched_nodes_); }
   void prefetch_leader_state() const;
   const EffectReceiver& get_effect_receiver() { return applier_.get_effect_receiver(); }
 
