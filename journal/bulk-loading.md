@@ -132,7 +132,8 @@ Wrong guesses:
   at 280,000 edges/s, but each later pass reads and rewrites every block: the disk read 460 to 560 MB/s instead
   of 140.
 - That fewer passes would pay, since each visits every forward list. With 80 instead of 256 bytes of memory for
-  an edge of a pass, a later commit had loaded 11.5M edges after 65 s, against 11.0M.
+  an edge of a pass, a later commit loaded 177,000 edges/s. In one pair of simultaneous loads of 18M edges on
+  another machine, an edge took 19.7 µs instead of 17.2.
 
 The profile remains flat. The largest groups are the cache's lookups and splices, of which an edge makes more
 than ten on each replica, then compactions (19%) and checkpoints (13%). Intents have about 6%.
