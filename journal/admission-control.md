@@ -69,12 +69,18 @@ a restart of all nodes under load refused 260,000 requests.
   is slowed down instead of refused, and its backlog drains at the node's capacity.
 - The backlog after a long failover is refused in part if it takes over 6 s to drain.
 
+## Slow replies that are no outage
+
+After a cold start every wait exceeded 200 ms, so the exemption was renewed and nothing was refused
+([regression-check.md](regression-check.md)). A round now ends when the requests that were pending at its start
+have their replies. An outage delays one or two rounds, so from the third slow round in a row the backlog
+counts. A unit test covers this; a cold start was not measured again with it.
+
 ## Stale input
 
-Backpressure conflicts with the rule that a connection unread for 3 s is closed. Input that the
-node's own limits delayed therefore closes the connection only at its first write; reads are still
-answered. At first every delayed read got a fresh timeout, and a fault test found a reply at 5.9 s
-behind a shard without a majority; now only reads delayed by their client's unread replies do.
+At first a write that had been unread for 3 s closed its connection. [flow-control.md](flow-control.md)
+describes what replaced that. Every delayed read once got a fresh timeout, and a fault test found a reply
+at 5.9 s behind a shard without a majority; now only reads delayed by their client's unread replies do.
 
 After a pause of the process, the reactor's timer can run before the sockets that became
 ready meanwhile, so `PollMonitor` treats the pause as over only after a millisecond without one.

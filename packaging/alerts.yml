@@ -21,6 +21,11 @@ groups:
         expr: increase(hivegraph_damage_detections_total[1h]) > 0 or hivegraph_damaged_replicas > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged data; check its disk"}
+      - alert: HivegraphCapacityLow
+        expr: avg_over_time(hivegraph_remaining_capacity_percent[5m]) < 30
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is close to saturation"}
       - alert: HivegraphOverloaded
         expr: rate(hivegraph_errors_total{prefix="OVERLOADED"}[1m]) > 0
         for: 5m

@@ -132,6 +132,7 @@ Task<> CoreScheduler::run_step(WorkClass work_class, absl::FunctionRef<void()> s
 }
 
 void CoreScheduler::record_iteration(MonotonicTime start_time, MonotonicTime end_time) {
+  load_meter_.record_iteration(start_time, end_time);
   const uint64_t request_count = routed_interactive_request_count - seen_request_count_;
   if (request_count == 0) return;
   seen_request_count_ += request_count;

@@ -9,6 +9,7 @@
 #include <cstdint>
 
 #include "runtime/interactive_load.h"
+#include "runtime/load_meter.h"
 #include "runtime/task.h"
 
 namespace hivegraph {
@@ -69,6 +70,7 @@ class CoreScheduler {
   // usage. A step delays every request of the reactor, so it should take about 200 us.
   Task<> run_step(WorkClass work_class, absl::FunctionRef<void()> step);
 
+  double get_utilization() const { return load_meter_.get_utilization(reactor_.get_time()); }
   void record_iteration(MonotonicTime start_time, MonotonicTime end_time);
   // `latency` is from the append of a log record to its completion.
   void record_sync_latency(Duration latency);
@@ -115,6 +117,7 @@ class CoreScheduler {
   Reactor& reactor_;
   const SchedulerOptions options_;
   uint64_t seen_request_count_ = routed_interactive_request_count;
+  LoadMeter load_meter_;
   Sample sample_;
   MonotonicTime detection_start_time_;
   uint64_t detected_request_count_ = 0;

@@ -9,6 +9,8 @@ namespace hivegraph::server {
 namespace {
 
 constexpr Duration min_blocked_duration = 500ms;
+// A blocked request keeps this much of the window, because its shard may only be overloaded.
+constexpr size_t max_blocked_window_bytes = 16 * AdmissionController::min_window_bytes;
 constexpr Duration linger_duration = 250ms;
 // How long a connection may hold memory without progress, normally and when memory is scarce.
 constexpr Duration progress_timeout = 30s;
@@ -375,8 +377,9 @@ void Connection::release_blocked_windows(MonotonicTime now) {
   for (size_t index = 0; index < replies_.get_request_count(); ++index) {
     Request& request = replies_.get_request(index);
     if (!request.is_complete() && request.has_claims() &&
-        now - request.get_start_time() >= min_blocked_duration) {
-      admission_.resize_window(request.get_reservation(), AdmissionController::min_window_bytes);
+        now - request.get_start_time() >= min_blocked_duration &&
+        request.get_reservation().window_bytes > max_blocked_window_bytes) {
+      admission_.resize_window(request.get_reservation(), max_blocked_window_bytes);
     }
   }
 }

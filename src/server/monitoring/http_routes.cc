@@ -58,6 +58,7 @@ Task<HttpResponse> get_overview(Services& services) {
         {"reads", node.read_latency_counts},
         {"writes", node.write_latency_counts},
         {"failure_count", node.failure_count},
+        {"remaining_capacity_percent", node.remaining_capacity_percent},
         {"resident_memory_bytes", node.resident_memory_bytes}};
   }
   co_return make_json_response(overview);

@@ -25,6 +25,9 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
        "Memory of client requests, replies and input buffers."},
       {"dropped_connections_total", frontend.dropped_connection_count,
        "Client connections closed by the node."},
+      {"memory_waits_total", frontend.memory_wait_count, "Large requests that queued for memory."},
+      {"credit_retries_total", frontend.credit_retry_count,
+       "Reads repeated because their reply exceeded the reserved memory."},
       {"slow_requests_total", frontend.slow_request_count, "Requests over --slow-request-ms."},
       {"replicas", store.replica_count, "Replicas on this node."},
       {"leaders", store.leader_count, "Shards that this node leads."},
@@ -76,6 +79,8 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
   const std::initializer_list<Metric> node_metrics = {
       {"serving", sample.is_serving, "1 while the node serves."},
       {"decommissioned", sample.is_decommissioned, "1 once the node has been decommissioned."},
+      {"remaining_capacity_percent", sample.get_remaining_capacity_percent(),
+       "Estimated unused capacity of the busiest reactor."},
       {"memory_limit_bytes", sample.memory_limit_bytes, "The limit set by --memory-mib."},
       {"used_disk_bytes", sample.process.used_disk_bytes, "Size of the data directory."},
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},

@@ -2,9 +2,11 @@
 
 #include <nlohmann/json.hpp>
 
+#include <cmath>
 #include <map>
 
 #include "base/codec.h"
+#include "runtime/core_scheduler.h"
 #include "server/commands/commands.h"
 #include "server/frontend/frontend.h"
 
@@ -29,6 +31,7 @@ Task<ReactorSample> sample_reactor(Services& services, const Frontend& frontend)
                        services.graph.get_hot_lists(max_hot_list_count)};
   std::ranges::copy(services.graph.get_write_hot_lists(max_hot_list_count),
                     std::back_inserter(sample.hot_lists));
+  sample.utilization = services.reactor.get_scheduler().get_utilization();
   co_await store.visit_replicas([&](const kv::ShardStatus& replica) {
     sample.leaderless_replica_count += replica.route.leader == NodeId{};
     sample.degraded_shard_count += !replica.lagging_nodes.empty();
@@ -55,6 +58,7 @@ NodeTraffic summarize_traffic(const NodeSample& sample) {
   }
   traffic.read_latency_counts.assign(reads.counts.begin(), reads.counts.end());
   traffic.write_latency_counts.assign(writes.counts.begin(), writes.counts.end());
+  traffic.remaining_capacity_percent = sample.get_remaining_capacity_percent();
   return traffic;
 }
 
@@ -81,6 +85,13 @@ void call_every_node(Services& services, Callback<std::vector<NodeTraffic>> on_d
 }
 
 }  // namespace
+
+uint64_t NodeSample::get_remaining_capacity_percent() const {
+  double utilization = 0;
+  for (const ReactorSample& reactor : reactors)
+    utilization = std::max(utilization, reactor.utilization);
+  return std::lround(100 * (1 - utilization));
+}
 
 Monitor::Monitor(Runtime& runtime, const storage::RocksDbEngine& engine, std::string data_directory,
                  size_t memory_limit_bytes)

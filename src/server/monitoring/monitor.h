@@ -22,6 +22,7 @@ struct ReactorSample {
   std::vector<graph::HotList> hot_lists;
   size_t leaderless_replica_count = 0;
   size_t degraded_shard_count = 0;  // Led here, with a member that is down or far behind.
+  double utilization = 0;
 };
 
 struct NodeSample {
@@ -39,6 +40,9 @@ struct NodeSample {
   storage::EngineStatistics engine;
   rpc::TransportStatistics transport;
   std::vector<ReactorSample> reactors;
+
+  // That of the busiest reactor, which saturates first.
+  uint64_t get_remaining_capacity_percent() const;
 };
 
 // The data commands that one node has answered since it started.
@@ -49,6 +53,7 @@ struct NodeTraffic {
   uint64_t failure_count = 0;  // UNAVAILABLE, OVERLOADED, FULL and INDETERMINATE replies.
   uint64_t resident_memory_bytes = 0;
   std::vector<graph::HotList> hot_lists;
+  uint64_t remaining_capacity_percent = 0;
 };
 
 // One for each node. It is set up before the runtime runs, and then usable on every reactor.
