@@ -37,7 +37,8 @@ The idea is that of least hit density (LHD) eviction. A class is a key group, a 
 was reused, and its age. The hand's visits measure how long values stay in a class, so hits over visits
 is a rate. Each revolution evicts the worst 1/32 of the bytes.
 
-Absent keys and values that a follower creates are evicted when the hand next passes. Not caching an
+Absent keys and values that a follower creates are evicted after their
+[probation](cpu-per-operation.md#probation), or when the hand next passes. Not caching an
 absent key at all would be unsafe: a filter can change between two lookups of one operation. The hand
 also samples keys against the routes, and checks all of them while over 1/32 belong to shards that
 another node leads.
