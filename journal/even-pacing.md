@@ -44,7 +44,8 @@ alternately on one data directory. The first pair was traced. The changes were n
 | 4e40602 | 40.5; 43.5; 66.6 | 1,098; 1,045; 987 | 2.08; 2.02; 2.11 |
 | These changes | 22.8; 19.5; **210.9** | 826; 1,005; 850 | 1.99; 2.24; 2.17 |
 
-The cause of the 211 ms is unknown. The runs compacted different amounts: in the first pair the new version
+The cause of the 211 ms is unknown. That run was slow throughout: its closed-loop warm-up took 35 µs for each
+operation, against 19 to 26 in the other five, with 0.2% steal time. The runs compacted different amounts: in the first pair the new version
 compacted half as much. The cached main number was not measured again. There is no budget of disk bandwidth.
 
 A checkpoint's start still appears in iterations of 5 to 9 ms, in which it collects the outcome tables.
