@@ -58,3 +58,12 @@ Single runs on three local nodes of a busy 32-vCPU machine.
 
 For the last row, a reactor with 8,192 requests in progress gives each connection only one, and a command
 counts by its internal reads. `KV.SCAN` of 170,000 recently written keys still had no success in that run.
+Letting a slow scan keep its share of the window did not change that, so the number in progress is probably
+not the cause.
+
+## Pooled connections
+
+A connection now holds its input buffer and its queues inline, and is prefetched. No gain could be measured.
+With `run_network.py --mode pooled --no-search --scale 0.03` on three nodes of one core, alternating runs
+saturated at 35,200, 30,900 and 40,300 operations a second per core, against 29,700, 36,200 and 36,600 on
+4e40602. The bare server reached 73,000 to 90,000 in the same runs.
