@@ -297,6 +297,18 @@ TEST_P(HubTest, AddToSealedPartWaitsForHolder) {
   EXPECT_EQ(read_newest_link(), link);
 }
 
+TEST_P(HubTest, AddToSealedPartAcceptsSlowRevocation) {
+  const Link link = create_gap();
+  request_filter = [this](const kv::ReceivedRequest& received) {
+    if (received.kind != kv::RequestKind::Read) return true;
+    deliver_later(received, small_options.stalled_commit_timeout);
+    return false;
+  };
+  EXPECT_EQ(add_edge(get_list_edge(hub, link.neighbor), link.time_ms).status(), absl::OkStatus());
+  request_filter = nullptr;
+  EXPECT_EQ(read_newest_link(), link);
+}
+
 TEST_P(HubTest, FullSubPartitionsDoNotMerge) {
   const Key key = Section(hub).get_position_key(links[link_count / 2]);
   EXPECT_EQ(find_shard(key.view()).machine->get_merge_limit_bytes(mebibyte), 0);

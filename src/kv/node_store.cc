@@ -49,7 +49,8 @@ class RecoveredNodeStore final : public NodeStore {
         options_,
         runtime_.create_executor("load", load_threads_per_reactor * reactor_count, Foreground),
         runtime_.create_executor("scan", reactor_count, Foreground),
-        runtime_.create_executor("bulk", reactor_count + 1, Background)};
+        runtime_.create_executor("bulk", reactor_count + 1, Background),
+        vote_epochs_};
 
     std::vector<RecoveredState> shares(reactor_count, {.tombstones = recovered_.tombstones,
                                                        .has_copy_flag = recovered_.has_copy_flag,
@@ -100,6 +101,7 @@ class RecoveredNodeStore final : public NodeStore {
   const std::string change_directory_;
   const StoreOptions options_;
   RecoveredState recovered_;  // Until the stores are created.
+  VoteEpochs vote_epochs_ = VoteEpochs(runtime_.get_reactor_count());
   ClusterTime recovered_time_;
   absl::btree_set<NodeId> recovered_peers_;
   std::vector<std::unique_ptr<ReactorStore>> stores_;

@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "simulation/checkers/cluster_checks.h"
+#include "simulation/faults/deposed_leader.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/faults/lost_majority.h"
 
@@ -27,6 +28,7 @@ Task<> initialize_cluster(SimulatedCluster& cluster) {
 
 Task<> check_repaired_cluster(SimulatedCluster& cluster, Workload& workload) {
   co_await workload.wait_until_idle();
+  co_await read_from_deposed_leader(cluster, workload.get_key_value());
   co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
   co_await check_settled_state(cluster, workload);
   co_await check_writes_succeed(cluster, workload);

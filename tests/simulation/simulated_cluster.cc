@@ -54,7 +54,9 @@ Task<absl::StatusOr<cluster::ClusterStatus>> SimulatedCluster::fetch_status() {
 
 Services* SimulatedCluster::draw_serving_reactor() {
   std::vector<SimulatedNode*> nodes = list_nodes();
-  std::erase_if(nodes, [](const SimulatedNode* node) { return !node->is_serving(); });
+  std::erase_if(nodes, [this](const SimulatedNode* node) {
+    return !node->is_serving() || (entry_node_ != nullptr && node != entry_node_);
+  });
   return nodes.empty() ? nullptr : &draw_element(*this, nodes)->draw_services();
 }
 

@@ -49,6 +49,8 @@ class SimulatedCluster : public Simulation {
   template <typename T>
   Task<Outcome<T>> send_data_request(Request<T> request);
   void set_majority_lost(bool is_lost);
+  // Unless `node` is null, only it receives requests.
+  void set_entry_node(const SimulatedNode* node) { entry_node_ = node; }
   // Gives some data requests a timeout that can expire even without a fault.
   void set_short_timeouts(bool is_enabled) { has_short_timeouts_ = is_enabled; }
 
@@ -66,6 +68,7 @@ class SimulatedCluster : public Simulation {
   std::deque<SimulatedNode> nodes_;
   std::optional<Duration> majority_loss_time_;
   bool has_short_timeouts_ = false;
+  const SimulatedNode* entry_node_ = nullptr;
   uint64_t success_count_ = 0;
   uint64_t failure_count_ = 0;
   absl::Status last_error_;

@@ -37,6 +37,7 @@ CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPo
       storage_(state.get_storage()) {}
 
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
+  if (coordinator_ != nullptr) state_.reverted_pages.clear();
   if (progress_.edge_index == 0) progress_.expiry_watermark = state_.get_expiry_watermark();
   if (const auto step = load_value<WriteStep>(bytes.data()); step == WriteStep::ConfirmById) {
     confirm_intents(bytes.substr(1));
@@ -48,7 +49,7 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     const WriteCommand command(bytes);
     if (!apply_records(command)) return kv::Progress::Blocked;
     if (coordinator_ != nullptr) {
-      coordinator_->handle_applied(command.get_header(), responder, state_.command_outcomes,
+      coordinator_->handle_applied(bytes, responder, state_.command_outcomes,
                                    state_.command_intents);
     }
     progress_.edge_index = 0;

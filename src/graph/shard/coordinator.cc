@@ -9,6 +9,11 @@ constexpr Duration retry_interval = 50ms;
 constexpr Duration expiry_interval = 500ms;
 // Also the time after which a write fails at once instead of waiting for a stalled shard.
 constexpr Duration unreachable_timeout = 5s;
+// A queued write is answered with Busy within two retry intervals. That reply must arrive before
+// the sender's deadline, or a certain failure would become an unknown outcome.
+constexpr Duration min_queued_write_lifetime = 5 * retry_interval;
+constexpr size_t write_state_to_queue_size_ratio = 8;
+constexpr size_t single_commit_size_bytes = sizeof(WriteHeader) + sizeof(EdgeRecord);
 
 WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_count) {
   return {.step = step,
@@ -23,6 +28,9 @@ WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_c
 
 // A write must not commit before its forward link is known to hold the intent.
 WriteStep choose_retry_step(const Intent& intent, ClusterTime now) {
+  if (intent.phase == IntentPhase::Overdue && intent.requested_step != WriteStep::Prepare) {
+    return intent.requested_step;
+  }
   if (intent.is_prepared) return WriteStep::Commit;
   return intent.request.expiry < now ? WriteStep::Query : WriteStep::Prepare;
 }
@@ -35,11 +43,18 @@ WriteStep choose_unchanged_step(const Intent& intent, WriteStep answered_step) {
                                                         : WriteStep::Confirm;
 }
 
+// A step can be in flight twice, and the first reply advances the intent.
+bool is_awaiting_reply(const Intent* intent, WriteStep step) {
+  return intent != nullptr && intent->requested_step == step &&
+         (intent->phase == IntentPhase::Requested || intent->phase == IntentPhase::Idle);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
     : state_(state),
       context_(context),
+      queued_writes_(context.queued_write_bytes),
       retry_timer_(context.common.reactor.create_timer([this] { retry_intents(); })),
       expiry_timer_(context.common.reactor.create_timer([this] { expire_outcomes(); })) {}
 
@@ -56,6 +71,7 @@ void Coordinator::resume_intents() {
 }
 
 void Coordinator::discard_replies() {
+  state_.reverted_pages.clear();
   for (Intent* intent : state_.intents.list_intents()) {
     PendingReply* reply = std::exchange(intent->reply, nullptr);
     if (reply != nullptr && --reply->pending_count == 0) context_.replies.release(reply);
@@ -63,21 +79,101 @@ void Coordinator::discard_replies() {
 }
 
 void Coordinator::receive_write(const kv::Request& request) {
-  if (load_value<WriteStep>(request.payload.data()) == WriteStep::Begin &&
+  const auto step = load_value<WriteStep>(request.payload.data());
+  if (step == WriteStep::Begin &&
       (refuse_if_stalled(request) || refuse_if_memory_is_full(request))) {
     return;
   }
   // An acknowledged write must be finalized before the next write of its edge applies.
   propose_confirmations();
+  const std::string_view payload =
+      step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
   if (!request.is_retry) {
-    state_.shard.propose_command(request.payload, &request.responder);
+    state_.shard.propose_command(payload, &request.responder);
     return;
   }
-  std::string command(request.payload);
+  std::string command(payload);
   auto header = load_value<WriteHeader>(command.data());
   header.is_retry = 1;
   store_value(command.data(), header);
   state_.shard.propose_command(command, &request.responder);
+}
+
+std::string_view Coordinator::extract_direct_reply(const kv::Request& request) {
+  const std::string_view payload = request.payload;
+  if (payload.size() == single_commit_size_bytes ||
+      WriteCommand(payload).get_header().edge_count != 1) {
+    return payload;
+  }
+  ByteReader suffix(payload.substr(single_commit_size_bytes));
+  direct_replies_.push_back(
+      {request.responder,
+       {{suffix.read_value<NodeId>(), suffix.read_value<Lane>()}, suffix.read_value<uint64_t>()}});
+  return payload.substr(0, single_commit_size_bytes);
+}
+
+// Only Applied is final here. The index shard must interpret every other outcome.
+void Coordinator::send_direct_reply(const kv::Responder& commit_responder,
+                                    const Outcomes& outcomes) {
+  if (direct_replies_.empty()) return;
+  const auto [expected_responder, begin_responder] = direct_replies_.front();
+  if (expected_responder.attempt_id != commit_responder.attempt_id ||
+      expected_responder.address != commit_responder.address) {
+    return;
+  }
+  direct_replies_.pop_front();
+  if (outcomes.front() != Outcome::Applied) return;
+  if (context_.common.router.is_direct_peer(begin_responder.address.node)) {
+    send_reply(begin_responder, /*is_retry=*/false, {Outcome::Applied});
+  }
+}
+
+const kv::Responder* Coordinator::find_direct_responder(const Intent& intent) const {
+  const PendingReply* reply = intent.reply;
+  if (reply == nullptr || reply->outcomes.size() != 1 || intent.is_repair || intent.is_restore ||
+      reply->responder.address.node == context_.common.endpoint.get_local_address().node) {
+    return nullptr;
+  }
+  return &reply->responder;
+}
+
+bool Coordinator::queue_write(std::string_view command, const kv::Responder& responder) {
+  const WriteCommand write(command);
+  const WriteHeader& header = write.get_header();
+  const ReactorContext& common = context_.common;
+  if (header.expiry < common.endpoint.get_cluster_time() + min_queued_write_lifetime ||
+      *context_.queued_write_bytes * common.reactor_count >
+          common.options.write_state_bytes / write_state_to_queue_size_ratio) {
+    return false;
+  }
+  const Intent& intent = *state_.intents.find_intent(
+      write.get_record(0).get_edge(header.type),
+      [](const Intent& candidate) { return candidate.records.index_entry; });
+  queued_writes_.add_write(intent.id, {std::string(command), responder}, common.reactor.get_time());
+  if (intent.phase == IntentPhase::Committed) release_writes(intent, Outcome::Applied);
+  schedule_retry_timer();
+  return true;
+}
+
+// The proposals are deferred because this can run while an entry applies.
+void Coordinator::release_writes(const Intent& intent, Outcome outcome) {
+  const bool was_empty = released_writes_.empty();
+  const bool is_present = intent.is_add == (outcome == Outcome::Applied);
+  for (WriteQueue::Write& write : queued_writes_.take_writes(intent.id, is_present)) {
+    released_writes_.push_back(std::move(write));
+  }
+  if (!was_empty || released_writes_.empty()) return;
+  context_.common.reactor.defer(Phase::Process, [weak = weak_from_this()] {
+    if (const auto coordinator = weak.lock()) coordinator->propose_released_writes();
+  });
+}
+
+void Coordinator::propose_released_writes() {
+  if (released_writes_.empty()) return;
+  propose_confirmations();
+  for (const WriteQueue::Write& write : std::exchange(released_writes_, {})) {
+    state_.shard.propose_command(write.command, &write.responder);
+  }
 }
 
 bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
@@ -146,12 +242,17 @@ void Coordinator::send_reply(const kv::Responder& responder, bool is_retry,
   for (const Outcome outcome : outcomes) output = store_value(output, outcome);
 }
 
-void Coordinator::handle_applied(const WriteHeader& header, const kv::Responder* responder,
+void Coordinator::handle_applied(std::string_view command, const kv::Responder* responder,
                                  const Outcomes& outcomes, const IntentList& intents) {
+  const auto header = load_value<WriteHeader>(command.data());
   schedule_expiry();
   if (header.step == WriteStep::Prepare) schedule_retry();
   if (intents.empty()) {
-    if (responder != nullptr) send_reply(*responder, header.is_retry != 0, outcomes);
+    if (responder == nullptr) return;
+    if (header.step == WriteStep::Commit) send_direct_reply(*responder, outcomes);
+    const bool is_queued = header.step == WriteStep::Begin && header.edge_count == 1 &&
+                           outcomes.front() == Outcome::Busy && queue_write(command, *responder);
+    if (!is_queued) send_reply(*responder, header.is_retry != 0, outcomes);
     return;
   }
   PendingReply* reply = nullptr;
@@ -175,6 +276,7 @@ void Coordinator::handle_applied(const WriteHeader& header, const kv::Responder*
 void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
   PendingReply* reply = std::exchange(intent.reply, nullptr);
   if (outcome == Outcome::Aborted) ++context_.common.statistics.aborted_intent_count;
+  if (!queued_writes_.empty()) release_writes(intent, outcome);
   if (reply == nullptr) return;
   reply->outcomes[intent.reply_index] = outcome;
   if (--reply->pending_count > 0) return;
@@ -189,15 +291,27 @@ std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }
+  if (const kv::Responder* responder =
+          step == WriteStep::Commit ? find_direct_responder(*intents.front()) : nullptr;
+      responder != nullptr && intents.size() == 1) {
+    buffer.append_value(responder->address.node);
+    buffer.append_value(responder->address.lane);
+    buffer.append_value(responder->attempt_id);
+  }
   return buffer.view();
 }
 
-void Coordinator::send_step(WriteStep step, IntentSpan intents, bool is_retry) {
+void Coordinator::send_step(WriteStep step, IntentSpan intents) {
   if (intents.empty()) return;
-  // A first attempt detects a stall. A prepare must not delay the query that follows its expiry.
-  const Duration timeout = is_retry && step != WriteStep::Prepare
-                               ? unreachable_timeout
-                               : context_.common.options.stalled_commit_timeout;
+  Duration timeout = unreachable_timeout;
+  if (step == WriteStep::Prepare) {
+    // A prepare must not delay the query that follows its expiry.
+    const Duration lifetime =
+        intents.front()->request.expiry - context_.common.endpoint.get_cluster_time();
+    timeout = std::clamp(lifetime, retry_interval, unreachable_timeout);
+  } else if (step != WriteStep::Commit && step != WriteStep::Query) {
+    timeout = context_.common.options.stalled_commit_timeout;  // Its reply is not needed.
+  }
   if (intents.size() == 1) {
     send_step_request(step, intents, timeout);
     return;
@@ -219,8 +333,14 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
     request = context_.step_requests.acquire();
     request->coordinator = weak_from_this();
     request->step = step;
+    const MonotonicTime now = context_.common.reactor.get_time();
+    stall_check_time_ =
+        std::min(stall_check_time_, now + context_.common.options.stalled_commit_timeout);
+    schedule_retry_timer();
     for (Intent* intent : intents) {
       intent->phase = IntentPhase::Requested;
+      intent->requested_step = step;
+      intent->request_time = now;
       request->intents.push_back(intent->id);
     }
     on_reply = [&context = context_, request](const absl::StatusOr<std::string_view>& reply) {
@@ -246,6 +366,7 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
 void Coordinator::resend_idle_intents() {
   // Intents that have the same command header share a command again.
   absl::btree_map<std::string, IntentList> commands;
+  IntentList overdue;
   const ClusterTime now = context_.common.endpoint.get_cluster_time();
   for (Intent* intent : state_.intents.list_intents()) {
     if (intent->phase == IntentPhase::New) {
@@ -253,12 +374,36 @@ void Coordinator::resend_idle_intents() {
       schedule_retry();
       continue;
     }
-    if (intent->phase != IntentPhase::Idle) continue;
+    if (intent->phase == IntentPhase::Overdue) {
+      overdue.push_back(intent);
+    } else if (intent->phase != IntentPhase::Idle) {
+      continue;
+    }
     const WriteStep step = choose_retry_step(*intent, now);
     commands[std::string(view_bytes(make_step_header(step, *intent, 0)))].push_back(intent);
   }
   for (const auto& [header, intents] : commands) {
-    send_step(load_value<WriteStep>(header.data()), intents, /*is_retry=*/true);
+    send_step(load_value<WriteStep>(header.data()), intents);
+  }
+  for (Intent* intent : overdue) intent->request_time = MonotonicTime::max();
+}
+
+// The request stays in flight, because its receiver may only be slow.
+void Coordinator::detect_stalls() {
+  stall_check_time_ = MonotonicTime::max();
+  for (Intent* intent : state_.intents.list_intents()) {
+    if (intent->phase != IntentPhase::Requested || intent->request_time == MonotonicTime::max()) {
+      continue;
+    }
+    const MonotonicTime stall_time =
+        intent->request_time + context_.common.options.stalled_commit_timeout;
+    if (stall_time > context_.common.reactor.get_time()) {
+      stall_check_time_ = std::min(stall_check_time_, stall_time);
+      continue;
+    }
+    intent->phase = IntentPhase::Overdue;
+    has_intents_to_retry_ = true;
+    context_.stalls.report_stall(intent->get_key(get_step_section(intent->requested_step)));
   }
 }
 
@@ -267,7 +412,7 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
   IntentList misrouted;
   for (size_t index = 0; index < request.intents.size(); ++index) {
     Intent* intent = state_.intents.find_intent(request.intents[index]);
-    if (intent == nullptr) continue;
+    if (!is_awaiting_reply(intent, request.step)) continue;
     switch (static_cast<Outcome>(outcomes[index])) {
       case Outcome::Applied:
         admitted.push_back(intent);
@@ -301,7 +446,7 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
 void Coordinator::handle_step_failure(const StepRequest& request) {
   for (const IntentId id : request.intents) {
     Intent* intent = state_.intents.find_intent(id);
-    if (intent == nullptr) continue;
+    if (!is_awaiting_reply(intent, request.step)) continue;
     context_.stalls.report_stall(intent->get_key(get_step_section(request.step)));
     intent->phase = IntentPhase::Idle;
     schedule_retry();
@@ -324,6 +469,8 @@ void Coordinator::confirm_intents(IntentSpan intents) {
     if (!intent->records.link) remote_links.push_back(intent);
   }
   send_step(WriteStep::Confirm, remote_links);
+  propose_released_writes();
+  state_.reverted_pages.clear();
   state_.shard.wake_reads();
 }
 
@@ -354,10 +501,20 @@ void Coordinator::schedule_retry_timer() {
 
 void Coordinator::retry_intents() {
   is_retry_scheduled_ = false;
+  const MonotonicTime now = context_.common.reactor.get_time();
   // Recent confirmations will probably share the entry of another write.
-  if (context_.common.reactor.get_time() >= confirmation_deadline_) propose_confirmations();
-  if (!confirmations_.empty()) schedule_retry_timer();
+  if (now >= confirmation_deadline_) propose_confirmations();
+  if (now >= stall_check_time_) detect_stalls();
+  for (const WriteQueue::Write& write : queued_writes_.take_overdue_writes(now - retry_interval)) {
+    send_reply(write.responder, WriteCommand(write.command).get_header().is_retry != 0,
+               {Outcome::Busy});
+  }
+  if (!confirmations_.empty() || !queued_writes_.empty() ||
+      stall_check_time_ != MonotonicTime::max()) {
+    schedule_retry_timer();
+  }
   if (std::exchange(has_intents_to_retry_, false)) resend_idle_intents();
+  if (stall_check_time_ < now + retry_interval) retry_timer_->schedule_at(stall_check_time_);
 }
 
 void Coordinator::schedule_expiry() {

@@ -5,13 +5,19 @@
 #include <memory>
 #include <span>
 
+#include "base/inlined_queue.h"
 #include "graph/shard/leader_context.h"
 #include "graph/shard/shard_state.h"
+#include "graph/shard/write_queue.h"
 
 namespace hivegraph::graph {
 
 // The leader's side of the edge protocol: admits writes, drives every intent of the shard to its
 // outcome without being asked, and replies. It exists while its replica serves.
+//
+// The Commit request of a single edge can end with the kv::Responder of its Begin, which is not
+// logged. The reverse leader then reports an admitted commit to that router too, which saves half a
+// round trip. The router takes the first of the two replies.
 class Coordinator : public std::enable_shared_from_this<Coordinator> {
  public:
   Coordinator(ShardState& state, LeaderContext& context);
@@ -25,13 +31,28 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // Continues after a command has applied. For Begin, `intents` has an element for each Pending one
   // of `outcomes`.
-  void handle_applied(const WriteHeader& header, const kv::Responder* responder,
+  void handle_applied(std::string_view command, const kv::Responder* responder,
                       const Outcomes& outcomes, const IntentList& intents);
   // Reports the outcome of `intent` to its client, if that is still waiting.
   void report_outcome(Intent& intent, Outcome outcome);
 
  private:
   using IntentSpan = std::span<Intent* const>;
+
+  struct DirectReply {
+    kv::Responder commit_responder;
+    kv::Responder begin_responder;
+  };
+
+  // Returns the command of a Commit request.
+  std::string_view extract_direct_reply(const kv::Request& request);
+  void send_direct_reply(const kv::Responder& commit_responder, const Outcomes& outcomes);
+  const kv::Responder* find_direct_responder(const Intent& intent) const;
+
+  // For a Begin that applied as Busy. Returns false if its sender must retry instead.
+  bool queue_write(std::string_view command, const kv::Responder& responder);
+  void release_writes(const Intent& intent, Outcome outcome);
+  void propose_released_writes();
 
   bool refuse_if_memory_is_full(const kv::Request& request);
   void send_stalled_reply(const kv::Request& request);
@@ -41,9 +62,10 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   // `intents` must be of one command.
   std::string_view encode_step(WriteStep step, IntentSpan intents);
-  void send_step(WriteStep step, IntentSpan intents, bool is_retry = false);
+  void send_step(WriteStep step, IntentSpan intents);
   void send_step_request(WriteStep step, IntentSpan intents, Duration timeout);
   void resend_idle_intents();
+  void detect_stalls();
   void handle_step_reply(const StepRequest& request, std::string_view outcomes);
   void handle_step_failure(const StepRequest& request);
 
@@ -61,9 +83,13 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   LeaderContext& context_;
   ByteBuffer confirmations_;  // A ConfirmById command that waits for the next entry, or empty.
   MonotonicTime confirmation_deadline_;
+  MonotonicTime stall_check_time_ = MonotonicTime::max();
   bool has_intents_to_retry_ = false;
   bool is_retry_scheduled_ = false;
   bool is_expiry_scheduled_ = false;
+  WriteQueue queued_writes_;
+  WriteQueue::Writes released_writes_;
+  InlinedQueue<DirectReply, 2> direct_replies_;  // Of proposed commits, in their order.
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
 };

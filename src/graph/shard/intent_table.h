@@ -34,6 +34,7 @@ enum class IntentPhase : uint8_t {
   New,         // Another shard coordinates the write and is expected to report its outcome.
   Idle,        // The next retry sends a request.
   Requested,   // A request is in flight.
+  Overdue,     // The same, and the next retry repeats it once.
   Finalizing,  // The outcome has been proposed, and counts once it applies.
   Committed,   // The reverse shard has admitted the commit.
 };
@@ -51,8 +52,10 @@ struct ChainLink {
 struct Intent : IntentRecord {
   raft::Index log_index = 0;  // Of the entry that created it. Zero if that is not in this log.
   IntentPhase phase = IntentPhase::New;
+  WriteStep requested_step{};
   uint32_t reply_index = 0;
   PendingReply* reply = nullptr;
+  MonotonicTime request_time;  // Of the request in flight, or the maximum if it is a repetition.
   std::array<ChainLink, 3> chain_links;  // Private to IntentTable.
 };
 
@@ -109,11 +112,10 @@ class IntentTable {
     });
   }
 
-  // The order is unspecified.
-  void visit_list_intents(EdgeType type, VertexId source, auto visit) const {
-    search_chain(BySource, hash_vertex(source), [&](const Intent& intent) {
-      if (intent.edge.source == source && intent.edge.type == type) visit(intent);
-      return false;
+  // Returns an intent of the list that satisfies `predicate`, or null. The order is unspecified.
+  const Intent* find_list_intent(EdgeType type, VertexId source, auto predicate) const {
+    return search_chain(BySource, hash_vertex(source), [&](const Intent& intent) {
+      return intent.edge.source == source && intent.edge.type == type && predicate(intent);
     });
   }
 

@@ -42,6 +42,7 @@ struct LeaderContext {
   ObjectPool<StepRequest> step_requests;
   ObjectPool<PendingReply> replies;
   ByteBuffer command_buffer;
+  std::shared_ptr<size_t> queued_write_bytes = std::make_shared<size_t>();  // See WriteQueue.
 };
 
 }  // namespace hivegraph::graph

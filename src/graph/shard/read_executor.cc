@@ -85,13 +85,23 @@ ReadResult ReadExecutor::execute_read() {
   return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
 }
 
+bool ReadExecutor::is_undecided_in_range(const Intent& intent) const {
+  return intent.records.link && is_undecided(intent) && request_.range.contains(intent.get_link());
+}
+
+bool ReadExecutor::has_undecided_intents() const {
+  return request_.direction == Direction::Out &&
+         state_.intents.find_list_intent(request_.type, request_.vertex, [&](const Intent& intent) {
+           return is_undecided_in_range(intent);
+         }) != nullptr;
+}
+
 ReadExecutor::UndecidedIntents ReadExecutor::find_undecided_intents() const {
   UndecidedIntents intents;
   if (request_.direction == Direction::In || state_.intents.empty()) return intents;
-  state_.intents.visit_list_intents(request_.type, request_.vertex, [&](const Intent& intent) {
-    if (intent.records.link && is_undecided(intent) && request_.range.contains(intent.get_link())) {
-      intents.push_back(&intent);
-    }
+  state_.intents.find_list_intent(request_.type, request_.vertex, [&](const Intent& intent) {
+    if (is_undecided_in_range(intent)) intents.push_back(&intent);
+    return false;
   });
   return intents;
 }
@@ -169,7 +179,7 @@ bool ReadExecutor::find_page(const BlockList& list, StoredPage& page) const {
 }
 
 ReadResult ReadExecutor::read_page(const BlockList& list) {
-  if (!find_undecided_intents().empty()) return send_copied_page(list);
+  if (has_undecided_intents()) return send_copied_page(list);
   StoredPage page;
   if (!find_page(list, page)) return ReadResult::NeedsLoad;
   page.store_links(allocate_reply(page.next, page.size_bytes));
@@ -217,7 +227,7 @@ bool ReadExecutor::find_properties(const BlockList::Spans& spans, ByteBuffer& pr
 
 ReadResult ReadExecutor::read_property_page() {
   ForwardList list(storage_, Section(request_.get_list()));
-  if (!list.is_undivided() || !find_undecided_intents().empty()) return send_empty_reply();
+  if (!list.is_undivided() || has_undecided_intents()) return send_empty_reply();
   StoredPage page;
   if (!list.load_headers() || !find_page(list.get_links(), page)) return ReadResult::NeedsLoad;
   ByteBuffer properties;
@@ -230,8 +240,8 @@ ReadResult ReadExecutor::read_property_page() {
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) const {
-  const UndecidedIntents intents = find_undecided_intents();
+std::optional<RevertedPage> ReadExecutor::revert_page(const BlockList& list,
+                                                      const UndecidedIntents& intents) const {
   const ScanOrder order = request_.get_order();
   const bool is_ascending = order == ScanOrder::Ascending;
   const size_t limit = request_.limit;
@@ -241,23 +251,42 @@ ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) cons
       is_ascending
           ? list.read_links(list.narrow_to_oldest(request_.range, stored_limit), SIZE_MAX, spans)
           : list.read_links(request_.range, stored_limit, spans);
-  if (!stored_count) return ReadResult::NeedsLoad;
+  if (!stored_count) return std::nullopt;
+  RevertedPage page{undo_intents(spans, intents)};
   std::vector<Link>& links = page.links;
-  links = undo_intents(spans, intents);
   if (is_ascending) std::ranges::reverse(links);
-  bool has_more = links.size() > limit;
-  if (has_more) links.resize(limit);
+  page.has_more = links.size() > limit;
+  if (page.has_more) links.resize(limit);
   for (const Intent* intent : intents) {
-    if (!must_wait_for(*intent)) continue;
-    if (links.size() < limit || !is_before(links.back(), intent->get_link(), order)) {
-      return ReadResult::NeedsOutcome;
-    }
-    has_more = true;
+    const bool is_inside =
+        links.size() < limit || !is_before(links.back(), intent->get_link(), order);
+    raft::Index& min_index = is_inside ? page.min_inside_index : page.min_following_index;
+    min_index = std::min(min_index, intent->log_index);
   }
-  if (has_more) {
-    page.next = get_next_link(links.back(), order);
+  return page;
+}
+
+ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) const {
+  const ScanOrder order = request_.get_order();
+  const RevertedPageCache::PageKey key{request_.get_list(), request_.range.newest,
+                                       request_.range.oldest, request_.limit, order};
+  const RevertedPage* reverted = state_.reverted_pages.find_page(key);
+  std::optional<RevertedPage> computed;
+  if (reverted == nullptr) {
+    const UndecidedIntents intents = find_undecided_intents();
+    computed = revert_page(list, intents);
+    if (!computed) return ReadResult::NeedsLoad;
+    reverted = &*computed;
+    if (intents.size() >= RevertedPageCache::min_intent_count) {
+      state_.reverted_pages.add_page(key, *reverted);
+    }
+  }
+  if (reverted->min_inside_index <= read_index_) return ReadResult::NeedsOutcome;
+  page.links = computed ? std::move(computed->links) : std::vector(reverted->links);
+  if (reverted->has_more || reverted->min_following_index <= read_index_) {
+    page.next = get_next_link(page.links.back(), order);
   } else {
-    page.next = is_ascending ? find_newer_part(list) : find_part_after_gap(list);
+    page.next = order == ScanOrder::Ascending ? find_newer_part(list) : find_part_after_gap(list);
   }
   return ReadResult::Replied;
 }

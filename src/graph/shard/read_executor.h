@@ -62,6 +62,9 @@ class ReadExecutor {
   // Slower than find_page(), but supports intents and both orders. Fills `page` if it returns
   // Replied.
   ReadResult copy_page(const BlockList& list, CopiedPage& page) const;
+  // Returns nullopt while blocks load.
+  std::optional<RevertedPage> revert_page(const BlockList& list,
+                                          const UndecidedIntents& intents) const;
   ReadResult send_copied_page(const BlockList& list);
   ReadResult merge_pages();
   // Returns nullopt while blocks load.
@@ -85,6 +88,9 @@ class ReadExecutor {
   // Returns false if the properties of `spans` are too large for one reply, or not cached.
   bool find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const;
 
+  // Whether `intent`, which is of the requested list, has an undecided link in the requested range.
+  bool is_undecided_in_range(const Intent& intent) const;
+  bool has_undecided_intents() const;
   UndecidedIntents find_undecided_intents() const;
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
   // Returns the start of the following sub-partition if the requested range reaches into it.

@@ -9,8 +9,15 @@ namespace {
 constexpr int reseal_interval_count = 10;
 // Further writes are proposed at once. They apply as Busy, and their senders retry.
 constexpr size_t max_held_write_count = 16;
+constexpr Duration revocation_timeout = 5s;
 
 }  // namespace
+
+Sealer::Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator)
+    : state_(state),
+      context_(context),
+      coordinator_(coordinator),
+      release_timer_(context.reactor.create_timer([this] { release_writes(); })) {}
 
 Sealer::Phase Sealer::get_phase() const {
   return phase_ == Phase::Unsealing && state_.seals.holder_keys.empty() ? Phase::Idle : phase_;
@@ -40,6 +47,10 @@ bool Sealer::hold_write(const kv::Request& request) {
   }
   HeldWrite& held = held_writes_.emplace_back(HeldWrite{std::string(request.payload), request});
   held.request.key = held.request.payload = {};
+  // The held writes are answered before their senders consider this shard stalled.
+  if (held_writes_.size() == 1) {
+    release_timer_->schedule_after(context_.options.stalled_commit_timeout / 2);
+  }
   if (phase_ == Phase::Idle) revoke_seals();
   return true;
 }
@@ -62,9 +73,7 @@ void Sealer::revoke_seals() {
     has_failed_revocation_ |= !reply.ok();
     if (--pending_revocation_count_ == 0) finish_revocation();
   };
-  // The held writes are answered before their senders consider this shard stalled.
-  const MonotonicTime deadline =
-      context_.reactor.get_time() + context_.options.stalled_commit_timeout / 2;
+  const MonotonicTime deadline = context_.reactor.get_time() + revocation_timeout;
   const std::string& start_key = state_.shard.get_descriptor().range.start;
   for (const std::string& holder_key : state_.seals.holder_keys) {
     const std::optional<Link> start = Section::from_key(holder_key).parse_position_key(start_key);
@@ -83,6 +92,10 @@ void Sealer::finish_revocation() {
     proposed_holder_keys_.clear();
     propose_step(WriteStep::Unseal, {});
   }
+  release_writes();
+}
+
+void Sealer::release_writes() {
   for (HeldWrite& held : std::exchange(held_writes_, {})) {
     held.request.payload = held.payload;
     coordinator_.receive_write(held.request);

@@ -14,8 +14,7 @@ class Sealer {
  public:
   enum class SealStatus : uint8_t { Granted, Pending, Refused };
 
-  Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator)
-      : state_(state), context_(context), coordinator_(coordinator) {}
+  Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator);
 
   // Whether `list`, whose header is loaded, can be part of an earlier sub-partition's gap.
   bool is_sealable(const BlockList& list) const;
@@ -23,8 +22,8 @@ class Sealer {
   // Call again after the next applied entry while the result is Pending.
   SealStatus request_seal(const BlockList& list, std::string_view holder_key);
 
-  // If `request` writes to a sealed list, returns true and passes it to the coordinator after an
-  // attempt to revoke the seals.
+  // If `request` writes to a sealed list, returns true and passes it to the coordinator once the
+  // seals are revoked, or earlier if that is slow.
   [[nodiscard]] bool hold_write(const kv::Request& request);
 
  private:
@@ -39,6 +38,7 @@ class Sealer {
   bool writes_sealed_list(const WriteCommand& command) const;
   void revoke_seals();
   void finish_revocation();
+  void release_writes();
   void propose_step(WriteStep step, std::string_view holder_key);
 
   ShardState& state_;
@@ -50,6 +50,7 @@ class Sealer {
   size_t pending_revocation_count_ = 0;
   bool has_failed_revocation_ = false;
   std::vector<HeldWrite> held_writes_;
+  std::unique_ptr<Timer> release_timer_;
   Lifetime lifetime_;
 };
 

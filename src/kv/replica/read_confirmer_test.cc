@@ -65,13 +65,15 @@ class WitnessTest : public NodeStoreTest {
     simulation_.run_for(200ms);
   }
 
-  std::string read_on_first_node(const std::string& key) {
+  std::string read_on_first_node(const std::string& key) { return read_on_node(0, key); }
+
+  std::string read_on_node(size_t node_index, const std::string& key) {
     const auto start_read = [&](TestNode& client, MonotonicTime deadline, auto on_done) {
       client.service->get_value(key, deadline, [on_done](const auto& value) {
         on_done(std::string(value.ok() ? value->value_or("absent") : "error"));
       });
     };
-    return *wait_for_result<std::string>(start_read, /*client_index=*/0);
+    return *wait_for_result<std::string>(start_read, node_index);
   }
 
   uint64_t get_follower_sent_bytes() {
@@ -118,6 +120,30 @@ TEST_F(WitnessTest, ConfirmsNoReadAfterVotingForAnotherLeader) {
   simulation_.run_for(110ms);
   ASSERT_EQ(get_statistics(0).leader_count, 1U);
   EXPECT_EQ(read_on_first_node("key"), "new");
+}
+
+TEST_F(WitnessTest, ReadTakesOneRoundTripFromEveryNode) {
+  constexpr Duration one_way_delay = 2ms;
+  for (size_t source = 0; source < node_count; ++source) {
+    for (size_t target = 0; target < node_count; ++target) {
+      simulation_.get_network().set_link_delay(get_host(source), get_host(target),
+                                               {one_way_delay, one_way_delay});
+    }
+  }
+  for (size_t index = 0; index < node_count; ++index) {
+    for (int count = 0; count < 2; ++count) ASSERT_EQ(read_on_node(index, "key"), "old");
+    simulation_.run_for(200ms);
+    const Duration start_time = simulation_.get_elapsed_time();
+    EXPECT_EQ(read_on_node(index, "key"), "old");
+    EXPECT_LT(simulation_.get_elapsed_time() - start_time, 3 * one_way_delay) << "node " << index;
+  }
+}
+
+TEST_F(WitnessTest, RouterRejectsReplyIfProbeReturnsAnotherEpoch) {
+  for (int count = 0; count < 3; ++count) ASSERT_EQ(read_on_node(4, "key"), "old");
+  const Route recovered{{ShardId{2}, get_key_space_range(user_key_prefix), /*epoch=*/2}};
+  for (const size_t index : {1, 2}) nodes_[index]->get_store().fence_replicas({recovered});
+  EXPECT_EQ(read_on_node(4, "key"), "error");
 }
 
 TEST_F(WitnessTest, ConfirmsNoReadAfterBeingFenced) {

@@ -15,8 +15,6 @@ inline constexpr rpc::MessageType raft{32};             // See RaftTransport
 inline constexpr rpc::MessageType replica_removed{33};  // ReplicaName, after the commit
 inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
 inline constexpr rpc::MessageType effects{36};          // EffectsMessage
-inline constexpr rpc::MessageType epoch_probe{42};      // See ReadConfirmer
-inline constexpr rpc::MessageType epoch_report{43};
 }  // namespace message_types
 
 struct ChecksumReport {

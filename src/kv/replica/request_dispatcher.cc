@@ -13,9 +13,7 @@ constexpr size_t max_queued_size_bytes = 4 * kibibyte;
 RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
-      read_confirmer_(context.reactor, context.endpoint, context.cache,
-                      context.get_request_limit_bytes(),
-                      std::bind_front(&RequestDispatcher::dispatch_request, this)) {
+      read_confirmer_(context, std::bind_front(&RequestDispatcher::dispatch_request, this)) {
   context.endpoint.set_message_handler(message_types::request,
                                        std::bind_front(&RequestDispatcher::receive_request, this));
   context.endpoint.set_message_handler(

@@ -17,8 +17,22 @@ class RequestQueue {
   void clear() { buffer_.clear(); }
 
   void push_request(const ReceivedRequest& received) {
+    store_record(buffer_.extend(get_record_size_bytes(received)), received);
+  }
+
+  // A record is the copy of one request.
+  static size_t get_record_size_bytes(const ReceivedRequest& received) {
+    return sizeof(Envelope) + received.message.size();
+  }
+
+  static ReceivedRequest read_record(ByteReader& input) {
+    const auto envelope = input.read_value<Envelope>();
+    return parse_request({envelope.node, envelope.lane}, input.read_bytes(envelope.size_bytes),
+                         MonotonicTime(Duration(envelope.arrival_time_ns)));
+  }
+
+  static void store_record(char* output, const ReceivedRequest& received) {
     const rpc::Address& source = received.request.responder.address;
-    char* output = buffer_.extend(sizeof(Envelope) + received.message.size());
     output =
         store_value(output, Envelope{source.node, received.arrival_time.time_since_epoch().count(),
                                      static_cast<uint32_t>(received.message.size()), source.lane});
@@ -27,11 +41,7 @@ class RequestQueue {
 
   // `visit` must not change this queue.
   void visit_requests(const auto& visit) const {
-    for (ByteReader reader(buffer_.view()); !reader.empty();) {
-      const auto envelope = reader.read_value<Envelope>();
-      visit(parse_request({envelope.node, envelope.lane}, reader.read_bytes(envelope.size_bytes),
-                          MonotonicTime(Duration(envelope.arrival_time_ns))));
-    }
+    for (ByteReader reader(buffer_.view()); !reader.empty();) visit(read_record(reader));
   }
 
   // Passes `visit` as many requests at a time as are worth prefetching together, and their keys.

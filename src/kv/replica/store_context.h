@@ -23,6 +23,7 @@ struct NodeResources {
   Executor& load_executor;  // Cache misses.
   Executor& scan_executor;  // Scans that a client waits for.
   Executor& bulk_executor;  // Checksums and size measurements.
+  VoteEpochs& vote_epochs;
 };
 
 // The lifecycle of one reactor's store, in order.

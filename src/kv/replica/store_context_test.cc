@@ -24,14 +24,15 @@ TEST_F(StoreContextTest, SkipsQueuedCommitJobAfterFailure) {
   storage::Cache cache(node.runtime, reactor, *node.engine, executor, mebibyte, [] {});
   LoadWaiters load_waiters(cache, [](ShardId, LoadId) {});
   const std::string change_directory = "/changes";
-  const StoreContext context{
-      {runtime, *node.engine, **log, change_directory, options_, executor, executor, executor},
-      reactor,
-      node.transport->get_endpoint(0),
-      node.get_store().get_router(),
-      cache,
-      load_waiters,
-      executor};
+  VoteEpochs vote_epochs;
+  const StoreContext context{{runtime, *node.engine, **log, change_directory, options_, executor,
+                              executor, executor, vote_epochs},
+                             reactor,
+                             node.transport->get_endpoint(0),
+                             node.get_store().get_router(),
+                             cache,
+                             load_waiters,
+                             executor};
 
   const absl::Status disk_error = absl::ResourceExhaustedError("the disk is full");
   const std::array job_results = {absl::OkStatus(), disk_error, absl::OkStatus()};

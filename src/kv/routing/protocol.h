@@ -32,6 +32,8 @@ struct RequestHeader {
   Priority priority;
   bool is_retry;
   uint8_t proxy_count = 0;  // The proxies that the request has passed.
+  // Of a follower, for a read. Unless it is zero, the router observes it after the read began.
+  uint64_t vote_epoch = 0;
 };
 
 // A request message and its envelope. The views point into the message.
@@ -40,6 +42,7 @@ struct ReceivedRequest {
   ShardId shard;
   RequestKind kind;
   uint8_t proxy_count;
+  uint64_t vote_epoch;
   MonotonicTime arrival_time;
   MonotonicTime deadline;
   std::string_view message;
@@ -58,6 +61,7 @@ inline ReceivedRequest parse_request(rpc::Address source, std::string_view messa
           .shard = header.shard,
           .kind = header.kind,
           .proxy_count = header.proxy_count,
+          .vote_epoch = header.vote_epoch,
           .arrival_time = arrival_time,
           .deadline = arrival_time + std::chrono::milliseconds(header.timeout_ms),
           .message = message};

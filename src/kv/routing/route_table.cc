@@ -89,14 +89,33 @@ RouteTarget RouteTable::find_target(std::string_view key) const {
   return cache_target(bound, bucket);
 }
 
+NodeIndex RouteTable::assign_node_index(NodeId node) const {
+  if (const auto entry = node_indexes_.find(node); entry != node_indexes_.end())
+    return entry->second;
+  if (nodes_.size() > std::numeric_limits<NodeIndex>::max()) return no_node_index;
+  nodes_.push_back(node);
+  return node_indexes_[node] = static_cast<NodeIndex>(nodes_.size() - 1);
+}
+
+RouteTarget RouteTable::make_target(const Route& route) const {
+  RouteTarget target{route.descriptor.id, route.leader, route.descriptor.lane};
+  size_t follower_count = 0;
+  for (const raft::Member& member : route.descriptor.configuration.members) {
+    if (member.role == raft::MemberRole::Learner || member.peer.node == route.leader) continue;
+    if (follower_count == target.followers.size())
+      return {target.shard, target.leader, target.lane};
+    target.followers[follower_count++] = assign_node_index(member.peer.node);
+  }
+  return target;
+}
+
 RouteTarget RouteTable::cache_target(const Bound<std::string_view>& bound, Bucket& bucket) const {
   const auto interval = intervals_.upper_bound(bound);
   if (interval == intervals_.end() || !interval->second) return {};
   const Route& route = *interval->second;
   // The first interval has no route, so this one has a predecessor.
   const CachedTarget cached{shorten_prefix(std::prev(interval)->first.prefix),
-                            shorten_prefix(interval->first.prefix),
-                            {route.descriptor.id, route.leader, route.descriptor.lane}};
+                            shorten_prefix(interval->first.prefix), make_target(route)};
   const uint32_t prefix = shorten_prefix(bound.prefix);
   if (prefix == cached.lower_bound || prefix == cached.upper_bound) return cached.target;
   bucket.back() = std::exchange(bucket.front(), cached);

@@ -16,11 +16,16 @@ namespace hivegraph::kv {
 // The tables of a node's reactors and its directory share one copy of a route.
 using SharedRoute = std::shared_ptr<const Route>;
 
+// A short name of a node within one RouteTable.
+using NodeIndex = uint16_t;
+inline constexpr NodeIndex no_node_index = 0;
+
 // The part of a route that sending a request needs. All zero if there is no route.
 struct RouteTarget {
   ShardId shard{};
   NodeId leader{};
   Lane lane{};
+  std::array<NodeIndex, 2> followers{};  // The other voters, unless there are more than two.
 };
 
 // The newest known route of each key. Updates commute, so they may arrive in any order. A route
@@ -38,6 +43,9 @@ class RouteTable {
   // The same as a copy, which usually reads only the memory that prefetch_target() requests.
   RouteTarget find_target(std::string_view key) const;
   void prefetch_target(std::string_view key) const;
+
+  // Returns zero for `no_node_index`.
+  NodeId get_node(size_t node_index) const { return nodes_[node_index]; }
 
   // Returns each route that is the newest for some key, in key order.
   std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
@@ -75,6 +83,8 @@ class RouteTable {
   void insert_boundary(std::string_view key);
   Bucket& get_bucket(uint64_t number) const { return buckets_[number & (buckets_.size() - 1)]; }
   RouteTarget cache_target(const Bound<std::string_view>& bound, Bucket& bucket) const;
+  RouteTarget make_target(const Route& route) const;
+  NodeIndex assign_node_index(NodeId node) const;
   void invalidate_buckets(const KeyRange& range);
 
   // Maps the end of each interval, which starts at the previous end, to its route or null.
@@ -83,6 +93,8 @@ class RouteTable {
   // level.
   mutable std::vector<Bucket> buckets_ = std::vector<Bucket>(1);
   int bucket_shift_ = 0;
+  mutable std::vector<NodeId> nodes_{NodeId{}};  // By NodeIndex.
+  mutable absl::btree_map<NodeId, NodeIndex> node_indexes_;
 };
 
 }  // namespace hivegraph::kv

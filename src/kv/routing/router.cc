@@ -40,6 +40,8 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
     : reactor_(reactor),
       endpoint_(endpoint),
       leader_finder_(reactor, endpoint, routes_, std::bind_front(&Router::resume_request, this)),
+      epoch_prober_(reactor, endpoint, routes_),
+      on_reply_released_(std::bind_front(&Router::release_reply, this)),
       retry_timer_(reactor.create_timer([this] {
         for (const uint64_t id : std::exchange(retry_attempt_ids_, {})) resume_request(id);
       })),
@@ -92,6 +94,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
     // The random start keeps a reply to this node's previous process from matching.
     requests_.push_back(
         {.attempt_id = reactor_.generate_random() * attempt_increment + requests_.size()});
+    tickets_.emplace_back();
     HIVEGRAPH_CHECK(requests_.size() <= attempt_increment, "too many pending requests");
   }
   PendingRequest& request = requests_[free_indexes_.back()];
@@ -120,10 +123,11 @@ void Router::start_attempt(PendingRequest& request, bool was_redirected) {
 }
 
 void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected) {
-  const auto [shard, leader, lane] = target;
+  const auto [shard, leader, lane, followers] = target;
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
   request.attempt_id += attempt_increment;
   request.shard = shard;
+  request.has_ticket = false;
   if (shard != ShardId{} && request.options.kind != RequestKind::Admin) {
     if (const NodeId proxy = select_proxy(request, leader); proxy != NodeId{}) {
       return send_attempt(request, {proxy, lane}, message_types::proxy_request);
@@ -140,7 +144,22 @@ void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was
     request.options.deadline = reactor_.get_time();
     return schedule_expiry(request.options.deadline + 1ms);
   }
-  send_attempt(request, {leader, lane}, message_types::request);
+  send_attempt(request, {leader, lane}, message_types::request, select_vote_epoch(request, target));
+}
+
+uint64_t Router::select_vote_epoch(PendingRequest& request, const RouteTarget& target) {
+  if (request.options.kind != RequestKind::Read) return 0;
+  if (const uint64_t local_epoch = epoch_prober_.find_local_epoch(target)) return local_epoch;
+  // A local leader is as fast with a probe of its own, and holds the request instead of the reply.
+  if (request.options.priority != Priority::Interactive || request.has_unanswered_attempt ||
+      target.leader == endpoint_.get_local_address().node) {
+    return 0;
+  }
+  const std::optional<EpochProber::Ticket> ticket = epoch_prober_.request_ticket(target, &grid_);
+  if (!ticket) return 0;
+  request.has_ticket = true;
+  tickets_[request.attempt_id % attempt_increment] = *ticket;
+  return ticket->vote_epoch;
 }
 
 void Router::resume_request(uint64_t attempt_id) {
@@ -162,7 +181,8 @@ NodeId Router::select_proxy(const PendingRequest& request, NodeId leader) {
   return NodeId{};
 }
 
-void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type) {
+void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type,
+                          uint64_t vote_epoch) {
   request.node = receiver.node;
   const RequestHeader header{
       .attempt_id = request.attempt_id,
@@ -172,7 +192,8 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
       .kind = request.options.kind,
       .priority = request.options.priority,
       .is_retry = request.has_unanswered_attempt,
-      .proxy_count = request.proxy_count};
+      .proxy_count = request.proxy_count,
+      .vote_epoch = vote_epoch};
   char* message =
       endpoint_.allocate_message(receiver, type, sizeof(header) + request.key_and_payload.size());
   std::ranges::copy(request.key_and_payload, store_value(message, header));
@@ -277,13 +298,34 @@ void Router::deliver_replies() {
   };
   for (size_t count = 0; count < callback_prefetch_distance; ++count) prefetch_next_callback();
   for (ByteReader replies(received_replies_.view()); !replies.empty(); prefetch_next_callback()) {
-    ByteReader reply(replies.read_string());
-    if (PendingRequest* request = find_request(reply.read_value<uint64_t>())) {
-      complete_request(*request, reply.get_remaining());
-    }
+    deliver_reply(replies.read_string());
   }
   received_replies_.clear();
   if (received_replies_.capacity() > 4 * max_undelivered_size_bytes) received_replies_ = {};
+}
+
+void Router::deliver_reply(std::string_view message) {
+  ByteReader reply(message);
+  PendingRequest* request = find_request(reply.read_value<uint64_t>());
+  if (request == nullptr) return;
+  const EpochProber::Ticket& ticket = tickets_[request->attempt_id % attempt_increment];
+  if (!request->has_ticket || epoch_prober_.is_verified(ticket)) {
+    complete_request(*request, reply.get_remaining());
+  } else if (char* output =
+                 epoch_prober_.hold_message(ticket, message.size(), on_reply_released_)) {
+    store_bytes(output, message);
+  } else {
+    release_reply(message, /*verified_epoch=*/0);
+  }
+}
+
+void Router::release_reply(std::string_view message, uint64_t verified_epoch) {
+  ByteReader reply(message);
+  PendingRequest* request = find_request(reply.read_value<uint64_t>());
+  if (request == nullptr) return;
+  if (verified_epoch != 0) return complete_request(*request, reply.get_remaining());
+  request->has_unanswered_attempt = true;
+  start_attempt(*request);
 }
 
 void Router::receive_redirect(std::string_view message) {

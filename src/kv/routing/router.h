@@ -10,6 +10,7 @@
 #include "base/inlined_queue.h"
 #include "base/prefetch.h"
 #include "kv/request.h"
+#include "kv/routing/epoch_prober.h"
 #include "kv/routing/leader_finder.h"
 #include "kv/routing/node_grid.h"
 #include "kv/routing/route_table.h"
@@ -51,9 +52,11 @@ class Router {
   void update_route(const Route& route) { routes_.update_route(route); }
   void update_route(const SharedRoute& route) { routes_.update_route(route); }
   const RouteTable& get_routes() const { return routes_; }
+  EpochProber& get_epoch_prober() { return epoch_prober_; }
 
   // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.
   void set_grid(NodeGrid grid) { grid_ = std::move(grid); }
+  bool is_direct_peer(NodeId node) const { return grid_.find_proxies(node) == nullptr; }
 
   // The number of routers in the cluster, this one included.
   size_t get_router_count() const { return router_count_; }
@@ -83,6 +86,7 @@ class Router {
     uint16_t key_size_bytes = 0;
     bool has_unanswered_attempt = false;
     uint8_t proxy_count = 0;  // The proxies that it has passed, this router included.
+    bool has_ticket = false;  // The reply of the current attempt counts only once that is verified.
     // Last, because a reply does not need it.
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
@@ -103,13 +107,19 @@ class Router {
   void resume_request(uint64_t attempt_id);
   // Returns zero if the request should go directly to the leader of `route`.
   NodeId select_proxy(const PendingRequest& request, NodeId leader);
-  void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type);
+  // Returns the vote epoch of a follower that this router will have observed before it accepts the
+  // reply, or zero.
+  uint64_t select_vote_epoch(PendingRequest& request, const RouteTarget& target);
+  void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type,
+                    uint64_t vote_epoch = 0);
   void receive_proxy_request(rpc::Address source, std::string_view message);
   void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
   void receive_error(std::string_view message);
   void schedule_retry(PendingRequest& request);
   void receive_reply(std::string_view message);
   void deliver_replies();
+  void deliver_reply(std::string_view message);
+  void release_reply(std::string_view message, uint64_t verified_epoch);
   void receive_redirect(std::string_view message);
   // Resends the requests whose current attempt went to `node`, for any shard if `shard` is zero.
   void resend_requests(NodeId node, ShardId shard);
@@ -123,7 +133,10 @@ class Router {
   size_t router_count_ = 1;
   FullNodes full_nodes_;
   LeaderFinder leader_finder_;
+  EpochProber epoch_prober_;
+  EpochProber::ReleaseHandler on_reply_released_;
   std::vector<PendingRequest> requests_;
+  std::vector<EpochProber::Ticket> tickets_;  // With the indexes of `requests_`.
   std::vector<uint32_t> free_indexes_;
   InlinedQueue<uint64_t, 4> unsent_attempt_ids_;
   ByteBuffer received_replies_;  // Length-prefixed messages.
