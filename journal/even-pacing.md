@@ -48,4 +48,7 @@ The cause of the 211 ms is unknown. That run was slow throughout: its closed-loo
 operation, against 19 to 26 in the other five, with 0.2% steal time. The runs compacted different amounts: in the first pair the new version
 compacted half as much. The cached main number was not measured again. There is no budget of disk bandwidth.
 
+**No gain is shown on the cached graph.** For 20 s at 1.4M operations/s on 18 cores, 4e40602 had a p99 of 35.3
+and 24.6 ms. One later run of ee6f224, which has other changes too, had 30.7 ms on a busier machine.
+
 A checkpoint's start still appears in iterations of 5 to 9 ms, in which it collects the outcome tables.
