@@ -102,6 +102,15 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                   "Whether replicas move and shards merge automatically")
       ->default_str("true")
       ->group("Tuning");
+  const auto store_engine = [&options](const std::string& name) {
+    options.uses_page_engine = name == "pages";
+  };
+  command
+      .add_option_function<std::string>("--engine", store_engine,
+                                        "Storage engine of a new store; pages is experimental")
+      ->check(CLI::IsMember({"rocksdb", "pages"}))
+      ->default_str("rocksdb")
+      ->group("Tuning");
 }
 
 void add_server_command(CLI::App& app) {

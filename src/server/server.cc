@@ -18,6 +18,7 @@
 #include "server/memory_controller.h"
 #include "server/monitoring/http_routes.h"
 #include "server/monitoring/monitor.h"
+#include "storage/page_engine.h"
 
 namespace hivegraph::server {
 namespace {
@@ -147,25 +148,45 @@ class Server {
         std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
                   options_.reactor_count * max_replay_bytes_per_reactor});
     node.open_engine = [this](const std::string& directory) {
-      std::vector<CoreScheduler*> schedulers(runtime_.get_reactor_count());
-      for (size_t index = 0; index < schedulers.size(); ++index) {
-        schedulers[index] = &runtime_.get_reactor(index).get_scheduler();
-      }
-      auto engine = storage::open_rocksdb_engine(
-          {.directory = directory,
-           .memory_bytes = budget_.engine_bytes,
-           .maintenance_delay = 8s,
-           .sequence_path =
-               std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE",
-           .schedulers = std::move(schedulers),
-           .fixed_boundary = {kv::local_key_prefix},
-           // A byte of an index saves far more disk reads than a byte of the cache.
-           .max_borrowed_bytes = budget_.cache_bytes / 4});
+      auto engine = open_engine(directory);
       // A running node opens only the engines of retired stores.
       if (engine.ok() && !node_) engine_ = engine->get();
       return engine;
     };
     return node;
+  }
+
+  absl::StatusOr<std::unique_ptr<storage::RocksDbEngine>> open_engine(
+      const std::string& directory) {
+    const std::string sequence_path =
+        std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE";
+    ASSIGN_OR_RETURN(const auto is_page_engine,
+                     storage::detect_page_engine(runtime_.get_file_system(), directory));
+    if (is_page_engine.value_or(options_.uses_page_engine)) {
+      log_info("{} uses the experimental page engine", directory);
+      return storage::open_page_engine(runtime_,
+                                       {.directory = directory,
+                                        .max_resident_delta_bytes = budget_.cache_bytes / 8,
+                                        .uses_async_reads = true,
+                                        .uses_background_rewrites = !node_,
+                                        .sequence_path = sequence_path,
+                                        .fixed_boundary = {kv::local_key_prefix}});
+    }
+    if (options_.uses_page_engine)
+      log_warning("ignoring --engine pages: {} holds a RocksDB database", directory);
+    std::vector<CoreScheduler*> schedulers(runtime_.get_reactor_count());
+    for (size_t index = 0; index < schedulers.size(); ++index) {
+      schedulers[index] = &runtime_.get_reactor(index).get_scheduler();
+    }
+    return storage::open_rocksdb_engine(
+        {.directory = directory,
+         .memory_bytes = budget_.engine_bytes,
+         .maintenance_delay = 8s,
+         .sequence_path = sequence_path,
+         .schedulers = std::move(schedulers),
+         .fixed_boundary = {kv::local_key_prefix},
+         // A byte of an index saves far more disk reads than a byte of the cache.
+         .max_borrowed_bytes = budget_.cache_bytes / 4});
   }
 
   void add_frontend(size_t reactor_index) {

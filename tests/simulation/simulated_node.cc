@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "graph/layout/cache_hints.h"
 #include "server/commands/commands.h"
+#include "storage/page_engine.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -28,9 +29,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
   for (size_t index = 0; index < scenario_.node_count; ++index) {
     options.join_addresses.push_back(format_peer_address(get_host_name(index)));
   }
-  options.open_engine = [this](const std::string& directory) {
-    return open_memory_engine(machine_.disk, directory);
-  };
+  options.open_engine = [this](const std::string& directory) { return open_engine(directory); };
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
   options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
   options.store.get_key_group = graph::get_key_group;
@@ -39,6 +38,19 @@ cluster::NodeOptions SimulatedNode::make_options() {
                                                          graph::get_spread_group};
   options.initial_names = {"follow", "like"};
   return options;
+}
+
+absl::StatusOr<std::unique_ptr<storage::Engine>> SimulatedNode::open_engine(
+    const std::string& directory) {
+  if (!uses_page_engine) return open_memory_engine(machine_.disk, directory);
+  return storage::open_page_engine(
+      *runtime_,
+      {.directory = directory,
+       .slice_size_bytes = draw_choice<size_t>(machine_.scheduler, {1, 4, 16}) * kibibyte,
+       .max_resident_delta_bytes = draw_choice<size_t>(machine_.scheduler, {0, 16}) * kibibyte,
+       .uses_background_rewrites = !node_,
+       .sequence_path = directory + "/../log/ENGINE_SEQUENCE",
+       .fixed_boundary = {kv::local_key_prefix}});
 }
 
 void SimulatedNode::start_process() {

@@ -1,14 +1,13 @@
 #include "storage/engine/sequence_file.h"
 
 #include "base/logging.h"
-#include "runtime/system_runtime.h"
 #include "storage/log/frame.h"
 
 namespace hivegraph::storage {
 
 absl::StatusOr<uint64_t> SequenceFile::read_sequence() const {
   if (path_.empty()) return 0;
-  const absl::StatusOr<std::string> content = get_system_file_system().read_file(path_);
+  const absl::StatusOr<std::string> content = file_system_.read_file(path_);
   if (absl::IsNotFound(content.status())) return 0;
   RETURN_IF_ERROR(content.status());
   ByteReader reader(*content);
@@ -25,7 +24,7 @@ absl::Status SequenceFile::write_sequence(uint64_t sequence) {
   AlignedBytes block(File::alignment_bytes);
   store_value(block.data(), sequence);
   store_value(block.data() + sizeof(sequence), ~sequence);
-  const auto file = get_system_file_system().open_file(path_);
+  const auto file = file_system_.open_file(path_);
   if (absl::IsNotFound(file.status())) return absl::OkStatus();
   RETURN_IF_ERROR(file.status());
   RETURN_IF_ERROR((*file)->write_at(0, {block.data(), block.size()}));

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "runtime/system_runtime.h"
 
 namespace hivegraph::storage {
 
@@ -12,7 +13,8 @@ namespace hivegraph::storage {
 class SequenceFile {
  public:
   // Records nothing if `path` is empty or its directory is missing.
-  explicit SequenceFile(std::string path) : path_(std::move(path)) {}
+  explicit SequenceFile(std::string path, FileSystem& file_system = get_system_file_system())
+      : path_(std::move(path)), file_system_(file_system) {}
 
   // Returns zero if the file is missing or damaged, which is no evidence against the engine.
   absl::StatusOr<uint64_t> read_sequence() const;
@@ -21,6 +23,7 @@ class SequenceFile {
 
  private:
   const std::string path_;
+  FileSystem& file_system_;
   std::mutex mutex_;
   uint64_t next_sequence_ = 0;
 };

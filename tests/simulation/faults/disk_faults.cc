@@ -89,17 +89,27 @@ Task<> corrupt_rows(FaultContext& context, SimulatedNode& node) {
       if (key.front() < kv::local_key_prefix) keys.push_back(key);
     }
   }
-  if (keys.empty() || context.disk_loss_budget == 0) co_return;
+  if ((keys.empty() && !SimulatedNode::uses_page_engine) || context.disk_loss_budget == 0)
+    co_return;
   --context.disk_loss_budget;
   ++context.corrupted_disk_count;
   SimulatedCluster& cluster = context.cluster;
   for (uint64_t count = 1 + cluster.draw_below(4); count > 0; --count) {
-    const std::string& key = draw_element(cluster, keys);
-    const std::string& other_key = cluster.draw_boolean(0.7) ? key : draw_element(cluster, keys);
-    const KeyRange range{std::min(key, other_key), std::max(key, other_key) + '\0'};
     count_event<"corrupted key ranges">();
-    log_info("{} loses the rows in [{:?}, {:?})", node.get_host(), range.start, range.end);
-    disk.corrupt_rows(SimulatedNode::data_directory, range, /*is_known=*/cluster.draw_boolean(0.5));
+    if (SimulatedNode::uses_page_engine) {
+      log_info("the page file of {} is corrupted", node.get_host());
+      // Most of the file is padding or free space.
+      for (uint64_t bit_count = 1 + cluster.draw_below(16); bit_count > 0; --bit_count) {
+        disk.corrupt_file(fmt::format("{}/store/engine/pages", SimulatedNode::data_directory));
+      }
+    } else {
+      const std::string& key = draw_element(cluster, keys);
+      const std::string& other_key = cluster.draw_boolean(0.7) ? key : draw_element(cluster, keys);
+      const KeyRange range{std::min(key, other_key), std::max(key, other_key) + '\0'};
+      log_info("{} loses the rows in [{:?}, {:?})", node.get_host(), range.start, range.end);
+      disk.corrupt_rows(SimulatedNode::data_directory, range,
+                        /*is_known=*/cluster.draw_boolean(0.5));
+    }
     co_await context.wait_for_fault_end();
   }
 }
