@@ -75,7 +75,7 @@ class Store {
   virtual void fence_replicas(const std::vector<Route>& routes) = 0;
 
   virtual StoreStatistics get_statistics() const = 0;
-  // These two take constant time.
+  // Takes constant time.
   virtual uint64_t get_lookup_count() const = 0;
 };
 

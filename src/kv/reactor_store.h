@@ -98,8 +98,6 @@ class ReactorStore final : public Store, private ReplicaHost {
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   Callback<const Route&> route_listener_;
   bool is_draining_ = false;
-  // When writes were first found waiting, and the number of checkpoints until then.
-  std::optional<std::pair<MonotonicTime, uint64_t>> write_wait_start_;
 };
 
 }  // namespace hivegraph::kv

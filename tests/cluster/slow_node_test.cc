@@ -3,33 +3,6 @@
 namespace hivegraph::cluster {
 namespace {
 
-// While `is_hung` is set, no lookup completes.
-class HangingEngine final : public storage::Engine {
- public:
-  HangingEngine(std::unique_ptr<storage::Engine> engine, const bool& is_hung)
-      : engine_(std::move(engine)), is_hung_(is_hung) {}
-
-  absl::Status get_values(std::span<const std::string_view> keys,
-                          storage::ScanVisitor visit) override {
-    return engine_->get_values(keys, visit);
-  }
-  void start_lookup(std::string_view key, Reactor& reactor,
-                    Callback<std::optional<std::string_view>> on_done) override {
-    if (!is_hung_) engine_->start_lookup(key, reactor, std::move(on_done));
-  }
-  bool may_contain(std::string_view key) const override {
-    return is_hung_ || engine_->may_contain(key);
-  }
-  std::shared_ptr<const storage::EngineSnapshot> create_snapshot() override {
-    return engine_->create_snapshot();
-  }
-  std::unique_ptr<storage::BatchWriter> create_batch() override { return engine_->create_batch(); }
-
- private:
-  std::unique_ptr<storage::Engine> engine_;
-  const bool& is_hung_;
-};
-
 class SlowNodeTest : public ClusterFixture {
  protected:
   static constexpr size_t slow_index = 2;

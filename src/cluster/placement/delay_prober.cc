@@ -52,9 +52,8 @@ Task<> DelayProber::probe_periodically() {
     const ResourceDelays medians = detector_.get_persistent_delays();
     log_warning(
         "this node transfers its leaders because its {} is slower than its peers': the delays are "
-        "{} ms for storage, {} ms for scheduling, {} ms for the log and {} ms for the network",
-        format_as(slowness), medians.storage / 1ms, medians.scheduling / 1ms, medians.log / 1ms,
-        medians.network / 1ms);
+        "{} ms for scheduling, {} ms for the log and {} ms for the network",
+        format_as(slowness), medians.scheduling / 1ms, medians.log / 1ms, medians.network / 1ms);
   }
 }
 

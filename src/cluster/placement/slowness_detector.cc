@@ -15,7 +15,6 @@ struct Resource {
 
 // A delay of one resource also appears in the measurements of those that follow it.
 constexpr std::array<Resource, slow_resource_count> resources = {{
-    {Slowness::Storage, &ResourceDelays::storage, 2s},
     {Slowness::Scheduling, &ResourceDelays::scheduling, 5ms},
     {Slowness::Log, &ResourceDelays::log, 20ms},
     {Slowness::Network, &ResourceDelays::network, 10ms},

@@ -11,7 +11,6 @@
 namespace hivegraph::cluster {
 
 struct ResourceDelays {
-  Duration storage{};     // See kv::Store::measure_storage_wait().
   Duration scheduling{};  // How late a reactor's timer expires.
   Duration log{};         // Until the appended records are durable.
   Duration network{};     // The rise of the round trip to every probed peer.

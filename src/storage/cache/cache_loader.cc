@@ -32,19 +32,8 @@ uint64_t CacheLoader::add_key(std::string_view key) {
 
 void CacheLoader::submit_open_batch() {
   if (!open_batch_) return;
-  pending_batches_[open_batch_->id] = {reactor_.get_time(), open_batch_->key_count};
   waiting_batches_.push_back(std::move(open_batch_));
   start_waiting_batches();
-}
-
-Duration CacheLoader::get_oldest_batch_age() const {
-  if (pending_batches_.empty()) return {};
-  return reactor_.get_time() - pending_batches_.begin()->second.submission_time;
-}
-
-void CacheLoader::count_finished_keys(uint64_t batch_id, size_t key_count) {
-  const auto batch = pending_batches_.find(batch_id);
-  if ((batch->second.undelivered_key_count -= key_count) == 0) pending_batches_.erase(batch);
 }
 
 void CacheLoader::start_waiting_batches() {
@@ -74,7 +63,6 @@ void CacheLoader::finish_lookup(uint64_t batch_id, std::string_view key,
   if (value) {
     part.rows.append_string(key);
     part.rows.append_string(*value);
-    count_finished_keys(batch_id, 1);
   } else {
     part.keys.append_string(key);
     ++part.key_count;
@@ -121,8 +109,7 @@ void CacheLoader::deliver_rows(std::unique_ptr<LoadBatch> batch) {
   if (!batch->rows.empty() || batch->damaged_key) on_rows_(*batch);
   batch->damaged_key.reset();
   buffered_bytes_ -= std::exchange(batch->rows, {}).size();
-  if (batch->read_key_count < batch->key_count) return submit_batch(std::move(batch));
-  if (batch->key_count > 0) count_finished_keys(batch->id, batch->key_count);
+  if (batch->read_key_count < batch->key_count) submit_batch(std::move(batch));
 }
 
 }  // namespace hivegraph::storage

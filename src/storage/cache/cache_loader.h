@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -35,16 +33,8 @@ class CacheLoader {
   // Returns the ID of the key's batch, which starts when it is full or on submit_open_batch().
   uint64_t add_key(std::string_view key);
   void submit_open_batch();
-  // Of the submitted batches with undelivered keys. Zero if there is none.
-  Duration get_oldest_batch_age() const;
 
  private:
-  struct PendingBatch {
-    MonotonicTime submission_time;
-    size_t undelivered_key_count = 0;
-  };
-
-  void count_finished_keys(uint64_t batch_id, size_t key_count);
   void start_waiting_batches();
   void finish_lookup(uint64_t batch_id, std::string_view key,
                      std::optional<std::string_view> value);
@@ -63,7 +53,6 @@ class CacheLoader {
   std::atomic<size_t> buffered_bytes_ = 0;
   uint64_t last_batch_id_ = 0;
   std::unique_ptr<LoadBatch> open_batch_;
-  absl::btree_map<uint64_t, PendingBatch> pending_batches_;  // By ID.
   std::deque<std::shared_ptr<const LoadBatch>> waiting_batches_;
   size_t lookup_count_ = 0;  // Started, and not yet delivered.
   size_t finished_lookup_count_ = 0;
