@@ -15,7 +15,7 @@ a later entry. A write that has expired is refused, and the refusal reports whet
 |---|---|---|
 | When does the forward list change? | At finalize: a second visit to a cold list on every replica, and reads would overlay acknowledged writes | With the intent. An abort undoes it, and finalizing a commit is 8 bytes of log that touch no list |
 | Who decides between 0 and 1? | The leader, by a read. The delayed first attempt of an add that returned 0 could then create the edge after a removal | Apply. Every write is logged and its outcome recorded |
-| Where does a write wait behind an intent? | A queue on the leader, which needs a bound and is lost with it | The sender retries with backoff, and knows that nothing was applied |
+| Where does a write wait behind an intent? | A queue on the leader, which needs a bound and is lost with it | The sender retries with backoff, and knows that nothing was applied. A queue came later; see `round-trips.md` |
 | Which intents does a read wait for? | All of the list: a list under constant writes starves its readers | Those up to its read index that fall in its page. Later ones are undone in the reply |
 | Bulk writes | A protocol of their own | The same commands with many edges: 56 bytes of log for an edge instead of 120 |
 

@@ -52,7 +52,8 @@ Each reactor now has a **vote epoch**, a counter that starts at random and rises
 leaves its term, is fenced or is destroyed. A follower that answers a read round reports the epoch, and
 becomes a **witness** if it and the leader are a quorum. Later reads wait in a queue of the link, without
 touching their shard. One probe for each link and iteration returns the epoch. If it is unchanged, the
-witness was still in the leader's term after the reads arrived.
+witness was still in the leader's term after the reads arrived. Routers later took over most probes; see
+`round-trips.md`.
 
 ### Model
 
