@@ -167,3 +167,74 @@ One run each on c22dcd9, with default arguments. The scripts are not part of thi
 | `verify_checkpoints_each_shard.py` | 0 | 1.5 s for 500 replicas, with no checkpoint |
 
 Commit 3f01a68 was later reverted; see [fault-testing.md](fault-testing.md#four-failures-with-data-beyond-the-cache).
+
+## After the changes to pacing, flow control and round trips
+
+The method above was repeated for 9654063, but only release 0.1 had the compiler profile.
+[The manual](../docs/performance-network.md) lists every cached run, and
+[the runs beyond memory](../docs/performance-deployment.md#faults-scans-and-shard-count). Shard changes and
+the erased disk now meet their targets, and nodes of 128 MiB load 230,000 to 257,000 edges/s, against 81,000
+to 84,000 for 0.1. With 128 MiB and `--rate 600000` they complete less: 265,000 to 287,000 operations/s,
+against 304,000 to 380,000.
+
+### Two suspected regressions
+
+Neither was confirmed. Each run imported its own directory, and neither binary had the profile. The first
+two pairs ran on one guest and the others on a second.
+
+```sh
+benchmarks/run_deployment.py --size 0.125 --cores-per-node 1 --mode cold-start --warmup 10 --duration 40
+```
+
+| Figure | 4e40602 | e715da1 |
+|---|---|---|
+| Import, thousands of edges/s | 99, 93, 111, 105 | 112, 104, 126, 173 |
+| Warm saturation, thousands of operations/s | 98, 86, 150, 115 | 115, 101, 120, 169 |
+| Cold start at 100,000/s: thousands of failed requests | 540, 889, 170, 170 | 638, 535, 240, 0 |
+| Elections during it | 96, 132, 109, 97 | 214, 144, 218, 262 |
+
+After two pairs the cold start looked worse; the other two were better. The higher election count was not
+explained.
+
+### The profile's part in the gap to 0.1
+
+Capacity and `EDGE.ADD` were below 0.1 in every pair, and idle CPU was twice as high. Three alternating runs
+with the method above:
+
+| Figure | 4e40602 with the profile | 4e40602 without | cba872c without |
+|---|---|---|---|
+| Capacity, thousands of operations/s | 489, 661, 373 | 479, 410, 328 | 393, 493, 260 |
+| Pipelined `EDGE.ADD`, thousands/s | 263, 255, 239 | 199, 221, 187 | 209, 225, 224 |
+| `generate --load`, thousands of edges/s | 463, 579, 482 | 390, 392, 356 | 410, 450, 378 |
+| Idle CPU from 8 to 13 s after the load, % | 0.69, 0.73, 0.78 | 0.91, 0.87, 0.83 | 0.83, 0.85, 0.69 |
+
+So writes are no slower than at 4e40602. Capacity is about 20% lower in two pairs and 20% higher in one,
+which decides nothing. The idle excess is absent in this later window; by reading, it is the delay prober,
+which samples for some time after the last request.
+
+### Saturated nodes detected as slow
+
+One `absent-node` run, at 90% of its warm-up's saturation rate, stayed overloaded for 86 s, of which 38 s were
+after the node's return. Six seconds after the kill, a healthy node logged that its network was slower than
+its peers'. All four nodes then transferred their leaders in turn. The run had 1,163 elections and 0.38 cache
+loads per operation, against about 130 and 0.12 in the other two, and it completed 47% of the offered rate.
+The detector also fired in the one `rebuild` run with refusals, and in none of the other four runs.
+
+By reading, there are two causes:
+
+- A sample is ignored if the reactor used over 75% of its core, but a period takes the maximum of its samples.
+  One sample in which other threads used the core is enough.
+- A busy node reports no delay, but lengthens its peers' round trips. The least busy node then blames its own
+  network.
+
+### Reproductions of 0.1's request path defects
+
+Two runs each of 9654063 and cba872c, and one of release 0.1, with default arguments.
+
+| Scripts | Exit statuses | Release 0.1 |
+|---|---|--:|
+| `hot_value_memory`, `slow_readers`, `dependent_pipeline_closed`, `forward_hub_read_write`, `contended_edge`, `cas_maximum_value`, `engine_hang_keeps_leaders`, `forward_hub_prepare_timeout`, `seal_revocation_timeout`, `property_page_round_trips`, `old_password_blocks_logins`, `repair_blocks_list` | All 0 | All 1 |
+| `throughput_by_shard_count` | **1**, 0, 0, **1** | 1 |
+
+`engine_hang_keeps_leaders` passes because no page fails, but cba872c does not detect hung table reads
+([slow-nodes.md](slow-nodes.md)). Its exit status does not show that the defect is fixed.
