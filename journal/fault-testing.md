@@ -227,3 +227,35 @@ All 313 tests passed on c22dcd9. On c0dc264, four seeds of `test_faults_with_dat
 | 20 | No recovery within 90 s from an old disk. | The leaders' disks were nearly full, so they dropped their retained entries, and the follower needed further snapshots. | 3f01a68 and c0dc264, which can both slow a snapshot, were reverted. The cause was [fixed later](catch-up.md#snapshots-that-repeated). |
 
 All 313 tests then passed on 6fa220c.
+
+## Repeat with direct replies and flow control
+
+Commit a2c8343, built without a profile, ran as three clusters and a control on five 4-core machines,
+with the recorders on a sixth. The servers' CPUs were 88 to 100% busy when sampled after the last fault.
+The 240 s had 2 power losses of all machines and 2 of one, 2 kills (one with an erased disk), pauses of 12
+and 3 s, and 4 partitions: one machine, two against three, one-way, and one link. Power could only be cut
+one machine at a time, so all nodes were first stopped within 1 ms by SIGSTOP. Clients completed 154
+splits, 391 merges, 53 moves and 214 leader transfers.
+
+| Cluster | Operations | Acknowledged writes | Checked load beside the recorder |
+|---|--:|--:|---|
+| 5 nodes of 192 MiB with 385 MB each; 974 shards; buffered writes, 5 ms delays | 2,794,617 | 523,678 | 1,654,674 answers of the standard workload |
+| 5 nodes, 5 replicas; 65 shards; the same disks | 2,061,588 | 389,892 | 19,729 pages of purged hubs; an import of 599,737 edges through all faults, equal to its export |
+| 4 nodes of 128 MiB; 725 shards; direct I/O | 1,317,453 | 346,343 | 615,284 cold writes and 6,712 scans of cold lists, some before the faults |
+| Control: 3 nodes without the log's sync | 867,614 | 108,488 | |
+
+The three clusters passed the checks of linearizability, scans, degrees, refusal without a majority,
+reply deadlines and recovery, and `hivegraph verify`. The control lost all three stores at the first power
+loss and failed the recovery check, so it does not show that a single lost write would be found.
+
+Heartbeats between the machines supplied the intervals. The other nodes were `available` during a
+minority's fault that began in a healthy cluster, except for the one-way and one-link partitions. That
+check failed in every cluster:
+
+| Requests | Symptom | Cause |
+|--:|---|---|
+| 51 | A write failed up to 34 ms before its `DEADLINE`. | The checker assumes one wall clock. The machines were 3 to 44 ms ahead of the recorder after the run, and no write was early by more than its node's offset. |
+| 12 | In the four-node cluster, requests without a `DEADLINE` got `UNAVAILABLE` on surviving nodes after the first kill. A shard of keys did not answer for 4.7 s. | Not found, and not fixed. |
+
+Not run: thousands of shards in one cluster, TLS, the page engine, backups, full or old disks, clock
+jumps, and pipelines long enough to restart their timeout.
