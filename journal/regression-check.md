@@ -227,6 +227,21 @@ By reading, there are two causes:
 - A busy node reports no delay, but lengthens its peers' round trips. The least busy node then blames its own
   network.
 
+A change for both ignores a period if most of its samples were busy, and reports unfiltered delays to peers.
+It was compared with cba872c once on each of three guests: `--size 0.125 --mode absent-node --duration 10` at
+95% of the saturation rate, which overloads the three remaining nodes. Each pair shared a data directory, and
+the changed binary ran first in the second pair.
+
+| Figure | cba872c | With the change |
+|---|---|---|
+| Warnings that a node is slow | 2, 3, 3 | 0, 0, 0 |
+| Elections | 188, 402, 329 | 74, 82, 67 |
+| Completed, thousands of operations/s | 79, 39, 68 | 107, 103, 81 |
+| Caught up after the return, s | 7.2, 4.4, 7.1 | Over 10, 9.9, over 10 |
+| Snapshots | 0, 0, 0 | 0, 1, 0 |
+
+With the change, `run_network.py --mode slow-node` reached its latency target after 4, 5 and 4 s.
+
 ### Reproductions of 0.1's request path defects
 
 Two runs each of 9654063 and cba872c, and one of release 0.1, with default arguments.
