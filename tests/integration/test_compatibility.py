@@ -1,5 +1,6 @@
 """The data directory, backup and cursors of every release stay readable. See release_fixture.py."""
 
+import fcntl
 import json
 import shutil
 
@@ -9,6 +10,14 @@ from harness import scan_list, wait_until
 from release_fixture import FIXTURE_DIRECTORY, Contents, is_hub_split
 
 ARCHIVE_PATHS = sorted(FIXTURE_DIRECTORY.glob("*.tar.xz"))
+
+
+@pytest.fixture(autouse=True)
+def run_serially():
+    """A copy of a node exits if another worker's copy answers at the archived peer address."""
+    with ARCHIVE_PATHS[0].open() as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield
 
 
 @pytest.fixture(scope="module", params=ARCHIVE_PATHS, ids=lambda path: path.name)
