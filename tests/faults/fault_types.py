@@ -143,7 +143,6 @@ def fill_disks(run, nodes):
     for node in full_nodes:
         node.limit_free_space(None)
     time.sleep(1)  # A node whose write failed at the last moment is still exiting.
-    run.full_disk_processes.update(node.process for node in full_nodes)
 
 
 @contextmanager

@@ -35,7 +35,6 @@ class RecordedRun:
         self.random = random.Random(seed)
         self.minority_size = replica_count // 2
         self.totals = Counter()
-        self.full_disk_processes = set()
         self.intervals = []
 
     def log_event(self, description: str, nodes: Sequence[FaultyNode] = ()) -> None:
@@ -75,18 +74,9 @@ class RecordedRun:
         self.start_stopped_nodes()
         self.log_event("waiting for recovery")
         wait_until(self._is_healthy, "every node reports health", RECOVERY_TIMEOUT_SECONDS)
-        self.full_disk_processes.clear()
         self.log_event("recovered")
 
-    def _restart_late_full_disk_exits(self) -> None:
-        """On a slow disk, the exit after a failed write can end after the fault does."""
-        for node in self.nodes:
-            if node.process in self.full_disk_processes and not node.is_running():
-                assert "No space left on device" in node.read_log().splitlines()[-1]
-                node.restart()
-
     def _is_healthy(self) -> bool:
-        self._restart_late_full_disk_exits()
         addresses = {node.address for node in self.nodes}
         for node in self.nodes:
             assert node.is_running(), f"{node.name} exited:\n{node.read_log()[-2000:]}"
