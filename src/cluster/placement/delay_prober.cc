@@ -29,7 +29,7 @@ DelayProber::DelayProber(NodeContext& context, PeerClient& peer_client, ReactorS
 }
 
 ResultTask<ResourceDelays> DelayProber::report_delays() const {
-  co_return detector_.get_reference_delays();
+  co_return unfiltered_history_.get_reference_delays();
 }
 
 Task<> DelayProber::probe_periodically() {
@@ -39,9 +39,15 @@ Task<> DelayProber::probe_periodically() {
     const std::vector<NodeId> peers = is_idle ? std::vector<NodeId>() : choose_peers();
     const MonotonicTime end_time = context_.reactor.get_time() + period_duration;
     if (is_idle) co_await sleep_for(context_.reactor, period_duration);
+    const size_t first_sample_index = sample_count_;
     ResourceDelays delays = co_await sample_delays(peers);
     while (context_.reactor.get_time() < end_time) delays.raise_to(co_await sample_delays(peers));
 
+    // A busy reactor has some samples with a low CPU share, in which other threads used its core.
+    if (2 * std::exchange(busy_sample_count_, 0) > sample_count_ - first_sample_index) {
+      delays.scheduling = delays.network = {};
+    }
+    unfiltered_history_.add_period(std::exchange(unfiltered_delays_, {}));
     detector_.add_period(delays);
     const Slowness slowness = detector_.update_slowness(peer_delays_, context_.reactor.get_time());
     if (context_.slowness.exchange(slowness) == slowness) continue;
@@ -102,10 +108,13 @@ Task<ResourceDelays> DelayProber::sample_delays(std::vector<NodeId> peers) {
     peer_delays_.push_back(sample->delays);
     added_round_trip = std::min(added_round_trip, sample->added_round_trip);
   }
-  if (!is_busy) {
-    delays.scheduling = elapsed - interval;
-    // One slow link does not show which of its nodes is the cause.
-    if (peer_delays_.size() == probed_peer_count) delays.network = added_round_trip;
+  delays.scheduling = elapsed - interval;
+  // One slow link does not show which of its nodes is the cause.
+  if (peer_delays_.size() == probed_peer_count) delays.network = added_round_trip;
+  unfiltered_delays_.raise_to(delays);
+  if (is_busy) {
+    ++busy_sample_count_;
+    delays.scheduling = delays.network = {};
   }
   co_return delays;
 }

@@ -40,6 +40,11 @@ class DelayProber {
   ReactorStores& stores_;
   MetadataCache& cache_;
   SlownessDetector detector_;
+  // Includes the samples of busy reactors. Peers compare with it, because a busy reactor also
+  // lengthens their round trips.
+  SlownessDetector unfiltered_history_;
+  ResourceDelays unfiltered_delays_;  // Of the current period.
+  size_t busy_sample_count_ = 0;      // In the current period.
   size_t sample_count_ = 0;
   uint64_t activity_count_ = 0;
   std::vector<ResourceDelays> peer_delays_;  // From the last sample.
