@@ -20,11 +20,9 @@ constexpr size_t retained_bytes = 16 * mebibyte;
 void append_records(benchmark::State& state) {
   const TemporaryDirectory directory;
   const auto runtime = create_system_runtime({.reactor_count = 1}).value();
-  const auto log =
-      open_log(*runtime,
-               {.directory = directory.get_path("log"), .min_sync_interval = state.range(0) * 1us},
-               [](auto) { return absl::OkStatus(); })
-          .value();
+  const auto log = open_log(*runtime, {.directory = directory.get_path("log")}, [](auto) {
+                     return absl::OkStatus();
+                   }).value();
   Reactor& reactor = runtime->get_reactor(0);
   const std::string record(record_size_bytes, 'r');
   std::vector<Duration> latencies;
@@ -58,11 +56,7 @@ void append_records(benchmark::State& state) {
   state.counters["max_us"] = latencies.back() / 1us;
   state.counters["sync_count"] = synced_positions.size();
 }
-BENCHMARK(append_records)
-    ->ArgName("interval_us")
-    ->ArgsProduct({{0, 500, 1000, 2000}})
-    ->Iterations(append_count)
-    ->MeasureProcessCPUTime();
+BENCHMARK(append_records)->Iterations(append_count)->MeasureProcessCPUTime();
 
 }  // namespace
 }  // namespace hivegraph::storage
