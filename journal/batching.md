@@ -62,3 +62,8 @@ On loopback at 83,000 per core, p50 was 4.8, 4.9 and 4.7 ms with this pacing and
 A full send queue used to reset the peer. Now a leader postpones the reads of a congested destination,
 and large replies take the bulk connection. Pausing the link's input instead would deadlock two nodes
 that are congested toward each other.
+
+## After merging
+
+The gain did not reproduce: `run_network.py --mode server-cpu` on three nodes of two cores took 107 µs per
+operation. The window apparently stayed closed, perhaps because of the greater number of connections.

@@ -259,3 +259,13 @@ check failed in every cluster:
 
 Not run: thousands of shards in one cluster, TLS, the page engine, backups, full or old disks, clock
 jumps, and pipelines long enough to restart their timeout.
+
+## Open failures at a2c8343
+
+- One test of the whole suite failed. Its name and log were lost with its machine.
+- Simulator seed 56801623, one of 6,000, fails with "a write of pipeline 47 returned 0". Two similar failures on
+  other builds followed a forced shard recovery, so the checker may be wrong. A lost write is not ruled out.
+- On 4db538e, `test_purge_under_faults[2]` timed out: a node's exit on a full disk ended 0.3 s after the test's
+  restart step. A correction of the test was less strict, and was reverted.
+- On 4db538e, the node of `test_sigterm_cancels_a_full_compaction` ran out of space for its log. That test then
+  failed in none of six runs on a2c8343, and in one of six on 4e40602.

@@ -34,3 +34,6 @@ then 8 to 10 ms, as before the fault. [regression-check.md](regression-check.md)
   **a node whose table reads hang still keeps its leaders.**
 
 Two slow nodes of three keep their leaders too.
+
+Saturated nodes were first taken for slow ones, and handed their leaders to cold peers in turn. Commit d4cbc79
+adds the filter that [regression-check.md](regression-check.md) measures.
