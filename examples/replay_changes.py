@@ -8,69 +8,142 @@ its time and keeps its properties.
 
 import argparse
 import csv
-import itertools
+import os
 import sys
 import time
-from typing import Any
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any, NamedTuple
 
 import redis
 from connection import SETTINGS
 
 BATCH_SIZE = 1000
+READ_SIZE_BYTES = 1 << 20
 DEADLINE_SECONDS = 5
 SETTLEMENT_SECONDS = 10
-RETRYABLE_PREFIXES = ("UNAVAILABLE", "OVERLOADED", "INDETERMINATE")
+RETRYABLE_PREFIXES = ("UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "FULL")
 
-Command = list[str | bytes]
-
-
-def build_command(edge_type: str, line_number: int, fields: list[str]) -> Command:
-    match fields:
-        case ["add", source, target, time_ms]:
-            return ["EDGE.ADD", edge_type, source, target, "TIME", time_ms]
-        case ["remove", source, target]:
-            return ["EDGE.REMOVE", edge_type, source, target]
-    raise SystemExit(f"line {line_number}: expected an add or a remove, got {fields}")
+Command = tuple[str | bytes | int, ...]
 
 
-def execute_batch(client: redis.Redis, commands: list[Command]) -> list[Any]:
-    """Returns the replies. Repeats the whole batch after a failure.
+class Edge(NamedTuple):
+    edge_type: str
+    source: int
+    target: int
 
-    Repeating only a failed add would put it after a later removal of the same edge.
+    def get_properties_key(self) -> str:
+        """Returns the key that holds the properties while the edge's time is replaced."""
+        return f"replay_changes:{self.edge_type}:{self.source}:{self.target}"
+
+
+class Change(NamedTuple):
+    """A removal if `has_removal`, followed by an add unless `time_ms` is None."""
+
+    edge: Edge
+    has_removal: bool
+    time_ms: int | None
+
+
+def parse_change(edge_type: str, line_number: int, line: bytes) -> Change:
+    with suppress(ValueError, csv.Error):
+        match next(csv.reader([line.decode("utf-8-sig")])):
+            case ["add", source, target, time_ms]:
+                return Change(Edge(edge_type, int(source), int(target)), False, int(time_ms))
+            case ["remove", source, target]:
+                return Change(Edge(edge_type, int(source), int(target)), True, None)
+    raise SystemExit(f"line {line_number}: expected an add or a remove, got {line[:200]!r}")
+
+
+def read_batches(edge_type: str) -> Iterator[list[Change]]:
+    """Yields the changes that have arrived, without waiting for a full batch."""
+    line_count = 0
+    incomplete_line = b""
+    while data := os.read(sys.stdin.fileno(), READ_SIZE_BYTES) or (incomplete_line and b"\n"):
+        *lines, incomplete_line = (incomplete_line + data).split(b"\n")
+        rows = enumerate(lines, start=line_count + 1)
+        changes = [parse_change(edge_type, number, line) for number, line in rows if line.strip()]
+        line_count += len(lines)
+        for start in range(0, len(changes), BATCH_SIZE):
+            yield changes[start : start + BATCH_SIZE]
+
+
+def combine_changes(changes: list[Change]) -> list[Change]:
+    """Returns one change for each edge, because the writes of an edge run serially."""
+    removed_edges = {change.edge for change in changes if change.has_removal}
+    last_times = {change.edge: change.time_ms for change in changes}
+    return [Change(edge, edge in removed_edges, time_ms) for edge, time_ms in last_times.items()]
+
+
+def execute_commands(client: redis.Redis, commands: list[Command]) -> list[Any]:
+    deadline = ("DEADLINE", int((time.time() + DEADLINE_SECONDS) * 1000))
+    pipeline = client.pipeline(transaction=False)
+    for command in commands:
+        has_deadline = command[0] in ("EDGE.ADD", "EDGE.REMOVE")
+        pipeline.execute_command(*command, *(deadline if has_deadline else ()))
+    replies: list[Any] = pipeline.execute(raise_on_error=False)
+    for command, reply in zip(commands, replies, strict=True):
+        if isinstance(reply, redis.ResponseError):
+            raise redis.ResponseError(f"{reply}, in {command[:4]}")
+    return replies
+
+
+def apply_changes(client: redis.Redis, changes: list[Change]) -> None:
+    """Applies changes of distinct edges. It can be interrupted at any point and repeated.
+
+    EDGE.ADD keeps the time of an existing edge, so an edge with another time is added anew. Its
+    properties are stored under a key from before its removal until after its add.
     """
-    while True:
-        deadline_ms = int((time.time() + DEADLINE_SECONDS) * 1000)
-        pipeline = client.pipeline(transaction=False)
-        for command in commands:
-            deadline = [] if command[0] == "EDGE.GET" else ["DEADLINE", deadline_ms]
-            pipeline.execute_command(*command, *deadline)
+    writes: list[Command] = []
+    reads: list[Command] = []
+    for edge, has_removal, time_ms in changes:
+        if has_removal:
+            writes.append(("EDGE.REMOVE", *edge))
+        if time_ms is not None:
+            writes.append(("EDGE.ADD", *edge, "TIME", time_ms))
+        reads += [("EDGE.GET", *edge), ("KV.GET", edge.get_properties_key())]
+    replies = iter(execute_commands(client, writes + reads)[len(writes) :])
+
+    key_writes: list[Command] = []
+    corrections: list[Command] = []
+    key_deletions: list[Command] = []
+    for edge, has_removal, time_ms in changes:
+        stored_edge, saved_properties = next(replies), next(replies)
+        if time_ms is not None:
+            stored_time_ms, properties = stored_edge
+            if stored_time_ms != time_ms:
+                corrections.append(("EDGE.REMOVE", *edge))
+                if properties:
+                    saved_properties = properties
+                    key_writes.append(("KV.PUT", edge.get_properties_key(), properties))
+            if saved_properties and not has_removal:
+                properties = properties or saved_properties
+            if [time_ms, properties] != stored_edge:
+                corrections.append(("EDGE.ADD", *edge, "TIME", time_ms, "PROPS", properties))
+        if saved_properties:
+            key_deletions.append(("KV.DELETE", edge.get_properties_key()))
+    for commands in (key_writes, corrections, key_deletions):
+        execute_commands(client, commands)
+
+
+def apply_batch(client: redis.Redis, changes: list[Change]) -> None:
+    """Leaves each edge in the state of its last change, and repeats what fails."""
+    pending_parts = [combine_changes(changes)]
+    while pending_parts:
+        part = pending_parts.pop()
         try:
-            return pipeline.execute()
+            apply_changes(client, part)
         except redis.AuthenticationError:
             raise
         except redis.RedisError as error:
-            is_retryable = any(prefix in str(error) for prefix in RETRYABLE_PREFIXES)
+            is_retryable = str(error).startswith(RETRYABLE_PREFIXES)
             if isinstance(error, redis.ResponseError) and not is_retryable:
                 raise
             print(f"repeating a batch in {SETTLEMENT_SECONDS} s: {error}", file=sys.stderr)
             # No write of the failed attempt may take effect after the next attempt.
             time.sleep(SETTLEMENT_SECONDS)
-
-
-def apply_batch(client: redis.Redis, changes: list[Command]) -> None:
-    """Leaves each edge in the state of its last change.
-
-    EDGE.ADD keeps the time of an existing edge, so an edge with another time is added anew.
-    """
-    last_changes = {tuple(change[1:4]): change for change in changes}
-    adds = [change for change in last_changes.values() if change[0] == "EDGE.ADD"]
-    reads: list[Command] = [["EDGE.GET", *add[1:4]] for add in adds]
-    stored_edges = execute_batch(client, changes + reads)[len(changes) :]
-    corrections: list[Command] = []
-    for add, (time_ms, properties) in zip(adds, stored_edges, strict=True):
-        if int(time_ms) != int(add[-1]):
-            corrections += [["EDGE.REMOVE", *add[1:4]], [*add, "PROPS", properties]]
-    execute_batch(client, corrections)
+            # The part may have been too large for one deadline.
+            pending_parts += [half for half in (part[1::2], part[::2]) if half]
 
 
 def main() -> None:
@@ -79,10 +152,9 @@ def main() -> None:
     parser.add_argument("--url", default="redis://127.0.0.1:7400")
     arguments = parser.parse_args()
     client = redis.Redis.from_url(arguments.url, **SETTINGS)
-    rows = enumerate(csv.reader(sys.stdin), start=1)
-    commands = (build_command(arguments.type, number, fields) for number, fields in rows if fields)
+    time.sleep(DEADLINE_SECONDS)  # Until the pending writes of a killed replay have expired.
     change_count = 0
-    while batch := list(itertools.islice(commands, BATCH_SIZE)):
+    for batch in read_batches(arguments.type):
         apply_batch(client, batch)
         change_count += len(batch)
         print(f"applied {change_count} changes", flush=True)

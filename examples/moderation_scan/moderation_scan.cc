@@ -1,10 +1,15 @@
 // Scans the followers of an account in parallel, and prints those that are on a block list.
 // Usage: moderation_scan HOST:PORT ACCOUNT_ID [SINCE_MS] < blocked_ids.txt
+// White space separates the IDs, and '#' starts a comment.
 #include <hivegraph/graph.h>
 
+#include <charconv>
+#include <cstdio>
 #include <future>
 #include <iostream>
-#include <iterator>
+#include <sstream>
+#include <stdexcept>
+#include <string>
 #include <unordered_set>
 
 namespace {
@@ -19,6 +24,29 @@ struct Scan {
   uint64_t since_ms = 0;
   std::unordered_set<uint64_t> blocked_ids;
 };
+
+uint64_t parse_number(const std::string& name, const std::string& text) {
+  uint64_t number = 0;
+  const char* end = text.data() + text.size();
+  const std::from_chars_result result = std::from_chars(text.data(), end, number);
+  if (result.ec == std::errc() && result.ptr == end) return number;
+  throw std::invalid_argument(name + " must be an unsigned 64-bit integer, got '" + text + "'");
+}
+
+std::unordered_set<uint64_t> read_blocked_ids() {
+  constexpr std::string_view byte_order_mark = "\xEF\xBB\xBF";
+  std::unordered_set<uint64_t> ids;
+  std::string line;
+  for (uint64_t line_number = 1; std::getline(std::cin, line); ++line_number) {
+    if (line.starts_with(byte_order_mark)) line.erase(0, byte_order_mark.size());
+    std::istringstream words(line.substr(0, line.find('#')));
+    for (std::string word; words >> word;) {
+      ids.insert(parse_number("the ID in line " + std::to_string(line_number), word));
+    }
+  }
+  if (std::ferror(stdin) != 0) throw std::runtime_error("cannot read the block list");
+  return ids;
+}
 
 // Each thread has its own connection, and scans the interval of one cursor.
 std::vector<uint64_t> find_blocked_followers(const Scan& scan, const std::string& cursor) {
@@ -58,11 +86,12 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   try {
-    using IdIterator = std::istream_iterator<uint64_t>;
-    print_blocked_followers({.connection = {.addresses = {arguments[1]}},
-                             .account_id = std::stoull(arguments[2]),
-                             .since_ms = argument_count == 4 ? std::stoull(arguments[3]) : 0,
-                             .blocked_ids{IdIterator(std::cin), IdIterator()}});
+    print_blocked_followers(
+        {.connection = {.addresses = {arguments[1]}},
+         .account_id = parse_number("ACCOUNT_ID", arguments[2]),
+         .since_ms = argument_count == 4 ? parse_number("SINCE_MS", arguments[3]) : 0,
+         .blocked_ids = read_blocked_ids()});
+    if (!std::cout.flush()) throw std::runtime_error("cannot write standard output");
   } catch (const std::exception& error) {
     std::cerr << "error: " << error.what() << '\n';
     return 1;

@@ -48,6 +48,14 @@ def test_moderation_scan_example_finds_blocked_followers(shared_cluster, prefix)
     result = run_program(program, shared_cluster.nodes[0].address, HUB_ID, 7000, input=blocked_ids)
     assert sorted(map(int, result.stdout.split())) == list(range(7000, 30_000, 7))
 
+    command = (program, shared_cluster.nodes[0].address, HUB_ID)
+    result = run_program(*command, input="\ufeff100\r\n# Spam\n\n101 102 # Bots")
+    assert sorted(result.stdout.split()) == ["100", "101", "102"]
+    for text in ("id", "-1", "7,8", str(2**64)):
+        result = run_program(*command, input=f"100\n{text}\n101\n", check=False)
+        assert (result.returncode, result.stdout) == (1, "")
+        assert f"line 2 must be an unsigned 64-bit integer, got '{text}'" in result.stderr
+
 
 def test_typed_client_calls(shared_cluster, edge_type, prefix):
     program = build_client_project(REPOSITORY_ROOT / "tests/integration/typed_client_test", prefix)
