@@ -17,7 +17,7 @@ from http_client import fetch_path
 from raw_client import RawClient, encode_command
 from redis.backoff import NoBackoff
 from redis.retry import Retry
-from test_node_clients import SCRIPT_PATH
+from test_node_clients import build_scenario_command
 
 
 def wait_for_readiness(node, expected_code=200):
@@ -73,7 +73,7 @@ def test_rolling_restart_behind_haproxy_causes_no_client_error(start_cluster):
         ]
         processes = [
             cleanup.enter_context(
-                start_program("node", SCRIPT_PATH, library, scenario, port, "follow")
+                start_program(*build_scenario_command(library, scenario, port, "follow"))
             )
             for library in ("ioredis", "node-redis")
             for scenario in ("paced-writer", "busy-writer")

@@ -1,59 +1,33 @@
-// Uses a cluster through an unmodified Node.js client. Run by the Python tests.
-// Usage: node check_client.js {ioredis|node-redis|node-redis-resp3} SCENARIO PORT TYPE
+// Uses a cluster through an unmodified Node.js client. test_node_clients.py prepends the snippets of
+// the documents, which define createConnection and startRenewal.
+// Arguments: {ioredis|node-redis|node-redis-resp3} SCENARIO PORT TYPE
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { setTimeout as sleep } from "node:timers/promises";
-import Redis from "ioredis";
-import { createClient } from "redis";
 
-const [libraryName, scenarioName, port, edgeType] = process.argv.slice(2);
+const [libraryName, scenarioName, port, edgeType] = process.argv.slice(1);
 const url = `redis://127.0.0.1:${port}`;
+const protocol = libraryName.endsWith("resp3") ? { RESP: 3 } : {};
 const hubId = (2n ** 64n - 1n).toString();
 const followerIds = Array.from({ length: 250 }, (_, index) =>
   (2n ** 63n + BigInt(index)).toString(),
 );
 
-// The settings of docs/clients.md.
-function createIoredisClient() {
-  const settings = { socketTimeout: 6000, connectTimeout: 2000, maxRetriesPerRequest: 0 };
-  return new Redis(url, { ...settings, lazyConnect: true });
-}
-
-async function sendWithTimeout(client, command) {
-  const timer = setTimeout(() => {
-    client.destroy();
-    client.connect().catch(() => {});
-  }, 6000);
-  return client.sendCommand(command).finally(() => clearTimeout(timer));
-}
-
-async function connectClient() {
+async function sendTransaction(...command) {
   const isIoredis = libraryName === "ioredis";
-  const client = isIoredis
-    ? createIoredisClient()
-    : createClient({ url, RESP: libraryName.endsWith("resp3") ? 3 : 2 });
-  const connection = {
-    readyCount: 0,
-    sendCommand: (...command) =>
-      isIoredis ? client.call(...command) : sendWithTimeout(client, command.map(String)),
-    sendTransaction: (...command) =>
-      (isIoredis ? client.multi().call(...command) : client.multi().addCommand(command)).exec(),
-    close: () => (isIoredis ? client.quit() : client.close()),
-  };
-  client.on("ready", () => connection.readyCount++);
-  client.on("error", (error) => console.error(`connection error: ${error.message}`));
-  await client.connect();
-  return connection;
+  const client = isIoredis ? new Redis(url) : await createClient({ url, ...protocol }).connect();
+  const transaction = isIoredis ? client.multi().call(...command) : client.multi().addCommand(command);
+  return transaction.exec().finally(() => client.quit());
 }
 
-async function addFollowers({ sendCommand }) {
+async function addFollowers() {
   const replies = await Promise.all(
     followerIds.map((id, index) => sendCommand("EDGE.ADD", edgeType, id, hubId, "TIME", index)),
   );
   assert.deepEqual(new Set(replies), new Set([1]));
 }
 
-async function scanFollowers({ sendCommand }, cursor = "0") {
+async function scanFollowers(cursor = "0") {
   const ids = [];
   do {
     const reply = await sendCommand("EDGE.PAGE", edgeType, "IN", hubId, "CURSOR", cursor);
@@ -63,11 +37,10 @@ async function scanFollowers({ sendCommand }, cursor = "0") {
   return ids;
 }
 
-async function checkCommands(connection) {
-  const { sendCommand } = connection;
+async function checkCommands() {
   const [oldestId, secondId] = followerIds;
-  await addFollowers(connection);
-  assert.deepEqual((await scanFollowers(connection)).reverse(), followerIds);
+  await addFollowers();
+  assert.deepEqual((await scanFollowers()).reverse(), followerIds);
   assert.deepEqual(await sendCommand("EDGE.PAGE", edgeType, "OUT", oldestId), ["0", [hubId]]);
   assert.equal(await sendCommand("EDGE.ADD", edgeType, secondId, hubId, "PROPS", "näh"), 0);
   assert.deepEqual(await sendCommand("EDGE.GET", edgeType, secondId, hubId), [1, "näh"]);
@@ -75,42 +48,41 @@ async function checkCommands(connection) {
   assert.equal(await sendCommand("EDGE.GET", edgeType, oldestId, hubId), null);
   assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "IN", hubId), followerIds.length - 1);
   await assert.rejects(sendCommand("EDGE.ADD", edgeType, "-1", hubId), /ERR .*-1/);
-  const transaction = connection.sendTransaction("EDGE.ADD", edgeType, oldestId, hubId);
+  const transaction = sendTransaction("EDGE.ADD", edgeType, oldestId, hubId);
   await assert.rejects(transaction, /transactions are not supported/);
   assert.equal(await sendCommand("EDGE.GET", edgeType, oldestId, hubId), null);
 }
 
 // Keeps writing while the test restarts the node, and continues a scan from before the restart.
-async function checkFailover(connection) {
-  const { sendCommand } = connection;
-  await addFollowers(connection);
+async function checkFailover() {
+  await addFollowers();
   const [cursor, firstPage] = await sendCommand("EDGE.PAGE", edgeType, "IN", hubId);
+  let hasRestarted = false;
+  process.stdin.once("data", () => (hasRestarted = true));
   console.log("scan started");
   let acknowledgedCount = 0;
   for (let remainingCount = 20; remainingCount > 0; ) {
     try {
       await sendCommand("EDGE.ADD", edgeType, hubId, acknowledgedCount);
       acknowledgedCount++;
-      if (connection.readyCount > 1) remainingCount--;
+      if (hasRestarted) remainingCount--;
     } catch (error) {
       assert.doesNotMatch(error.message, /^ERR/);
       await sleep(100);
     }
   }
   assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "OUT", hubId), acknowledgedCount);
-  const remainingIds = await scanFollowers(connection, cursor);
+  const remainingIds = await scanFollowers(cursor);
   assert.deepEqual([...firstPage, ...remainingIds].reverse(), followerIds);
 }
 
 // The test pauses the node before the first line of input, and resumes it before the second.
-async function checkPause(connection) {
-  const { sendCommand } = connection;
+async function checkPause() {
   console.log("connected");
   await once(process.stdin, "data");
   await assert.rejects(sendCommand("EDGE.ADD", edgeType, 1, 2));
   console.log("timed out");
   await once(process.stdin, "data");
-  while (connection.readyCount < 2) await sleep(50);
   assert.equal(await sendCommand("EDGE.GET", edgeType, 1, 2), null, "the write was resent");
 }
 
@@ -122,32 +94,89 @@ async function addEdgesUntilInput(workerCount, pauseMs) {
   console.log("connected");
   const runWorker = async () => {
     while (!isStopping) {
-      assert.equal(await connection.sendCommand("EDGE.ADD", edgeType, edgeCount++, process.pid), 1);
+      assert.equal(await sendCommand("EDGE.ADD", edgeType, edgeCount++, process.pid), 1);
       if (pauseMs > 0) await sleep(pauseMs);
     }
   };
   await Promise.all(Array.from({ length: workerCount }, runWorker));
-  assert.equal(await connection.sendCommand("EDGE.DEGREE", edgeType, "IN", process.pid), edgeCount);
+  assert.equal(await sendCommand("EDGE.DEGREE", edgeType, "IN", process.pid), edgeCount);
 }
 
-// Renews the connection as docs/deployment.md describes.
 async function checkBusyWriter() {
-  const isFinished = addEdgesUntilInput(4, 0).then(() => true);
-  while (!(await Promise.race([isFinished, sleep(500)]))) {
-    const previous = connection;
-    connection = await connectClient();
-    await previous.close();
-  }
+  startRenewal();
+  await addEdgesUntilInput(4, 0);
+}
+
+// Sends dependent writes without waiting for their replies, across many renewals.
+async function checkRenewalOrder() {
+  let isFinished = false;
+  const runRenewals = async () => {
+    for (let index = 0; index < 20; index++) await connection.renew().then(() => sleep(20));
+    isFinished = true;
+  };
+  const runWorker = async (_, source) => {
+    while (!isFinished) {
+      const addition = sendCommand("EDGE.ADD", edgeType, source, source);
+      await sleep(source % 3);
+      const removal = sendCommand("EDGE.REMOVE", edgeType, source, source);
+      assert.deepEqual(await Promise.all([addition, removal]), [1, 1]);
+    }
+  };
+  await Promise.all([runRenewals(), ...Array.from({ length: 20 }, runWorker)]);
+}
+
+// The test interrupts the traffic after the first line of output, and restores it after the second.
+// Each reply must belong to its command, and each command must end before a later timer of 7 s.
+async function checkOutage() {
+  let isRestored = false;
+  process.stdin.once("data", () => (isRestored = true));
+  console.log("connected");
+  let commandCount = 0;
+  let outageTimer;
+  const runWorker = async (_, index) => {
+    for (let remainingCount = 50; remainingCount > 0; await sleep(index)) {
+      const text = `command ${commandCount++}`;
+      const outcome = sendCommand("ECHO", text).catch((error) => error);
+      const timer = setTimeout(() => assert.fail(`${text} is pending after 7 s`), 7000);
+      const reply = await outcome;
+      clearTimeout(timer);
+      if (reply instanceof Error) {
+        outageTimer ??= setTimeout(() => console.log("timed out"), 14_000);
+        continue;
+      }
+      assert.equal(reply, text);
+      if (isRestored) remainingCount--;
+    }
+  };
+  await Promise.all(Array.from({ length: 20 }, runWorker));
+}
+
+async function checkOutageWithRenewal() {
+  startRenewal();
+  await checkOutage();
+}
+
+// The test restarts the node before the line of input.
+async function checkIdleRestart() {
+  console.log("connected");
+  await once(process.stdin, "data");
+  assert.equal(await sendCommand("EDGE.ADD", edgeType, 1, 2), 1);
 }
 
 const scenarios = {
   commands: checkCommands,
   failover: checkFailover,
   pause: checkPause,
+  outage: checkOutage,
+  "outage-with-renewal": checkOutageWithRenewal,
+  "renewal-order": checkRenewalOrder,
+  "idle-restart": checkIdleRestart,
   "paced-writer": () => addEdgesUntilInput(1, 100),
   "busy-writer": checkBusyWriter,
 };
-let connection = await connectClient();
-await scenarios[scenarioName](connection);
+const connection = createConnection({ host: "127.0.0.1", port: Number(port), ...protocol });
+const sendCommand = (...command) => connection.sendCommand(...command.map(String));
+assert.equal(await sendCommand("PING"), "PONG");
+await scenarios[scenarioName]();
 await connection.close();
 console.log("passed");
