@@ -404,7 +404,9 @@ void Cache::apply_splice(CacheSlot& slot, const Splice& splice) {
             : heap_.allocate_entry(entry.get_key(), size_bytes, generation_);
     char* output = store_bytes(copy->get_mutable_value().data(), value.substr(0, splice.offset));
     store_bytes(store_bytes(output, splice.inserted), suffix);
+    const bool has_grown = copy->get_allocation_size() > entry.get_allocation_size();
     CacheEntryPointer previous_entry = table_.replace_entry(slot, std::move(copy));
+    if (has_grown) eviction_policy_.record_growth(slot);
     if (!is_patched) {
       dirty_tracker_.replace_entry(std::move(previous_entry), slot.get_entry(), slot.hash);
     } else if (!is_clean) {

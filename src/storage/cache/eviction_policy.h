@@ -44,6 +44,11 @@ class EvictionPolicy {
     slot.round_or_age = round_;
   }
   void record_load(CacheSlot& slot);
+  // The hand skips the values on probation, so the queues must count each with at least its current
+  // size. Their limit then bounds the bytes that the hand cannot evict.
+  void record_growth(CacheSlot& slot) {
+    if (slot.is_probationary) start_probation(slot);
+  }
   void record_preload(CacheSlot& slot) const;
   // For a value that is cheap to restore or unlikely to be read. It is evicted when its probation
   // ends, or else when the hand passes.
