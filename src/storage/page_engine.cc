@@ -100,7 +100,8 @@ class PageEngine final : public RocksDbEngine {
       slices = SliceMap();
     }
     RETURN_IF_ERROR(slices.status());
-    ASSIGN_OR_RETURN(const uint64_t min_commit_count, sequence_file_.read_sequence());
+    ASSIGN_OR_RETURN(const std::optional<uint64_t> sequence, sequence_file_.read_sequence());
+    const uint64_t min_commit_count = sequence.value_or(0);
     if (slices->get_commit_count() < min_commit_count) {
       return absl::DataLossError(fmt::format("{} ends at commit {}, but the log requires {}",
                                              get_manifest_path(), slices->get_commit_count(),
@@ -314,7 +315,9 @@ class PageEngine final : public RocksDbEngine {
 
   // The extents of the saved slices must not be recycled before the next manifest is durable.
   absl::Status save_manifest(SliceMapPointer slices) {
-    RETURN_IF_ERROR(file_->sync());
+    // The kernel reports a lost write once, and it can belong to another batch or rewrite.
+    if (sync_status_.ok()) sync_status_ = file_->sync();
+    RETURN_IF_ERROR(sync_status_);
     saved_slices_.push_back(std::move(slices));
     RETURN_IF_ERROR(write_page_manifest(runtime_.get_file_system(), get_manifest_path(),
                                         *saved_slices_.back()));
@@ -456,9 +459,10 @@ class PageEngine final : public RocksDbEngine {
   std::vector<KeyRange> damaged_ranges_;
   std::atomic<bool> has_damage_ = false;
 
-  std::mutex write_mutex_;  // Serializes the changes of `slices_`, and guards the next two.
+  std::mutex write_mutex_;  // Serializes the changes of `slices_`, and guards the next three.
   std::vector<SliceMapPointer> saved_slices_;  // Those that the manifest may hold.
   size_t unsaved_rewrite_count_ = 0;
+  absl::Status sync_status_;
 
   std::mutex choice_mutex_;
   std::vector<KeyRange> rewritten_ranges_;

@@ -217,18 +217,18 @@ class IngestingEngine final : public RocksDbEngine {
     RETURN_IF_ERROR(get_system_file_system().create_directories(options.directory));
     RETURN_IF_ERROR(database_.damage.load_file(options.directory + "/DAMAGED_RANGES"));
     SequenceFile& sequence_file = database_.sequence_file.emplace(options.sequence_path);
-    ASSIGN_OR_RETURN(const uint64_t min_sequence, sequence_file.read_sequence());
-    const auto read_manifest = [&] {
-      return verify_manifest(options.directory, database_.options, min_sequence, database_.damage);
-    };
-    ASSIGN_OR_RETURN(ManifestState manifest, repeat_on_data_loss(read_manifest));
+    ASSIGN_OR_RETURN(const std::optional<uint64_t> min_sequence, sequence_file.read_sequence());
+    ASSIGN_OR_RETURN(ManifestState manifest, recover_manifest(options.directory, database_.options,
+                                                              min_sequence, database_.damage));
 
     database_.table_guard.emplace(database_.damage, database_.error_latch,
                                   std::move(manifest.tables),
                                   get_compaction_readahead_bytes(options.memory_bytes));
-    database_.environment =
-        create_guarded_environment(*database_.table_guard, database_.error_latch);
+    database_.environment = create_guarded_environment(
+        options.file_system ? options.file_system : rocksdb::FileSystem::Default(),
+        *database_.table_guard, database_.error_latch);
     database_.options.env = database_.environment.get();
+    configure_file_deletion(database_.options, options.maintenance_delay);
     database_.catalog.emplace(
         get_max_catalog_bytes(options.memory_bytes) + options.max_borrowed_bytes,
         get_descriptor_budget().max_open_table_count / 2);

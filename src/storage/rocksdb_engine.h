@@ -9,6 +9,10 @@
 #include "runtime/thread_scheduling.h"
 #include "storage/engine.h"
 
+namespace rocksdb {
+class FileSystem;
+}  // namespace rocksdb
+
 namespace hivegraph::storage {
 
 struct RocksDbOptions {
@@ -35,6 +39,8 @@ struct RocksDbOptions {
   std::string fixed_boundary;
   // Indexes and filters may exceed `memory_bytes` by this much.
   size_t max_borrowed_bytes = 0;
+  // Lets tests fail the writes of RocksDB. Null selects the default file system.
+  std::shared_ptr<rocksdb::FileSystem> file_system;
 };
 
 struct EngineStatistics {
@@ -58,7 +64,7 @@ class RocksDbEngine : public Engine {
 };
 
 // Opens or creates an engine. Blocks. Returns DataLoss, and changes none of the database's files,
-// if its manifest is damaged or older than `sequence_path`. Damaged tables become damaged ranges.
+// if its manifest may lack an acknowledged commit. Damaged tables become damaged ranges.
 absl::StatusOr<std::unique_ptr<RocksDbEngine>> open_rocksdb_engine(const RocksDbOptions& options);
 
 }  // namespace hivegraph::storage

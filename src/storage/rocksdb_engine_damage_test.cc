@@ -395,14 +395,30 @@ TEST_F(EngineDamageTest, RefusesOlderOrEmptyDirectory) {
 }
 
 TEST_F(EngineDamageTest, KeepsCompactionOutputsThatManifestHasLost) {
-  for (const size_t value_size : {1001, 1000}) write_rows(0, 1000, value_size);
+  for (const size_t value_size : {1001, 1000}) write_model_rows(1000, value_size);
   const std::string old_manifest = file_system_.read_file(list_files("MANIFEST-").back()).value();
   ASSERT_NO_FATAL_FAILURE(compact_tables());
   engine_.reset();
   const std::vector<std::string> tables = list_files(".sst");
   ASSERT_TRUE(file_system_.write_file(list_files("MANIFEST-").back(), old_manifest).ok());
+  // Without the sequence file, the lost records can include commits.
+  fs::rename(options_.sequence_path, saved_directory_);
   EXPECT_TRUE(absl::IsDataLoss(open_engine()));
   EXPECT_EQ(list_files(".sst"), tables);
+
+  fs::rename(saved_directory_, options_.sequence_path);
+  const fs::path unlisted_directory =
+      fs::path(directory_) / "unlisted" / fs::path(list_files("MANIFEST-").back()).filename();
+  for (int open_count = 0; open_count < 2; ++open_count) {
+    ASSERT_EQ(open_engine(), absl::OkStatus());
+    EXPECT_EQ(count_damaged_keys(), model_.size());
+    for (const fs::path table : tables)
+      EXPECT_TRUE(fs::exists(unlisted_directory / table.filename()));
+  }
+  replace_damaged_ranges();
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  EXPECT_EQ(count_damaged_keys(), 0);
+  EXPECT_FALSE(fs::exists(unlisted_directory));
 }
 
 }  // namespace

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "storage/engine/direct_file.h"
+#include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -15,6 +16,14 @@ using rocksdb::IOStatus;
 
 IOStatus get_latched_error(const ErrorLatch& error_latch) {
   return IOStatus::IOError(std::string(error_latch.get_status().message()));
+}
+
+// Skips `step` if the latch is set, and sets the latch if it fails.
+IOStatus run_commit_step(ErrorLatch& error_latch, absl::FunctionRef<IOStatus()> step) {
+  if (error_latch.has_error()) return get_latched_error(error_latch);
+  IOStatus status = step();
+  if (!status.ok()) error_latch.set_error(convert_status(status));
+  return status;
 }
 
 // RocksDB would let everyone read the file. If this fails, RocksDB's own call reports the error.
@@ -28,15 +37,15 @@ bool supports_direct_io(const std::string& path) {
   return file.ok() && (*file)->is_direct();
 }
 
+// A manifest, or the temporary file that becomes CURRENT.
 class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  ManifestFile(std::unique_ptr<FSWritableFile> file, const ErrorLatch& error_latch)
+  ManifestFile(std::unique_ptr<FSWritableFile> file, ErrorLatch& error_latch)
       : FSWritableFileOwnerWrapper(std::move(file)), error_latch_(error_latch) {}
 
   IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* context) override {
-    if (error_latch_.has_error()) return get_latched_error(error_latch_);
-    return target()->Append(bytes, options, context);
+    return run_commit_step(error_latch_, [&] { return target()->Append(bytes, options, context); });
   }
 
   IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
@@ -45,14 +54,57 @@ class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return Append(bytes, options, context);
   }
 
+  IOStatus Flush(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return run_commit_step(error_latch_, [&] { return target()->Flush(options, context); });
+  }
+
+  IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return run_commit_step(error_latch_, [&] { return target()->Sync(options, context); });
+  }
+
+  IOStatus Fsync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return run_commit_step(error_latch_, [&] { return target()->Fsync(options, context); });
+  }
+
+  IOStatus RangeSync(uint64_t offset, uint64_t size_bytes, const rocksdb::IOOptions& options,
+                     rocksdb::IODebugContext* context) override {
+    return run_commit_step(
+        error_latch_, [&] { return target()->RangeSync(offset, size_bytes, options, context); });
+  }
+
+  IOStatus Close(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return run_commit_step(error_latch_, [&] { return target()->Close(options, context); });
+  }
+
  private:
-  const ErrorLatch& error_latch_;
+  ErrorLatch& error_latch_;
+};
+
+class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
+ public:
+  GuardedDirectory(std::unique_ptr<FSDirectory> directory, ErrorLatch& error_latch)
+      : FSDirectoryWrapper(std::move(directory)), error_latch_(error_latch) {}
+
+  IOStatus Fsync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    return FsyncWithDirOptions(options, context, rocksdb::DirFsyncOptions());
+  }
+
+  IOStatus FsyncWithDirOptions(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context,
+                               const rocksdb::DirFsyncOptions& sync_options) override {
+    return run_commit_step(error_latch_, [&] {
+      return FSDirectoryWrapper::FsyncWithDirOptions(options, context, sync_options);
+    });
+  }
+
+ private:
+  ErrorLatch& error_latch_;
 };
 
 class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
  public:
-  GuardedFileSystem(TableGuard& guard, const ErrorLatch& error_latch)
-      : FileSystemWrapper(FileSystem::Default()), guard_(guard), error_latch_(error_latch) {}
+  GuardedFileSystem(const std::shared_ptr<FileSystem>& file_system, TableGuard& guard,
+                    ErrorLatch& error_latch)
+      : FileSystemWrapper(file_system), guard_(guard), error_latch_(error_latch) {}
 
   const char* Name() const override { return "GuardedFileSystem"; }
 
@@ -71,11 +123,46 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     create_private_file(path);
     rocksdb::FileOptions file_options = options;
     file_options.use_direct_writes = is_table_path(path) && supports_direct_io(path);
-    IOStatus status = target()->NewWritableFile(path, file_options, file, context);
-    if (status.ok() && std::filesystem::path(path).filename().string().starts_with("MANIFEST-")) {
-      *file = std::make_unique<ManifestFile>(std::move(*file), error_latch_);
+    const auto create_file = [&] {
+      return target()->NewWritableFile(path, file_options, file, context);
+    };
+    // If RocksDB cannot write CURRENT, it takes the manifest that CURRENT still names for obsolete.
+    if (!is_manifest_path(path) && !path.ends_with(".dbtmp")) return create_file();
+    IOStatus status = run_commit_step(error_latch_, create_file);
+    if (!status.ok()) return status;
+    *file = std::make_unique<ManifestFile>(std::move(*file), error_latch_);
+    if (!is_manifest_path(path)) return status;
+    // RocksDB syncs the directory only after CURRENT names the new manifest.
+    std::unique_ptr<rocksdb::FSDirectory> directory;
+    status = NewDirectory(std::filesystem::path(path).parent_path(), options.io_options, &directory,
+                          context);
+    return status.ok() ? directory->Fsync(options.io_options, context) : status;
+  }
+
+  IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,
+                        std::unique_ptr<rocksdb::FSDirectory>* directory,
+                        rocksdb::IODebugContext* context) override {
+    IOStatus status = target()->NewDirectory(path, options, directory, context);
+    if (status.ok()) {
+      *directory = std::make_unique<GuardedDirectory>(std::move(*directory), error_latch_);
     }
     return status;
+  }
+
+  IOStatus RenameFile(const std::string& source, const std::string& destination,
+                      const rocksdb::IOOptions& options,
+                      rocksdb::IODebugContext* context) override {
+    const auto rename_file = [&] {
+      return target()->RenameFile(source, destination, options, context);
+    };
+    if (destination.ends_with("/CURRENT")) return run_commit_step(error_latch_, rename_file);
+    return error_latch_.has_error() ? get_latched_error(error_latch_) : rename_file();
+  }
+
+  IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
+                      rocksdb::IODebugContext* context) override {
+    if (error_latch_.has_error()) return get_latched_error(error_latch_);
+    return target()->DeleteFile(path, options, context);
   }
 
   IOStatus LockFile(const std::string& path, const rocksdb::IOOptions& options,
@@ -87,14 +174,16 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
 
  private:
   TableGuard& guard_;
-  const ErrorLatch& error_latch_;
+  ErrorLatch& error_latch_;
 };
 
 }  // namespace
 
-std::unique_ptr<rocksdb::Env> create_guarded_environment(TableGuard& guard,
-                                                         const ErrorLatch& error_latch) {
-  return rocksdb::NewCompositeEnv(std::make_shared<GuardedFileSystem>(guard, error_latch));
+std::unique_ptr<rocksdb::Env> create_guarded_environment(
+    const std::shared_ptr<rocksdb::FileSystem>& file_system, TableGuard& guard,
+    ErrorLatch& error_latch) {
+  return rocksdb::NewCompositeEnv(
+      std::make_shared<GuardedFileSystem>(file_system, guard, error_latch));
 }
 
 }  // namespace hivegraph::storage

@@ -5,6 +5,7 @@
 #include <rocksdb/db.h>
 
 #include <map>
+#include <optional>
 #include <string>
 
 #include "storage/engine/damage_registry.h"
@@ -19,14 +20,19 @@ struct ManifestState {
 };
 
 inline bool is_table_path(std::string_view path) { return path.ends_with(".sst"); }
+inline bool is_manifest_path(std::string_view path) {
+  return path.substr(path.rfind('/') + 1).starts_with("MANIFEST-");
+}
 
 TableRanges list_table_ranges(rocksdb::DB& database);
 
-// Reads the manifest of the database in `directory`, which can be empty. Returns DataLoss if the
-// manifest is missing or damaged, or older than `min_sequence` or than the tables. Changes no file.
-absl::StatusOr<ManifestState> verify_manifest(const std::string& directory,
-                                              const rocksdb::Options& options,
-                                              uint64_t min_sequence,
-                                              const DamageRegistry& registry);
+// Reads the manifest of the database in `directory`, which can be empty, and removes what a failed
+// or interrupted write has left at its end. `min_sequence` is that of the last acknowledged commit;
+// without it, no file changes. Returns DataLoss, and changes no file, if the manifest is missing or
+// may lack such a commit.
+absl::StatusOr<ManifestState> recover_manifest(const std::string& directory,
+                                               const rocksdb::Options& options,
+                                               std::optional<uint64_t> min_sequence,
+                                               const DamageRegistry& registry);
 
 }  // namespace hivegraph::storage

@@ -35,6 +35,8 @@ class WarningLogger final : public rocksdb::Logger {
   void LogHeader(const char* /*format*/, va_list /*arguments*/) override {}
 };
 
+}  // namespace
+
 // On a file system mounted with `discard`, deleting a compaction's inputs at once stalls the log's
 // syncs. They are truncated in small steps instead.
 void configure_file_deletion(rocksdb::Options& options, Duration delay) {
@@ -47,8 +49,6 @@ void configure_file_deletion(rocksdb::Options& options, Duration delay) {
       options.env, options.info_log, /*trash_dir=*/"", rate_bytes_per_second,
       /*delete_existing_trash=*/true, /*status=*/nullptr, max_trash_to_live_ratio, step_bytes));
 }
-
-}  // namespace
 
 absl::Status convert_status(const rocksdb::Status& status) {
   if (status.ok()) return absl::OkStatus();
@@ -96,7 +96,6 @@ absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& eng
 
   options.merge_operator = create_patch_operator(registry);
   options.table_factory = create_table_factory(memory_bytes, error_latch);
-  configure_file_deletion(options, engine_options.maintenance_delay);
   RETURN_IF_ERROR(convert_status(
       rocksdb::GetOptionsFromString(options, engine_options.option_overrides, &options)));
   // Either would make RocksDB read several blocks at once, which TableFile cannot verify.

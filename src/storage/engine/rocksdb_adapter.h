@@ -38,6 +38,9 @@ rocksdb::ReadOptions make_read_options();
 // Returns the maximum if the file system reports an error.
 uint64_t read_available_bytes(const std::string& directory);
 
+// Deletes obsolete tables through `options.env`, which must be set, beginning after `delay`.
+void configure_file_deletion(rocksdb::Options& options, Duration delay);
+
 // journal/storage-engine.md has the measurements behind these settings.
 absl::StatusOr<rocksdb::Options> make_database_options(const RocksDbOptions& engine_options,
                                                        const DamageRegistry& registry,

@@ -5,16 +5,16 @@
 
 namespace hivegraph::storage {
 
-absl::StatusOr<uint64_t> SequenceFile::read_sequence() const {
-  if (path_.empty()) return 0;
+absl::StatusOr<std::optional<uint64_t>> SequenceFile::read_sequence() const {
+  if (path_.empty()) return std::nullopt;
   const absl::StatusOr<std::string> content = file_system_.read_file(path_);
-  if (absl::IsNotFound(content.status())) return 0;
+  if (absl::IsNotFound(content.status())) return std::nullopt;
   RETURN_IF_ERROR(content.status());
   ByteReader reader(*content);
   const auto sequence = reader.read_value<uint64_t>();
   if (reader.read_value<uint64_t>() == ~sequence && reader.ok()) return sequence;
   log_warning("rewriting {}, which is damaged", path_);
-  return 0;
+  return std::nullopt;
 }
 
 // The number and its complement share a sector, which a device overwrites atomically.

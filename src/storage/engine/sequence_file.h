@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <mutex>
+#include <optional>
 #include <string>
 
 #include "base/status.h"
@@ -16,8 +17,8 @@ class SequenceFile {
   explicit SequenceFile(std::string path, FileSystem& file_system = get_system_file_system())
       : path_(std::move(path)), file_system_(file_system) {}
 
-  // Returns zero if the file is missing or damaged, which is no evidence against the engine.
-  absl::StatusOr<uint64_t> read_sequence() const;
+  // Returns nullopt if the file is missing or damaged, which is no evidence against the engine.
+  absl::StatusOr<std::optional<uint64_t>> read_sequence() const;
   // Is durable on return. Ignores a `sequence` below that of an earlier call.
   absl::Status write_sequence(uint64_t sequence);
 
