@@ -107,7 +107,7 @@ configure-tests:
 
 build-fault-tools: configure-tests install-test-tools
 	@$(INSTALL_PACKAGES) fault-test
-	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload
+	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload hivegraph_file_fault
 
 install-test-tools:
 	@$(INSTALL_PACKAGES) test package

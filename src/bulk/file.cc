@@ -8,33 +8,14 @@
 #include <cerrno>
 #include <filesystem>
 
+#include "base/directory_sync.h"
+
 namespace hivegraph::bulk {
 namespace {
 
 namespace fs = std::filesystem;
 
 constexpr unsigned stream_buffer_size_bytes = 128 * 1024;
-
-bool sync_path(const fs::path& path, int (*sync_descriptor)(int)) {
-  const int descriptor = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (descriptor < 0) return false;
-  const bool synced = sync_descriptor(descriptor) == 0;
-  return close(descriptor) == 0 && synced;
-}
-
-// Syncs `directory`, which is an ancestor of `output_path` on the same file system.
-bool sync_ancestor(const fs::path& directory, const fs::path& output_path) {
-  // A directory without read permission cannot be opened.
-  return sync_path(directory, fsync) || (errno == EACCES && sync_path(output_path, syncfs));
-}
-
-bool is_file_system_root(const fs::path& directory) {
-  struct stat child{};
-  struct stat parent{};
-  return directory == directory.root_path() ||
-         (stat(directory.c_str(), &child) == 0 &&
-          stat(directory.parent_path().c_str(), &parent) == 0 && child.st_dev != parent.st_dev);
-}
 
 }  // namespace
 
@@ -84,7 +65,7 @@ absl::Status OutputFile::commit() {
   RETURN_IF_ERROR(check_result(is_synced));
   RETURN_IF_ERROR(check_result(rename(temporary_path_.c_str(), path_.c_str()) == 0));
   temporary_path_.clear();
-  return check_result(sync_ancestor(fs::absolute(path_).parent_path(), path_));
+  return sync_ancestor(fs::absolute(path_).parent_path(), path_);
 }
 
 absl::Status OutputFile::check_result(bool succeeded) const {
@@ -98,13 +79,9 @@ absl::Status create_durable_directory(const fs::path& directory) {
   if (fs::create_directories(directory, error)) {
     fs::permissions(directory, fs::perms::owner_all, error);
   }
-  fs::path path = error ? directory : fs::canonical(directory, error);
   if (error) return absl::ErrnoToStatus(error.value(), message);
   // An ancestor that existed can be as recent as those that this call created.
-  for (; !is_file_system_root(path); path = path.parent_path()) {
-    if (!sync_ancestor(path.parent_path(), directory)) return absl::ErrnoToStatus(errno, message);
-  }
-  return absl::OkStatus();
+  return sync_ancestors(directory);
 }
 
 }  // namespace hivegraph::bulk

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "base/containers.h"
+#include "base/directory_sync.h"
 #include "base/logging.h"
 #include "cluster/data_directory.h"
 #include "runtime/pinned_directory.h"
@@ -34,6 +36,18 @@ std::error_code make_store_private(const fs::path& store_path) {
   return error;
 }
 
+// A process that was killed, or whose sync failed, leaves directory changes that a power loss can
+// still undo. This process must make them durable before it relies on what it finds.
+absl::Status sync_directory_tree(const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto names, get_system_file_system().list_directory(directory));
+  for (const std::string& name : names) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    std::error_code ignored_error;  // Opening the store reports it.
+    if (fs::is_directory(path, ignored_error)) RETURN_IF_ERROR(sync_directory_tree(path));
+  }
+  return sync_directory(directory);
+}
+
 }  // namespace
 
 absl::Status set_up_data_directory(const std::string& directory) {
@@ -43,6 +57,8 @@ absl::Status set_up_data_directory(const std::string& directory) {
     return {status.code(), restore_pinned_paths(std::string(status.message()))};
   }
   ASSIGN_OR_RETURN(const auto names, get_system_file_system().list_directory(directory));
+  RETURN_IF_ERROR(sync_directory(directory));
+  if (contains(names, "store")) RETURN_IF_ERROR(sync_directory_tree(directory + "/store"));
   bool has_foreign_files = false;
   for (const std::string& name : names) {
     if (name != "store" && !cluster::is_retired_store_name(name)) {

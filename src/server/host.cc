@@ -15,6 +15,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/directory_sync.h"
 #include "base/types.h"
 #include "server/cgroup_limits.h"
 
@@ -122,6 +123,8 @@ absl::Status lock_directory(const std::string& directory) {
   std::error_code error;
   std::filesystem::create_directories(directory, error);
   if (error) return make_error(error.message());
+  // A directory that exists can be as recent as one that this call has created.
+  RETURN_IF_ERROR(sync_ancestors(directory));
   const int descriptor = open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
   if (descriptor < 0) return make_error(std::generic_category().message(errno));
   for (Duration waited{}; waited < lock_timeout; waited += lock_retry_interval) {

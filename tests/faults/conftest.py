@@ -1,9 +1,13 @@
 """Options, the fixture that starts a recorded run, and the totals of all runs."""
 
 from collections import Counter
-from contextlib import contextmanager
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+from typing import Any
 
 import pytest
+from harness import Cluster
 from recorded_run import record_run
 
 
@@ -37,3 +41,14 @@ def start_run(tmp_path, request):
         request.node.user_properties += run.totals.items()
 
     return start_counted_run
+
+
+@pytest.fixture
+def create_cluster(tmp_path: Path) -> Iterator[Callable[..., Cluster]]:
+    """A function that creates this test's Cluster, without a recorder and without starting it."""
+    with ExitStack() as cleanup:
+
+        def create_closing_cluster(node_count: int, **options: Any) -> Cluster:
+            return cleanup.enter_context(closing(Cluster(tmp_path, node_count, **options)))
+
+        yield create_closing_cluster

@@ -2,7 +2,6 @@
 // loss. The fault injector changes the settings at run time, in the file that HIVEGRAPH_FAULT_FILE
 // names. libfaketime hangs in the server, which calls clock_gettime during that library's
 // initialization.
-#include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -19,10 +18,12 @@
 #include <filesystem>
 #include <string_view>
 
+#include "original_call.h"
 #include "undo_journal.h"
 
 namespace {
 
+using hivegraph::faults::call_original;
 using hivegraph::faults::UndoJournal;
 
 // faulty_cluster.py lists these fields in the same order.
@@ -53,12 +54,6 @@ Settings* map_settings() {
 Settings& get_settings() {
   static Settings* const settings = map_settings();
   return *settings;
-}
-
-template <auto& Function>
-auto call_original(const char* name, auto... arguments) {
-  static const auto original = reinterpret_cast<decltype(&Function)>(dlsym(RTLD_NEXT, name));
-  return original(arguments...);
 }
 
 void delay_disk_access() {

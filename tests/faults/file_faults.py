@@ -1,0 +1,78 @@
+"""Controls file_fault_main.cc: faults of selected files, and the loss of directory changes."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from typing import Literal
+
+from faulty_cluster import TOOL_DIRECTORY
+from harness import Node
+
+
+class FileFaults:
+    """Takes effect at the next start of `node`."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._directory = node.cluster.directory / f"{node.name}.file_faults"
+        self._directory.mkdir()
+        self._journal_path = self._directory / "journal"
+        self._journal_path.touch()
+        self.environment = os.environ | {
+            "LD_PRELOAD": str(TOOL_DIRECTORY / "libhivegraph_file_fault.so"),
+            "HIVEGRAPH_FILE_FAULT_DIRECTORY": str(self._directory),
+        }
+        node.process_options["env"] = self.environment
+
+    def set_rule(
+        self,
+        call: Literal["read", "sync"],
+        action: Literal["fail", "kill", "block"],
+        path_part: str,
+        *,
+        skipped_call_count: int = 0,
+        offset: int = -1,
+    ) -> None:
+        """A `$` in `path_part` matches the end of a path. A failing call returns EIO."""
+        path = self._directory / "next_rule"
+        path.write_text(f"{call} {action} {skipped_call_count} {offset} {path_part}\n")
+        path.rename(self._directory / "rule")
+
+    def clear_rule(self) -> None:
+        (self._directory / "rule").unlink()
+
+    def launch_node(self) -> None:
+        """Starts the node without waiting, because the rule can end it before it listens."""
+        with self._node.log_path.open("ab") as log_file:
+            self._node.process = subprocess.Popen(
+                self._node.build_command(), stdout=log_file, stderr=log_file, env=self.environment
+            )
+
+    def count_faults(self) -> int:
+        return sum(event == "fault" for event, _ in self._read_journal())
+
+    def list_unsynced_changes(self) -> list[list[Path]]:
+        """Returns the new path of each creation, and the new and the old path of each rename."""
+        changes: list[list[Path]] = []
+        for event, paths in self._read_journal():
+            if event == "sync":
+                changes = [change for change in changes if change[0].parent != paths[0]]
+            elif event != "fault":
+                changes.append(paths)
+        return changes
+
+    def lose_unsynced_changes(self) -> None:
+        """Removes the new names, but keeps all deletions and replacements, as POSIX allows."""
+        for path, *old_paths in reversed(self.list_unsynced_changes()):
+            if old_paths and path.exists():
+                path.rename(old_paths[0])
+            elif path.is_dir():
+                shutil.rmtree(path)
+            else:
+                path.unlink(missing_ok=True)
+        self._journal_path.write_text("")
+
+    def _read_journal(self) -> list[tuple[str, list[Path]]]:
+        rows = [line.split("\t") for line in self._journal_path.read_text().split("\n")[:-1]]
+        return [(event, [Path(path) for path in paths]) for event, *paths in rows]
