@@ -83,6 +83,12 @@ void print_status(const Json& status) {
       fmt::print("Node {} is slow ({}); other nodes lead its shards\n", node.value("address", ""),
                  resource);
     }
+    if (const int count = node.value("superseded_history_count", 0); count > 0) {
+      fmt::print(
+          "Node {} keeps {} superseded histories, whose acknowledged writes the cluster may lack; "
+          "see superseded/ in its data directory\n",
+          node.value("address", ""), count);
+    }
     if (const int count = node.value("damaged_replica_count", 0); count > 0) {
       fmt::print("Node {} has {} damaged replicas\n", node.value("address", ""), count);
     }

@@ -21,6 +21,7 @@ struct NodeStatus {
   double requests_per_second = 0;        // Of the shards that it leads.
   uint64_t replaying_replica_count = 0;  // Far behind in applying their log after a restart.
   Slowness slowness = Slowness::None;
+  uint64_t superseded_history_count = 0;  // See DataDirectory.
 };
 
 struct ShardReport {

@@ -201,4 +201,19 @@ absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) co
   return absl::OkStatus();
 }
 
+absl::Status DataDirectory::write_superseded_file(std::string_view replica_name,
+                                                  std::string_view file_name,
+                                                  std::string_view payload) const {
+  const std::string directory = join_path(get_superseded_path(), replica_name);
+  RETURN_IF_ERROR(file_system_.create_directories(directory));
+  return write_record_file(file_system_, join_path(directory, file_name), payload);
+}
+
+absl::StatusOr<size_t> DataDirectory::count_superseded_histories() const {
+  const auto names = file_system_.list_directory(get_superseded_path());
+  if (absl::IsNotFound(names.status())) return 0;
+  RETURN_IF_ERROR(names.status());
+  return names->size();
+}
+
 }  // namespace hivegraph::cluster

@@ -56,6 +56,12 @@ class DataDirectory {
   // `cluster`, or whose node is still a member, because it can be the last copy of its data.
   absl::Status remove_retired_stores(const ClusterView& cluster) const;
 
+  // The subdirectory `superseded` holds histories that have given way to another. Only an operator
+  // removes them. See kv::StoreOptions::write_superseded_file.
+  absl::Status write_superseded_file(std::string_view replica_name, std::string_view file_name,
+                                     std::string_view payload) const;
+  absl::StatusOr<size_t> count_superseded_histories() const;
+
   NodeId get_node_id() const { return identity_.node; }
   NodeId get_predecessor() const { return identity_.predecessor; }
   bool has_retired_stores() const { return has_retired_stores_; }  // As of open_store().
@@ -81,6 +87,7 @@ class DataDirectory {
   absl::Status load_store(const std::vector<std::string>& file_names);
   absl::Status validate_removal(const std::string& store_path, const ClusterView& cluster) const;
   std::string get_marker_path() const;
+  std::string get_superseded_path() const { return path_ + "/superseded"; }
 
   FileSystem& file_system_;
   std::string path_;

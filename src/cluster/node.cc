@@ -22,6 +22,7 @@ namespace hivegraph::cluster {
 namespace {
 
 constexpr Duration confirmation_poll_interval = 5ms;
+constexpr Duration superseded_history_poll_interval = 1s;
 
 // The parts of this layer, in the order of their dependencies.
 struct Components {
@@ -55,6 +56,8 @@ class ClusterNode final : public Node {
         runtime_(runtime, directory_),
         reactor_(runtime.get_reactor(0)) {
     options_.store.key_spaces[metadata_key_prefix] = create_metadata_state_machine;
+    options_.store.write_superseded_file =
+        std::bind_front(&DataDirectory::write_superseded_file, &directory_);
   }
 
   ~ClusterNode() override {
@@ -227,9 +230,21 @@ class ClusterNode final : public Node {
     advance_phase(NodePhase::Running);
     spawn_task(components_->disk_monitor.check_periodically());
     spawn_task(components_->recorder.save_periodically());
+    spawn_task(count_superseded_histories_periodically());
     spawn_task(components_->membership.maintain_membership());
     spawn_task(components_->delay_prober.probe_periodically());
     spawn_task(components_->placement.run_rounds());
+  }
+
+  // A status request must not wait for the disk.
+  Task<> count_superseded_histories_periodically() {
+    while (true) {
+      const auto count = co_await run_job(components_->node_files.executor, reactor_, [this] {
+        return directory_.count_superseded_histories();
+      });
+      if (count.ok()) components_->context.superseded_history_count = *count;
+      co_await sleep_for(reactor_, superseded_history_poll_interval);
+    }
   }
 
   // A node that others join through need not list them, and so cannot find them after losing its

@@ -22,6 +22,7 @@ struct NodeContext {
   std::atomic<bool> is_serving = false;
   std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
+  uint64_t superseded_history_count = 0;  // See DataDirectory.
 };
 
 }  // namespace hivegraph::cluster

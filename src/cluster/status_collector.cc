@@ -152,7 +152,9 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
   for (NodeStatus& node : status.nodes) {
     node.damaged_replica_count = damaged_replica_counts[node.record.id];
     node.replaying_replica_count = replaying_replica_counts[node.record.id];
-    if (node.is_live) node.slowness = reports.at(node.record.id).slowness;
+    if (!node.is_live) continue;
+    node.slowness = reports.at(node.record.id).slowness;
+    node.superseded_history_count = reports.at(node.record.id).superseded_history_count;
   }
   return status;
 }
@@ -225,7 +227,7 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
     }
   }
   co_return ReplicaReport{cache_.get_metadata().get_version(), std::string(output.view()),
-                          context_.self, context_.slowness};
+                          context_.self, context_.slowness, context_.superseded_history_count};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {

@@ -19,6 +19,7 @@ struct ReplicaReport {
   std::string encoded_replicas;
   NodeRecord node;  // As configured, which the metadata may not show yet.
   Slowness slowness = Slowness::None;
+  uint64_t superseded_history_count = 0;
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.

@@ -40,6 +40,12 @@ struct StoreOptions {
 
   size_t snapshot_bytes_per_second = 96 * mebibyte;
   size_t snapshot_chunk_size_bytes = 256 * kibibyte;
+
+  // Durably stores one file of the superseded replica `replica_name`. Blocks; runs on any thread.
+  std::function<absl::Status(std::string_view replica_name, std::string_view file_name,
+                             std::string_view payload)>
+      write_superseded_file =
+          [](auto...) { return absl::FailedPreconditionError("write_superseded_file is not set"); };
 };
 
 }  // namespace hivegraph::kv

@@ -81,8 +81,10 @@ class Raft {
   void postpone_election(Duration delay);
   // The caller knows that this quarantined replica has forgotten nothing.
   void end_quarantine();
-  // Sets HardState::is_damaged, as does an Append that conflicts with a committed entry.
+  // Sets HardState::is_damaged.
   void mark_damaged();
+  // Also sets HardState::is_divergent, as does an Append that conflicts with a committed entry.
+  void mark_divergent();
 
   // For a leader with no transfer in progress. Returns the entry's index.
   Index propose(Payload payload);

@@ -39,7 +39,7 @@ void Raft::probe_leader() {
 
 void Raft::handle_append(Message& request) {
   follow_leader(request.from);
-  if (conflicts_with_committed_entries(request)) mark_damaged();
+  if (conflicts_with_committed_entries(request)) mark_divergent();
   if (hard_state_.is_damaged || !log_.contains_position(request.position)) {
     reject_append(request);
     return;

@@ -64,6 +64,11 @@ void Raft::mark_damaged() {
   if (is_leader()) step_down();
 }
 
+void Raft::mark_divergent() {
+  if (!std::exchange(hard_state_.is_divergent, true)) mark_hard_state_changed();
+  mark_damaged();
+}
+
 void Raft::send_due_damage_notices() {
   const MonotonicTime now = environment_.get_time();
   if (now < damage_notice_deadline_) return;
@@ -77,6 +82,7 @@ void Raft::send_due_damage_notices() {
 HardState Raft::get_hard_state_for_snapshot() const {
   HardState state = hard_state_;
   if (std::exchange(state.is_damaged, false)) state.vote_floor = get_vote_threshold();
+  state.is_divergent = false;
   return state;
 }
 

@@ -88,6 +88,9 @@ struct HardState {
   // The state machine is unusable. The replica still votes, but neither leads nor accepts entries
   // until a snapshot has replaced it.
   bool is_damaged = false;
+  // The replica is damaged because it has committed entries that its group's history lacks. The
+  // caller must keep a copy of it.
+  bool is_divergent = false;
 
   bool operator==(const HardState&) const = default;
 };

@@ -26,6 +26,10 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   if (lineage_.is_store_copy()) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
   replacement.may_have_dirty_keys |= replica.has_unsaved_state();
+  if (replica.is_divergent()) {
+    replacement.divergent_replicas.push_back(
+        {replica.export_record(), std::string(replica.get_state_machine().save_state())});
+  }
 }
 
 void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
@@ -157,6 +161,11 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
       reserved_ranges_.insert(reserved_ranges_.end(), replacement.deleted_ranges);
   // A later checkpoint must write neither the old replicas' keys nor their records.
   if (replacement.may_have_dirty_keys) co_await checkpointer_.wait_for_checkpoint(0s);
+  for (const StoredReplica& replica : replacement.divergent_replicas) {
+    co_await context_.run_storage_job(context_.scan_executor, [&] {
+      return save_superseded_replica(replica, context_.engine, context_.options);
+    });
+  }
   const std::vector<ShardId> old_shards = replacement.old_shards;
   co_await await_callback([&](auto on_committed) {
     replacement.on_committed = std::move(on_committed);

@@ -7,6 +7,7 @@
 
 #include "kv/persistence/checkpointer.h"
 #include "kv/persistence/retired_store.h"
+#include "kv/persistence/superseded_replica.h"
 #include "kv/rebalancing/shard_lineage.h"
 #include "kv/replica/forced_recovery.h"
 #include "kv/replica/transfer_protocol.h"
@@ -67,6 +68,7 @@ class ReplicaReplacer {
     LocalWrites writes;
     ReplacementRows rows;
     Callback<> on_committed;
+    std::vector<StoredReplica> divergent_replicas;  // Saved before any key is deleted.
   };
 
   void retire_replica(Replica& replica, Replacement& replacement);

@@ -127,6 +127,10 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Marks a replica that has left its group and is yet to be destroyed.
   void mark_obsolete() { is_obsolete_ = true; }
   bool is_obsolete() const { return is_obsolete_; }
+  // Marks a replica that may hold acknowledged writes which the current history of its keys lacks.
+  // The ReplicaReplacer saves it before it deletes its keys.
+  void mark_divergent() { is_divergent_ = true; }
+  bool is_divergent() const { return is_divergent_ || raft_.get_hard_state().is_divergent; }
   // If the router knows a newer shard for the start key, returns true. The replica then neither
   // serves nor takes part in Raft, and only applies the entries that it knows to be committed.
   bool fence_if_superseded();
@@ -211,6 +215,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool is_suspended_ = false;
   bool is_fenced_ = false;
   bool is_obsolete_ = false;
+  bool is_divergent_ = false;
   bool has_changed_ = true;
   // As of the last process_events(). Reading their sources would take a cache miss.
   bool has_apply_backlog_ = false;

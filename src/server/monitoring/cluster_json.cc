@@ -31,6 +31,7 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"reactor_count", node.record.reactor_count},
           {"replica_count", node.replica_count},
           {"damaged_replica_count", node.damaged_replica_count},
+          {"superseded_history_count", node.superseded_history_count},
           {"leader_count", node.leader_count},
           {"size_bytes", node.size_bytes},
           {"requests_per_second", node.requests_per_second}};

@@ -1,0 +1,55 @@
+// Stores whose history differs from the cluster's: disks that were rolled back below the file
+// system, and copies that have run elsewhere.
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using simulation::DiskImage;
+using simulation::RestoreLevel;
+
+class DivergentHistoryTest : public ClusterFixture {
+ protected:
+  simulation::SimulatedDisk& get_disk(size_t index) { return nodes_[index].machine.disk; }
+
+  // Leaves all nodes stopped, and node 0 alone with the acknowledged value "acknowledged".
+  void roll_back_one_of_two_holders(Duration crash_delay) {
+    create_cluster(3);
+    put_all_keys("old");
+    simulation_.run_for(2s);
+    crash_node(2);
+    simulation_.run_for(5s);
+    const DiskImage image = get_disk(1).copy_image();
+    ASSERT_EQ(put_value(0, "key", "acknowledged"), absl::OkStatus());
+    simulation_.run_for(crash_delay);
+    for (const size_t index : {0, 1}) crash_node(index);
+    get_disk(1).restore_image(image, RestoreLevel::Block);
+  }
+
+  bool has_superseded_value(size_t index, std::string_view value) {
+    return std::ranges::any_of(get_disk(index).copy_image(), [&](const auto& file) {
+      return file.first.starts_with("/data/superseded/") &&
+             file.second.content.find(value) != std::string::npos;
+    });
+  }
+};
+
+TEST_F(DivergentHistoryTest, ReplicaThatGivesWayStaysOnDiskAndIsReported) {
+  roll_back_one_of_two_holders(/*crash_delay=*/40s);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  put_all_keys("later", 1);
+  start_node(0);
+  simulation_.run_for(10s);
+
+  ASSERT_TRUE(wait_until_healthy(10s));
+  expect_all_keys("later");
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+  EXPECT_GT(get_status().nodes[0].superseded_history_count, 0);
+  ASSERT_EQ(get_disk(0).remove_path("/data/superseded"), absl::OkStatus());
+  simulation_.run_for(2s);
+  EXPECT_EQ(get_status().nodes[0].superseded_history_count, 0);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
