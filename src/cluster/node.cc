@@ -9,6 +9,7 @@
 #include "cluster/administrator.h"
 #include "cluster/disk_monitor.h"
 #include "cluster/local_store.h"
+#include "cluster/member_validator.h"
 #include "cluster/membership_manager.h"
 #include "cluster/metadata_state_machine.h"
 #include "cluster/placement/delay_prober.h"
@@ -35,6 +36,7 @@ struct Components {
   MetadataCache cache{context, peer_client, node_files, stores};
   MetadataClient client{context, stores, cache};
   Gossip gossip{context, peer_client, cache, client};
+  MemberValidator member_validator{context, peer_client, stores, cache, client, gossip};
   Discovery discovery{context, peer_client, node_files, stores, cache, gossip};
   StatusCollector collector{context, peer_client, stores, cache, gossip};
   MembershipManager membership{context, peer_client, node_files, cache, client, collector};

@@ -42,9 +42,10 @@ StatusTask ShardClient::compare_checksums(kv::ShardDescriptor shard) {
 }
 
 StatusTask ShardClient::change_voters(kv::ShardDescriptor shard, std::vector<NodeId> voters) {
-  return get_outcome(run_shard_operation(
-      std::move(shard),
-      {.operation = kv::AdminOperation::ChangeReplicas, .nodes = std::move(voters)}));
+  kv::AdminRequest request{.operation = kv::AdminOperation::ChangeReplicas,
+                           .nodes = std::move(voters),
+                           .expected_voters = kv::list_voter_replicas(shard.configuration)};
+  return get_outcome(run_shard_operation(std::move(shard), std::move(request)));
 }
 
 StatusTask ShardClient::transfer_leadership(kv::ShardDescriptor shard, NodeId target,

@@ -36,6 +36,10 @@ struct StoreStatistics {
   storage::CacheStatistics cache;
 };
 
+// Returns an error if one of `new_nodes` must not receive a replica of `shard`.
+using ValidateMembers =
+    std::function<Task<absl::Status>(ShardDescriptor shard, std::vector<NodeId> new_nodes)>;
+
 // The replicas of one reactor. Use it on that reactor only.
 class Store {
  public:
@@ -61,6 +65,8 @@ class Store {
   // `listener` runs when a local replica starts to serve, and when its descriptor changes while it
   // leads. It must not call this store; it may call the router.
   virtual void set_route_listener(Callback<const Route&> listener) = 0;
+  // A leader awaits `validate` before it adds learners, and again before it promotes them.
+  virtual void set_member_validator(ValidateMembers validate) = 0;
 
   // Hands over every leadership, now and from now on. Completes when none is left or none can be
   // handed over, within 2 s.

@@ -29,6 +29,9 @@ class ReactorStore final : public Store, private ReplicaHost {
   std::vector<ShardStatus> list_replicas() override;
   Task<> visit_replicas(Callback<ShardStatus> visit) override;
   void set_route_listener(Callback<const Route&> listener) override;
+  void set_member_validator(ValidateMembers validate) override {
+    context_.validate_members = std::move(validate);
+  }
   void drain_leaders(Callback<> on_drained) override;
   void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                        Callback<absl::Status> on_done) override;

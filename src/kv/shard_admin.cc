@@ -4,6 +4,14 @@
 
 namespace hivegraph::kv {
 
+std::vector<ReplicaId> list_voter_replicas(const raft::Configuration& configuration) {
+  std::vector<ReplicaId> voters;
+  for (const auto& [peer, role] : configuration.members) {
+    if (role != raft::MemberRole::Learner) voters.push_back(peer.replica);
+  }
+  return voters;
+}
+
 void send_admin_request(Router& router, std::string_view key, const AdminRequest& request,
                         MonotonicTime deadline, Callback<absl::StatusOr<ShardStatus>> on_done) {
   router.send_request(

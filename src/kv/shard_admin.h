@@ -60,7 +60,14 @@ struct AdminRequest {
   std::vector<NodeId> nodes;
   // For TransferLeader. If the target's cache lacks the shard, this can take many seconds.
   bool warms_target = true;
+  // For ChangeReplicas: the voters from which the sender derived `nodes`. Unless it is empty, the
+  // operation is refused once they have changed, so a resent or concurrent request undoes no later
+  // move. Replica IDs are never reused within a shard.
+  std::vector<ReplicaId> expected_voters;
 };
+
+// Returns the IDs of all members except learners, in the order of the configuration.
+std::vector<ReplicaId> list_voter_replicas(const raft::Configuration& configuration);
 
 // Sends `request` to the shard that owns `key`, and returns its status after the operation. Returns
 // Aborted during another operation, and FailedPrecondition if the shard's state forbids this one.

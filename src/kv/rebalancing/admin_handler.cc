@@ -61,7 +61,8 @@ Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
     case Merge:
       co_return co_await runner_.run_operation(merge_following_shard(runner_));
     case ChangeReplicas:
-      co_return co_await runner_.run_operation(change_replicas(runner_, request.nodes));
+      co_return co_await runner_.run_operation(
+          change_replicas(runner_, request.nodes, request.expected_voters));
     case TransferLeader:
       if (request.nodes.size() != 1) break;
       co_return co_await runner_.run_operation(transfer_leadership(runner_, request.nodes[0]));

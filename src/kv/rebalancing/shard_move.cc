@@ -75,6 +75,23 @@ Task<absl::Status> wait_for_learners(OperationRunner& runner) {
   co_return status;
 }
 
+std::vector<NodeId> select_non_voters(const raft::Configuration& configuration,
+                                      std::vector<NodeId> nodes) {
+  std::erase_if(nodes, [&](NodeId node) {
+    const raft::Member* member = configuration.find_member(node);
+    return member && member->role != raft::MemberRole::Learner;
+  });
+  return nodes;
+}
+
+Task<absl::Status> validate_new_members(OperationRunner& runner, std::vector<NodeId> new_nodes) {
+  const ValidateMembers& validate = runner.get_context().validate_members;
+  if (!validate || new_nodes.empty()) co_return absl::OkStatus();
+  co_return co_await runner.await_result<absl::Status>([&](Callback<absl::Status> on_done) {
+    spawn_task(validate(runner.get_replica().get_descriptor(), new_nodes), std::move(on_done));
+  });
+}
+
 }  // namespace
 
 Task<> warm_successor(OperationRunner& runner, NodeId node) {
@@ -92,12 +109,22 @@ bool has_learner(const raft::Configuration& configuration) {
          0;
 }
 
-Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes) {
+Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes,
+                                   std::vector<ReplicaId> expected_voters) {
   std::ranges::sort(nodes);
   if (nodes.empty() || std::ranges::adjacent_find(nodes) != nodes.end()) {
     co_return absl::InvalidArgumentError("nodes must be a non-empty list without duplicates");
   }
   raft::Raft& raft = runner.get_replica().get_raft();
+  const std::vector<ReplicaId> voters = list_voter_replicas(raft.get_configuration());
+  const std::vector<NodeId> new_nodes = select_non_voters(raft.get_configuration(), nodes);
+  const bool is_complete = new_nodes.empty() && voters.size() == nodes.size();
+  if (!is_complete && !expected_voters.empty() && voters != expected_voters) {
+    co_return absl::FailedPreconditionError(
+        fmt::format("another move has changed the replicas of shard {}",
+                    runner.get_replica().get_name().shard));
+  }
+  CO_RETURN_IF_ERROR(co_await validate_new_members(runner, new_nodes));
   CO_RETURN_IF_ERROR(co_await remove_learners(runner, nodes));
   for (const NodeId node : nodes) {
     if (raft.get_configuration().find_member(node)) continue;
@@ -115,6 +142,7 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
     co_await warm_successor(runner, successor);
     CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
   }
+  CO_RETURN_IF_ERROR(co_await validate_new_members(runner, new_nodes));
 
   const auto lagging_count = std::ranges::count_if(
       runner.list_lagging_nodes(), [&](NodeId node) { return contains(nodes, node); });

@@ -13,8 +13,9 @@ bool has_learner(const raft::Configuration& configuration);
 // It changes nothing, so it can run beside an operation.
 Task<> warm_successor(OperationRunner& runner, NodeId node);
 
-// Makes `nodes` the voters. New ones catch up as learners first.
-Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes);
+// Makes `nodes` the voters. New ones catch up as learners first. See AdminRequest::expected_voters.
+Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> nodes,
+                                   std::vector<ReplicaId> expected_voters);
 
 Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> retained_nodes);
 

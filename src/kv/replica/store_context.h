@@ -47,6 +47,7 @@ struct StoreContext : NodeResources {
   SenderTable senders;
   EffectLog effect_log;
   Callback<> on_damaged_read;
+  ValidateMembers validate_members;     // Optional.
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
   StorePhase phase = StorePhase::ReplayingControlEntries;
   size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() during the replay.
