@@ -57,6 +57,29 @@ absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& s
   return absl::OkStatus();
 }
 
+// The reply of the call that removed the node can have been lost.
+absl::StatusOr<NodeId> resolve_node_to_remove(const ClusterView& view, std::string_view node) {
+  const absl::StatusOr<NodeId> member = view.resolve_node(node);
+  return absl::IsNotFound(member.status()) ? view.resolve_node(node, /*is_removed=*/true) : member;
+}
+
+// Returns one of `nodes` that is not removed, an active one if possible, or null.
+const NodeRecord* find_member(const ClusterView& view, const std::vector<NodeId>& nodes) {
+  const NodeRecord* record = view.find_node(
+      std::ranges::min(nodes, {}, [&](NodeId id) { return view.find_node(id)->state; }));
+  return record->state == NodeState::Removed ? nullptr : record;
+}
+
+uint64_t count_replicas(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
+  uint64_t replica_count = 0;
+  for (const ShardReport& shard : status.shards) {
+    for (const raft::Member& member : shard.status.route.descriptor.configuration.members) {
+      replica_count += contains(nodes, member.peer.node) ? 1 : 0;
+    }
+  }
+  return replica_count;
+}
+
 }  // namespace
 
 Administrator::Administrator(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
@@ -107,27 +130,31 @@ StatusTask Administrator::inspect_status(StatusInspector inspect) {
 
 ResultTask<uint64_t> Administrator::decommission_node(std::string node) {
   CO_RETURN_IF_ERROR(co_await client_.refresh_cache());
-  const absl::StatusOr<NodeId> member_id = cache_.get_view()->resolve_node(node);
-  // The reply of the call that removed the node can have been lost.
-  if (absl::IsNotFound(member_id.status()) &&
-      cache_.get_view()->resolve_node(node, /*is_removed=*/true).ok()) {
-    co_return 0;
-  }
-  CO_ASSIGN_OR_RETURN(const NodeId id, member_id);
-  MetadataUpdate update{.node_state = std::pair(id, NodeState::Decommissioning)};
-  if (cache_.get_view()->find_node(id)->state == NodeState::Active) {
-    CO_RETURN_IF_ERROR(co_await client_.send_update(update));
-  }
-  uint64_t replica_count = 0;
-  co_await collector_.inspect_status([&](const ClusterStatus& status) {
-    for (const NodeStatus& member : status.nodes) {
-      if (member.record.id == id) replica_count = member.replica_count;
+  CO_ASSIGN_OR_RETURN(const NodeId id, resolve_node_to_remove(*cache_.get_view(), node));
+  // The node can take a new ID at any step, so each step finds the current one.
+  while (true) {
+    const std::shared_ptr<const ClusterView> view = cache_.get_view();
+    const std::vector<NodeId> identities = view->list_identities(id);
+    const NodeRecord* member = find_member(*view, identities);
+    if (member && member->state == NodeState::Active) {
+      if (member->id != id) {
+        co_return absl::FailedPreconditionError(
+            fmt::format("node {} was replaced by node {}, which is an active member at {}", id,
+                        member->id, member->client_address));
+      }
+      CO_RETURN_IF_ERROR(co_await set_node_state(id, NodeState::Decommissioning));
+      continue;
     }
-  });
-  if (replica_count > 0) co_return replica_count;
-  update.node_state->second = NodeState::Removed;
-  CO_RETURN_IF_ERROR(co_await client_.send_update(update));
-  co_return 0;
+    uint64_t replica_count = 0;
+    co_await collector_.inspect_status(
+        [&](const ClusterStatus& status) { replica_count = count_replicas(status, identities); });
+    if (replica_count > 0 || !member) co_return replica_count;
+    CO_RETURN_IF_ERROR(co_await set_node_state(member->id, NodeState::Removed));
+  }
+}
+
+StatusTask Administrator::set_node_state(NodeId node, NodeState state) {
+  return client_.send_update({.node_state = std::pair(node, state)});
 }
 
 ResultTask<std::vector<ShardId>> Administrator::list_dependent_shards(std::string node) {
@@ -248,8 +275,10 @@ ResultTask<ReplicaComparison> Administrator::compare_shard(ShardId shard) {
   co_return co_await compare_range(descriptor.range);
 }
 
+// The cached names go first, so that a shard which has lost one cannot give its ID to `name`.
 StatusTask Administrator::create_name(std::string name) {
-  return client_.send_update({.name = std::move(name)});
+  co_return co_await client_.send_update(
+      {.settings = cache_.get_metadata().get_settings(), .name = std::move(name)});
 }
 
 StatusTask Administrator::refresh_view() { return client_.refresh_cache(); }

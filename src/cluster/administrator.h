@@ -43,6 +43,7 @@ class Administrator {
 
  private:
   StatusTask wait_until_available();
+  StatusTask set_node_state(NodeId node, NodeState state);
   // Sets `following_shard`, unless it is null or `shard` is the last one.
   ResultTask<kv::ShardDescriptor> find_shard(
       ShardId shard, std::optional<kv::ShardDescriptor>* following_shard = nullptr);

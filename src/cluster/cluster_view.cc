@@ -2,11 +2,33 @@
 
 #include <algorithm>
 
+#include "base/containers.h"
+
 namespace hivegraph::cluster {
+
+std::optional<uint16_t> ClusterView::find_name_index(NameId id) const {
+  const auto position = std::ranges::find(name_ids, id);
+  if (position == name_ids.end()) return std::nullopt;
+  return static_cast<uint16_t>(position - name_ids.begin());
+}
 
 const NodeRecord* ClusterView::find_node(NodeId id) const {
   const auto node = std::ranges::lower_bound(nodes, id, {}, &NodeRecord::id);
   return node != nodes.end() && node->id == id ? &*node : nullptr;
+}
+
+std::vector<NodeId> ClusterView::list_identities(NodeId id) const {
+  std::vector<NodeId> identities = {id};
+  const bool includes_successors = find_node(id)->is_replaced;
+  for (size_t index = 0; index < identities.size(); ++index) {
+    const NodeRecord& known = *find_node(identities[index]);
+    for (const NodeRecord& other : nodes) {
+      const bool is_linked = (other.is_replaced && known.replaces(other)) ||
+                             (includes_successors && known.is_replaced && other.replaces(known));
+      if (is_linked && !contains(identities, other.id)) identities.push_back(other.id);
+    }
+  }
+  return identities;
 }
 
 absl::StatusOr<NodeId> ClusterView::resolve_node(std::string_view address_or_id,

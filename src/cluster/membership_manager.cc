@@ -49,6 +49,7 @@ void MembershipManager::publish_record() {
 Task<> MembershipManager::maintain_membership() {
   while (true) {
     refresh_if_metadata_voter();
+    if (client_.has_unconfirmed_names()) spawn_and_ignore_result(client_.refresh_cache());
     const absl::Status status = co_await registrar_.register_node();
     if (!status.ok()) log_warning("cannot register with the metadata shard: {}", status.ToString());
     co_await leave_if_replaced();

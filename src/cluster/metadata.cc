@@ -5,16 +5,52 @@
 #include <algorithm>
 
 #include "base/containers.h"
+#include "cluster/name_registry.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
 namespace {
 
+constexpr rpc::ClusterVersion state_inheritance_version = 4;
+
 bool is_replaceable(const MetadataUpdate& update, NodeId node) {
   return !update.replaceable_nodes || contains(*update.replaceable_nodes, node);
 }
 
+absl::Status create_name(ClusterSettings& settings, const std::string& name) {
+  if (contains(settings.names, name)) return absl::OkStatus();
+  if (settings.names.size() >= max_name_count) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot create '{}': the limit is {} names", name, max_name_count));
+  }
+  if (settings.cluster_version < hashed_name_id_version) {
+    settings.names.push_back(name);
+  } else {
+    append_name(settings, name, hash_name(name));
+  }
+  return absl::OkStatus();
+}
+
+// These names can have data, so they keep their IDs and may exceed `max_name_count`.
+absl::Status restore_names(ClusterSettings& settings, const ClusterSettings& cached) {
+  for (size_t index = 0; index < cached.names.size(); ++index) {
+    const std::string& name = cached.names[index];
+    if (settings.cluster_version < hashed_name_id_version) {
+      RETURN_IF_ERROR(create_name(settings, name));
+    } else if (!contains(settings.names, name)) {
+      append_name(settings, name, cached.get_name_id(index));
+    }
+  }
+  return absl::OkStatus();
+}
+
 }  // namespace
+
+std::vector<NameId> ClusterSettings::list_name_ids() const {
+  std::vector<NameId> ids(names.size());
+  for (size_t index = 0; index < ids.size(); ++index) ids[index] = get_name_id(index);
+  return ids;
+}
 
 absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersion min_version) {
   if (settings_.cluster_id == 0 && !update.settings) {
@@ -26,7 +62,8 @@ absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersio
     ASSIGN_OR_RETURN(ClusterSettings settings, merge_settings(update));
     set_settings(std::move(settings), min_version);
   }
-  for (const NodeRecord& node : update.nodes) {
+  for (NodeRecord node : update.nodes) {
+    const NodeState inherited_state = update.settings ? node.state : get_inherited_state(node);
     for (const NodeId id : list_replaced_nodes(node)) {
       if (!is_replaceable(update, id)) continue;
       NodeRecord replaced = *find_node(id);
@@ -34,7 +71,8 @@ absl::Status Metadata::apply_update(const MetadataUpdate& update, MetadataVersio
       replaced.is_replaced = true;
       merge_node(std::move(replaced), min_version);
     }
-    merge_node(node, min_version);
+    node.state = std::max(node.state, inherited_state);
+    merge_node(std::move(node), min_version);
   }
   if (update.node_state) {
     NodeRecord node = *find_node(update.node_state->first);
@@ -79,6 +117,19 @@ std::vector<NodeId> Metadata::list_replaced_nodes(const NodeRecord& node) const 
   return replaced_nodes;
 }
 
+// An operator stops the process after its decommission, whichever ID it has by then.
+NodeState Metadata::get_inherited_state(const NodeRecord& node) const {
+  if (settings_.cluster_version < state_inheritance_version || find_node(node.id)) {
+    return NodeState::Active;
+  }
+  const std::vector<NodeId> replaced_nodes = list_replaced_nodes(node);
+  const NodeRecord* predecessor = find_node(node.predecessor);
+  if (replaced_nodes.empty() && predecessor && !predecessor->is_replaced) return predecessor->state;
+  NodeState state = NodeState::Active;
+  for (const NodeId id : replaced_nodes) state = std::max(state, find_node(id)->state);
+  return state;
+}
+
 absl::Status Metadata::validate_removal(NodeId id) const {
   const NodeRecord* removed_node = find_node(id);
   if (!removed_node) return absl::InvalidArgumentError(fmt::format("node {} is unknown", id));
@@ -95,20 +146,11 @@ absl::Status Metadata::validate_removal(NodeId id) const {
 
 absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& update) const {
   ClusterSettings merged = settings_.cluster_id == 0 ? *update.settings : settings_;
-  std::vector<std::string> names;
   if (update.settings) {
-    names = update.settings->names;
     merged.cluster_version = std::max(merged.cluster_version, update.settings->cluster_version);
+    RETURN_IF_ERROR(restore_names(merged, *update.settings));
   }
-  if (update.name) names.push_back(*update.name);
-  for (const std::string& name : names) {
-    if (contains(merged.names, name)) continue;
-    if (merged.names.size() >= max_name_count) {
-      return absl::FailedPreconditionError(
-          fmt::format("cannot create '{}': the limit is {} names", name, max_name_count));
-    }
-    merged.names.push_back(name);
-  }
+  if (update.name) RETURN_IF_ERROR(create_name(merged, *update.name));
   return merged;
 }
 
@@ -246,7 +288,8 @@ ClusterView Metadata::create_view() const {
           .cluster_version = settings_.cluster_version,
           .replication_factor = settings_.replication_factor,
           .nodes = list_nodes(),
-          .names = settings_.names};
+          .names = settings_.names,
+          .name_ids = settings_.list_name_ids()};
 }
 
 }  // namespace hivegraph::cluster

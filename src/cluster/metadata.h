@@ -23,7 +23,13 @@ struct ClusterSettings {
   std::vector<std::string> names;
   // Rises to the greatest version that every node supports, except the removed ones.
   rpc::ClusterVersion cluster_version = 1;
+  // With the indexes of `names`. Empty while each name's ID is its index.
+  std::vector<NameId> name_ids;
 
+  NameId get_name_id(size_t index) const {
+    return index < name_ids.size() ? name_ids[index] : static_cast<NameId>(index);
+  }
+  std::vector<NameId> list_name_ids() const;
   bool operator==(const ClusterSettings&) const = default;
 };
 
@@ -55,6 +61,8 @@ struct MetadataChange {
 struct ChangePage {
   std::vector<std::shared_ptr<const MetadataChange>> changes;  // Ordered by version.
   bool has_more = false;
+  // Set in the replies of the metadata shard. See compute_name_fingerprint().
+  std::optional<uint64_t> name_fingerprint;
 };
 
 // The membership, name registry and shard directory, as a log of numbered changes from which
@@ -88,6 +96,8 @@ class Metadata {
  private:
   const NodeRecord* find_node(NodeId id) const;
   std::vector<NodeRecord> list_nodes() const;
+  // Returns the state in which `node` registers, given that of its earlier identities.
+  NodeState get_inherited_state(const NodeRecord& node) const;
   absl::Status validate_removal(NodeId id) const;
   absl::Status validate_registration(const MetadataUpdate& update) const;
   absl::StatusOr<ClusterSettings> merge_settings(const MetadataUpdate& update) const;

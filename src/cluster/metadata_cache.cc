@@ -1,6 +1,7 @@
 #include "cluster/metadata_cache.h"
 
 #include "base/logging.h"
+#include "cluster/name_registry.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -10,6 +11,16 @@ constexpr Duration min_save_interval = 250ms;
 // second.
 constexpr Duration save_interval_per_route = 1ms;
 constexpr size_t copied_changes_per_step = 4096;
+
+// The node can have acknowledged writes under a name that a restored metadata shard lacks. It keeps
+// the name, also on disk, until MetadataClient has returned it to the shard.
+SharedChange add_cached_names(SharedChange change, const ClusterSettings& cached) {
+  if (!change->settings) return change;
+  ClusterSettings settings = retain_cached_names(*change->settings, cached);
+  if (settings == *change->settings) return change;
+  return std::make_shared<const MetadataChange>(
+      change->version, std::make_shared<const ClusterSettings>(std::move(settings)));
+}
 
 }  // namespace
 
@@ -54,7 +65,8 @@ void MetadataCache::apply_changes(const ChangePage& page) {
   std::vector<kv::SharedRoute> routes;
   bool has_view_changed = false;
   for (const SharedChange& received_change : page.changes) {
-    const SharedChange change = context_.options.intern_change(received_change);
+    const SharedChange change =
+        add_cached_names(context_.options.intern_change(received_change), metadata_.get_settings());
     if (!metadata_.apply_change(change)) continue;
     if (change->route) routes.push_back(change->route);
     has_view_changed |= change->node || change->settings;

@@ -1,6 +1,7 @@
 #include "cluster/metadata_client.h"
 
 #include "cluster/metadata_state_machine.h"
+#include "cluster/name_registry.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -54,13 +55,40 @@ StatusTask MetadataClient::send_update(MetadataUpdate update) {
 
 StatusTask MetadataClient::read_changes(MonotonicTime deadline) {
   while (true) {
+    const uint64_t previous_fingerprint = get_cached_name_fingerprint();
     const auto response = co_await send_request(
         kv::RequestKind::Read, encode(cache_.get_metadata().get_version()), deadline);
     if (!response.ok()) co_return absl::UnavailableError(response.status().message());
     const auto page = decode_trusted<ChangePage>(*response);
     cache_.apply_changes(page);
-    if (!page.has_more) co_return absl::OkStatus();
+    if (page.has_more) continue;
+    const uint64_t fingerprint = get_cached_name_fingerprint();
+    if (page.name_fingerprint.value_or(fingerprint) == fingerprint) {
+      confirmed_name_fingerprint_ = fingerprint;
+      co_return absl::OkStatus();
+    }
+    // Only names that the cache had before the read prove that the shard was rolled back.
+    if (fingerprint == previous_fingerprint) {
+      CO_RETURN_IF_ERROR(co_await restore_cached_names(deadline));
+    }
   }
+}
+
+uint64_t MetadataClient::get_cached_name_fingerprint() const {
+  return compute_name_fingerprint(cache_.get_metadata().get_settings());
+}
+
+bool MetadataClient::has_unconfirmed_names() const {
+  return confirmed_name_fingerprint_ != get_cached_name_fingerprint();
+}
+
+// The cache's version can hide the shard's changes, so the shard also renumbers them.
+StatusTask MetadataClient::restore_cached_names(MonotonicTime deadline) {
+  const Metadata& metadata = cache_.get_metadata();
+  const MetadataUpdate update{.settings = metadata.get_settings(),
+                              .renumber_after_version = metadata.get_version()};
+  const auto response = co_await send_request(kv::RequestKind::Write, encode(update), deadline);
+  co_return response.ok() ? absl::OkStatus() : absl::UnavailableError(response.status().message());
 }
 
 StatusTask MetadataClient::refresh_cache() {

@@ -19,8 +19,11 @@ class MetadataClient {
 
   // On success the cache includes the update.
   StatusTask send_update(MetadataUpdate update);
-  // On success the cache includes every update that completed before the call.
+  // On success the cache includes every update that completed before the call, and the shard
+  // has every name that the cache had.
   StatusTask refresh_cache();
+  // Whether the shard has yet to confirm the cache's names, which refresh_cache() makes it do.
+  bool has_unconfirmed_names() const;
 
  private:
   ResultTask<std::string> send_request(kv::RequestKind kind, std::string payload,
@@ -28,6 +31,8 @@ class MetadataClient {
   ResultTask<std::string> route_request(kv::RequestKind kind, std::string payload,
                                         MonotonicTime deadline);
   StatusTask read_changes(MonotonicTime deadline);
+  uint64_t get_cached_name_fingerprint() const;
+  StatusTask restore_cached_names(MonotonicTime deadline);
   Task<> run_refreshes();
   void enqueue_route(const kv::Route& route);
   Task<> publish_routes();
@@ -37,6 +42,7 @@ class MetadataClient {
   MetadataCache& cache_;
   std::vector<Callback<absl::Status>> refresh_waiters_;  // They wait for the next read.
   bool is_refreshing_ = false;
+  std::optional<uint64_t> confirmed_name_fingerprint_;
   absl::btree_map<ShardId, kv::Route> unpublished_routes_;
   bool is_publishing_ = false;
 };

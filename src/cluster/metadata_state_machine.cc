@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "cluster/metadata.h"
+#include "cluster/name_registry.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -86,7 +87,9 @@ class MetadataStateMachine final : public kv::StateMachine {
       shard_.send_error(request.responder, absl::NotFoundError("the metadata shard is empty"));
     } else {
       const auto after_version = decode_trusted<MetadataVersion>(request.payload);
-      shard_.send_reply(request.responder, encode(metadata_.list_changes(after_version)));
+      ChangePage page = metadata_.list_changes(after_version);
+      page.name_fingerprint = compute_name_fingerprint(metadata_.get_settings());
+      shard_.send_reply(request.responder, encode(page));
     }
     return kv::Progress::Done;
   }

@@ -73,8 +73,8 @@ ListName read_list_name(ArgumentReader& arguments) {
 std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,
                                             std::string_view name) {
   if (!arguments.ok()) return std::nullopt;
-  if (const auto index = request.get_services().get_view().find_name(name)) {
-    return graph::EdgeType{*index};
+  if (const auto id = request.get_services().get_view().find_name(name)) {
+    return graph::EdgeType{*id};
   }
   handle_unknown_type(request, name);
   return std::nullopt;

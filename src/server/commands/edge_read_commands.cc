@@ -151,6 +151,41 @@ void reply_with_routes(Request& request, std::vector<graph::VertexRoute> routes)
   });
 }
 
+// Omits the lists of a type whose name a restore has lost. They return if it is created again.
+void write_lists(ReplyWriter& writer, const cluster::ClusterView& view,
+                 const graph::VertexPage& page) {
+  const auto next_type = static_cast<uint16_t>(page.next_type);
+  writer.write_array_header(2);
+  writer.write_bulk_string(page.next_cursor == 0 && next_type == 0
+                               ? "0"
+                               : fmt::format("{}:{}", page.next_cursor, next_type));
+  ByteBuffer lists;
+  for (size_t index = 0; index < page.vertices.size(); ++index) {
+    const auto type_index = view.find_name_index(static_cast<cluster::NameId>(page.types[index]));
+    if (!type_index) continue;
+    lists.append_value(*type_index);
+    lists.append_value(page.vertices[index]);
+  }
+  writer.write_bulk_string(lists.view());
+}
+
+// A type of `page` may have been created through another node, so the view is then refreshed.
+void reply_with_lists(Request& request, const graph::VertexPage& page) {
+  const auto complete = [&request](const graph::VertexPage& lists) {
+    request.complete([&](ReplyWriter& writer) {
+      write_lists(writer, request.get_services().get_view(), lists);
+    });
+  };
+  const auto is_known = [&view = request.get_services().get_view()](graph::EdgeType type) {
+    return view.find_name_index(static_cast<cluster::NameId>(type)).has_value();
+  };
+  if (std::ranges::all_of(page.types, is_known)) return complete(page);
+  request.get_services().get_administration().refresh_view(
+      [&request, complete, page](const absl::Status& status) {
+        status.ok() ? complete(page) : request.complete_with_status(status);
+      });
+}
+
 }  // namespace
 
 void read_page(Request& request, ArgumentReader& arguments) {
@@ -318,20 +353,12 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
         "cursor must be 0 or a result of EDGE.LISTS, got " + quote_argument(cursor)));
   }
   if (!request.reserve_memory(page_request.limit * estimated_link_reply_bytes)) return;
-  const auto write_lists = [](ReplyWriter& writer, const graph::VertexPage& page) {
-    const auto next_type = static_cast<uint16_t>(page.next_type);
-    writer.write_array_header(2);
-    writer.write_bulk_string(page.next_cursor == 0 && next_type == 0
-                                 ? "0"
-                                 : fmt::format("{}:{}", page.next_cursor, next_type));
-    char* output = writer.allocate_bulk_string(page.vertices.size() *
-                                               (sizeof(graph::EdgeType) + sizeof(graph::VertexId)));
-    for (size_t index = 0; index < page.vertices.size(); ++index) {
-      output = store_value(store_value(output, page.types[index]), page.vertices[index]);
-    }
-  };
   request.get_services().graph.list_vertices(page_request, request.get_deadline(),
-                                             request.make_completion(write_lists));
+                                             [&request](const auto& page) {
+                                               if (!page.ok())
+                                                 return request.complete_with_status(page.status());
+                                               reply_with_lists(request, *page);
+                                             });
 }
 
 // The cursor is the next target plus one, modulo 2^64.

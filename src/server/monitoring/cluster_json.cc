@@ -100,8 +100,9 @@ Json describe_ranges(std::span<const kv::ShardDescriptor> shards) {
 }
 
 Json describe_list(const cluster::ClusterView& view, const graph::ListId& list) {
-  const auto type = static_cast<size_t>(list.type);
-  return {{"type", type < view.names.size() ? view.names[type] : std::to_string(type)},
+  const auto type = static_cast<cluster::NameId>(list.type);
+  const std::optional<uint16_t> index = view.find_name_index(type);
+  return {{"type", index ? view.names[*index] : std::to_string(type)},
           {"direction", list.direction == graph::Direction::Out ? "OUT" : "IN"},
           {"vertex", std::to_string(format_as(list.vertex))}};
 }

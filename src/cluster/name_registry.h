@@ -1,0 +1,27 @@
+// Assigns the IDs under which the data of each name is stored.
+//
+// A restore or `shard recover` can roll the registry back while other shards and the nodes' caches
+// keep using its IDs, so the next free index is not a safe ID. A new name's ID is derived from the
+// name instead: every history gives it the same one. See journal/edge-type-ids.md.
+#pragma once
+
+#include "cluster/metadata.h"
+
+namespace hivegraph::cluster {
+
+// Below this cluster version, and for a cluster's initial names, a name's ID is its index.
+inline constexpr rpc::ClusterVersion hashed_name_id_version = 4;
+
+// Returns an ID that no index can equal.
+NameId hash_name(std::string_view name);
+
+// Appends `name`, which must be new, with `preferred_id` or else the next unused hashed ID.
+void append_name(ClusterSettings& settings, const std::string& name, NameId preferred_id);
+
+// Returns `received` with the names of `cached` appended whose name and ID are both unused in it.
+ClusterSettings retain_cached_names(ClusterSettings received, const ClusterSettings& cached);
+
+// Hashes the names, their order and their IDs.
+uint64_t compute_name_fingerprint(const ClusterSettings& settings);
+
+}  // namespace hivegraph::cluster
