@@ -86,11 +86,13 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   try {
-    print_blocked_followers(
-        {.connection = {.addresses = {arguments[1]}},
-         .account_id = parse_number("ACCOUNT_ID", arguments[2]),
-         .since_ms = argument_count == 4 ? parse_number("SINCE_MS", arguments[3]) : 0,
-         .blocked_ids = read_blocked_ids()});
+    // With GCC 12, an exception inside a nested aggregate initializer crashes the program.
+    Scan scan;
+    scan.connection.addresses = {arguments[1]};
+    scan.account_id = parse_number("ACCOUNT_ID", arguments[2]);
+    if (argument_count == 4) scan.since_ms = parse_number("SINCE_MS", arguments[3]);
+    scan.blocked_ids = read_blocked_ids();
+    print_blocked_followers(scan);
     if (!std::cout.flush()) throw std::runtime_error("cannot write standard output");
   } catch (const std::exception& error) {
     std::cerr << "error: " << error.what() << '\n';
