@@ -218,6 +218,7 @@ absl::Status start_missing_nodes(const LocalClusterOptions& options,
 
 absl::Status start_cluster(LocalClusterOptions options) {
   RETURN_IF_ERROR(server::lock_directory(options.directory));
+  RETURN_IF_ERROR(restore_pid_files(options.directory));
   RETURN_IF_ERROR(resolve_options(options));
   std::vector<LocalNode> started_nodes;
   absl::Cleanup stop_after_failure = [&] { stop_nodes(started_nodes).IgnoreError(); };
@@ -240,7 +241,7 @@ void add_local_cluster_commands(CLI::App& app) {
                              [options] { return start_cluster(*options); });
   up.add_option("--dir", options->directory, "Directory of the nodes' data and logs")->required();
   up.add_option("--nodes", options->node_count, "Number of nodes (default: as before, or 3)")
-      ->check(CLI::Range(1, 1000));
+      ->check(CLI::Range(size_t{1}, max_local_node_count));
   up.add_option("--base-port", options->base_port,
                 "First client port; peer ports start 100 above it and HTTP ports 200 above it")
       ->check(CLI::Range(1, UINT16_MAX))
@@ -261,7 +262,9 @@ void add_local_cluster_commands(CLI::App& app) {
       ->needs(pin);
 
   CLI::App& down = add_command(group, "down", "Stop the nodes and keep their data", [options] {
-    return stop_nodes(list_local_nodes(options->directory));
+    absl::Status status = restore_pid_files(options->directory);
+    status.Update(stop_nodes(list_local_nodes(options->directory)));
+    return status;
   });
   down.add_option("--dir", options->directory, "Directory given to `cluster up`")
       ->required()

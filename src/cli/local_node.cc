@@ -1,5 +1,6 @@
 #include "cli/local_node.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
@@ -7,6 +8,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <fstream>
 #include <future>
 
@@ -49,6 +51,16 @@ absl::StatusOr<pid_t> spawn_process(std::vector<std::string> arguments, const st
   return pid;
 }
 
+// Returns the data directory of a process that start_process() has started, or else an empty path.
+std::filesystem::path read_data_directory(pid_t pid) {
+  constexpr std::string_view option = "--data-dir=";
+  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
+  std::array<std::string, 3> arguments;
+  for (std::string& argument : arguments) std::getline(command_line, argument, '\0');
+  const bool is_node = arguments[1] == "server" && arguments[2].starts_with(option);
+  return is_node ? arguments[2].substr(option.size()) : "";
+}
+
 }  // namespace
 
 LocalNode::LocalNode(const std::filesystem::path& cluster_directory, size_t index)
@@ -77,32 +89,47 @@ std::optional<pid_t> LocalNode::find_process() const {
   // The command line of a child that has only just started is still empty.
   if (waitpid(pid, nullptr, WNOHANG) == 0) return pid;
   // The ID may have been reused by an unrelated process.
-  std::ifstream command_line(fmt::format("/proc/{}/cmdline", pid));
-  for (std::string argument; std::getline(command_line, argument, '\0');) {
-    if (argument == "--data-dir=" + data_directory_) return pid;
-  }
-  return std::nullopt;
+  return read_data_directory(pid) == data_directory_ ? std::optional(pid) : std::nullopt;
+}
+
+absl::Status LocalNode::record_process(pid_t pid) const {
+  if (std::ofstream(get_pid_path()) << pid << '\n' << std::flush) return absl::OkStatus();
+  return make_system_error("write " + get_pid_path(), errno);
 }
 
 absl::Status LocalNode::start_process(std::vector<std::string> options,
                                       std::span<const int> cpus) const {
-  std::ofstream pid_file(get_pid_path());
-  if (!pid_file) return make_system_error("write " + get_pid_path(), errno);
+  RETURN_IF_ERROR(record_process(0));  // No node starts if its PID cannot be recorded.
   options.insert(options.begin(), {std::filesystem::read_symlink("/proc/self/exe"), "server",
                                    "--data-dir=" + data_directory_});
   // A thread of its own leaves this thread's affinity unchanged.
   ASSIGN_OR_RETURN(
       const pid_t pid,
       std::async(std::launch::async, spawn_process, options, get_log_path(), cpus).get());
-  pid_file << pid << '\n';
+  return record_process(pid);
+}
+
+absl::Status restore_pid_files(const std::filesystem::path& cluster_directory) {
+  const std::string prefix = std::filesystem::canonical(cluster_directory) / "node";
+  for (const auto& entry : std::filesystem::directory_iterator("/proc")) {
+    pid_t pid = 0;
+    size_t index = 0;
+    if (!absl::SimpleAtoi(entry.path().filename().string(), &pid)) continue;
+    const std::string directory = read_data_directory(pid);
+    if (!directory.starts_with(prefix) ||
+        !absl::SimpleAtoi(directory.substr(prefix.size()), &index)) {
+      continue;
+    }
+    const LocalNode node(cluster_directory, index);
+    if (!node.find_process()) RETURN_IF_ERROR(node.record_process(pid));
+  }
   return absl::OkStatus();
 }
 
 std::vector<LocalNode> list_local_nodes(const std::filesystem::path& cluster_directory) {
   std::vector<LocalNode> nodes;
-  while (LocalNode(cluster_directory, nodes.size()).exists()) {
-    nodes.emplace_back(cluster_directory, nodes.size());
-  }
+  while (nodes.size() < max_local_node_count) nodes.emplace_back(cluster_directory, nodes.size());
+  while (!nodes.empty() && !nodes.back().exists() && !nodes.back().find_process()) nodes.pop_back();
   return nodes;
 }
 

@@ -12,6 +12,8 @@
 
 namespace hivegraph::cli {
 
+inline constexpr size_t max_local_node_count = 1000;
+
 // One node of a local cluster. Its files are DIR/nodeN, DIR/nodeN.log and DIR/nodeN.pid.
 class LocalNode {
  public:
@@ -27,6 +29,7 @@ class LocalNode {
 
   // Returns nullopt unless the recorded process still runs this node.
   std::optional<pid_t> find_process() const;
+  absl::Status record_process(pid_t pid) const;
 
   // Starts `hivegraph server` in a session of its own, restricted to `cpus` unless that is empty.
   absl::Status start_process(std::vector<std::string> options, std::span<const int> cpus) const;
@@ -37,7 +40,10 @@ class LocalNode {
   std::string data_directory_;
 };
 
-// Returns the nodes that have been started in `cluster_directory`.
+// Writes the PID file of each running node of `cluster_directory` that lacks it.
+absl::Status restore_pid_files(const std::filesystem::path& cluster_directory);
+
+// Returns the nodes of `cluster_directory`, up to the last one that has files or a process.
 std::vector<LocalNode> list_local_nodes(const std::filesystem::path& cluster_directory);
 
 }  // namespace hivegraph::cli

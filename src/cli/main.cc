@@ -1,8 +1,12 @@
 // The entry point of the hivegraph binary.
 #include <fmt/core.h>
 
+#include <cerrno>
+#include <cstdio>
 #include <cstdlib>
 #include <exception>
+#include <stdexcept>
+#include <system_error>
 
 #include "bench/stores/hivegraph_store.h"
 #include "cli/benchmark_commands.h"
@@ -33,12 +37,20 @@ int run_command_line(int argument_count, char** arguments) {
   return EXIT_SUCCESS;
 }
 
+void flush_output() {
+  constexpr const char* message = "cannot write standard output";
+  if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), message);
+  if (std::ferror(stdout) != 0) throw std::runtime_error(message);  // Its cause is no longer known.
+}
+
 }  // namespace
 }  // namespace hivegraph::cli
 
 int main(int argument_count, char** arguments) {
   try {
-    return hivegraph::cli::run_command_line(argument_count, arguments);
+    const int exit_status = hivegraph::cli::run_command_line(argument_count, arguments);
+    hivegraph::cli::flush_output();
+    return exit_status;
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());
     return EXIT_FAILURE;

@@ -46,6 +46,24 @@ def test_local_cluster_keeps_its_data_and_detects_a_port_conflict(
     assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
 
 
+@pytest.mark.parametrize("pattern", ["node0*", "*.pid"])
+def test_local_cluster_stops_nodes_whose_files_are_gone(
+    tmp_path, cluster_directory, base_port, pattern
+):
+    start_local_cluster(cluster_directory, base_port)
+    paths = list(cluster_directory.glob(pattern))
+    for path in paths:
+        path.rename(tmp_path / path.name)
+    try:
+        stop_local_cluster(cluster_directory)
+    finally:
+        for path in paths:
+            (tmp_path / path.name).rename(path)
+    for port in range(base_port, base_port + 3):
+        with pytest.raises(redis.ConnectionError):
+            redis.Redis(HOST, port).ping()
+
+
 def test_local_cluster_restarts_with_a_decommissioned_node(cluster_directory, base_port):
     start_local_cluster(cluster_directory, base_port, "--replicas", 1)
     assert redis.Redis(HOST, base_port).execute_command("EDGE.ADD", "follow", 1, 2) == 1
