@@ -1,12 +1,14 @@
 #include "bulk/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 #include <zlib.h>
 
 #include <cerrno>
 #include <filesystem>
+#include <random>
 
 #include "base/directory_sync.h"
 
@@ -16,6 +18,27 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr unsigned stream_buffer_size_bytes = 128 * 1024;
+
+constexpr std::string_view temporary_suffix = ".partial";
+
+// The name is hidden, so that neither `import DIR` nor a shell pattern takes it for data.
+std::string get_temporary_prefix(const fs::path& path) {
+  return fs::absolute(path).replace_filename(fmt::format(".{}.", path.filename().string()));
+}
+
+// A writer locks its temporary file, so one without a lock belongs to a process that was killed.
+void remove_abandoned_files(const std::string& prefix) {
+  std::error_code error;  // A directory can be writable without being readable.
+  for (fs::directory_iterator entry(fs::path(prefix).parent_path(), error), end;
+       !error && entry != end; entry.increment(error)) {
+    const std::string& path = entry->path().native();
+    if (!path.starts_with(prefix) || !path.ends_with(temporary_suffix)) continue;
+    const int descriptor = ::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
+    if (descriptor < 0) continue;
+    if (flock(descriptor, LOCK_SH | LOCK_NB) == 0) unlink(path.c_str());
+    close(descriptor);
+  }
+}
 
 }  // namespace
 
@@ -36,9 +59,13 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string
     if (fs::exists(status)) file->path_ = fs::canonical(path);
     const mode_t mode = (fs::exists(status) ? static_cast<mode_t>(status.permissions()) : 0666) &
                         (access == FileAccess::OwnerOnly ? S_IRWXU : ALLPERMS);
-    file->temporary_path_ = fmt::format("{}.{}.partial", file->path_, getpid());
+    const std::string prefix = get_temporary_prefix(file->path_);
+    remove_abandoned_files(prefix);
+    file->temporary_path_ =
+        fmt::format("{}{:08x}{}", prefix, std::random_device()(), temporary_suffix);
     file->descriptor_ =
         ::open(file->temporary_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, mode);
+    if (file->descriptor_ >= 0) flock(file->descriptor_, LOCK_EX);
   }
   RETURN_IF_ERROR(file->check_result(file->descriptor_ >= 0));
   file->stream_.reset(gzdopen(dup(file->descriptor_), path.ends_with(".gz") ? "w1" : "wT"));

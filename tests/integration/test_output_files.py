@@ -1,12 +1,14 @@
 """The permissions, durability and completeness of what backup and export write."""
 
+import json
 import re
 import subprocess
 from pathlib import Path
 
 import pytest
+from client_proxy import start_proxy
 from edge_files import import_edges
-from harness import start_program
+from harness import BINARY_PATH, HOST, run_hivegraph, start_program, wait_until
 
 
 def list_synced_paths(command, trace_path, **options):
@@ -39,6 +41,29 @@ def test_export_syncs_redirected_output(shared_cluster, edge_type, tmp_path):
     path = tmp_path / "edges.csv"
     with path.open("w") as output_file:
         assert path in list_synced_paths(command, tmp_path / "trace", stdout=output_file)
+
+
+def test_killed_export_leaves_nothing_that_is_imported_or_kept(shared_cluster, edge_type, tmp_path):
+    import_edges(shared_cluster, edge_type, {(1, 2): (5, b"")})
+    path = tmp_path / "edges.csv"
+    arguments = ("export", path, "--type", edge_type)
+    with (
+        start_proxy(
+            shared_cluster.nodes[0].port,
+            lambda data: b"EDGE.VERTICES" not in data,
+            lambda data: b'"nodes"' not in data,
+        ) as port,
+        # Without the list of nodes, this export uses only the proxy, where its scans keep failing.
+        start_program(BINARY_PATH, *arguments, "--address", f"{HOST}:{port}"),
+    ):
+        [temporary_path] = wait_until(lambda: list(tmp_path.iterdir()), "the export has a file")
+        shared_cluster.run(*arguments)
+        assert temporary_path.exists(), "the file of a running export was deleted"
+    temporary_path.write_text("source,target,time,properties\n3,4,5,\n")
+    result = run_hivegraph("import", tmp_path, "--type", edge_type, "--dry-run", "--json")
+    assert json.loads(result.stdout)["row_count"] == 1
+    shared_cluster.run(*arguments)
+    assert list(tmp_path.iterdir()) == [path]
 
 
 def test_export_holds_one_version_of_replaced_edge(shared_cluster, edge_type):

@@ -12,7 +12,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Spark and Hadoop start the names of markers and checksum files with '_' or '.'.
+// Spark and Hadoop start the names of markers and checksum files with '_' or '.'. An interrupted
+// export of release 0.1 leaves a file whose name ends with ".partial".
 absl::StatusOr<std::set<std::string>> list_data_files(const std::string& path) {
   std::error_code error;
   if (path == "-" || !fs::is_directory(path, error)) return std::set{path};
@@ -20,7 +21,8 @@ absl::StatusOr<std::set<std::string>> list_data_files(const std::string& path) {
   for (fs::directory_iterator entry(path, error), end; !error && entry != end;
        entry.increment(error)) {
     const std::string name = entry->path().filename();
-    if (!name.starts_with('_') && !name.starts_with('.')) paths.insert(entry->path());
+    if (!name.starts_with('_') && !name.starts_with('.') && !name.ends_with(".partial"))
+      paths.insert(entry->path());
   }
   if (error) return absl::ErrnoToStatus(error.value(), fmt::format("cannot list {}", path));
   if (paths.empty())
