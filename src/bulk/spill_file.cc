@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cstdlib>
+#include <cstring>
 #include <filesystem>
 #include <system_error>
 
@@ -15,6 +16,12 @@ namespace {
   throw std::system_error(error_number, std::generic_category(),
                           fmt::format("cannot {} a temporary file in {}, which TMPDIR selects",
                                       action, get_spill_directory()));
+}
+
+void erase_prefix(ByteBuffer& buffer, size_t size_bytes) {
+  if (size_bytes == 0) return;
+  std::memmove(buffer.data(), buffer.data() + size_bytes, buffer.size() - size_bytes);
+  buffer.resize(buffer.size() - size_bytes);
 }
 
 }  // namespace
@@ -31,22 +38,26 @@ uint64_t read_spill_capacity_bytes() {
   return error || access(directory.c_str(), W_OK | X_OK) != 0 ? 0 : free_bytes / 2;
 }
 
+int create_unnamed_file() {
+  std::string path = get_spill_directory() + "/hivegraph-XXXXXX";
+  const int descriptor = mkstemp(path.data());
+  if (descriptor >= 0) unlink(path.c_str());
+  return descriptor;
+}
+
 SpillFile::~SpillFile() {
   if (descriptor_ >= 0) close(descriptor_);
 }
 
 SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
-  if (descriptor_ < 0) {
-    std::string path = get_spill_directory() + "/hivegraph-XXXXXX";
-    descriptor_ = mkstemp(path.data());
-    if (descriptor_ < 0 || unlink(path.c_str()) != 0) throw_error("create");
-  }
+  if (descriptor_ < 0) descriptor_ = create_unnamed_file();
+  if (descriptor_ < 0) throw_error("create");
   Chunk chunk{end_offset_, bytes.size()};
-  if (bytes.size() <= chunk_capacity_bytes && !free_offsets_.empty()) {
+  if (!free_offsets_.empty()) {
     chunk.offset = free_offsets_.back();
     free_offsets_.pop_back();
   } else {
-    end_offset_ += std::max(bytes.size(), chunk_capacity_bytes);
+    end_offset_ += chunk_capacity_bytes;
   }
   for (auto offset = static_cast<off_t>(chunk.offset); !bytes.empty();) {
     const ssize_t size_bytes = pwrite(descriptor_, bytes.data(), bytes.size(), offset);
@@ -58,38 +69,57 @@ SpillFile::Chunk SpillFile::write_chunk(std::string_view bytes) {
 }
 
 void SpillFile::take_chunk(Chunk chunk, ByteBuffer& output) {
-  output.resize(chunk.size_bytes);
   errno = EIO;  // A short read sets none.
-  if (std::cmp_not_equal(
-          pread(descriptor_, output.data(), output.size(), static_cast<off_t>(chunk.offset)),
-          output.size())) {
+  if (std::cmp_not_equal(pread(descriptor_, output.extend(chunk.size_bytes), chunk.size_bytes,
+                               static_cast<off_t>(chunk.offset)),
+                         chunk.size_bytes)) {
     throw_error("read");
   }
   free_offsets_.push_back(chunk.offset);
+  if (free_offsets_.size() * chunk_capacity_bytes < end_offset_) return;
+  // The next part of the input can need the space in the file of another worker.
+  if (ftruncate(descriptor_, 0) != 0) throw_error("truncate");
+  free_offsets_.clear();
+  end_offset_ = 0;
 }
 
 void SpillQueue::push_record(const EdgeRecord& record) {
-  if (buffer_.size() + get_encoded_size(record) > SpillFile::chunk_capacity_bytes) write_buffer();
+  constexpr size_t chunk_size_bytes = SpillFile::chunk_capacity_bytes;
+  // Growth by doubling would take two chunks of memory for the record that spans them.
+  buffer_.reserve(chunk_size_bytes + (chunk_size_bytes / 32));
   append_edge_record(record, buffer_);
+  size_t offset = 0;
+  for (; offset + chunk_size_bytes <= buffer_.size(); offset += chunk_size_bytes) {
+    chunks_.push_back(file_->write_chunk(buffer_.view().substr(offset, chunk_size_bytes)));
+  }
+  erase_prefix(buffer_, offset);
 }
 
-void SpillQueue::write_buffer() {
-  if (!buffer_.empty()) chunks_.push_back(file_->write_chunk(buffer_.view()));
-  buffer_.clear();
+std::string_view SpillQueue::peek_bytes(size_t size_bytes) {
+  while (buffer_.size() - *read_offset_ < size_bytes && !chunks_.empty()) {
+    erase_prefix(buffer_, std::exchange(*read_offset_, 0));
+    file_->take_chunk(chunks_.front(), buffer_);
+    chunks_.pop_front();
+  }
+  return buffer_.view().substr(*read_offset_);
 }
 
 std::optional<EdgeRecord> SpillQueue::pop_record() {
-  if (!reader_) {
-    if (!chunks_.empty()) write_buffer();
-    reader_.emplace(buffer_.view());
+  if (!read_offset_) {
+    read_offset_ = 0;
+    if (!chunks_.empty() && !buffer_.empty()) {
+      chunks_.push_back(file_->write_chunk(buffer_.view()));
+      buffer_.clear();
+    }
   }
-  if (reader_->empty()) {
-    if (chunks_.empty()) return std::nullopt;
-    file_->take_chunk(chunks_.front(), buffer_);
-    chunks_.pop_front();
-    reader_.emplace(buffer_.view());
-  }
-  return read_edge_record(*reader_);
+  const size_t header_size_bytes = get_encoded_size({});
+  const std::string_view header = peek_bytes(header_size_bytes);
+  if (header.empty()) return std::nullopt;
+  const size_t size_bytes =
+      header_size_bytes + load_value<uint32_t>(header.data() + sizeof(TimedEdge));
+  ByteReader reader(peek_bytes(size_bytes));
+  *read_offset_ += size_bytes;
+  return read_edge_record(reader);
 }
 
 }  // namespace hivegraph::bulk

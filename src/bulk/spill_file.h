@@ -14,9 +14,12 @@ namespace hivegraph::bulk {
 std::string get_spill_directory();
 // Returns half of that directory's free space, or zero if it is not writable.
 uint64_t read_spill_capacity_bytes();
+// Returns the descriptor of a new private file in that directory, or -1 and sets errno.
+int create_unnamed_file();
 
 // A private temporary file without a name, created by the first write. It reuses the space of the
-// chunks that have been read. Throws std::system_error. Not thread-safe.
+// chunks that have been read, and frees it once all have been. Throws std::system_error. Not
+// thread-safe.
 class SpillFile {
  public:
   static constexpr size_t chunk_capacity_bytes = 32 * 1024;
@@ -30,7 +33,9 @@ class SpillFile {
   SpillFile(const SpillFile&) = delete;
   ~SpillFile();
 
+  // `bytes` must not exceed `chunk_capacity_bytes`.
   Chunk write_chunk(std::string_view bytes);
+  // Appends the chunk to `output`.
   void take_chunk(Chunk chunk, ByteBuffer& output);
 
  private:
@@ -39,7 +44,8 @@ class SpillFile {
   std::vector<uint64_t> free_offsets_;
 };
 
-// A FIFO queue that holds one chunk in memory. All pushes must precede the first pop.
+// A FIFO queue that holds one chunk and one record in memory. Records span chunks, so that their
+// sizes leave no space unused. All pushes must precede the first pop.
 class SpillQueue {
  public:
   explicit SpillQueue(SpillFile& file) : file_(&file) {}
@@ -49,12 +55,13 @@ class SpillQueue {
   std::optional<EdgeRecord> pop_record();
 
  private:
-  void write_buffer();
+  // Returns at least `size_bytes` unread bytes, unless the queue is empty.
+  std::string_view peek_bytes(size_t size_bytes);
 
   SpillFile* file_;
   std::deque<SpillFile::Chunk> chunks_;
   ByteBuffer buffer_;
-  std::optional<ByteReader> reader_;  // Of `buffer_`, from the first pop on.
+  std::optional<size_t> read_offset_;  // In `buffer_`, from the first pop on.
 };
 
 }  // namespace hivegraph::bulk
