@@ -6,7 +6,10 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <filesystem>
 #include <string_view>
+
+#include "bulk/spill_file.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -38,8 +41,35 @@ absl::StatusOr<InputFile> InputFile::open(const std::string& path) {
     file.stream_.reset(new z_stream{});
     const int result = inflateInit2(file.stream_.get(), gzip_window_bits);
     HIVEGRAPH_CHECK(result == Z_OK, "inflateInit2 returned {}", result);
+    std::error_code ignored_error;  // The file is then treated like a pipe.
+    if (path == "-" || !std::filesystem::is_regular_file(path, ignored_error)) {
+      RETURN_IF_ERROR(file.switch_to_verified_copy());
+    }
   }
   return file;
+}
+
+absl::Status InputFile::switch_to_verified_copy() {
+  const auto create_error = [&] {
+    const int error_number = errno;
+    return absl::ErrnoToStatus(
+        error_number, fmt::format("pass the compressed file by name, or set TMPDIR: cannot copy {} "
+                                  "to {} to verify it",
+                                  name_, get_spill_directory()));
+  };
+  const int descriptor = create_unnamed_file();
+  std::unique_ptr<std::FILE, Closer> copy(descriptor < 0 ? nullptr : fdopen(descriptor, "w+"));
+  if (!copy) return create_error();
+  while (!unread_input_.empty()) {
+    if (std::fwrite(unread_input_.data(), unread_input_.size(), 1, copy.get()) != 1) {
+      return create_error();
+    }
+    RETURN_IF_ERROR(fill_input_buffer());
+  }
+  file_ = std::move(copy);
+  if (std::fseek(file_.get(), 0, SEEK_SET) != 0) return create_error();
+  RETURN_IF_ERROR(verify_checksums());
+  return std::fseek(file_.get(), 0, SEEK_SET) == 0 ? absl::OkStatus() : create_error();
 }
 
 absl::StatusOr<size_t> InputFile::read(std::span<char> buffer) {

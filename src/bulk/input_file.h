@@ -16,6 +16,7 @@ namespace hivegraph::bulk {
 // input. Not thread-safe.
 class InputFile {
  public:
+  // Compressed input that cannot be read twice is first copied to TMPDIR and verified.
   static absl::StatusOr<InputFile> open(const std::string& path);
 
   // The name to use in messages.
@@ -23,7 +24,7 @@ class InputFile {
 
   // Returns the number of bytes read, which is less than the buffer's size only at the end. Every
   // byte of a compressed file must belong to a valid gzip member. A member's checksum is at its
-  // end, so damaged content can be returned before the error.
+  // end, so damaged content of a regular file can be returned before the error.
   absl::StatusOr<size_t> read(std::span<char> buffer);
 
   // Reads a compressed file to its end. Does nothing for an uncompressed one.
@@ -37,6 +38,7 @@ class InputFile {
 
   absl::StatusOr<size_t> read_raw_bytes(std::span<char> buffer);
   absl::Status fill_input_buffer();
+  absl::Status switch_to_verified_copy();
   absl::StatusOr<size_t> decompress_bytes(std::span<char> buffer);
 
   std::string name_;

@@ -231,7 +231,7 @@ void add_import_options(CLI::App& command, DataOptions& options) {
   command.add_option("--rate", options.import.max_rows_per_second, "Maximum rows per second")
       ->check(CLI::Range(1, 1'000'000'000));
   command.add_flag("--allow-rounded-ids", format.allow_rounded_ids,
-                   "Accept a file whose long IDs all look rounded to 15 digits");
+                   "Accept a file whose long IDs look rounded to 15 digits");
   command.add_flag("--dry-run", options.dry_run, "Check the files without contacting a cluster");
 }
 

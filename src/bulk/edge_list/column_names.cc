@@ -69,10 +69,19 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
 
 // "Time (ms)" and "Time (UTC)" state what the parser assumes, unlike "Time (PST)".
 bool has_unknown_time_annotation(std::string_view name) {
-  const size_t index = name.find('(');
-  if (index == std::string_view::npos || find_unit_in_column_name(name)) return false;
-  const std::string annotation = normalize_column_name(name.substr(index + 1));
-  return annotation != "utc" && annotation != "gmt";
+  static const std::regex word("[a-z0-9]+");
+  static const std::regex known_word(
+      "utc|gmt|z|unix|posix|epoch|in|since|1970|iso|8601|timezone|single|string|text|long|float|"
+      "double|number|(u|big)?int(eger|32|64)?|(local)?(date|time|datetime|timestamp(tz)?)");
+  const size_t index = name.find_first_of("(:");
+  if (index == std::string_view::npos) return false;
+  const std::string annotation =
+      absl::AsciiStrToLower(std::string(name.substr(index, max_name_size)));
+  return std::any_of(std::sregex_iterator(annotation.begin(), annotation.end(), word),
+                     std::sregex_iterator(), [](const std::smatch& match) {
+                       return !std::regex_match(match.str(), known_word) &&
+                              !parse_time_unit(match.str());
+                     });
 }
 
 }  // namespace
@@ -116,6 +125,7 @@ std::optional<TimeUnit> find_unit_in_column_name(std::string_view name) {
   name = name.substr(0, max_name_size);
   std::cmatch match;
   if (!std::regex_search(name.begin(), name.end(), match, last_word)) return std::nullopt;
+  if (match.str(1) == "US" && std::ranges::any_of(name, absl::ascii_islower)) return std::nullopt;
   return parse_time_unit(absl::AsciiStrToLower(match.str(1)));
 }
 

@@ -5,7 +5,9 @@
 #include <tuple>
 
 #include "bulk/edge_list/column_names.h"
+#include "bulk/edge_list/count_line_filter.h"
 #include "bulk/edge_list/layout_detector.h"
+#include "bulk/edge_list/rounded_ids.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -33,9 +35,7 @@ absl::StatusOr<TimeParser> create_time_parser(TimeOptions options, const ColumnL
     return absl::InvalidArgumentError(
         "--time-unit or --time-format is given, but no time column was found; pass --columns");
   }
-  if (options.format.find("%j") != std::string::npos) {  // absl::ParseTime() ignores its value.
-    return absl::InvalidArgumentError("--time-format does not support %j");
-  }
+  if (!options.format.empty()) RETURN_IF_ERROR(check_time_format(options.format));
   const std::vector<std::string_view> values = sample.get_values(*layout.time);
   if (!options.unit && *layout.time < sample.header.size()) {
     const std::string& name = sample.header[*layout.time];
@@ -48,6 +48,13 @@ absl::StatusOr<TimeParser> create_time_parser(TimeOptions options, const ColumnL
         return absl::InvalidArgumentError(fmt::format(
             "times such as {} could be seconds, or an export's milliseconds in January 1970; pass "
             "--time-unit s or --time-unit ms",
+            quote_field(values.front())));
+      }
+      if (options.unit && options.format.empty() &&
+          2 * std::ranges::count_if(values, is_compact_date) > std::ssize(values)) {
+        return absl::InvalidArgumentError(fmt::format(
+            "times such as {} could be dates, or an export's milliseconds; pass --time-format or "
+            "--time-unit ms",
             quote_field(values.front())));
       }
     }
@@ -98,14 +105,16 @@ absl::StatusOr<EdgeListFile> EdgeListFile::open(const std::string& path,
   if (const absl::Status status = file.determine_layout(options); !status.ok()) {
     return create_error(std::string(status.message()));
   }
-  const SampleRow* rounded_row =
-      find_rounded_id(sample, *file.layout_.source, *file.layout_.target);
-  if (rounded_row != nullptr && !options.allow_rounded_ids) {
+  const auto rounded_id = find_rounded_id(sample, *file.layout_.source, *file.layout_.target);
+  if (rounded_id && !options.allow_rounded_ids) {
     return reader.create_error(
-        rounded_row->line_number,
-        "every long ID has only zeros after its 15th digit, so a spreadsheet probably "
-        "rounded them; save the IDs as text, or pass --allow-rounded-ids if they are exact");
+        rounded_id->line_number,
+        rounded_id->evidence +
+            ", so a spreadsheet probably rounded IDs; save them as text, or pass "
+            "--allow-rounded-ids if they are exact");
   }
+  file.could_start_with_counts_ =
+      options.columns.empty() && !file.layout_.time && could_start_with_counts(sample);
   std::error_code ignored_error;  // The file is then read only once, like a pipe.
   if (path == "-" || !std::filesystem::is_regular_file(path, ignored_error)) {
     if (file.requires_all_rows() && options.columns.empty()) {
@@ -170,7 +179,19 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
   handler.handle_layout(
       fmt::format("{}: {}", reader.get_file_name(), describe_layout(layout_, sample_)));
   reader.end_preview(sample_.dialect);
-  return read_rows(reader, handler);
+  if (!could_start_with_counts_) return read_rows(reader, handler);
+  CountLineFilter filter(handler);
+  const absl::Status status = read_rows(reader, filter);
+  if (!filter.is_count_line()) {
+    RETURN_IF_ERROR(status);
+    return filter.pass_first_edge();
+  }
+  const absl::Status error = reader.create_error(
+      sample_.rows.front().line_number,
+      "could be the counts of the vertices and edges; delete the line, or pass --columns "
+      "source=1,target=2 if it is an edge");
+  handler.handle_invalid_row(std::string(error.message()));
+  return status;
 }
 
 absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {

@@ -47,6 +47,7 @@ class EdgeListFile {
   ColumnLayout layout_;
   std::map<std::string, std::string> labels_;
   std::optional<RowParser> parser_;
+  bool could_start_with_counts_ = false;
 };
 
 }  // namespace hivegraph::bulk

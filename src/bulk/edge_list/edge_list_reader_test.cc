@@ -278,6 +278,111 @@ TEST_F(EdgeListReaderTest, RefusesRolesWithoutEvidence) {
   }
 }
 
+TEST_F(EdgeListReaderTest, RefusesTimeWhosePartIsElsewhere) {
+  const std::pair<std::string, const char*> cases[] = {
+      {"created_at:PST\n1,2,2024-01-15 02:30", "could be the creation time"},
+      {"Time (Pacific US)\n1,2,2024-01-15 02:30", "could be the creation time"},
+      {"Time (UTC+2)\n1,2,2024-01-15 02:30", "could be the creation time"},
+      {"date,offset\n1,2,2024-01-15 02:30,-08:00", "could be the zone"},
+      {"date,offset_minutes\n1,2,2024-01-15 02:30,330", "could be the zone"},
+      {"date,timezone_name\n1,2,2024-01-15 02:30,Berlin", "could be the zone"},
+      {"date,region\n1,2,2024-01-15 02:30,Europe/Berlin", "could be the zone"},
+      {"date,timezone\n1,2,20240115023000,PST", "could be the zone"},
+      {"date,tz\n" + repeat_row("{},2,2024-01-15,UTC\n", 2000) + "1,3,2024-01-15,PST",
+       "mixes 'UTC' and 'PST'"},
+      {"date,time_of_day\n1,2,20240115,10:30:00", "could be the time of day"},
+      {"date,hour\n1,2,2024-01-15,10", "could be the time of day"},
+      {"date\n1,2,240115103000", "could be a date or milliseconds"},
+      {"time,properties\n1,2,202401151030,", "could be dates"},
+  };
+  for (const auto& [text, expected_message] : cases) {
+    const ReadResult result = read_text("src,dst," + text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(expected_message))) << text.substr(0, 60);
+    EXPECT_THAT(result.edges, IsEmpty()) << expected_message;
+  }
+  EXPECT_THAT(read_text("1,2,2024-01-15 02:30,PST\n3,4,2024-01-15 05:30,EST\n").errors,
+              ElementsAre(HasSubstr("column 4 could be the zone")));
+}
+
+TEST_F(EdgeListReaderTest, ReadsCompleteTimeBesideOtherColumns) {
+  for (const char* text : {
+           "created_at\n1,2,202401151030",
+           "created_at:datetime\n1,2,2024-01-15T10:30:00",
+           "creationDate:LONG\n1,2,1705314600000",
+           "Time (Unix ms)\n1,2,1705314600000",
+           "date,timezone_name\n1,2,2024-01-15 10:30,UTC",
+           "date,user_timezone\n1,2,2024-01-15T02:30:00-08:00,America/Los_Angeles",
+           "date,timezone\n1,2,1705314600,PST",
+           "date,offset\n1,2,2024-01-15 10:30,918273",
+           "date,country,hour\n1,2,2024-01-15 10:30,USA,10",
+           "date,duration\n1,2,20240115103000,3:25",
+       }) {
+    EXPECT_THAT(read_edges(fmt::format("src,dst,{}", text)),
+                ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+  }
+  EXPECT_THAT(read_edges("src,dst,ts\n1,2,202401151030\n3,4,999999999999\n5,6,1705314600000"),
+              testing::Contains(TimedEdge{1, 2, 202'401'151'030}));
+}
+
+TEST_F(EdgeListReaderTest, AppliesOrRefusesEachTimeFormat) {
+  for (const auto& [format, time] :
+       {std::pair("%Y%m%d%H%M", "202401151030"), std::pair("%Y%m%dT%H%M%SZ", "20240115T103000Z"),
+        std::pair("%y%m%d%H%M%S", "240115103000"), std::pair("%F %R %%j", "2024-01-15 10:30 %j"),
+        std::pair("%Y-%W-%u %R", "2024-03-1 10:30"), std::pair("%s", "1705314600")}) {
+    EXPECT_THAT(read_edges(fmt::format("src,dst,date\n1,2,{}", time), {.time = {.format = format}}),
+                ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+  }
+  for (const char* format :
+       {"%G-W%V-%u", "%Y-W%V-%u", "%Y-W%OV-%u", "%C%y-W%d-%m", "2024-W%d-%m"}) {
+    const ReadResult result =
+        read_text("src,dst,date\n1,2,2024-W03-1", {.time = {.format = format}});
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":1: --time-format"))) << format;
+  }
+}
+
+TEST_F(EdgeListReaderTest, RefusesRemovalsOfDynamicKonectNetwork) {
+  for (const std::string& text : {std::string("% asym positive\n1 2 +1\n1 2 -1\n"),
+                                  "% sym dynamic\n" + repeat_row("{} 2 1\n", 2000) + "1 2 -1\n"}) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("column 3")));
+    EXPECT_THAT(result.edges, IsEmpty());
+  }
+  EXPECT_EQ(read_edges("% asym signed\n1 2 +1\n3 4 -1\n").size(), 2);
+}
+
+TEST_F(EdgeListReaderTest, ReportsCountLine) {
+  for (const size_t edge_count : {2, 3000}) {
+    const std::string rows = repeat_row("1 {}\n", edge_count);
+    const std::string text = fmt::format("5000 {}\n{}", edge_count, rows);
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":1: could be the counts")));
+    EXPECT_TRUE(std::ranges::is_permutation(result.edges, read_edges(rows)));
+    EXPECT_EQ(read_edges(text, {.columns = {"source=1", "target=2"}}).size(), edge_count + 1);
+    EXPECT_EQ(read_edges(text + "7 8\n").size(), edge_count + 2);
+  }
+}
+
+TEST_F(EdgeListReaderTest, TellsRowNumbersFromSources) {
+  EXPECT_THAT(read_text("1,700\n2,815\n3,700\n").errors,
+              ElementsAre(HasSubstr("column 1 could be a row number")));
+  for (const char* text : {"1,2\n2,3\n3,1", "1,5\n2,4\n3,6", "1,700\n2,700\n3,700",
+                           "1,701\n2,702\n3,703", "1,700\n1,815\n2,700", "1,700\n5,815\n9,700"}) {
+    EXPECT_EQ(read_edges(text).size(), 3);
+  }
+}
+
+TEST_F(EdgeListReaderTest, RefusesRoundedIdsBesideExactOnes) {
+  for (const std::string& text : {std::string("1234567890123456789,1\n1234567890123450000,2\n"),
+                                  std::string("1234567890123456789,1\n1234567890123460000,2\n"),
+                                  repeat_row("1{0}34567890123450000,2{0}34567890123456789\n", 9)}) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("--allow-rounded-ids")));
+    EXPECT_THAT(result.edges, IsEmpty());
+  }
+  EXPECT_EQ(
+      read_edges("1234567890123450000,1\n" + repeat_row("123456789012345000{},1\n", 5)).size(), 6);
+}
+
 TEST_F(EdgeListReaderTest, IgnoresRatingsWithoutHeader) {
   EXPECT_THAT(read_edges("41::72::4::1705314600\n41::95::5::1705314600\n"),
               ElementsAre(TimedEdge{41, 72, sample_time_ms}, TimedEdge{41, 95, sample_time_ms}));

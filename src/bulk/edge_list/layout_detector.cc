@@ -6,8 +6,10 @@
 #include <regex>
 #include <set>
 
+#include "base/containers.h"
 #include "bulk/edge_list/column_names.h"
 #include "bulk/edge_list/field.h"
+#include "bulk/edge_list/time_parts.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -94,10 +96,13 @@ struct Column {
     return std::set(numbers.begin(), numbers.end()).size() < numbers.size();
   }
 
+  bool is_ordered() const {
+    return std::ranges::is_sorted(numbers) || std::ranges::is_sorted(numbers, std::greater());
+  }
+
   bool resembles_row_numbers() const {
     constexpr size_t min_row_count = 10;
-    return numbers.size() >= min_row_count && !has_duplicates() &&
-           (std::ranges::is_sorted(numbers) || std::ranges::is_sorted(numbers, std::greater()));
+    return numbers.size() >= min_row_count && !has_duplicates() && is_ordered();
   }
 };
 
@@ -124,6 +129,7 @@ class LayoutDetector {
                  std::string_view edge_type)
       : sample_(sample),
         edge_type_(edge_type),
+        time_options_(time_options),
         has_time_option_(time_options.unit || !time_options.format.empty()) {
     // With a given unit, every number would be a time.
     TimeParser time_parser({.format = time_options.format}, {});
@@ -143,6 +149,7 @@ class LayoutDetector {
         columns_[index].role = Unknown;
       layout_.base64_properties = select_column("the properties", find_role({Properties}));
     }
+    if (layout_.time) check_absence_of_time_parts();
     assign_type_and_state();
     if (!layout_.time) check_absence_of_time();
     if (problems_.empty()) return layout_;
@@ -206,9 +213,28 @@ class LayoutDetector {
       return columns_[index].has_only_ratings() && first.has_duplicates() &&
              !first.has_only_ratings() && !second.has_only_ratings() && !first.could_hold_times;
     });
-    if (is_konect || other_ids.empty()) return;
+    if (is_konect) return;
+    if (other_ids.empty()) return check_absence_of_row_id();
     add_problem(other_ids, "could be a vertex ID, and the file has no header");
     propose_positions();
+  }
+
+  // A table "id,user_id" counts its rows beside mostly distinct IDs of another range and order. In
+  // an edge list, a source repeats, or the targets repeat, are in order, or are sources too.
+  void check_absence_of_row_id() {
+    constexpr size_t min_row_count = 3;
+    const std::vector<uint64_t>& first = columns_[0].numbers;
+    const std::vector<uint64_t>& second = columns_[1].numbers;
+    if (first.size() < min_row_count || columns_[0].has_duplicates() ||
+        !std::ranges::is_sorted(first) || first.back() > first.size() + (first.size() / 10) ||
+        columns_[1].is_ordered()) {
+      return;
+    }
+    std::set other_ids(second.begin(), second.end());
+    std::erase_if(other_ids, [&](uint64_t id) { return id <= 2 * first.back(); });
+    if (2 * other_ids.size() > second.size()) {
+      add_problem({0}, "could be a row number, and the file has no header");
+    }
   }
 
   // Only the error message uses this layout.
@@ -230,12 +256,38 @@ class LayoutDetector {
         columns_[index].role = State;
     }
     layout_.time = select_column("the time", find_role({Time}));
-    if (layout_.time && !columns_[*layout_.time].could_hold_ids) {
-      add_problem(find_unassigned(&Column::has_times_of_day),
-                  "could be the time of day, which is imported only from the column of its date");
-      add_problem(
-          find_role({TimeZone}),
-          "could be the zone of the times, which are read as UTC unless they have an offset");
+  }
+
+  bool is_calendar_date(std::string_view value) const {
+    if (!time_options_.format.empty()) return time_options_.format != "%s";
+    return !is_numeric(value) || (!time_options_.unit && is_compact_date(value));
+  }
+
+  // A time is read from one column, so no other may hold its time of day or its zone.
+  void check_absence_of_time_parts() {
+    const Column& time = columns_[*layout_.time];
+    const auto is_date = [&](std::string_view value) { return is_calendar_date(value); };
+    if (!has_match_ratio(time.values, 0.5, is_date)) return;
+    const bool lacks_time_of_day = !has_match_ratio(time.values, 0.5, has_time_of_day);
+    const bool lacks_zone = !std::ranges::all_of(time.values, has_zone);
+    for (const size_t index : find_unassigned([](const Column&) { return true; })) {
+      const Column& column = columns_[index];
+      const std::string_view name = get_field(sample_.header, index);
+      // A spreadsheet adds 00:00 to a date, so a text that has a time of day can lack the real one.
+      if ((column.has_times_of_day() && (lacks_time_of_day || !time.could_hold_ids)) ||
+          (lacks_time_of_day && names_time_of_day(name) && column.could_hold_ids &&
+           !column.could_hold_times)) {
+        add_problem({index},
+                    "could be the time of day, which is imported only from the column of its date");
+      }
+      if (!lacks_zone || !could_hold_zones(name, column.values)) continue;
+      if (!std::ranges::all_of(column.values, is_utc)) {
+        add_problem(
+            {index},
+            "could be the zone of the times, which are read as UTC unless they have an offset");
+      } else if (!sample_.is_complete) {
+        add_constant_column(index);  // Later rows must not have another zone.
+      }
     }
   }
 
@@ -289,7 +341,22 @@ class LayoutDetector {
     }
   }
 
+  // In a dynamic KONECT network, the weight +1 adds an edge and -1 removes it.
+  void check_absence_of_removals() {
+    constexpr size_t weight_index = 2;
+    static const std::regex signed_kind("(multi)?(signed|weighted)");
+    if (columns_.size() <= weight_index || std::regex_match(sample_.weight_kind, signed_kind))
+      return;
+    const Values weights = columns_[weight_index].values;
+    if (contains(weights, "-1")) {
+      add_problem({weight_index}, "could mark removed edges, which --columns would import too");
+    } else if (sample_.weight_kind == "dynamic" || contains(weights, "+1")) {
+      add_constant_column(weight_index);
+    }
+  }
+
   void assign_type_and_state() {
+    if (sample_.format == FileFormat::Konect) check_absence_of_removals();
     if (sample_.format == FileFormat::Konect || sample_.format == FileFormat::MatrixMarket) return;
     const auto is_requested_type = [&](std::string_view value) {
       return equals_ignoring_case(value, edge_type_);
@@ -354,6 +421,7 @@ class LayoutDetector {
 
   const TableSample& sample_;
   std::string_view edge_type_;
+  const TimeOptions& time_options_;
   bool has_time_option_;
   std::vector<Column> columns_;
   ColumnLayout layout_;  // Only a proposal if there are problems.

@@ -125,6 +125,10 @@ bool starts_with_dimensions(const Rows& rows) {
   });
 }
 
+bool is_konect_word(std::string_view word) {
+  return word == "sym" || word == "asym" || word == "bip";
+}
+
 FileFormat detect_format(const RowReader& reader, const Rows& rows) {
   if (reader.get_preview().starts_with("source,target,time,properties\n"))
     return FileFormat::Export;
@@ -133,12 +137,22 @@ FileFormat detect_format(const RowReader& reader, const Rows& rows) {
     const std::vector<std::string> words = split_into_words(row);
     const std::string word = words.empty() ? "" : absl::AsciiStrToLower(words.front());
     if (word == "matrixmarket") return FileFormat::MatrixMarket;
-    if (word == "sym" || word == "asym" || word == "bip") return FileFormat::Konect;
+    if (is_konect_word(word)) return FileFormat::Konect;
   }
   const std::string& name = reader.get_file_name();
   const bool has_matrix_extension = name.ends_with(".mtx") || name.ends_with(".mtx.gz");
   return has_matrix_extension && starts_with_dimensions(rows) ? FileFormat::MatrixMarket
                                                               : FileFormat::Unknown;
+}
+
+std::string find_weight_kind(const Rows& rows) {
+  for (const SampleRow& row : rows) {
+    const std::vector<std::string> words = split_into_words(row);
+    if (words.size() >= 2 && is_konect_word(absl::AsciiStrToLower(words[0]))) {
+      return absl::AsciiStrToLower(words[1]);
+    }
+  }
+  return "";
 }
 
 // A data frame without column names has the header ",0,1", or "0,1,2" without its index. The latter
@@ -277,6 +291,7 @@ absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quotin
   RETURN_IF_ERROR(preview.status);
   const Rows& rows = preview.rows;
   TableSample sample = create_sample(preview, detect_format(reader, rows));
+  if (sample.format == FileFormat::Konect) sample.weight_kind = find_weight_kind(rows);
   const bool has_numbered_header = starts_with_numbered_header(preview);
   auto first_data_row =
       has_numbered_header ? rows.begin() + 1 : find_first_data_row(rows, sample.format);
@@ -295,34 +310,6 @@ absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quotin
   if (!sample.header.empty()) sample.column_count = count_used_fields(sample.header);
   sample.column_count = std::max<size_t>(sample.column_count, 2);
   return sample;
-}
-
-const SampleRow* find_rounded_id(const TableSample& sample, size_t source_index,
-                                 size_t target_index) {
-  constexpr size_t kept_digit_count = 15;
-  constexpr size_t min_zero_count = 4;  // Exact IDs match by chance once in 10^4 files at most.
-  const SampleRow* first_row = nullptr;
-  std::set<std::string_view> rounded_ids;
-  size_t zero_count = 0;
-  for (const SampleRow& row : sample.rows) {
-    for (const size_t column_index : {source_index, target_index}) {
-      if (column_index >= row.fields.size()) continue;
-      const std::string& id = row.fields[column_index];
-      if (id.size() <= kept_digit_count || !parse_vertex_id("ID", id).ok()) continue;
-      const size_t significant_digit_count = id.find_last_not_of('0') + 1;
-      if (significant_digit_count > kept_digit_count) return nullptr;
-      // An ID such as 10^18 is round on purpose.
-      if (significant_digit_count < kept_digit_count - 2 || !rounded_ids.insert(id).second)
-        continue;
-      zero_count += id.size() - kept_digit_count;
-      if (first_row == nullptr) first_row = &row;
-    }
-  }
-  // A spreadsheet rarely reproduces the first line of an export, so more evidence is required.
-  constexpr size_t min_export_id_count = 10;
-  if (sample.format == FileFormat::Export && rounded_ids.size() < min_export_id_count)
-    return nullptr;
-  return zero_count >= min_zero_count ? first_row : nullptr;
 }
 
 }  // namespace hivegraph::bulk

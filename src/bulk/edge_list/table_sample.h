@@ -27,6 +27,7 @@ enum class FileFormat : uint8_t { Unknown, Export, Konect, MatrixMarket, Postgre
 // The beginning of a file.
 struct TableSample {
   FileFormat format = FileFormat::Unknown;
+  std::string weight_kind;  // The second word of a KONECT banner, such as "signed".
   Dialect dialect;
   std::set<size_t> padded_columns;  // Those with spaces before their numbers.
   bool is_complete = false;         // Whether `rows` reach the end of the file.
@@ -48,11 +49,6 @@ template <typename Fields>
 bool is_copy_terminator(const Fields& fields) {
   return fields.size() == 1 && fields.front() == ".";  // The reader has removed its backslash.
 }
-
-// Spreadsheets keep 15 significant digits and write zeros for the rest. One such ID is valid, so
-// this returns a row only if every long ID in the given columns of the sample looks rounded.
-const SampleRow* find_rounded_id(const TableSample& sample, size_t source_index,
-                                 size_t target_index);
 
 // Returns an empty string for a missing or null field.
 template <typename Fields>

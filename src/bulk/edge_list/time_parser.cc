@@ -1,5 +1,6 @@
 #include "bulk/edge_list/time_parser.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
 #include <absl/time/clock.h>
 #include <absl/time/time.h>
@@ -103,6 +104,17 @@ std::vector<std::string> expand_zone_name(const std::string& format) {
   return formats;
 }
 
+// Returns the letters of the conversions in a strptime pattern, such as "YS" for "%Y %E*S".
+std::string list_conversions(const std::string& format) {
+  static const std::regex conversion(R"([^%]*%[-_^#EO*\d]*(.)|.+)");
+  return std::regex_replace(format, conversion, "$1");
+}
+
+// For absl::ParseTime(), %Y also takes the digits of the fields that follow it.
+std::string limit_year_digits(const std::string& format) {
+  return absl::StrReplaceAll(format, {{"%%", "%%"}, {"%Y", "%E4Y"}});
+}
+
 std::optional<TimeUnit> infer_unit(uint64_t number) {
   if (number < min_inferable_number) return std::nullopt;
   if (number < min_inferable_number * 1'000) return TimeUnit::Seconds;
@@ -111,12 +123,34 @@ std::optional<TimeUnit> infer_unit(uint64_t number) {
   return TimeUnit::Nanoseconds;
 }
 
-// Parses 20240131 and 20240131235959, neither of which is a plausible Unix time in any unit.
+// Only those of 12 digits are also plausible Unix times, as milliseconds of 1976.
 std::optional<int64_t> parse_compact_date(std::string_view text) {
   if (!text.starts_with("19") && !text.starts_with("20")) return std::nullopt;
   if (text.size() == 8) return parse_with_format("%E4Y%m%d", text);
+  if (text.size() == 12) return parse_with_format("%E4Y%m%d%H%M", text);
   if (text.size() == 14) return parse_with_format("%E4Y%m%d%H%M%S", text);
   return std::nullopt;
+}
+
+bool is_zero(std::string_view text) {
+  return text.find_first_not_of("0.") == std::string_view::npos;
+}
+
+bool has_12_digits(std::string_view text) {
+  return text.size() == 12 && std::ranges::all_of(text, absl::ascii_isdigit);
+}
+
+// True for YYYYMMDDhhmm, and for YYMMDDhhmmss unless it also gives milliseconds from 1989 on.
+bool is_12_digit_date(std::string_view text) {
+  return has_12_digits(text) &&
+         (is_compact_date(text) || (text[0] < '6' && is_compact_date(fmt::format("20{}", text))));
+}
+
+bool could_hold_12_digit_dates(std::span<const std::string_view> values) {
+  const auto is_unix_time = [](std::string_view text) {
+    return is_numeric(text) && !is_zero(text) && !is_compact_date(text) && !is_12_digit_date(text);
+  };
+  return 2 * std::ranges::count_if(values, is_unix_time) <= std::ssize(values);
 }
 
 // Saturates far beyond the greatest valid time.
@@ -155,13 +189,27 @@ std::optional<TimeUnit> parse_time_unit(std::string_view name) {
   return std::nullopt;
 }
 
+absl::Status check_time_format(const std::string& format) {
+  const std::string conversions = list_conversions(format);
+  // absl::ParseTime() accepts these and ignores their values.
+  if (const size_t index = conversions.find_first_of("CGVgj"); index != std::string::npos) {
+    return absl::InvalidArgumentError(
+        fmt::format("--time-format does not support %{}", conversions[index]));
+  }
+  if (conversions.find_first_of("DFYcsxy") != std::string::npos) return absl::OkStatus();
+  return absl::InvalidArgumentError(
+      fmt::format("--time-format must have a year, such as %Y, got '{}'", format));
+}
+
+bool is_compact_date(std::string_view text) { return parse_compact_date(text).has_value(); }
+
 TimeParser::TimeParser(TimeOptions options, std::span<const std::string_view> sample_values)
     : options_(std::move(options)),
       formats_(options_.format.empty() ? select_formats(sample_values)
-                                       : expand_zone_name(options_.format)),
-      max_time_ms_(options_.allow_future_times
-                       ? static_cast<int64_t>(graph::max_time_ms)
-                       : absl::ToUnixMillis(absl::Now() + absl::Hours(24))) {}
+                                       : expand_zone_name(limit_year_digits(options_.format))),
+      max_time_ms_(options_.allow_future_times ? static_cast<int64_t>(graph::max_time_ms)
+                                               : absl::ToUnixMillis(absl::Now() + absl::Hours(24))),
+      has_12_digit_dates_(could_hold_12_digit_dates(sample_values)) {}
 
 absl::StatusOr<uint64_t> TimeParser::parse_time(std::string_view text) {
   const std::optional<Decimal> number =
@@ -199,8 +247,14 @@ bool TimeParser::resembles_time(std::string_view text) {
 absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,
                                                    std::string_view text) const {
   if (options_.unit) return convert_to_milliseconds(number, *options_.unit);
-  if (text.find_first_not_of("0.") == std::string_view::npos) return 0;
-  if (const auto time_ms = parse_compact_date(text)) return *time_ms;
+  if (is_zero(text)) return 0;
+  if (has_12_digit_dates_ || !has_12_digits(text)) {
+    if (const auto time_ms = parse_compact_date(text)) return *time_ms;
+    if (has_12_digits(text)) {
+      return create_time_error(
+          text, "could be a date or milliseconds; pass --time-format or --time-unit ms");
+    }
+  }
   std::optional<TimeUnit> unit = infer_unit(number.integer_part);
   if (!unit && number.fraction_digits.empty()) unit = options_.small_number_unit;
   if (!unit) return create_time_error(text, "is too small to infer its unit; pass --time-unit");

@@ -29,11 +29,17 @@ struct TimeOptions {
   bool allow_future_times = false;
 };
 
+// Returns an error if the strptime pattern `format` would not determine the date of its values.
+absl::Status check_time_format(const std::string& format);
+
+// Whether `text` is a valid date such as 20240131, 202401312359 or 20240131235959.
+bool is_compact_date(std::string_view text);
+
 // Times without a zone are UTC. Not thread-safe.
 class TimeParser {
  public:
   // `sample_values` decide whether 01/02/2024 starts with the day or the month. If they do not,
-  // such dates are errors.
+  // such dates are errors. They also decide whether 12 digits are a date or milliseconds.
   TimeParser(TimeOptions options, std::span<const std::string_view> sample_values);
 
   // Returns `unspecified_time` for an empty or null field. Errors name the value.
@@ -49,6 +55,7 @@ class TimeParser {
   TimeOptions options_;
   std::vector<std::string> formats_;  // The one that matched last is first.
   int64_t max_time_ms_;
+  bool has_12_digit_dates_;
 };
 
 }  // namespace hivegraph::bulk

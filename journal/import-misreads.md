@@ -1,0 +1,26 @@
+# `import` stored wrong times and edges
+
+Independent tests of the data tools collected 15 small files that were misread, 14 of them with status 0.
+
+| Input | Cause | Now |
+|---|---|---|
+| A zone or a time of day in another column | Only a few names were known, and the check skipped numeric dates and files without a header. | Names and values are examined for every calendar date. A column of UTC, or one beside times that have offsets, is accepted. |
+| `created_at:PST`, `Time (Pacific US)` | Only parentheses were checked, and `US` was taken for microseconds. | Every word of an annotation must be a unit, a type or UTC. |
+| `202401151030` | It was read as milliseconds of 1976. | A date, unless most of the sample is Unix times. `240115103000` needs an option. |
+| `--time-format` with `%G` or `%V` | Abseil accepts and ignores them. Its `%Y` also takes the digits of `%m%d`. | Refused, as are `%g`, `%C` and a format without a year. `%Y` has four digits. |
+| A KONECT removal | Weights were ignored. | -1 is refused unless the banner says that weights are signed. |
+| A line of counts | It looks like an edge. | The first row is withheld until the rest is counted, which also works on a pipe. |
+| Headerless `id,user_id` | It looks like an edge list. | Refused if column 1 counts the rows beside unordered, mostly distinct, larger IDs. |
+| Rounded IDs beside exact ones | One exact ID cleared the file. | Refused if chance gives that many round IDs in under one of a million files, or if a small file has one ID in both forms. |
+| Damaged gzip on a pipe | The checksum follows the rows. | The compressed input is copied to `TMPDIR` and verified first. |
+
+**What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
+table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
+valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
+ordinary files.
+
+**Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the
+refusals and similar files that must still be read. `test_damaged_gzip_on_a_pipe_stores_nothing` covers the pipe.
+
+**Cost.** Some valid files now need `--columns` or `--allow-rounded-ids`; the message says so. A compressed pipe
+needs its size in `TMPDIR`, and is decompressed twice. Speed was not measured.

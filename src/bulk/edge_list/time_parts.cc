@@ -1,0 +1,76 @@
+#include "bulk/edge_list/time_parts.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <regex>
+
+#include "bulk/edge_list/column_names.h"
+
+namespace hivegraph::bulk {
+namespace {
+
+// Bounds the recursion of std::regex.
+constexpr size_t max_value_size = 100;
+
+bool matches_pattern(std::string_view text, const std::regex& pattern) {
+  return text.size() <= max_value_size && std::regex_match(text.begin(), text.end(), pattern);
+}
+
+bool is_zone(std::string_view text) {
+  static const std::regex pattern(
+      R"([CEMP]T|[A-Z]{1,2}[SD]T|[CEMW]ET|MSK|MES?Z|(AR|BR|HK|IC|PH|PK|SG|TR|EA|WA)T|WIB|)"
+      R"([-+](\d\d?:[034][05](:00)?|0\d|[01]\d[034][05])|\(?(UTC|GMT)( ?[-+].*)?|)"
+      R"((Africa|America|Antarctica|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/.+|)"
+      R"(.*(Standard|Daylight|Summer|Pacific|Mountain|Central|Eastern) Time.*)");
+  return matches_pattern(text, pattern);
+}
+
+// An offset is a multiple of 15 minutes, in hours, minutes or seconds.
+bool is_numeric_offset(std::string_view text) {
+  constexpr double max_quarter_count = 14 * 4;
+  double number = 0;
+  if (!absl::SimpleAtod({text.data(), text.size()}, &number)) return false;
+  return std::ranges::any_of(std::array{0.25, 15.0, 900.0}, [&](double quarter) {
+    return std::fmod(number, quarter) == 0 && std::abs(number) <= max_quarter_count * quarter;
+  });
+}
+
+}  // namespace
+
+bool has_zone(std::string_view text) {
+  static const std::regex pattern(R"(.*[:T]\d[\d.]*( [AP]M)? ?(Z|UTC|GMT|[-+]\d).*)");
+  return matches_pattern(text, pattern);
+}
+
+bool has_time_of_day(std::string_view text) {
+  constexpr ptrdiff_t max_date_digit_count = 8;
+  return text.find(':') != std::string_view::npos ||
+         std::ranges::count_if(text, absl::ascii_isdigit) > max_date_digit_count;
+}
+
+bool is_utc(std::string_view text) {
+  static const std::regex pattern(R"(Z|(Etc/)?(UTC|GMT)?([-+]?0[0:.]*)?)", std::regex::icase);
+  return matches_pattern(text, pattern);
+}
+
+bool could_hold_zones(std::string_view name, std::span<const std::string_view> values) {
+  static const std::regex zone_name(".*(timezone|(utc|gmt)offset).*|tz.*|.*tz|zone");
+  const std::string normalized_name = normalize_column_name(name);
+  if (std::regex_match(normalized_name, zone_name)) return true;
+  const bool is_offset = normalized_name.find("offset") != std::string::npos;
+  const ptrdiff_t zone_count = std::ranges::count_if(values, [&](std::string_view text) {
+    return is_zone(text) || (is_offset && is_numeric_offset(text));
+  });
+  return 2 * zone_count > std::ssize(values);  // EST and PT are also country codes.
+}
+
+bool names_time_of_day(std::string_view name) {
+  static const std::regex pattern(".*(ofday|hour|hhmm(ss)?|time)|hh|hr|minute");
+  return std::regex_match(normalize_column_name(name), pattern);
+}
+
+}  // namespace hivegraph::bulk
