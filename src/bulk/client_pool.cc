@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
+#include "base/containers.h"
 #include "hivegraph/graph.h"
 
 namespace hivegraph::bulk {
@@ -63,6 +64,18 @@ std::vector<std::string> discover_addresses(client::Client& client) {
   return addresses.empty() ? client.get_options().addresses : addresses;
 }
 
+client::Client clone_client(const client::Client& client,
+                            std::initializer_list<std::vector<std::string>> address_lists) {
+  client::ClientOptions options = client.get_options();
+  options.addresses.clear();
+  for (const std::vector<std::string>& addresses : address_lists) {
+    for (const std::string& address : addresses) {
+      if (!contains(options.addresses, address)) options.addresses.push_back(address);
+    }
+  }
+  return client.clone_with_options(std::move(options));
+}
+
 absl::Status run_worker(const ClientPool::Worker& worker, client::Client& client, size_t index) {
   try {
     return worker(client, index);
@@ -80,16 +93,19 @@ client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
 
 ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
     : control_client_(extend_retry_timeout(std::move(options))) {
-  client::ClientOptions worker_options = control_client_.get_options();
-  std::vector<std::string>& addresses = worker_options.addresses;
-  addresses = discover_addresses(control_client_);
+  const std::vector<std::string> given_addresses = control_client_.get_options().addresses;
+  std::vector<std::string> addresses = discover_addresses(control_client_);
+  node_count_ = addresses.size();
+  // The current address comes first, because the ones before it have just failed.
+  control_client_ =
+      clone_client(control_client_, {{control_client_.get_address()}, addresses, given_addresses});
   if (connection_count == 0) {
     const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
-    connection_count = std::clamp(addresses.size() * reactor_count * connections_per_reactor,
-                                  size_t{1}, max_default_connection_count);
+    connection_count = std::clamp(node_count_ * reactor_count * connections_per_reactor, size_t{1},
+                                  max_default_connection_count);
   }
   while (clients_.size() < connection_count) {
-    clients_.emplace_back(worker_options);
+    clients_.push_back(clone_client(control_client_, {addresses, given_addresses}));
     std::ranges::rotate(addresses, addresses.begin() + 1);
   }
 }
@@ -116,8 +132,7 @@ uint64_t ClientPool::get_retry_count() const {
 }
 
 uint64_t ClientPool::estimate_cluster_memory_bytes() {
-  return clients_.front().get_options().addresses.size() *
-         std::stoull(get_info_field(control_client_, "memory_limit_bytes"));
+  return node_count_ * std::stoull(get_info_field(control_client_, "memory_limit_bytes"));
 }
 
 absl::Status check_edge_type_exists(client::Client& client, const std::string& edge_type) {

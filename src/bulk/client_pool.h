@@ -20,7 +20,7 @@ class ClientPool {
   using Worker = std::function<absl::Status(client::Client& client, size_t worker_index)>;
 
   // Spreads the connections over the live nodes. A `connection_count` of zero selects one that
-  // suits the number of reactors.
+  // suits the number of reactors. Every client fails over to all given and discovered addresses.
   ClientPool(client::ClientOptions options, size_t connection_count);
 
   size_t size() const { return clients_.size(); }
@@ -39,6 +39,7 @@ class ClientPool {
  private:
   client::Client control_client_;
   std::vector<client::Client> clients_;
+  size_t node_count_ = 0;
   std::atomic<bool> is_cancelled_ = false;
 };
 

@@ -83,6 +83,12 @@ Client::Client(Client&& other) noexcept = default;
 Client& Client::operator=(Client&& other) noexcept = default;
 Client::~Client() = default;
 
+Client Client::clone_with_options(ClientOptions options) const {
+  Client client(std::move(options));
+  client.has_connected_ = has_connected_;
+  return client;
+}
+
 Reply Client::execute(const Command& command, Retry retry) {
   Reply reply = std::move(execute_pipeline({&command, 1}, retry).front());
   reply.throw_if_error();
@@ -129,7 +135,7 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
     was_sent = true;
     connection_->send_requests(std::move(requests));
     for (; !indexes.empty(); indexes = indexes.subspan(1)) {
-      record_attempt(connection_->receive_reply(options_.reply_timeout), replies[indexes.front()]);
+      record_attempt(receive_reply(), replies[indexes.front()]);
     }
   } catch (const Error& error) {
     select_next_address();
@@ -139,6 +145,15 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
         create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());
     for (const size_t index : indexes) record_attempt(failure, replies[index]);
   }
+}
+
+Reply Client::receive_reply() {
+  while (options_.should_keep_waiting && !connection_->wait_for_input(options_.reply_timeout)) {
+    if (!options_.should_keep_waiting(get_address())) {
+      throw Error(ErrorCode::Unreachable, fmt::format("{}: Connection timed out", get_address()));
+    }
+  }
+  return connection_->receive_reply(options_.reply_timeout);
 }
 
 void Client::connect() {

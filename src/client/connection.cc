@@ -82,6 +82,17 @@ class AsioConnection final : public Connection {
         [&](auto& stream) { asio::async_write(stream, asio::buffer(output_), start_operation()); });
   }
 
+  bool wait_for_input(std::chrono::milliseconds timeout) override {
+    const Clock::time_point deadline = Clock::now() + timeout;
+    enable_keepalive();
+    while (input_offset_ == input_.size()) {
+      throw_if_failed();
+      context_.restart();
+      if (context_.run_one_until(deadline) == 0) return false;
+    }
+    return true;
+  }
+
   Reply receive_reply(std::chrono::milliseconds timeout) override {
     const Clock::time_point deadline = Clock::now() + timeout;
     while (true) {
@@ -132,6 +143,15 @@ class AsioConnection final : public Connection {
     asio::async_connect(socket_, endpoints, start_operation());
     wait_for_operation(deadline);
     socket_.set_option(tcp::no_delay(true), error_);
+  }
+
+  // Only a packet reveals that the node's machine has restarted, or a firewall dropped the flow.
+  void enable_keepalive() {
+    constexpr int interval_seconds = 5;
+    for (const int option : {TCP_KEEPIDLE, TCP_KEEPINTVL}) {
+      setsockopt(socket_.native_handle(), IPPROTO_TCP, option, &interval_seconds, sizeof(int));
+    }
+    socket_.set_option(tcp::socket::keep_alive(true));
   }
 
   void start_tls(asio::ssl::context& context, const std::string& host, Clock::time_point deadline) {

@@ -22,6 +22,9 @@ class Connection {
   // cannot deadlock. Every reply to the previous requests must have been received.
   virtual void send_requests(std::string requests) = 0;
 
+  // Returns false if no byte of the next reply arrives in time. The connection stays usable.
+  virtual bool wait_for_input(std::chrono::milliseconds timeout) = 0;
+
   virtual Reply receive_reply(std::chrono::milliseconds timeout) = 0;
 };
 

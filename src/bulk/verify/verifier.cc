@@ -12,6 +12,7 @@
 #include "bulk/type_enumerator.h"
 #include "bulk/verify/degree_probe.h"
 #include "bulk/verify/edge_probe.h"
+#include "bulk/verify/failure_probe.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -229,9 +230,15 @@ class TypeVerifier {
   VerifySummary& summary_;
 };
 
-void compare_replica_checksums(client::ClientOptions options, VerifySummary& summary) {
-  options.reply_timeout = std::chrono::hours(24);  // Every replica reads all of its data.
-  client::Client client(std::move(options));
+void compare_replica_checksums(const client::Client& control_client, VerifySummary& summary) {
+  FailureProbe probe(control_client);
+  probe.detect_failure(control_client.get_address());
+  client::ClientOptions options = control_client.get_options();
+  // No timeout fits, because every replica reads all of its data.
+  options.should_keep_waiting = [&](const std::string& address) {
+    return !probe.detect_failure(address);
+  };
+  client::Client client = control_client.clone_with_options(std::move(options));
   const std::vector<client::Command> commands = {{"ADMIN.CHECKSUM"}};
   const client::Reply reply = client.execute_pipeline(commands, client::Retry::Always).front();
   if (reply.type == client::ReplyType::Error) {
@@ -249,7 +256,7 @@ void compare_replica_checksums(client::ClientOptions options, VerifySummary& sum
 
 absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
   VerifySummary summary;
-  compare_replica_checksums(pool.get_control_client().get_options(), summary);
+  compare_replica_checksums(pool.get_control_client(), summary);
   const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
   ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out));
   ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));

@@ -36,6 +36,9 @@ struct ClientOptions {
   std::chrono::milliseconds reply_timeout = std::chrono::seconds(10);
   // How long failed commands are retried while none of them succeeds.
   std::chrono::milliseconds retry_timeout = std::chrono::seconds(15);
+  // For commands without a time limit. If set, it receives the node's address after each
+  // `reply_timeout` without a reply, and the connection fails only once it returns false.
+  std::function<bool(const std::string& address)> should_keep_waiting;
 };
 
 // A command's name and arguments.
@@ -59,6 +62,10 @@ class Client {
   Client(Client&& other) noexcept;
   Client& operator=(Client&& other) noexcept;
   ~Client();
+
+  // Returns another client of the same cluster. If this one has ever connected, the new one retries
+  // even its first connection.
+  Client clone_with_options(ClientOptions options) const;
 
   const ClientOptions& get_options() const { return options_; }
   // Returns the address that the next command goes to.
@@ -86,6 +93,7 @@ class Client {
   // Sends the commands at `indexes` once, and stores their replies at the same indexes.
   void exchange(std::span<const Command> commands, std::span<const size_t> indexes,
                 std::vector<Reply>& replies);
+  Reply receive_reply();
   void select_next_address();
 
   ClientOptions options_;
