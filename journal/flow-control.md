@@ -36,6 +36,8 @@ Starting them at the parse would apply writes long after a partitioned client ha
 while replies flow and TCP hears from the client's host. Requiring each reply to be acknowledged was rejected
 by argument: redis-py reads nothing until it has sent everything.
 
+That [applied writes late](late-pipeline-writes.md), so it now holds for reads only.
+
 ## Logins
 
 200 clients with an old password delayed other logins by 30 s. Skipping closed connections would miss those

@@ -11,6 +11,7 @@
 #include "base/types.h"
 #include "graph/types.h"
 #include "kv/reply_credit.h"
+#include "kv/write_deadline.h"
 
 namespace hivegraph::graph {
 
@@ -149,16 +150,16 @@ class GraphService {
   // Returns whether the edge was created. If it exists, `properties` (when given) replace its
   // properties and `time_ms` is ignored. A write never takes effect after its deadline.
   virtual void add_edge(const EdgeId& edge, uint64_t time_ms,
-                        std::optional<std::string_view> properties, MonotonicTime deadline,
+                        std::optional<std::string_view> properties, kv::WriteDeadline deadline,
                         ResultCallback<bool> on_done) = 0;
 
   // Returns whether the edge existed.
-  virtual void remove_edge(const EdgeId& edge, MonotonicTime deadline,
+  virtual void remove_edge(const EdgeId& edge, kv::WriteDeadline deadline,
                            ResultCallback<bool> on_done) = 0;
 
   // Adds edges at bulk priority and returns how many were created. Of duplicates the first wins.
   // After Unknown any subset may have been added, each edge in both directions or neither.
-  virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
+  virtual void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
                          ResultCallback<uint64_t> on_done) = 0;
 
   // `credit_bytes`, which must be positive, is for the properties. See kv/reply_credit.h.
@@ -212,7 +213,7 @@ class GraphService {
   // Makes the index entry of `edge` and its two links with `time_ms` agree. They are restored if
   // the index has that time, or has no entry while the reverse link exists. Otherwise the links are
   // removed. For use after a shard has lost data; it never undoes a concurrent write.
-  virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+  virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
                            Callback<const absl::Status&> on_done) = 0;
 
   // Returns the lists that this reactor's callers read most, hottest first.

@@ -56,19 +56,22 @@ void KeyValueService::get_value(std::string_view key, MonotonicTime deadline,
       });
 }
 
-void KeyValueService::write_value(const KeyValueWrite& write, MonotonicTime deadline,
+void KeyValueService::write_value(const KeyValueWrite& write, WriteDeadline deadline,
                                   Callback<absl::StatusOr<bool>> on_done) {
   if (absl::Status status = validate_write(write); !status.ok()) return on_done(status);
   const std::string key = make_stored_key(write.key);
   if (write.operation != KeyValueOperation::Delete) {
     if (absl::Status status = router_.check_disk_space(key); !status.ok()) return on_done(status);
   }
-  KeyValueCommand command{.expiry = endpoint_.get_cluster_time() + (deadline - reactor_.get_time()),
+  const MonotonicTime now = reactor_.get_time();
+  const RequestOptions options{.kind = RequestKind::Write,
+                               .deadline = deadline.get_time(now, endpoint_)};
+  KeyValueCommand command{.expiry = deadline.get_expiry(now, endpoint_),
                           .nonce = reactor_.generate_random(),
                           .write = write};
   command.write.key = key;
   router_.send_request(
-      key, encode(command), {.kind = RequestKind::Write, .deadline = deadline},
+      key, encode(command), options,
       [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
         on_done(reply.ok() ? decode<bool>(*reply) : reply.status());
       });

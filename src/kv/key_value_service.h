@@ -8,6 +8,7 @@
 
 #include "kv/key_value_state_machine.h"
 #include "kv/routing/router.h"
+#include "kv/write_deadline.h"
 
 namespace hivegraph::kv {
 
@@ -35,7 +36,7 @@ class KeyValueService {
                  size_t credit_bytes = unlimited_credit);
 
   // Returns whether the write's condition held. It applies at most once, and not after `deadline`.
-  void write_value(const KeyValueWrite& write, MonotonicTime deadline,
+  void write_value(const KeyValueWrite& write, WriteDeadline deadline,
                    Callback<absl::StatusOr<bool>> on_done);
 
   // Returns the first `limit` rows of [start, end). An empty `end` means no upper bound.

@@ -8,6 +8,7 @@
 #include "base/status.h"
 #include "base/types.h"
 #include "rpc/message_type.h"
+#include "rpc/uptime.h"
 
 namespace hivegraph::rpc {
 
@@ -42,10 +43,8 @@ using CallResponder = Callback<absl::StatusOr<std::string>>;
 // except relative to calls, and at most once. They can be lost, and then both nodes see
 // PeerEvent::Down. No handler or completion runs inside the call that sends. A received view is
 // valid during its callback.
-class Endpoint {
+class Endpoint : public UptimeClock {
  public:
-  virtual ~Endpoint() = default;
-
   virtual Address get_local_address() const = 0;
 
   // Queues a message and returns its payload, which the caller fills before its next call of this

@@ -24,9 +24,18 @@ void LocalNode::set_cluster_id(ClusterId cluster_id) {
 
 void LocalNode::observe_cluster_time(const Reactor& reactor, ClusterTime time) {
   const Duration offset = time.time_since_epoch() - reactor.get_time().time_since_epoch();
-  Duration current = cluster_time_offset_.load();
-  while (offset > current && !cluster_time_offset_.compare_exchange_weak(current, offset)) {
+  if (offset <= cluster_time_offset_.load()) return;
+  const std::lock_guard lock(mutex_);
+  Duration jump = offset - cluster_time_offset_.load();
+  if (jump <= 0ns) return;
+  if (!has_member_time_) {
+    // The jump is time from before the start, unless the wall clock shows a suspension since then.
+    const Duration wall_uptime = reactor.get_wall_time() - start_wall_time_;
+    jump = std::clamp(wall_uptime - get_uptime(reactor).time_since_epoch(), 0ns, jump);
   }
+  // In this order, a thread that has read the new cluster time also reads the new uptime.
+  uptime_offset_ = uptime_offset_.load() + jump;
+  cluster_time_offset_ = offset;
 }
 
 SenderStamp LocalNode::create_stamp(const Reactor& reactor) const {
@@ -37,6 +46,7 @@ absl::Status LocalNode::observe_stamp(const Reactor& reactor, const SenderStamp&
   const ClusterId cluster_id = get_cluster_id();
   if (cluster_id == 0 || cluster_id == stamp.cluster_id) {
     observe_cluster_time(reactor, stamp.cluster_time);
+    if (stamp.cluster_id != 0 && !has_member_time_) has_member_time_ = true;
   } else if (stamp.cluster_id != 0) {
     return absl::FailedPreconditionError(
         fmt::format("the peer belongs to cluster {}, and this node to cluster {}", stamp.cluster_id,

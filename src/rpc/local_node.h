@@ -6,6 +6,7 @@
 #include <mutex>
 
 #include "rpc/frame.h"
+#include "rpc/uptime.h"
 
 namespace hivegraph::rpc {
 
@@ -32,6 +33,9 @@ class LocalNode {
   ClusterTime get_cluster_time(const Reactor& reactor) const {
     return ClusterTime(reactor.get_time().time_since_epoch() + cluster_time_offset_.load());
   }
+  Uptime get_uptime(const Reactor& reactor) const {
+    return Uptime(reactor.get_time().time_since_epoch() + uptime_offset_.load());
+  }
   void observe_cluster_time(const Reactor& reactor, ClusterTime time);
   SenderStamp create_stamp(const Reactor& reactor) const;
   // Returns FailedPrecondition if the sender belongs to another cluster.
@@ -52,6 +56,9 @@ class LocalNode {
   std::atomic<ClusterId> cluster_id_;
   std::atomic<ClusterVersion> cluster_version_ = 0;
   std::atomic<Duration> cluster_time_offset_;
+  std::atomic<Duration> uptime_offset_ = cluster_time_offset_.load();
+  std::atomic<bool> has_member_time_ = false;  // A member of the cluster has sent its time.
+  const WallTime start_wall_time_ = get_control_reactor().get_wall_time();
 
   mutable std::mutex mutex_;
   absl::btree_map<NodeId, PeerRecord> peer_records_;

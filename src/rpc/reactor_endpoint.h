@@ -33,6 +33,7 @@ class ReactorEndpoint final : public Endpoint {
   void watch_peer(NodeId node) override;
   void unwatch_peer(NodeId node) override;
   void add_peer_listener(Callback<NodeId, PeerEvent> listener) override;
+  Uptime get_uptime() const override { return local_.get_uptime(reactor_); }
   ClusterTime get_cluster_time() const override { return local_.get_cluster_time(reactor_); }
   void observe_cluster_time(ClusterTime time) override {
     local_.observe_cluster_time(reactor_, time);

@@ -22,6 +22,8 @@ class Stream {
 
   // Completes with at least one byte, or with OutOfRange at the end of the stream.
   virtual void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) = 0;
+  // Redirects the read in progress, which has stored nothing in its previous buffer.
+  virtual void replace_read_buffer(std::span<char> buffer) = 0;
 
   // Starts sending before it returns.
   virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;

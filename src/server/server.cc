@@ -204,7 +204,7 @@ class Server {
         .memory_bytes = budget_.client_bytes / options_.reactor_count,
         .max_connection_count = max_connection_count / options_.reactor_count,
         .slow_request_threshold = options_.slow_request_threshold};
-    frontends_.emplace_back(reactor, get_command_table(), client_state_, options);
+    frontends_.emplace_back(reactor, endpoint, get_command_table(), client_state_, options);
     monitor_->add_reactor(services_.back(), frontends_.back());
   }
 

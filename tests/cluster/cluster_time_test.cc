@@ -27,6 +27,16 @@ TEST_F(ClusterTimeTest, RestartCountsExactDowntimeAlthoughWallClockWasSetBack) {
   EXPECT_LT(advance, 3100ms);
 }
 
+TEST_F(ClusterTimeTest, UptimeCountsEveryJumpButThatOfTheStart) {
+  restart_node(30s, 0s);
+  simulation_.run_for(2s);
+  const rpc::Endpoint& endpoint = nodes_[0].node->get_endpoint(0);
+  EXPECT_LT(endpoint.get_uptime(), rpc::Uptime(2100ms));
+  nodes_[1].node->get_endpoint(0).observe_cluster_time(endpoint.get_cluster_time() + 15s);
+  simulation_.run_for(2s);
+  EXPECT_GE(endpoint.get_uptime(), rpc::Uptime(18900ms));
+}
+
 TEST_F(ClusterTimeTest, RebootExpiresEveryStoredWrite) {
   nodes_[0].options.boot_id = "second boot";
   EXPECT_GT(restart_node(1s, -7min), 4900ms);

@@ -29,6 +29,8 @@ class SimulatedSocket::SocketStream final : public Stream {
     socket_->schedule_completions();
   }
 
+  void replace_read_buffer(std::span<char> buffer) override { socket_->read_buffer_ = buffer; }
+
   void write_all(std::string_view bytes, Callback<absl::Status> on_written) override {
     HIVEGRAPH_CHECK(!socket_->on_written_, "concurrent writes to {}", get_remote_address());
     socket_->on_written_ = std::move(on_written);

@@ -88,7 +88,8 @@ void SimulatedNode::start_frontends() {
     server_services_.push_back(
         {services.reactor, *node_, services.graph, services.key_value, authenticator, nullptr});
     frontends_.emplace_back(
-        services.reactor, server::get_command_table(), client_state,
+        services.reactor, node_->get_endpoint(services.reactor.get_index()),
+        server::get_command_table(), client_state,
         server::FrontendOptions{&server_services_.back(), server::Role::Admin, memory_bytes});
   }
   listener_ = *runtime_->get_reactor(0).get_network().listen(

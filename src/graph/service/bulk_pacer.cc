@@ -26,14 +26,14 @@ void SliceSizer::record_latency(Duration latency, MonotonicTime now) {
   edge_count_ = std::clamp(edge_count_, min_edge_count, max_bulk_edge_count);
 }
 
-void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
-                          ResultCallback<uint64_t> on_done) {
+void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges,
+                          kv::WriteDeadline deadline, ResultCallback<uint64_t> on_done) {
   const MonotonicTime now = context_.reactor.get_time();
   Operation& operation = *operations_.acquire();
   operation = {.type = type,
                .edges = {edges.begin(), edges.end()},
                .deadline = deadline,
-               .pacing_end_time = now + (deadline - now) / 4,
+               .pacing_end_time = now + (deadline.get_time(now, context_.endpoint) - now) / 4,
                .on_done = std::move(on_done),
                .slice_start_time = now};
   send_slice(operation);

@@ -34,14 +34,14 @@ class BulkPacer {
       : context_(context), writer_(writer), sizer_(context.options.bulk_queue_delay) {}
 
   // See GraphService::add_edges. `edges` must be valid and not empty.
-  void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
+  void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
                  ResultCallback<uint64_t> on_done);
 
  private:
   struct Operation {
     EdgeType type{};
     std::vector<BulkEdge> edges;
-    MonotonicTime deadline;
+    kv::WriteDeadline deadline;
     MonotonicTime pacing_end_time;  // Slices are large enough to finish by then.
     ResultCallback<uint64_t> on_done;
     size_t sent_count = 0;

@@ -40,14 +40,16 @@ EdgeWriter::EdgeWriter(ReactorContext& context)
 
 void EdgeWriter::write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
                              std::string_view properties, kv::Priority priority,
-                             MonotonicTime deadline, Completion on_done) {
+                             kv::WriteDeadline deadline, Completion on_done) {
   Operation& operation = *operations_.acquire();
   operation.header = header;
   if (!properties.empty()) operation.properties = properties;
-  operation.options = {kv::RequestKind::Write, priority, deadline};
   operation.start_time = context_.reactor.get_time();
+  operation.deadline = deadline;
+  operation.options = {kv::RequestKind::Write, priority,
+                       deadline.get_time(operation.start_time, context_.endpoint)};
   operation.on_done = std::move(on_done);
-  const absl::Status refusal = deadline <= operation.start_time
+  const absl::Status refusal = operation.options.deadline <= operation.start_time
                                    ? absl::UnavailableError("the deadline of the write has passed")
                                    : check_disk_space(context_.router, header, records);
   if (!refusal.ok()) {
@@ -67,8 +69,8 @@ void EdgeWriter::assign_request_id(Operation& operation) {
   operation.header.version = next_sequence_;
   next_sequence_ += max_bulk_edge_count;
   operation.header.expiry =
-      context_.endpoint.get_cluster_time() +
-      std::min(operation.lifetime, operation.options.deadline - context_.reactor.get_time());
+      std::min(context_.endpoint.get_cluster_time() + operation.lifetime,
+               operation.deadline.get_expiry(context_.reactor.get_time(), context_.endpoint));
 }
 
 void EdgeWriter::start_round(Operation& operation, std::span<const EdgeRecord> records) {
@@ -168,7 +170,8 @@ void EdgeWriter::finish_round(Operation& operation) {
 
 void EdgeWriter::retry_remaining(Operation& operation) {
   const MonotonicTime now = context_.reactor.get_time();
-  const MonotonicTime deadline = operation.options.deadline;
+  const MonotonicTime deadline = operation.deadline.get_time(now, context_.endpoint);
+  operation.options.deadline = deadline;
   if (now >= get_retry_deadline(operation.start_time, deadline)) {
     if (operation.round.is_uncertain && now < deadline) {
       operation.retry_timer->schedule_at(deadline);

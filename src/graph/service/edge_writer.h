@@ -10,6 +10,7 @@
 #include "graph/object_pool.h"
 #include "graph/reactor_context.h"
 #include "graph/write_messages.h"
+#include "kv/write_deadline.h"
 
 namespace hivegraph::graph {
 
@@ -27,7 +28,7 @@ class EdgeWriter {
 
   // `header` gives the type and the flags. The ordinals of `records` must be their indexes.
   void write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
-                   std::string_view properties, kv::Priority priority, MonotonicTime deadline,
+                   std::string_view properties, kv::Priority priority, kv::WriteDeadline deadline,
                    Completion on_done);
 
  private:
@@ -45,6 +46,7 @@ class EdgeWriter {
   struct Operation {
     WriteHeader header;
     std::string properties;
+    kv::WriteDeadline deadline;
     kv::RequestOptions options;
     MonotonicTime start_time;
     Duration lifetime{};  // Of each request ID.

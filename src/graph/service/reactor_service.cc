@@ -40,7 +40,7 @@ class ReactorService final : public GraphService {
         merge_limiter_(context.reactor) {}
 
   void add_edge(const EdgeId& edge, uint64_t time_ms, std::optional<std::string_view> properties,
-                MonotonicTime deadline, ResultCallback<bool> on_done) override {
+                kv::WriteDeadline deadline, ResultCallback<bool> on_done) override {
     const std::string_view bytes = properties.value_or("");
     if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done) ||
         !validate_argument("properties size", bytes.size(), 0, max_properties_size_bytes,
@@ -51,19 +51,20 @@ class ReactorService final : public GraphService {
                time_ms, bytes, deadline, std::move(on_done));
   }
 
-  void remove_edge(const EdgeId& edge, MonotonicTime deadline,
+  void remove_edge(const EdgeId& edge, kv::WriteDeadline deadline,
                    ResultCallback<bool> on_done) override {
     write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, deadline, std::move(on_done));
   }
 
-  void repair_edge(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+  void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
                    Callback<const absl::Status&> on_done) override {
     ResultCallback<bool> on_written = [on_done = std::move(on_done)](const auto& result) mutable {
       on_done(result.status());
     };
     if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
     const Link link{time_ms, edge.source};
-    pages_.read_page({edge.get_reverse_list(), {link, link}, 1}, deadline,
+    pages_.read_page({edge.get_reverse_list(), {link, link}, 1},
+                     deadline.get_time(context_.reactor.get_time(), context_.endpoint),
                      [=, this, on_written = std::move(on_written)](const auto& page) mutable {
                        if (!page.ok()) return on_written(page.status());
                        write_edge({.is_add = static_cast<uint8_t>(page->size()), .is_repair = 1},
@@ -71,7 +72,7 @@ class ReactorService final : public GraphService {
                      });
   }
 
-  void add_edges(EdgeType type, std::span<const BulkEdge> edges, MonotonicTime deadline,
+  void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
                  ResultCallback<uint64_t> on_done) override {
     if (!validate_argument("edge count", edges.size(), 0, max_bulk_edge_count, on_done)) return;
     if (edges.empty()) {
@@ -233,7 +234,7 @@ class ReactorService final : public GraphService {
   }
 
   void write_edge(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
-                  std::string_view properties, MonotonicTime deadline,
+                  std::string_view properties, kv::WriteDeadline deadline,
                   ResultCallback<bool> on_done) {
     if (--writes_until_sample_ == 0) sample_write(edge);
     header.type = edge.type;

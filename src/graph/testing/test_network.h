@@ -72,6 +72,9 @@ class TestEndpoint final : public rpc::Endpoint {
   void watch_peer(NodeId) override {}
   void unwatch_peer(NodeId) override {}
   void add_peer_listener(Callback<NodeId, rpc::PeerEvent>) override {}
+  rpc::Uptime get_uptime() const override {
+    return rpc::Uptime(get_cluster_time().time_since_epoch());
+  }
   ClusterTime get_cluster_time() const override {
     return ClusterTime(network_.scheduler.get_elapsed_time() + network_.cluster_time_offset);
   }

@@ -26,14 +26,14 @@ std::string describe_future_time(std::string_view name, uint64_t time_ms, uint64
 }
 
 // Returns the earlier of the request's deadline and the client's. Fails the request if it is past.
-std::optional<MonotonicTime> compute_deadline(Request& request, uint64_t client_deadline_ms) {
+std::optional<kv::WriteDeadline> compute_deadline(Request& request, uint64_t client_deadline_ms) {
   if (client_deadline_ms > get_wall_time_ms(request) + max_time_lead_ms) {
-    return request.get_deadline();
+    return request.get_write_deadline();
   }
   const Reactor& reactor = request.get_services().reactor;
   const Duration remaining =
       WallTime(std::chrono::milliseconds(client_deadline_ms)) - reactor.get_wall_time();
-  if (remaining > 0s) return std::min(request.get_deadline(), reactor.get_time() + remaining);
+  if (remaining > 0s) return request.get_write_deadline(reactor.get_time() + remaining);
   request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", client_deadline_ms));
   return std::nullopt;
 }
@@ -115,7 +115,7 @@ void add_many_edges(Request& request, ArgumentReader& arguments) {
   const auto edges = read_packed_edges(arguments, get_wall_time_ms(request));
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
-  request.get_services().graph.add_edges(*type, edges, request.get_deadline(),
+  request.get_services().graph.add_edges(*type, edges, request.get_write_deadline(),
                                          request.make_integer_completion());
 }
 
@@ -124,7 +124,7 @@ void repair_edge(Request& request, ArgumentReader& arguments) {
   const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
-  request.get_services().graph.repair_edge(*edge, time_ms, request.get_deadline(),
+  request.get_services().graph.repair_edge(*edge, time_ms, request.get_write_deadline(),
                                            request.make_status_completion());
 }
 

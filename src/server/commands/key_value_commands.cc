@@ -33,7 +33,7 @@ void write_value(Request& request, const kv::KeyValueWrite& write) {
     if (!is_put) return writer.write_integer(is_applied);
     is_applied ? writer.write_simple_string("OK") : writer.write_null();
   };
-  request.get_services().key_values.write_value(write, request.get_deadline(),
+  request.get_services().key_values.write_value(write, request.get_write_deadline(),
                                                 request.make_completion(write_outcome));
 }
 

@@ -46,6 +46,7 @@ class AdmissionController {
 
   // `command` is null for an unknown or malformed command, here and below.
   Admission decide_admission(const CommandSpec* command, SocketState socket, Reactor& reactor);
+  bool must_follow_earlier_commands(const CommandSpec* command) const;
   // Follows WaitForMemory. The next command is admitted once `on_done` has run.
   void wait_for_turn(MonotonicTime deadline, Callback<> on_done);
 
@@ -67,7 +68,6 @@ class AdmissionController {
   bool holds_scarce_memory() const;
 
  private:
-  bool must_follow_earlier_commands(const CommandSpec* command) const;
   bool is_small_memory_scarce() const;
   bool is_small_memory_exhausted() const;
   size_t get_window_limit() const;

@@ -24,8 +24,9 @@ constexpr size_t max_read_size_bytes = 64 * kibibyte;
 constexpr size_t max_backlog_read_size_bytes = 512 * kibibyte;
 // The retained arguments, the router and the transport each hold a copy of a command.
 constexpr size_t command_copy_count = 3;
-// Up to this depth, the timeout of each command of a pipeline starts at its arrival.
+// Up to this depth, the timeout of each read of a pipeline starts at its arrival.
 constexpr size_t max_short_pipeline_depth = 128;
+constexpr std::string_view memory_timeout_message = "no memory for the command before its deadline";
 
 // A web page can make a browser send an HTTP request whose body holds commands.
 bool is_http_request(Arguments arguments) {
@@ -36,12 +37,13 @@ bool is_http_request(Arguments arguments) {
 }  // namespace
 
 Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
-                       MonotonicTime earliest_input_time)
+                       PollTime earliest_input_time)
     : frontend_(frontend),
-      read_end_time_(earliest_input_time),
+      read_end_time_(earliest_input_time.time),
       stream_(std::move(stream)),
       session_(std::move(session)),
-      clock_(earliest_input_time),
+      clock_(earliest_input_time.time),
+      arrivals_(earliest_input_time.uptime),
       admission_(frontend.get_budget(), frontend.get_node_state()),
       replies_(frontend.get_budget(), admission_.get_small_memory(), admission_.get_large_memory()),
       input_(frontend.get_budget().input_memory) {}
@@ -54,31 +56,82 @@ void Connection::prefetch_fields() const {
 
 MonotonicTime Connection::get_time() const { return frontend_.get_reactor().get_time(); }
 
+// A node that shuts down waits for only one timeout, and a late read would withhold later replies.
+MonotonicTime Connection::extend_read_deadline(MonotonicTime deadline) const {
+  return std::min(clock_.extend_deadline(deadline, get_time()), frontend_.get_drain_deadline());
+}
+
+MonotonicTime Connection::convert_uptime(rpc::Uptime uptime) const {
+  return get_time() + (uptime - frontend_.get_uptime());
+}
+
 void Connection::start_read(size_t command_size_bytes) {
   if (state_ == State::Discarding) input_.consume_bytes(input_.get_unparsed().size());
   const bool is_backlogged = admission_.get_shedder().is_backlogged();
   const std::span<char> buffer = input_.prepare_read(
       command_size_bytes, is_backlogged ? max_backlog_read_size_bytes : max_read_size_bytes);
   if (buffer.empty()) [[unlikely]] {
-    state_ = State::Stalled;
-    return input_.wait_for_capacity(command_size_bytes, [this] { resume_commands(); });
+    return wait_for_input_memory(command_size_bytes);
   }
+  read_into(buffer);
+}
+
+void Connection::read_ahead() {
+  if (is_read_pending_ || has_input_ended_ || is_input_stale_ ||
+      frontend_.get_drain_phase() == DrainPhase::All) {
+    return;
+  }
+  if (const std::span<char> buffer = input_.prepare_read_ahead(); !buffer.empty()) {
+    read_into(buffer);
+  }
+}
+
+void Connection::read_into(std::span<char> buffer) {
+  if (std::exchange(is_read_pending_, true)) return stream_->replace_read_buffer(buffer);
   read_start_time_ = get_time();
+  arrivals_.record_read_start(frontend_.get_uptime());
   stream_->read_some(buffer,
                      [this](absl::StatusOr<size_t> size_bytes) { handle_read(size_bytes); });
 }
 
+// The incomplete command fills the input buffer. If its name is unknown, it counts as a write.
+void Connection::wait_for_input_memory(size_t command_size_bytes) {
+  state_ = State::Stalled;
+  const Arguments arguments = frontend_.get_parsed_command().arguments;
+  const CommandSpec* command =
+      arguments.empty() ? nullptr : frontend_.get_commands().find_command(arguments[0]);
+  const MonotonicTime deadline = find_deadline(command, input_.get_unparsed().size());
+  input_.wait_for_capacity(command_size_bytes, deadline, [this](bool is_granted) {
+    if (!is_granted) {
+      append_request(nullptr).fail(ErrorKind::Overloaded, memory_timeout_message);
+      skipper_ = std::make_unique<CommandSkipper>();
+    }
+    resume_commands();
+  });
+}
+
+// The command ends after `size_bytes` of the unparsed input, or later.
+MonotonicTime Connection::find_deadline(const CommandSpec* command, size_t size_bytes) {
+  if (command != nullptr && !command->is_refusable()) return MonotonicTime::max();
+  const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
+  return command == nullptr || command->is_write() ? convert_uptime(deadlines.write)
+                                                   : extend_read_deadline(deadlines.read);
+}
+
 void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
   prefetch_fields();
+  is_read_pending_ = false;
   if (!size_bytes.ok()) {
-    return set_state(absl::IsOutOfRange(size_bytes.status()) ? State::Finishing : State::Closed);
+    if (!absl::IsOutOfRange(size_bytes.status())) return set_state(State::Closed);
+    // After the waiting commands, another read finds the end of the stream again.
+    has_input_ended_ = true;
+    if (state_ != State::Stalled) set_state(State::Finishing);
+    return;
   }
-  const bool is_fresh = record_read(*size_bytes);
-  if (state_ == State::Reading && frontend_.get_drain_phase() == DrainPhase::All) {
-    set_state(State::Discarding);
-  } else if (state_ == State::Reading && !is_fresh) {
-    drop_connection("the node was paused while its commands were pending", State::Discarding);
-  }
+  const bool is_draining = frontend_.get_drain_phase() == DrainPhase::All;
+  if (state_ == State::Stalled && is_draining) return;
+  is_input_stale_ |= !record_read(*size_bytes);
+  if (state_ == State::Reading && is_draining) set_state(State::Discarding);
   process_input();
 }
 
@@ -90,48 +143,92 @@ bool Connection::record_read(size_t size_bytes) {
     recent_input_bytes_ = 0;
     input_progress_time_ = now;
   }
-  input_.commit_read(size_bytes);
-  is_socket_drained_ = !input_.is_full();
-  const MonotonicTime polled_time =
-      frontend_.get_poll_monitor().record_completion(read_start_time_);
+  PollMonitor& poll_monitor = frontend_.get_poll_monitor();
+  const auto [polled_time, polled_uptime] = poll_monitor.record_completion(read_start_time_);
+  is_socket_drained_ = size_bytes < input_.get_free_bytes();
   if (polled_time > read_start_time_) clock_.record_empty_socket(polled_time);
   clock_.record_read();
   if (is_socket_drained_) clock_.record_empty_socket(now);
-  return now - std::max(polled_time, std::exchange(read_end_time_, now)) < stale_input_age;
+  const rpc::Uptime arrival_time = arrivals_.record_read(
+      {frontend_.get_uptime(), polled_uptime, size_bytes, is_socket_drained_, get_activity()});
+  input_.commit_read(size_bytes,
+                     {clock_.get_input_deadline(), arrival_time + DeadlineClock::request_timeout});
+  has_parsed_command_ = false;
+  const MonotonicTime previous_time = std::exchange(read_end_time_, now);
+  if (state_ == State::Stalled && poll_monitor.has_long_pause_since(previous_time, now)) {
+    return false;
+  }
+  return now - std::max(polled_time, previous_time) < stale_input_age;
+}
+
+ArrivalTracker::Activity Connection::get_activity() const {
+  using enum ArrivalTracker::Activity;
+  if (state_ != State::Reading) return Busy;
+  if (!has_parsed_command_) return Receiving;
+  const bool has_command = skipper_ || !input_.get_unparsed().empty();
+  return has_command || replies_.get_request_count() != 0 ? Busy : Idle;
 }
 
 void Connection::resume_commands() {
   is_resume_scheduled_ = false;
   if (admission_.has_starved_requests()) resume_starved_requests();
-  if (state_ != State::Stalled || unstarted_command_bytes_ != 0) return;
+  if (state_ != State::Stalled || input_.get_memory().is_waiting()) return;
+  if (unstarted_command_bytes_ != 0) return read_ahead();
+  is_input_stale_ |= frontend_.get_poll_monitor().has_long_pause_since(read_end_time_, get_time());
+  // Reading ahead must not prolong a shutdown.
+  if (frontend_.get_drain_phase() == DrainPhase::All) input_.truncate_unparsed(max_read_size_bytes);
   state_ = State::Reading;
   input_progress_time_ = get_time();
   process_input();
 }
 
 void Connection::process_input() {
+  if (state_ == State::Reading && is_input_stale_) [[unlikely]] {
+    drop_connection("the node was paused while its commands were pending", State::Discarding);
+  }
+  if (state_ == State::Reading && skipper_) [[unlikely]] {
+    skip_refused_command();
+  }
   ParsedCommand& command = frontend_.get_parsed_command();
   ParseResult result;
-  while (state_ == State::Reading && !session_.has_quit) {
+  while (state_ == State::Reading && !session_.has_quit && !skipper_) {
     result = parse_command(input_.get_unparsed(), command);
     if (result.outcome == ParseOutcome::Incomplete) break;
+    has_parsed_command_ = true;
     if (result.outcome == ParseOutcome::Malformed) {
       reject_input(ErrorKind::Invalid, "Protocol error: " + command.error);
     } else if (command.arguments.empty() ||
                dispatch_command(command.arguments, result.size_bytes)) {
       input_.consume_bytes(result.size_bytes);
       input_progress_time_ = std::max(input_progress_time_, read_end_time_);
+      ++batch_command_count_;
     } else {
       state_ = State::Stalled;
     }
   }
-  if (state_ == State::Stalled || replies_.get_request_count() > max_short_pipeline_depth) {
+  if (std::max<size_t>(batch_command_count_, replies_.get_request_count()) >
+      max_short_pipeline_depth) {
     clock_.set_backlogged(true);
   }
+  if (state_ == State::Stalled) return read_ahead();
+  batch_command_count_ = 0;
+  input_.forget_earlier_deadlines();
   if (session_.has_quit && state_ == State::Reading) set_state(State::Discarding);
   if (state_ != State::Reading && state_ != State::Discarding) return;
-  if (is_socket_drained_) admission_.get_shedder().record_no_backlog(read_end_time_);
+  if (is_socket_drained_) admission_.get_shedder().record_no_backlog(get_time());
   start_read(result.size_bytes);
+}
+
+void Connection::skip_refused_command() {
+  ParsedCommand& command = frontend_.get_parsed_command();
+  const ParseResult result = skipper_->skip_input(input_.get_unparsed(), command);
+  input_.consume_bytes(result.size_bytes);
+  if (result.outcome == ParseOutcome::Incomplete) return;
+  skipper_.reset();
+  has_parsed_command_ = true;
+  if (result.outcome == ParseOutcome::Malformed) {
+    reject_input(ErrorKind::Invalid, "Protocol error: " + command.error);
+  }
 }
 
 // Returns false if the command must stay in the input buffer.
@@ -143,25 +240,29 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
     return true;
   }
   const bool is_write = command != nullptr && command->is_write();
+  const bool has_unread_input =
+      !is_socket_drained_ || input_.get_unparsed().size() > size_bytes + max_read_size_bytes;
   const Admission admission = admission_.decide_admission(
-      command, {!is_socket_drained_, is_output_blocked()}, frontend_.get_reactor());
+      command, {has_unread_input, is_output_blocked()}, frontend_.get_reactor());
   if (admission == Admission::WaitForMemory) [[unlikely]] {
-    admission_.wait_for_turn(
-        clock_.extend_deadline(clock_.get_input_deadline(), is_write, get_time()),
-        [this] { resume_commands(); });
+    admission_.wait_for_turn(find_deadline(command, size_bytes), [this] { resume_commands(); });
   }
-  if (admission == Admission::Wait || admission == Admission::WaitForMemory) return false;
+  if (admission == Admission::Wait || admission == Admission::WaitForMemory) {
+    if (!admission_.must_follow_earlier_commands(command)) clock_.set_backlogged(true);
+    return false;
+  }
   admission_.get_shedder().record_command(is_write);
   if (admission == Admission::Refuse) {
     refuse_command();
     return true;
   }
-  Request& request = append_request(command);
+  Request& request = append_request(command, input_.find_deadlines(size_bytes));
   if (!validate_request(request, arguments)) return true;
   const size_t memory_bytes = command_copy_count * size_bytes;
   if (!admission_.try_reserve_memory(request.get_reservation(), memory_bytes)) [[unlikely]] {
     request.set_awaited_bytes(memory_bytes);
     unstarted_command_bytes_ = size_bytes;
+    clock_.set_backlogged(true);
     return false;
   }
   request.reserve_window(memory_bytes);
@@ -212,11 +313,11 @@ void Connection::refuse_command() {
   frontend_.record_error(ErrorKind::Overloaded);
 }
 
-Request& Connection::append_request(const CommandSpec* command) {
+Request& Connection::append_request(const CommandSpec* command, const CommandDeadlines& deadlines) {
   if (replies_.get_request_count() == 0) admission_.get_shedder().record_first_request(get_time());
   std::unique_ptr<Request> owner = frontend_.get_request_pool().acquire_request();
   Request& request = *owner;
-  request.start_command(*this, command, read_end_time_, clock_.get_input_deadline());
+  request.start_command(*this, command, read_end_time_, deadlines);
   replies_.append_request(std::move(owner));
   return request;
 }
@@ -269,7 +370,7 @@ void Connection::resume_request(Request& request, bool has_memory) {
     input_.consume_bytes(std::exchange(unstarted_command_bytes_, 0));
   }
   if (has_memory) return request.run_handler();
-  request.fail(ErrorKind::Overloaded, "no memory for the command before its deadline");
+  request.fail(ErrorKind::Overloaded, memory_timeout_message);
 }
 
 void Connection::schedule_flush() {
@@ -402,6 +503,7 @@ void Connection::set_state(State state) {
   state_ = state;
   if (state == State::Closed) {
     stream_.reset();
+    input_.cancel_wait();
     admission_.get_large_memory().cancel_wait();
   }
   schedule_flush();

@@ -5,8 +5,10 @@
 #include "runtime/network.h"
 #include "runtime/reactor.h"
 #include "server/frontend/admission_controller.h"
+#include "server/frontend/arrival_tracker.h"
 #include "server/frontend/deadline_clock.h"
 #include "server/frontend/input_buffer.h"
+#include "server/frontend/poll_monitor.h"
 #include "server/frontend/reply_queue.h"
 
 namespace hivegraph::server {
@@ -14,19 +16,21 @@ namespace hivegraph::server {
 class Frontend;
 
 // The socket of one client. It starts commands as they arrive and writes their replies. While its
-// next command has to wait, it does not read.
+// next command has to wait, it reads ahead into spare memory, to learn when later commands arrive.
 class alignas(cache_line_size_bytes) Connection {
  public:
   // No input can have arrived before `earliest_input_time`.
   Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
-             MonotonicTime earliest_input_time);
+             PollTime earliest_input_time);
   ~Connection() { stream_.reset(); }  // Before the buffers that it uses.
 
   Frontend& get_frontend() const { return frontend_; }
   Session& get_session() { return session_; }
   AdmissionController& get_admission() { return admission_; }
   ReplyQueue& get_replies() { return replies_; }
-  const DeadlineClock& get_clock() const { return clock_; }
+  // Returns the current deadline of a read that has not started.
+  MonotonicTime extend_read_deadline(MonotonicTime deadline) const;
+  MonotonicTime convert_uptime(rpc::Uptime uptime) const;
   // Loads what a request of an unpipelined client uses into the processor's cache.
   void prefetch_fields() const;
 
@@ -56,14 +60,20 @@ class alignas(cache_line_size_bytes) Connection {
 
   MonotonicTime get_time() const;
   void start_read(size_t command_size_bytes);
+  void read_ahead();
+  void read_into(std::span<char> buffer);
+  void wait_for_input_memory(size_t command_size_bytes);
   void handle_read(const absl::StatusOr<size_t>& size_bytes);
   bool record_read(size_t size_bytes);
+  ArrivalTracker::Activity get_activity() const;
   void process_input();
+  void skip_refused_command();
+  MonotonicTime find_deadline(const CommandSpec* command, size_t size_bytes);
   bool dispatch_command(Arguments arguments, size_t size_bytes);
   bool validate_request(Request& request, Arguments arguments);
   void reject_unsupported_command(Request& request, std::string_view name);
   void refuse_command();
-  Request& append_request(const CommandSpec* command);
+  Request& append_request(const CommandSpec* command, const CommandDeadlines& deadlines = {});
 
   void resume_starved_requests();
   void wait_for_memory(Request& request);
@@ -82,11 +92,16 @@ class alignas(cache_line_size_bytes) Connection {
   State state_ = State::Reading;
   bool is_flush_scheduled_ = false;
   bool is_resume_scheduled_ = false;
+  bool is_read_pending_ = false;
+  bool has_input_ended_ = false;    // Reading ahead has found the end of the stream.
+  bool is_input_stale_ = false;     // It waited during a long pause of the node.
+  bool has_parsed_command_ = true;  // Since the last read.
   bool is_socket_drained_ = true;   // The last read took all pending input.
   bool is_in_transaction_ = false;  // Between a refused MULTI and its EXEC or DISCARD.
   // The size of the newest request's command, while that waits for memory in the input buffer.
   uint32_t unstarted_command_bytes_ = 0;
-  uint32_t recent_input_bytes_ = 0;  // Read since `input_progress_time_`.
+  uint32_t batch_command_count_ = 0;  // Parsed since the input buffer last had no command.
+  uint32_t recent_input_bytes_ = 0;   // Read since `input_progress_time_`.
   MonotonicTime input_progress_time_;
   MonotonicTime read_start_time_;
   MonotonicTime read_end_time_;
@@ -94,9 +109,11 @@ class alignas(cache_line_size_bytes) Connection {
   std::unique_ptr<Stream> stream_;
   Session session_;
   DeadlineClock clock_;
+  ArrivalTracker arrivals_;
   AdmissionController admission_;
   ReplyQueue replies_;
   InputBuffer input_;
+  std::unique_ptr<CommandSkipper> skipper_;  // While the rest of a refused command arrives.
   std::unique_ptr<Timer> linger_timer_;
 };
 

@@ -6,12 +6,12 @@
 
 namespace hivegraph::server {
 
-// Determines when the timeout of each command of one connection starts.
+// Determines when the timeout of each read of one connection starts. For writes, see
+// ArrivalTracker.
 //
 // That is normally the earliest time at which the command can have reached the node. A long
-// pipeline waits in the socket for longer than any timeout, so there it starts no earlier than the
-// last replies that the client is known to be receiving. A client that has gone therefore leaves no
-// command that starts more than one timeout later. See journal/flow-control.md.
+// pipeline waits for longer than any timeout, and a late read is harmless, so there it starts no
+// earlier than the last replies that the remote host acknowledged. See journal/flow-control.md.
 class DeadlineClock {
  public:
   // Leaves time to deliver the reply within the promised 5 s.
@@ -39,10 +39,10 @@ class DeadlineClock {
   // Replies have waited for the client to read them.
   void record_slow_write(MonotonicTime now) { slow_write_time_ = now; }
 
-  // Returns the current deadline of a command that has not started.
-  MonotonicTime extend_deadline(MonotonicTime deadline, bool is_write, MonotonicTime now) const {
-    // A late read is harmless, so a client that is slow to take its replies does not make it fail.
-    if (!is_write && slow_write_time_ > deadline - request_timeout) {
+  // Returns the current deadline of a read that has not started.
+  MonotonicTime extend_deadline(MonotonicTime deadline, MonotonicTime now) const {
+    // A client that is slow to take its replies does not make it fail.
+    if (slow_write_time_ > deadline - request_timeout) {
       deadline = std::max(deadline, now + min_read_timeout);
     }
     return std::max(deadline, progress_time_ + request_timeout);

@@ -13,13 +13,15 @@ constexpr size_t max_log_count_per_check = 5;
 
 }  // namespace
 
-Frontend::Frontend(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
+Frontend::Frontend(Reactor& reactor, const rpc::UptimeClock& uptime_clock,
+                   const CommandTable& commands, NodeClientState& node_state,
                    const FrontendOptions& options)
     : reactor_(reactor),
+      uptime_clock_(uptime_clock),
       commands_(commands),
       node_state_(node_state),
       options_(options),
-      poll_monitor_(reactor),
+      poll_monitor_(reactor, uptime_clock),
       check_timer_(reactor.create_timer([this] { check_connections(); })) {
   statistics_.command_latencies.resize(commands.get_commands().size());
   check_timer_->schedule_after(check_interval);
@@ -37,7 +39,7 @@ FrontendStatistics Frontend::get_statistics() const {
 }
 
 void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& target) {
-  const MonotonicTime polled_time = poll_monitor_.record_completion(MonotonicTime::min());
+  const PollTime polled_time = poll_monitor_.record_completion(MonotonicTime::min());
   ++target.assigned_connection_count_;
   if (&target == this) return add_connection(std::move(stream), polled_time);
   reactor_.get_network().transfer_stream(std::move(stream), target.reactor_,
@@ -46,9 +48,9 @@ void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& targe
                                          });
 }
 
-void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time) {
+void Frontend::add_connection(std::unique_ptr<Stream> stream, PollTime earliest_input_time) {
   if (drain_phase_ == DrainPhase::All ||
-      reactor_.get_time() - earliest_input_time >= stale_input_age) {
+      reactor_.get_time() - earliest_input_time.time >= stale_input_age) {
     ++statistics_.dropped_connection_count;
     --assigned_connection_count_;
     return;
@@ -65,6 +67,9 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, MonotonicTime earl
 
 void Frontend::drain_connections(DrainPhase phase) {
   drain_phase_ = phase;
+  if (phase == DrainPhase::All) {
+    drain_deadline_ = reactor_.get_time() + DeadlineClock::request_timeout;
+  }
   for (const auto& [id, connection] : connections_) connection->schedule_flush();
 }
 
@@ -104,7 +109,7 @@ bool Frontend::acquire_log_permit() { return ++recent_log_count_ <= max_log_coun
 void Frontend::run_unblocked_requests() {
   // NOLINTNEXTLINE(modernize-loop-convert): a handler that completes at once appends to the vector.
   for (size_t index = 0; index < unblocked_requests_.size(); ++index) {
-    static_cast<Request*>(unblocked_requests_[index])->run_handler();
+    static_cast<Request*>(unblocked_requests_[index])->resume_with_claims();
   }
   unblocked_requests_.clear();
 }

@@ -35,11 +35,12 @@ enum class DrainPhase : uint8_t {
 // the runtime has stopped.
 class Frontend {
  public:
-  Frontend(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
-           const FrontendOptions& options);
+  Frontend(Reactor& reactor, const rpc::UptimeClock& uptime_clock, const CommandTable& commands,
+           NodeClientState& node_state, const FrontendOptions& options);
   ~Frontend();
 
   Reactor& get_reactor() const { return reactor_; }
+  rpc::Uptime get_uptime() const { return uptime_clock_.get_uptime(); }
   FrontendStatistics get_statistics() const;
 
   // Counts the connections, including those being transferred to this frontend. Thread-safe.
@@ -58,6 +59,8 @@ class Frontend {
   Services& get_services() const { return *options_.services; }
   const CommandTable& get_commands() const { return commands_; }
   DrainPhase get_drain_phase() const { return drain_phase_; }
+  // No request of a drained connection has a later deadline.
+  MonotonicTime get_drain_deadline() const { return drain_deadline_; }
   NodeClientState& get_node_state() const { return node_state_; }
   ClientBudget& get_budget() { return budget_; }
   ConflictTable& get_conflicts() { return conflicts_; }
@@ -78,13 +81,14 @@ class Frontend {
   void schedule_resume(Connection& connection);
 
  private:
-  void add_connection(std::unique_ptr<Stream> stream, MonotonicTime earliest_input_time);
+  void add_connection(std::unique_ptr<Stream> stream, PollTime earliest_input_time);
   void log_slow_request(const Request& request, Duration latency);
   void run_unblocked_requests();
   void flush_connections();
   void check_connections();
 
   Reactor& reactor_;
+  const rpc::UptimeClock& uptime_clock_;
   const CommandTable& commands_;
   NodeClientState& node_state_;
   const FrontendOptions options_;
@@ -100,6 +104,7 @@ class Frontend {
   std::atomic<size_t> assigned_connection_count_ = 0;
   size_t recent_log_count_ = 0;
   DrainPhase drain_phase_ = DrainPhase::None;
+  MonotonicTime drain_deadline_ = MonotonicTime::max();
   std::unique_ptr<Timer> check_timer_;
 };
 

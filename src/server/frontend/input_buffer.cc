@@ -7,6 +7,12 @@
 #include "server/protocol/command_parser.h"
 
 namespace hivegraph::server {
+namespace {
+
+constexpr size_t max_read_ahead_bytes = mebibyte;
+constexpr Duration max_segment_duration = 20ms;
+
+}  // namespace
 
 std::span<char> InputBuffer::prepare_read(size_t command_size_bytes, size_t max_read_bytes) {
   if (end_ - begin_ == capacity_) {
@@ -14,20 +20,63 @@ std::span<char> InputBuffer::prepare_read(size_t command_size_bytes, size_t max_
   } else if (capacity_ != min_capacity_bytes || is_full()) {
     try_resize(choose_capacity(max_read_bytes));
   }
+  return compact_data();
+}
+
+std::span<char> InputBuffer::prepare_read_ahead() {
+  if (!is_full()) return {get_data() + end_, capacity_ - end_};
+  if (end_ - begin_ > capacity_ / 2) {
+    const MemoryPool& pool = memory_.get_pool();
+    const size_t capacity_bytes = std::min(size_t{4} * capacity_, max_read_ahead_bytes);
+    if (capacity_bytes <= capacity_ ||
+        pool.get_used_bytes() + capacity_bytes - capacity_ > pool.get_limit_bytes() / 2 ||
+        !try_resize(capacity_bytes)) {
+      return {};
+    }
+  }
+  return compact_data();
+}
+
+void InputBuffer::commit_read(size_t size_bytes, const CommandDeadlines& deadlines) {
+  while (begin_ == end_ && !segments_.empty()) segments_.pop_front();
+  if (segments_.empty() ||
+      std::max(deadlines.read - segments_.back().deadlines.read,
+               deadlines.write - segments_.back().deadlines.write) > max_segment_duration) {
+    segments_.push_back({.deadlines = deadlines});
+  }
+  end_ += last_read_bytes_ = size_bytes;
+  segments_.back().end_offset = received_bytes_ += size_bytes;
+}
+
+CommandDeadlines InputBuffer::find_deadlines(size_t size_bytes) {
+  const uint64_t end_offset = received_bytes_ - (end_ - begin_) + size_bytes;
+  while (segments_.front().end_offset < end_offset) segments_.pop_front();
+  return segments_.front().deadlines;
+}
+
+void InputBuffer::truncate_unparsed(size_t size_bytes) {
+  const size_t dropped_bytes = end_ - std::min<size_t>(end_, begin_ + size_bytes);
+  end_ -= dropped_bytes;
+  received_bytes_ -= dropped_bytes;
+}
+
+std::span<char> InputBuffer::compact_data() {
   end_ -= begin_;
   if (begin_ != 0 && end_ != 0) std::memmove(get_data(), get_data() + begin_, end_);
   begin_ = 0;
   return {get_data() + end_, capacity_ - end_};
 }
 
-void InputBuffer::wait_for_capacity(size_t command_size_bytes, Callback<> on_done) {
+void InputBuffer::wait_for_capacity(size_t command_size_bytes, MonotonicTime deadline,
+                                    Callback<bool> on_done) {
   if (memory_.is_waiting()) return;
   const size_t capacity_bytes = compute_grown_capacity(command_size_bytes);
-  memory_.wait_for_memory(capacity_bytes - memory_.get_used_bytes(), MonotonicTime::max(),
-                          [this, capacity_bytes, on_done = std::move(on_done)](bool) mutable {
-                            reallocate_data(capacity_bytes);
-                            on_done();
-                          });
+  memory_.wait_for_memory(
+      capacity_bytes - memory_.get_used_bytes(), deadline,
+      [this, capacity_bytes, on_done = std::move(on_done)](bool is_granted) mutable {
+        if (is_granted) reallocate_data(capacity_bytes);
+        on_done(is_granted);
+      });
 }
 
 // The slack holds short arguments that follow a large one.

@@ -18,12 +18,13 @@ static_assert(sizeof(Request) == 2 * cache_line_size_bytes);
 }  // namespace
 
 void Request::start_command(Connection& connection, const CommandSpec* command,
-                            MonotonicTime start_time, MonotonicTime deadline) {
+                            MonotonicTime start_time, const CommandDeadlines& deadlines) {
   is_complete_ = is_retried_ = has_vertex_ = has_retained_arguments_ = false;
   connection_ = &connection;
   command_ = command;
   start_time_ = start_time;
-  deadline_ = deadline;
+  deadline_ = command != nullptr && command->is_write() ? deadlines.write.time_since_epoch()
+                                                        : deadlines.read.time_since_epoch();
   reply_ = {};
   reservation_ = connection.get_admission().start_request(command);
   credit_bytes_ = 0;
@@ -134,15 +135,28 @@ void Request::retain_arguments() {
   has_retained_arguments_ = true;
 }
 
+MonotonicTime Request::get_deadline() const {
+  if (!command_->is_write()) return MonotonicTime(deadline_);
+  return connection_->convert_uptime(rpc::Uptime(deadline_));
+}
+
 MonotonicTime Request::update_deadline() {
-  const MonotonicTime now = connection_->get_frontend().get_reactor().get_time();
-  return deadline_ = connection_->get_clock().extend_deadline(deadline_, command_->is_write(), now);
+  if (!command_->is_write()) {
+    deadline_ = connection_->extend_read_deadline(MonotonicTime(deadline_)).time_since_epoch();
+  }
+  return get_deadline();
 }
 
 void Request::run_handler() {
-  if (command_->is_refusable() &&
-      update_deadline() <= connection_->get_frontend().get_reactor().get_time()) [[unlikely]] {
-    return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
+  if (command_->is_refusable()) {
+    Frontend& frontend = connection_->get_frontend();
+    const MonotonicTime now = frontend.get_reactor().get_time();
+    if (update_deadline() <= now) [[unlikely]] {
+      return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
+    }
+    if (frontend.get_poll_monitor().has_long_pause_since(start_time_, now)) [[unlikely]] {
+      return fail(ErrorKind::Unavailable, "the node was paused before the command could start");
+    }
   }
   ArgumentReader reader(get_arguments());
   command_->handler(*this, reader);

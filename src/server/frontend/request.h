@@ -5,9 +5,11 @@
 #include <vector>
 
 #include "base/prefetch.h"
+#include "kv/write_deadline.h"
 #include "server/frontend/admission_controller.h"
 #include "server/frontend/command_table.h"
 #include "server/frontend/conflict_table.h"
+#include "server/frontend/input_buffer.h"
 #include "server/frontend/reply_arena.h"
 #include "server/protocol/reply_writer.h"
 
@@ -44,7 +46,11 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
  public:
   Services& get_services() const;
   Session& get_session() const;
-  MonotonicTime get_deadline() const { return deadline_; }
+  MonotonicTime get_deadline() const;
+  // For a write. `client_deadline` can shorten it.
+  kv::WriteDeadline get_write_deadline(MonotonicTime client_deadline = MonotonicTime::max()) const {
+    return {client_deadline, rpc::Uptime(deadline_)};
+  }
   // The source or the list's vertex, which also names the request in the slow-request log.
   uint64_t get_vertex() const { return vertex_; }
   bool has_vertex() const { return has_vertex_; }
@@ -114,7 +120,7 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
 
   // `command` is null for an unknown or malformed command.
   void start_command(Connection& connection, const CommandSpec* command, MonotonicTime start_time,
-                     MonotonicTime deadline);
+                     const CommandDeadlines& deadlines);
   const CommandSpec* get_command() const { return command_; }
   MonotonicTime get_start_time() const { return start_time_; }
   bool is_complete() const { return is_complete_; }
@@ -123,7 +129,7 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // The memory for which the request waits, or zero.
   size_t get_awaited_bytes() const { return awaited_bytes_; }
   void set_awaited_bytes(size_t size_bytes);
-  // Returns the deadline after any extension by the connection's DeadlineClock.
+  // Returns the deadline, which the connection's DeadlineClock can extend for a read.
   MonotonicTime update_deadline();
   void resume_with_claims();
   void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
@@ -148,7 +154,7 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   const CommandSpec* command_ = nullptr;
   uint64_t vertex_ = 0;
   MonotonicTime start_time_;
-  MonotonicTime deadline_;
+  Duration deadline_{};  // An uptime for a write, and otherwise a monotonic time.
   StoredReply reply_;
   Reservation reservation_;
   uint32_t awaited_bytes_ = 0;

@@ -101,7 +101,8 @@ class MonitorTest : public testing::Test {
                          graph_.create_service(reactor, router, endpoint),
                          kv::KeyValueService(reactor, endpoint, router), authenticator_,
                          &monitor_});
-    frontends_.emplace_back(reactor, get_command_table(), client_state_, FrontendOptions{});
+    frontends_.emplace_back(reactor, endpoint, get_command_table(), client_state_,
+                            FrontendOptions{});
     monitor_.add_reactor(services_.back(), frontends_.back());
   }
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <utility>
 
 #include "server/protocol/arguments.h"
 
@@ -137,6 +138,46 @@ ParseResult parse_command(std::string_view input, ParsedCommand& command) {
     return reject_command(command, fmt::format("command exceeds {} bytes", max_command_size_bytes));
   }
   return result;
+}
+
+ParseResult CommandSkipper::skip_input(std::string_view input, ParsedCommand& command) {
+  if (format_ == Format::Unknown && !input.empty() && input.front() != '*') {
+    format_ = Format::Inline;
+  }
+  if (format_ == Format::Inline) {
+    const size_t line_size = input.find('\n');
+    if (line_size == std::string_view::npos) return {ParseOutcome::Incomplete, input.size()};
+    return {ParseOutcome::Complete, line_size + 1};
+  }
+  size_t offset = 0;
+  while (true) {
+    if (remaining_argument_bytes_ != 0) {
+      const size_t size_bytes = std::min(remaining_argument_bytes_ - 2, input.size() - offset);
+      offset += size_bytes;
+      remaining_argument_bytes_ -= size_bytes;
+      if (offset + 2 > input.size()) return {ParseOutcome::Incomplete, offset};
+      if (input.substr(offset, 2) != "\r\n") {
+        return reject_command(command, "expected CRLF after an argument");
+      }
+      offset += std::exchange(remaining_argument_bytes_, 0);
+    }
+    if (format_ == Format::Array && remaining_argument_count_ == 0) {
+      return {ParseOutcome::Complete, offset};
+    }
+    const char marker = format_ == Format::Array ? '$' : '*';
+    size_t length = 0;
+    const ParseOutcome outcome = parse_length(input, marker, offset, length);
+    if (outcome != ParseOutcome::Complete) {
+      return {report_length_failure(outcome, marker, input.substr(offset), command).outcome,
+              offset};
+    }
+    if (std::exchange(format_, Format::Array) == Format::Array) {
+      --remaining_argument_count_;
+      remaining_argument_bytes_ = length + 2;
+    } else {
+      remaining_argument_count_ = length;
+    }
+  }
 }
 
 }  // namespace hivegraph::server

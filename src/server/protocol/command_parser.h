@@ -37,4 +37,19 @@ struct ParseResult {
 // for max_command_size_bytes or more. Sets `command.error` if the outcome is Malformed.
 ParseResult parse_command(std::string_view input, ParsedCommand& command);
 
+// Discards one command as it arrives, without holding it in memory.
+class CommandSkipper {
+ public:
+  // Returns how many bytes of `input` belong to the command, and Complete if it ends with them. The
+  // next call takes the input after those. Sets `command.error` if the outcome is Malformed.
+  ParseResult skip_input(std::string_view input, ParsedCommand& command);
+
+ private:
+  enum class Format : uint8_t { Unknown, Inline, Array };
+
+  Format format_ = Format::Unknown;
+  size_t remaining_argument_count_ = 0;  // After the current one.
+  size_t remaining_argument_bytes_ = 0;  // Of the current one, with its CRLF.
+};
+
 }  // namespace hivegraph::server

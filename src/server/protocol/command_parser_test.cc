@@ -27,6 +27,28 @@ TEST(CommandParserTest, ReportsEveryProperPrefixAsIncomplete) {
   }
 }
 
+TEST(CommandSkipperTest, SkipsExactlyOneCommandWhereverItsInputIsDivided) {
+  for (const std::string_view skipped : {array_command, std::string_view("ECHO a\r\n")}) {
+    const std::string input = std::string(skipped) + "PING\r\n";
+    for (size_t size = 0; size < skipped.size(); ++size) {
+      CommandSkipper skipper;
+      ParsedCommand command;
+      const ParseResult first = skipper.skip_input(input.substr(0, size), command);
+      const ParseResult second = skipper.skip_input(input.substr(first.size_bytes), command);
+      EXPECT_EQ(first.outcome, ParseOutcome::Incomplete);
+      EXPECT_EQ(second.outcome, ParseOutcome::Complete);
+      EXPECT_EQ(first.size_bytes + second.size_bytes, skipped.size());
+    }
+  }
+}
+
+TEST(CommandSkipperTest, RejectsMalformedInput) {
+  ParsedCommand command;
+  for (const std::string_view input : {"*x\r\n", "*1\r\n:1\r\n", "*1\r\n$1\r\nabc"}) {
+    EXPECT_EQ(CommandSkipper().skip_input(input, command).outcome, ParseOutcome::Malformed);
+  }
+}
+
 TEST(CommandParserTest, UnquotesInlineArguments) {
   ParsedCommand command;
   parse_command(R"(  put "a b\n\x41\"" 'it\'s\n' "" x)"

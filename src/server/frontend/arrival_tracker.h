@@ -1,0 +1,54 @@
+#pragma once
+
+#include "rpc/uptime.h"
+
+namespace hivegraph::server {
+
+// Determines the earliest time at which the input of one connection can have arrived, had the node
+// always been reading. The timeout of a write starts then, and nothing extends it.
+//
+// That is normally the last time at which the socket was empty. But while the node does not read,
+// input can also queue in a proxy and in the client's kernel, and an empty socket does not show
+// that those queues have drained. After such backpressure the time stands still until the node has
+// waited for input long enough. See journal/late-pipeline-writes.md.
+class ArrivalTracker {
+ public:
+  // What the connection was doing when a read completed.
+  enum class Activity : uint8_t {
+    Idle,       // It had answered all of its input.
+    Receiving,  // It needed more of a command that the previous read did not complete either.
+    Busy,
+  };
+
+  struct Read {
+    rpc::Uptime end_time;
+    rpc::Uptime polled_time;  // See PollMonitor::record_completion().
+    size_t size_bytes = 0;
+    bool has_drained_socket = false;
+    Activity activity = Activity::Busy;
+  };
+
+  // No input can have arrived before `earliest_input_time`.
+  explicit ArrivalTracker(rpc::Uptime earliest_input_time) : empty_time_(earliest_input_time) {}
+
+  void record_read_start(rpc::Uptime now) { read_start_time_ = now; }
+  // Returns the earliest arrival time of the bytes of `read`. It never decreases.
+  rpc::Uptime record_read(const Read& read);
+
+ private:
+  void finish_burst();
+  void record_wait(Duration duration, Activity activity);
+
+  rpc::Uptime empty_time_;  // The socket had no input then.
+  rpc::Uptime arrival_time_ = empty_time_;
+  rpc::Uptime read_start_time_ = empty_time_;
+  rpc::Uptime read_end_time_ = empty_time_;
+  // A burst is the input between two times at which the socket was empty.
+  size_t burst_size_bytes_ = 0;
+  Duration burst_duration_{};
+  Duration backpressure_duration_{};  // Zero unless older input may still be on its way.
+  Duration catch_up_duration_{};      // The wait for input since then, less any new backpressure.
+  bool is_socket_drained_ = true;
+};
+
+}  // namespace hivegraph::server

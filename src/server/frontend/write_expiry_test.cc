@@ -1,0 +1,168 @@
+#include "server/frontend/frontend_fixture.h"
+
+namespace hivegraph::server {
+namespace {
+
+using testing::ElementsAre;
+using testing::StartsWith;
+
+class WriteExpiryTest : public FrontendTest {
+ protected:
+  MonotonicTime get_time() { return server_.get_reactor(0).get_time(); }
+
+  // Like a proxy, sends each chunk only some time after the socket has taken the previous one.
+  void send_through_proxy(TestClient& client, std::string bytes, Duration delay) {
+    unsent_ = client.sent.emplace_back(std::move(bytes));
+    proxy_timer_ = client_runtime_.get_reactor(0).create_timer([this, &client, delay] {
+      const std::string_view chunk = unsent_.substr(0, 64 * kibibyte);
+      unsent_.remove_prefix(chunk.size());
+      client.stream->write_all(chunk, [this, delay](const absl::Status& status) {
+        if (status.ok() && !unsent_.empty()) proxy_timer_->schedule_after(delay);
+      });
+    });
+    proxy_timer_->schedule_after(0ms);
+    simulation_.run_for(10ms);
+  }
+
+  // Completes requests for `duration`, and returns the latest of their deadlines.
+  MonotonicTime serve_requests(Duration duration) {
+    MonotonicTime deadline;
+    for (const MonotonicTime end_time = get_time() + duration; get_time() < end_time;) {
+      for (const StartedRequest& started : started_requests) {
+        deadline = std::max(deadline, started.request->get_deadline());
+      }
+      complete_requests("a");
+    }
+    return deadline;
+  }
+
+  // Takes the input memory of the frontend and the overdraft of the node.
+  std::unique_ptr<MemoryPool::Account> exhaust_input_memory() {
+    auto account = std::make_unique<MemoryPool::Account>(frontend_.get_budget().input_memory);
+    account->adjust_usage(0, memory_bytes);
+    account->wait_for_memory(memory_bytes, MonotonicTime::max(), [](bool) {});
+    simulation_.run_for(10ms);
+    return account;
+  }
+
+  static std::string format_large_write() {
+    const std::string label(2 * mebibyte, 'x');
+    return fmt::format("*3\r\n$5\r\nWRITE\r\n$1\r\n1\r\n${}\r\n{}\r\n", label.size(), label);
+  }
+
+  std::string_view unsent_;
+  std::unique_ptr<Timer> proxy_timer_;
+};
+
+TEST_F(WriteExpiryTest, RefusesWritesThatQueuedInAProxyAndKeepsTheConnection) {
+  constexpr size_t command_count = 300'000;
+  TestClient& client = connect_client();
+  const MonotonicTime send_time = get_time();
+  // Every chunk ends with a command, so the node often has neither input nor requests.
+  send_through_proxy(client, repeat_command("WRITE 1000000 a\n", command_count), 2ms);
+  EXPECT_LE(serve_requests(20s), send_time + 5s);
+  EXPECT_EQ(client.count_replies('\n'), command_count);
+  EXPECT_GT(client.count_replies('+'), 90);
+  EXPECT_THAT(client.received, testing::EndsWith("before the command could start\r\n"));
+  send_commands(client, "WRITE 1 fresh\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, DoesNotExtendTheDeadlinesOfAShortOrderedPipeline) {
+  TestClient& client = connect_client();
+  const MonotonicTime send_time = get_time();
+  send_commands(client, repeat_command("WRITE {} a\nWIDE 0 a\n", 6));
+  while (!started_requests.empty()) {
+    simulation_.run_for(1s);
+    EXPECT_LE(serve_requests(1ms), send_time + 5s);
+  }
+  EXPECT_EQ(client.count_replies('-'), 7);
+}
+
+TEST_F(WriteExpiryTest, RefusesAWriteThatWaitsForInputMemoryAtItsDeadline) {
+  TestClient& client = connect_client();
+  auto memory = exhaust_input_memory();
+  send_through_proxy(client, format_large_write() + "NOPE\n", 2ms);
+  simulation_.run_for(4990ms);
+  EXPECT_THAT(client.received, StartsWith("-OVERLOADED"));
+  memory.reset();
+  simulation_.run_for(1s);
+  send_commands(client, "WRITE 1 fresh\n");
+  EXPECT_THAT(client.received,
+              testing::MatchesRegex("-OVERLOADED[^-]*-ERR unknown command .NOPE[^-]*"));
+  ASSERT_EQ(started_requests.size(), 1);
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, CountsTheWaitForInputMemoryButNotASlowUpload) {
+  auto memory = exhaust_input_memory();
+  send_through_proxy(connect_client(), format_large_write(), 250ms);
+  simulation_.run_for(2s);
+  memory.reset();
+  ASSERT_TRUE(simulation_.run_until([] { return !started_requests.empty(); }));
+  EXPECT_GT(simulation_.get_elapsed_time(), 7s);
+  EXPECT_LE(started_requests.front().request->get_deadline(), get_time() + 3s);
+}
+
+TEST_F(WriteExpiryTest, ClosesAStalledConnectionAfterALongPause) {
+  TestClient& client = connect_client();
+  send_through_proxy(client, repeat_command("WRITE 1 a\n", 400'000), 2ms);
+  simulation_.run_for(200ms);
+  server_.pause();
+  simulation_.run_for(3s);
+  server_.resume();
+  serve_requests(2s);
+  EXPECT_EQ(client.count_replies('+'), 1);
+  EXPECT_TRUE(client.is_closed);
+}
+
+TEST_F(WriteExpiryTest, CountsASuspensionThatTheMonotonicClockMisses) {
+  TestClient& waiting = connect_client();
+  TestClient& unread = connect_client();
+  send_commands(waiting, "WRITE 1 a\nWRITE 1 stale\n");
+  unread.send_bytes("WRITE 2 stale\n");
+  uptime_clock_.suspended_duration = 15s;
+  complete_requests("a");
+  EXPECT_THAT(waiting.received, StartsWith("+a\r\n-UNAVAILABLE"));
+  EXPECT_THAT(unread.received, StartsWith("-UNAVAILABLE"));
+  simulation_.run_for(200ms);
+  send_commands(unread, "WRITE 2 fresh\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, RefusesNothingOfAClientThatKeepsManyWritesOutstanding) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("WRITE 1{:015} a\n", 16 * window_request_count));
+  while (simulation_.get_elapsed_time() < 12s) {
+    client.send_bytes(repeat_command("WRITE 1{:015} a\n", started_requests.size()));
+    complete_requests("a");
+  }
+  EXPECT_GT(client.count_replies('+'), 200 * window_request_count);
+  EXPECT_EQ(client.count_replies('-'), 0);
+}
+
+TEST_F(WriteExpiryTest, RefusesNothingOfConsecutiveBatchesThatExceedTheInputBuffer) {
+  constexpr size_t command_count = 40 * window_request_count;
+  constexpr size_t batch_count = 5;
+  TestClient& client = connect_client();
+  for (size_t index = 0; index < batch_count; ++index) {
+    send_commands(client, repeat_command("WRITE {:60} a\n", command_count));
+    while (!started_requests.empty()) complete_requests("a");
+  }
+  EXPECT_GT(simulation_.get_elapsed_time(), 10s);
+  EXPECT_EQ(client.count_replies('+'), batch_count * command_count);
+}
+
+TEST_F(WriteExpiryTest, AcceptsWritesAgainFromAClientThatIsNeverIdleAfterItsBacklog) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("WRITE {:60} a\n", 40 * window_request_count));
+  simulation_.run_for(6s);
+  complete_requests("a");
+  for (Duration elapsed{}; elapsed < 1100ms; elapsed += 10ms) {
+    send_commands(client, "WRITE 1 fresh\n");
+  }
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+}  // namespace
+}  // namespace hivegraph::server

@@ -1,0 +1,67 @@
+"""No write of a long pipeline takes effect after its timeout."""
+
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from socket import SHUT_RDWR
+from threading import Thread
+
+from harness import Cluster, Node, wait_until
+from raw_client import RawClient
+
+SETTLE_TIMEOUT_SECONDS = 10
+PAIR_COUNT = 200_000
+
+
+@contextmanager
+def start_dependent_pipeline(node: Node) -> Iterator[RawClient]:
+    """Sends adds that run one at a time, and more of them than all socket buffers hold."""
+    commands = b"".join(
+        b"EDGE.ADD like 1 %d\nEDGE.DEGREE like OUT 1\n" % target for target in range(PAIR_COUNT)
+    )
+
+    def send_commands() -> None:
+        with suppress(OSError):
+            client.socket.sendall(commands)
+
+    with RawClient(node) as client:
+        sender = Thread(target=send_commands)
+        sender.start()
+        try:
+            assert client.read_reply() == b":1\r\n"
+            yield client
+        finally:
+            with suppress(OSError):
+                client.socket.shutdown(SHUT_RDWR)
+            sender.join()
+
+
+def read_degree(node: Node) -> bytes:
+    def try_read() -> bytes:
+        with RawClient(node) as client:
+            reply = client.execute_command("EDGE.DEGREE", "like", "OUT", 1, "SINCE", 0)
+        return reply if reply.startswith(b":") else b""
+
+    return wait_until(try_read, "the degree is available")
+
+
+def test_writes_of_a_client_that_stops_reading_settle(cluster: Cluster) -> None:
+    with start_dependent_pipeline(cluster.nodes[0]):
+        time.sleep(SETTLE_TIMEOUT_SECONDS)
+        settled_degree = read_degree(cluster.nodes[1])
+        time.sleep(2)
+        assert read_degree(cluster.nodes[1]) == settled_degree
+
+
+def test_paused_node_closes_a_slowed_pipeline_without_running_it(cluster: Cluster) -> None:
+    node = cluster.nodes[0]
+    with start_dependent_pipeline(node) as client:
+        time.sleep(0.5)
+        node.pause()
+        time.sleep(SETTLE_TIMEOUT_SECONDS)
+        settled_degree = read_degree(cluster.nodes[1])
+        node.resume()
+        deadline = time.monotonic() + 20
+        while client.read_reply():
+            assert time.monotonic() < deadline, "the node did not close the connection"
+    assert read_degree(cluster.nodes[1]) == settled_degree
