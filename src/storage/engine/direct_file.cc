@@ -12,6 +12,7 @@
 
 #include <system_error>
 
+#include "runtime/disk_operation.h"
 #include "runtime/file_system.h"
 #include "runtime/pinned_directory.h"
 
@@ -73,6 +74,7 @@ absl::Status DirectFile::enable_async_reads() {
 }
 
 absl::Status DirectFile::read_range(uint64_t offset, size_t size_bytes, FileWindow& window) const {
+  const DiskOperation operation;
   const std::span<char> pages = window.prepare_read(offset, size_bytes);
   size_t total_bytes = 0;
   while (window.get_offset() + total_bytes < offset + size_bytes) {
@@ -81,7 +83,12 @@ absl::Status DirectFile::read_range(uint64_t offset, size_t size_bytes, FileWind
     const ssize_t read_bytes =
         TEMP_FAILURE_RETRY(pread(descriptor_, pages.data() + start, pages.size() - start,
                                  static_cast<off_t>(window.get_offset() + start)));
-    if (read_bytes < 0) return absl::InternalError(make_error("read", path_).message());
+    if (read_bytes < 0) {
+      const bool is_medium_error =
+          errno == EIO || errno == EILSEQ || errno == EBADMSG || errno == ENODATA;
+      return {is_medium_error ? absl::StatusCode::kUnavailable : absl::StatusCode::kInternal,
+              make_error("read", path_).message()};
+    }
     if (start + read_bytes <= total_bytes) break;
     total_bytes = start + read_bytes;
   }

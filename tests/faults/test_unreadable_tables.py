@@ -1,0 +1,64 @@
+"""A bad sector costs one replica, and an outage of the disk damages nothing."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+from file_faults import FileFaults
+from harness import Cluster, Node, execute_pipeline, wait_until
+
+VALUES = {f"key{index:04}": f"value{index:04}".encode() * 100 for index in range(2000)}
+SELECTED_VALUE = VALUES["key1000"]
+
+
+def find_selected_tables(node: Node) -> list[Path]:
+    tables = node.data_directory.glob("store/engine/*.sst")
+    return [table for table in tables if SELECTED_VALUE in table.read_bytes()]
+
+
+def check_values(cluster: Cluster) -> None:
+    cluster.wait_until_healthy()
+    replies = execute_pipeline(cluster.connect(), [("KV.GET", key) for key in VALUES])
+    assert replies == list(VALUES.values())
+    cluster.run("verify")
+
+
+@pytest.fixture
+def stopped_node(create_cluster: Callable[..., Cluster]) -> Node:
+    """One of three nodes, whose tables hold VALUES."""
+    arguments = ["--checkpoint-interval-ms=200", "--scrub-interval-ms=2000"]
+    cluster = create_cluster(3, thread_count=1, server_arguments=arguments)
+    cluster.start()
+    cluster.initialize()
+    execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
+    node = cluster.nodes[0]
+    wait_until(lambda: find_selected_tables(node), "a checkpoint has written the value")
+    node.stop()
+    return node
+
+
+def test_replica_with_bad_sector_is_replaced(stopped_node: Node) -> None:
+    [table] = find_selected_tables(stopped_node)
+    offset = table.read_bytes().index(SELECTED_VALUE)
+    FileFaults(stopped_node).set_rule("read", "fail", f"/{table.name}$", offset=offset)
+    stopped_node.start()
+    wait_until(
+        lambda: not stopped_node.is_running() or "awaits a snapshot" in stopped_node.read_log(),
+        "the node has read the sector",
+    )
+    assert stopped_node.is_running()
+    check_values(stopped_node.cluster)
+    assert stopped_node.is_running()
+    assert not list(stopped_node.data_directory.glob("retired-*"))
+
+
+def test_failure_of_all_reads_records_no_damage(stopped_node: Node) -> None:
+    faults = FileFaults(stopped_node)
+    stopped_node.start()
+    stopped_node.cluster.wait_until_healthy()
+    faults.set_rule("read", "fail", ".sst$")
+    assert stopped_node.process.wait(timeout=60) == 1
+    faults.clear_rule()
+    assert not (stopped_node.data_directory / "store/engine/DAMAGED_RANGES").exists()
+    stopped_node.start()
+    check_values(stopped_node.cluster)
