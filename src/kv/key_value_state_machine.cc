@@ -103,6 +103,8 @@ class KeyValueStateMachine final : public StateMachine {
 
   void start_scan(const Request& request, const KeyValueRead& read) {
     ScanOptions options{{std::string(request.key), std::string(read.end)}, read.limit};
+    options.responder = request.responder;
+    options.deadline = request.deadline;
     if (read.credit_bytes < options.max_size_bytes) options.max_size_bytes = read.credit_bytes + 1;
     shard_.scan_keys(std::move(options),
                      [this, responder = request.responder,

@@ -39,6 +39,7 @@ struct Request {
   // applied before that, even those of an entry that is still blocked, so it can exceed the applied
   // index.
   raft::Index read_index = 0;
+  MonotonicTime deadline = MonotonicTime::max();  // For a read.
 };
 
 }  // namespace hivegraph::kv

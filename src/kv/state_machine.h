@@ -25,6 +25,9 @@ struct ScanOptions {
   size_t max_size_bytes = mebibyte;
   // If set, rows have no values and only the accepted keys are returned. Runs on any thread.
   bool (*key_filter)(std::string_view key) = nullptr;
+  // Those of the request. It gets ResourceExhausted if the reactor cannot start the scan in time.
+  Responder responder;
+  MonotonicTime deadline = MonotonicTime::max();
 };
 
 struct ScanResult {
@@ -62,7 +65,7 @@ class Shard {
   virtual void wake_reads() = 0;
 
   // Scans off the reactor. Each key is read at some time during the scan. `on_scanned` is dropped
-  // if serving stops first.
+  // if serving stops first, or if the scan is refused.
   virtual void scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) = 0;
 
   // Asks for a split that makes `key` the start of a new shard. Ignored while another change of the

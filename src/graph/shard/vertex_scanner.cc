@@ -36,21 +36,25 @@ Section find_next_section(const VertexScanRequest& request, std::string_view key
 }  // namespace
 
 void VertexScanner::start_scan(const kv::Request& request) {
-  scan_headers(load_value<VertexScanRequest>(request.payload.data()), request.responder);
+  scan_headers(load_value<VertexScanRequest>(request.payload.data()), request.responder,
+               request.deadline);
 }
 
-void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder) {
+void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
+                                 MonotonicTime deadline) {
   const uint64_t undone_removal_count = state_.undone_removal_count;
   kv::ScanOptions options{
       .range = {std::string(request.get_first_section().get_start_key()),
                 std::string(get_last_section(request, request.last_hash).get_start_key()) + '\0'},
       .max_row_count = request.limit,
       .key_filter = request.direction == Direction::Out ? is_list_start<SectionKind::Forward>
-                                                        : is_list_start<SectionKind::Reverse>};
+                                                        : is_list_start<SectionKind::Reverse>,
+      .responder = responder,
+      .deadline = deadline};
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
     // The scan can have missed a list whose only link had a removal that has aborted since.
     if (state_.undone_removal_count != undone_removal_count)
-      return scan_headers(request, responder);
+      return scan_headers(request, responder, deadline);
     state_.shard.send_reply(responder, encode(build_page(request, result)));
   });
 }

@@ -15,7 +15,8 @@ class VertexScanner {
   void start_scan(const kv::Request& request);
 
  private:
-  void scan_headers(const VertexScanRequest& request, const kv::Responder& responder);
+  void scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
+                    MonotonicTime deadline);
   VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result) const;
 
   ShardState& state_;

@@ -13,6 +13,12 @@ constexpr size_t median_sample_count = 256;
 constexpr size_t max_measurement_batch_size = 512;
 // Bounds the reactor's step that copies the unsaved changes for one part of a scan.
 constexpr size_t max_unsaved_key_count = 2048;
+// A running scan holds up to 4 MiB, and usually far less.
+constexpr size_t cache_bytes_per_running_scan = 16 * mebibyte;
+constexpr size_t min_running_scan_count = 2;
+constexpr size_t max_running_scan_count = 32;
+// Holds the longest pipeline that one connection runs at a time.
+constexpr size_t min_scan_queue_bytes = 2 * mebibyte;
 
 // Builds a ScanResult from the consecutive parts of its range.
 class PageBuilder {
@@ -147,9 +153,38 @@ ShardScanner::ShardScanner(StoreContext& context, ReplicaSet& replicas, Checkpoi
       replicas_(replicas),
       checkpointer_(checkpointer),
       reader_(context.reactor, context.engine, context.cache,
-              context.get_reactor_share(context.options.cache_size_bytes)) {}
+              context.get_reactor_share(context.options.cache_size_bytes)),
+      scan_queue_(context.reactor,
+                  std::clamp(context.get_reactor_share(context.options.cache_size_bytes) /
+                                 cache_bytes_per_running_scan,
+                             min_running_scan_count, max_running_scan_count),
+                  std::max(context.get_request_limit_bytes(), min_scan_queue_bytes)) {}
 
 Task<std::optional<ScanResult>> ShardScanner::scan_keys(Replica& replica, ScanOptions options) {
+  const ShardId shard = replica.get_name().shard;
+  const KeyRange& range = options.range;
+  const bool is_admitted =
+      co_await scan_queue_.admit_scan(range.start.size() + range.end.size(), options.deadline);
+  if (!is_admitted) {
+    ++context_.statistics.refused_request_count;
+    send_error(
+        context_.endpoint, options.responder,
+        absl::ResourceExhaustedError(fmt::format("shard {} has too many queued scans", shard)));
+    co_return std::nullopt;
+  }
+  // A replica that has stopped serving meanwhile drops the result.
+  std::optional<ScanResult> result;
+  Replica* current = replicas_.find_replica(shard);
+  if (current && current->get_leader() && current->get_descriptor().range.start <= range.start &&
+      range.end <= current->get_descriptor().range.end) {
+    result = co_await run_admitted_scan(*current, std::move(options));
+  }
+  scan_queue_.finish_scan();
+  co_return result;
+}
+
+Task<std::optional<ScanResult>> ShardScanner::run_admitted_scan(Replica& replica,
+                                                                ScanOptions options) {
   const KeyRange shard_range = replica.get_descriptor().range;
   const storage::CacheGeneration generation = replica.get_data().get_generation();
   storage::DeletedRanges& deleted_ranges = reader_.get_deleted_ranges();

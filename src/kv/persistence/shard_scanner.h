@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "kv/persistence/checkpointer.h"
+#include "kv/persistence/scan_queue.h"
 #include "storage/range_reader.h"
 
 namespace hivegraph::kv {
@@ -33,7 +34,8 @@ class ShardScanner {
  public:
   ShardScanner(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer);
 
-  // The result is valid if the replica has served throughout, and nullopt if it is damaged.
+  // The result is valid if the replica has served throughout, and nullopt if it is damaged or gone,
+  // or after a refusal has been sent.
   Task<std::optional<ScanResult>> scan_keys(Replica& replica, ScanOptions options);
   Task<ShardMeasurement> measure_shard(ShardId shard, Duration delay);
   // Returns a checksum of the keys as they are now, or nullopt if the replica is damaged or gets
@@ -47,6 +49,7 @@ class ShardScanner {
  private:
   using SnapshotPointer = storage::RangeReader::SnapshotPointer;
 
+  Task<std::optional<ScanResult>> run_admitted_scan(Replica& replica, ScanOptions options);
   // Whether the replica that had this descriptor and cache generation still owns all of its keys.
   bool is_replica_unchanged(const ShardDescriptor& descriptor,
                             storage::CacheGeneration generation) const;
@@ -62,6 +65,7 @@ class ShardScanner {
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
   storage::RangeReader reader_;
+  ScanQueue scan_queue_;
   bool is_measuring_ = false;
   std::deque<Callback<>> queued_measurements_;
   std::vector<KeyRange> batch_ranges_;

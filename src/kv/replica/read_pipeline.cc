@@ -49,6 +49,7 @@ void ReadPipeline::execute_batch(const Batch& batch) {
 
 bool ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_index) {
   received.request.read_index = read_index;
+  received.request.deadline = received.deadline;
   context_.load_waiters.take_last_load();
   if (machine_.execute_read(received.request) == Progress::Done) [[likely]]
     return true;
