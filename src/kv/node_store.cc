@@ -114,7 +114,8 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
                                                            const storage::LogOptions& log_options,
                                                            const std::string& change_directory,
                                                            StoreOptions options) {
-  RETURN_IF_ERROR(ingest_change_files(runtime, engine, change_directory));
+  RETURN_IF_ERROR(
+      ingest_change_files(runtime, engine, change_directory, options.cache_size_bytes / 2));
   ASSIGN_OR_RETURN(RecoveredState recovered, read_checkpoints(engine));
   if (!recovered.replicas.empty()) {
     const auto files = runtime.get_file_system().list_directory(log_options.directory);

@@ -94,7 +94,8 @@ Task<> ReactorStore::finish_replay() {
   co_await replay_scheduler_.replay_remaining_commands();
   context_.phase = StorePhase::Running;
   // Starts a partial checkpoint, which releases the replayed log.
-  checkpointer_.on_changes(context_.options.checkpoint_log_size_bytes + 1);
+  checkpointer_.on_changes(context_.get_reactor_share(context_.options.checkpoint_log_size_bytes) +
+                           1);
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,

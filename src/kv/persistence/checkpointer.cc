@@ -8,6 +8,9 @@ constexpr int idle_to_busy_ratio = 8;
 constexpr Duration max_idle_duration = 1s;
 // A restart absorbs a byte of changes several times as fast as it replays a byte of log.
 constexpr size_t change_file_to_log_ratio = 5;
+// The log's positions include the padding of its syncs.
+constexpr size_t log_allowance_bytes = 32 * mebibyte;
+constexpr Duration log_poll_interval = 100ms;
 constexpr double awaited_backlog = 0.9;
 constexpr uint32_t machine_state_group = storage::dirty_partition_count;
 
@@ -17,6 +20,7 @@ Checkpointer::Checkpointer(StoreContext& context, ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
       timer_(context.reactor.create_timer([this] { on_changes(0); })),
+      log_poll_timer_(context.reactor.create_timer([this] { on_changes(0); })),
       log_limit_bytes_(draw_log_limit()),
       change_file_(context.runtime.get_file_system(),
                    get_change_file_path(context.change_directory, context.reactor.get_index())) {}
@@ -31,6 +35,22 @@ size_t Checkpointer::get_max_dirty_bytes() const {
   return context_.get_reactor_share(context_.options.cache_size_bytes) / 3;
 }
 
+// The shared log frees only a prefix, so one record of a quiet reactor keeps all later ones.
+bool Checkpointer::is_pinning_log() const {
+  return logged_size_bytes_ > 0 &&
+         context_.log.get_end_position() - first_logged_position_ >
+             context_.options.checkpoint_log_size_bytes + log_allowance_bytes;
+}
+
+// A restart holds the unreleased log in memory. The limit exceeds that at which a checkpoint
+// starts, so one is always running or due when it is reached.
+bool Checkpointer::is_log_too_long() const {
+  const size_t interval_bytes = context_.options.checkpoint_log_size_bytes;
+  const size_t max_bytes = std::clamp(context_.options.cache_size_bytes, 2 * interval_bytes,
+                                      (3 * interval_bytes) + log_allowance_bytes);
+  return covered_size_bytes_ + logged_size_bytes_ > context_.get_reactor_share(max_bytes);
+}
+
 // The share of the next checkpoint's limits that has been used.
 double Checkpointer::compute_backlog() const {
   const auto divide = [](size_t size_bytes, size_t limit_bytes) {
@@ -43,11 +63,16 @@ double Checkpointer::compute_backlog() const {
 }
 
 void Checkpointer::on_changes(size_t logged_size_bytes) {
+  if (logged_size_bytes_ == 0) first_logged_position_ = context_.log.get_end_position();
   logged_size_bytes_ += logged_size_bytes;
+  context_.is_log_too_long = is_log_too_long();
   if (context_.is_replaying()) return;
+  if (logged_size_bytes_ > 0 && !log_poll_timer_->is_scheduled()) {
+    log_poll_timer_->schedule_after(log_poll_interval);
+  }
   const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
-  const bool exceeds_limit =
-      logged_size_bytes_ > log_limit_bytes_ || dirty_bytes > get_max_dirty_bytes();
+  const bool exceeds_limit = logged_size_bytes_ > log_limit_bytes_ ||
+                             dirty_bytes > get_max_dirty_bytes() || is_pinning_log();
   const MonotonicTime now = context_.reactor.get_time();
   if (is_writing_) {
     context_.reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, compute_backlog());
@@ -86,7 +111,8 @@ storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_o
 
 Task<> Checkpointer::write_checkpoint() {
   is_writing_ = true;
-  const bool has_timed_out = logged_size_bytes_ <= log_limit_bytes_ && waiters_.empty();
+  const bool has_timed_out =
+      logged_size_bytes_ <= log_limit_bytes_ && !is_pinning_log() && waiters_.empty();
   const storage::WriteBackLimits limits = choose_write_back_limits(has_timed_out);
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
@@ -95,7 +121,7 @@ Task<> Checkpointer::write_checkpoint() {
       has_timed_out && !is_partial && std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
   is_writing_awaited_ = !waiters_.empty() || !limits.records_changes;
-  logged_size_bytes_ = 0;
+  covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
   log_limit_bytes_ = draw_log_limit();
   due_time_ = MonotonicTime::max();
   timer_->cancel();
@@ -121,6 +147,7 @@ Task<> Checkpointer::write_checkpoint() {
   earliest_start_time_ = now + std::min((now - start_time) * idle_to_busy_ratio, max_idle_duration);
   for (Callback<>& on_done : waiters) on_done();
   is_writing_ = false;
+  covered_size_bytes_ = 0;
   schedule_checkpoint(std::exchange(due_time_, MonotonicTime::max()));
   for (Replica* replica : replicas_.list_replicas()) replica->resume_blocked_work();
   on_changes(0);

@@ -30,6 +30,8 @@ class Checkpointer {
   void schedule_checkpoint(MonotonicTime due_time);
   size_t draw_log_limit();
   size_t get_max_dirty_bytes() const;
+  bool is_pinning_log() const;
+  bool is_log_too_long() const;
   double compute_backlog() const;
   storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
   Task<> write_checkpoint();
@@ -40,6 +42,7 @@ class Checkpointer {
   StoreContext& context_;
   ReplicaSet& replicas_;
   std::unique_ptr<Timer> timer_;
+  std::unique_ptr<Timer> log_poll_timer_;
   MonotonicTime due_time_ = MonotonicTime::max();
   MonotonicTime earliest_start_time_;
   size_t log_limit_bytes_;
@@ -47,6 +50,8 @@ class Checkpointer {
   bool is_writing_ = false;
   bool is_writing_awaited_ = false;  // By a caller, or for the memory that it frees.
   size_t logged_size_bytes_ = 0;
+  storage::LogPosition first_logged_position_ = 0;  // Of `logged_size_bytes_`, unless that is zero.
+  size_t covered_size_bytes_ = 0;  // The log that the running checkpoint will release.
   std::vector<Callback<>> waiters_;
   storage::ChangeFile change_file_;  // Only the commit executor uses it.
 };

@@ -79,26 +79,49 @@ absl::Status replay_effects(std::string_view bytes, RecoveredState& state) {
   });
 }
 
+// Removes whole groups from `extents`: at least one, and more while they fit in `max_size_bytes`.
+std::vector<storage::ChangeExtent> extract_groups(std::vector<storage::ChangeExtent>& extents,
+                                                  size_t max_size_bytes) {
+  absl::btree_map<uint32_t, size_t> group_sizes_bytes;
+  for (const storage::ChangeExtent& extent : extents)
+    group_sizes_bytes[extent.group] += extent.size_bytes;
+  uint32_t last_group = group_sizes_bytes.begin()->first;
+  for (size_t total_bytes = 0; const auto& [group, size_bytes] : group_sizes_bytes) {
+    total_bytes += size_bytes;
+    if (total_bytes <= max_size_bytes) last_group = group;
+  }
+  std::vector<storage::ChangeExtent> result;
+  for (storage::ChangeExtent& extent : std::exchange(extents, {})) {
+    (extent.group <= last_group ? result : extents).push_back(std::move(extent));
+  }
+  return result;
+}
+
+// The previous process can have had more memory. A key is in only one group, so each step can
+// commit together with the extents that remain.
 absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& engine,
                                     const std::string& directory, std::string_view key,
-                                    std::string_view value) {
+                                    std::string_view value, size_t memory_bytes) {
   const auto parsed_key = parse_local_key(key);
   if (!parsed_key) return absl::InternalError("the engine holds a malformed local key");
   const auto reactor_index = static_cast<size_t>(parsed_key->second);
   ASSIGN_OR_RETURN(auto extents, decode<std::vector<storage::ChangeExtent>>(value));
-  const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
-                                 std::move(extents));
-  const auto batch = engine.create_batch();
-  RETURN_IF_ERROR(file.write_to(*batch));
-  LocalWrites writes;
-  writes.put_change_extents(reactor_index, {});
-  return writes.commit(*batch);
+  while (!extents.empty()) {
+    const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
+                                   extract_groups(extents, memory_bytes));
+    const auto batch = engine.create_batch();
+    RETURN_IF_ERROR(file.write_to(*batch));
+    LocalWrites writes;
+    writes.put_change_extents(reactor_index, extents);
+    RETURN_IF_ERROR(writes.commit(*batch));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
 
 absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
-                                 const std::string& directory) {
+                                 const std::string& directory, size_t memory_bytes) {
   const std::string prefix{local_key_prefix, static_cast<char>(LocalKeyKind::ChangeExtents)};
   std::vector<std::pair<std::string, std::string>> records;
   RETURN_IF_ERROR(
@@ -115,7 +138,8 @@ absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
   std::vector<absl::Status> statuses(records.size());
   runtime.run_in_parallel(records.size(), [&](size_t index) {
     const auto& [key, value] = records[index];
-    statuses[index] = ingest_reactor_changes(file_system, engine, directory, key, value);
+    statuses[index] = ingest_reactor_changes(file_system, engine, directory, key, value,
+                                             memory_bytes / records.size());
   });
   for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
   ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));

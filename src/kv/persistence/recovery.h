@@ -16,9 +16,10 @@ struct RecoveredState {
   absl::flat_hash_map<ShardId, std::string> effect_items;  // See EffectLog.
 };
 
-// Moves the contents of the change files in `directory` into the engine. Blocks.
+// Moves the contents of the change files in `directory` into the engine. It holds about
+// `memory_bytes` of them at a time, or one group if that is more. Blocks.
 absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
-                                 const std::string& directory);
+                                 const std::string& directory, size_t memory_bytes = 8 * mebibyte);
 
 // Call it after ingest_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);

@@ -94,7 +94,7 @@ bool ReplayScheduler::may_delay_followers() const {
 }
 
 bool ReplayScheduler::may_delay_checkpoints() const {
-  return get_running_duration() < max_checkpoint_delay && !context_.is_cache_too_dirty() &&
+  return get_running_duration() < max_checkpoint_delay && !context_.must_await_checkpoint() &&
          !checkpointer_.is_awaited();
 }
 

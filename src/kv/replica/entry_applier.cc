@@ -121,7 +121,7 @@ void EntryApplier::apply_entries() {
   if (limit_bytes == 0) return;
   size_t applied_size_bytes = 0;
   while (applied_index_ < backlog_end_index_ &&
-         (!context_.is_started() || is_replaying() || !context_.is_cache_too_dirty())) {
+         (!context_.is_started() || is_replaying() || !context_.must_await_checkpoint())) {
     if (applied_size_bytes >= limit_bytes) {
       owner_.schedule_timer(context_.reactor.get_time());
       return;

@@ -51,6 +51,7 @@ struct StoreContext : NodeResources {
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
   StorePhase phase = StorePhase::ReplayingControlEntries;
   size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() during the replay.
+  bool is_log_too_long = false;     // Checkpointer sets it.
   // A batch may rely on all earlier ones, so none commits after a failure. Only the thread of
   // `commit_executor` uses this.
   mutable absl::Status commit_status;
@@ -77,6 +78,9 @@ struct StoreContext : NodeResources {
   }
   // Dirty values cannot be evicted, so applying waits for a checkpoint before they fill the cache.
   bool is_cache_too_dirty() const;
+  // Applying pauses meanwhile. Leaders then fill their queues and followers withhold their
+  // acknowledgments, which stops the log's growth too.
+  bool must_await_checkpoint() const { return is_log_too_long || is_cache_too_dirty(); }
 
   // Runs `job` on `executor`. If it fails, stops the node and never returns.
   Task<> run_storage_job(Executor& executor, absl::AnyInvocable<absl::Status()> job) const;
