@@ -15,12 +15,12 @@ constexpr int tolerated_deviation_divisor = 10;
 void LogStallDetector::observe_tick(const LogProgress& progress) {
   const uint64_t previous_position = std::exchange(durable_position_, progress.durable_position);
   if (durable_position_ == previous_position && progress.end_position > durable_position_) {
-    if (++waiting_ticks_ >= base_timeout) healthy_ticks_ = {};
+    if (++waiting_ticks_ >= base_timeout_) healthy_ticks_ = {};
     return;
   }
   if (is_stalled()) timeout_ *= 2;
   waiting_ticks_ = {};
-  if (++healthy_ticks_ >= stall_recovery_duration) timeout_ = base_timeout;
+  if (++healthy_ticks_ >= stall_recovery_duration) timeout_ = base_timeout_;
 }
 
 void ClockRateMonitor::observe_times(MonotonicTime local_time, MonotonicTime remote_time) {

@@ -13,18 +13,19 @@ using Ticks = std::chrono::duration<int64_t, std::deci>;
 
 class LogStallDetector {
  public:
+  explicit LogStallDetector(Ticks base_timeout = 2s) : base_timeout_(base_timeout) {}
+
   void observe_tick(const LogProgress& progress);
   bool is_stalled() const { return waiting_ticks_ >= timeout_; }
 
  private:
-  static constexpr Ticks base_timeout = 2s;
-
+  const Ticks base_timeout_;
   uint64_t durable_position_ = 0;
   Ticks waiting_ticks_{};
   Ticks healthy_ticks_{};
   // Doubles after each stall. If every sync of every node exceeded a fixed timeout, each
   // acknowledgment would find its connection closed and nothing would ever commit.
-  Ticks timeout_ = base_timeout;
+  Ticks timeout_ = base_timeout_;
 };
 
 // Compares the rate of the local monotonic clock with that of one peer.

@@ -1,6 +1,7 @@
 #include "rpc/peer_manager.h"
 
 #include "base/logging.h"
+#include "runtime/disk_operation.h"
 
 namespace hivegraph::rpc {
 namespace {
@@ -63,7 +64,7 @@ bool PeerManager::is_needed(const Peer& peer) const {
 }
 
 void PeerManager::accept_stream(std::unique_ptr<Stream> stream) {
-  if (stall_detector_.is_stalled()) return;
+  if (is_stalled()) return;
   if (incoming_handshakes_.size() == max_incoming_handshake_count) incoming_handshakes_.pop_front();
   Handshake& handshake = add_handshake(incoming_handshakes_, [this](HandshakeResult result) {
     if (!result.ok()) return;
@@ -246,7 +247,7 @@ void PeerManager::log_refusal(const absl::Status& reason) {
 
 void PeerManager::connect_peer(Peer& peer) {
   if (peer.session || peer.attempt || peer.last_attempt_tick == current_tick_) return;
-  if (stall_detector_.is_stalled()) return report_down(peer, create_stall_error());
+  if (is_stalled()) return report_down(peer, create_stall_error());
   const bool use_learned = peer.configured_address.empty() ||
                            (!peer.learned_address.empty() && peer.attempt_count % 2 == 0);
   std::string address = use_learned ? peer.learned_address : peer.configured_address;
@@ -356,10 +357,17 @@ void PeerManager::run_peer_tick(Peer& peer) {
 }
 
 void PeerManager::check_log_progress() {
-  const bool was_stalled = stall_detector_.is_stalled();
+  const bool was_stalled = is_stalled();
   stall_detector_.observe_tick(local_.get_log_progress());
-  if (was_stalled || !stall_detector_.is_stalled()) return;
-  log_warning("the log is stalled; disconnecting from peers until its pending write completes");
+  // Replicas cannot serve without their table reads and checkpoints either.
+  const uint64_t disk_progress = DiskOperation::poll_progress();
+  disk_stall_detector_.observe_tick(
+      {.durable_position = disk_progress, .end_position = disk_progress + 1});
+  if (was_stalled || !is_stalled()) return;
+  log_warning("{}",
+              stall_detector_.is_stalled()
+                  ? "the log is stalled; disconnecting from peers until its pending write completes"
+                  : "a disk operation is stalled; disconnecting from peers until it completes");
   incoming_handshakes_.clear();
   for (auto& [node, peer] : peers_) {
     if (peer.session || peer.attempt) reset_peer(node, create_stall_error());

@@ -99,6 +99,9 @@ class PeerManager {
 
   void run_tick();
   void run_peer_tick(Peer& peer);
+  bool is_stalled() const {
+    return stall_detector_.is_stalled() || disk_stall_detector_.is_stalled();
+  }
   void check_log_progress();
   void check_clock_rate();
 
@@ -116,6 +119,7 @@ class PeerManager {
   Ticks current_tick_{};
   Ticks next_refusal_log_tick_{};
   LogStallDetector stall_detector_;
+  LogStallDetector disk_stall_detector_{10s};  // The sync of a table takes longer than the log's.
   SharedCounter peer_down_count_;
   SharedCounter known_peer_count_;
   SharedCounter connected_peer_count_;

@@ -10,10 +10,12 @@
 #include <array>
 #include <deque>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/status.h"
 #include "runtime/async_reader.h"
+#include "runtime/disk_operation.h"
 #include "runtime/file_window.h"
 
 namespace hivegraph {
@@ -53,6 +55,7 @@ class AioReader final : public AsyncReader {
     uint64_t end_offset = 0;
     absl::InlinedVector<Request, 1> requests;
     FileWindow window;
+    std::optional<DiskOperation> operation;  // While the kernel has the read.
   };
 
   // Returns the queued read that now covers the range.

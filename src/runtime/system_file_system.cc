@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <system_error>
 
+#include "runtime/disk_operation.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
 
@@ -51,6 +52,7 @@ class PosixFile final : public File {
   }
 
   absl::StatusOr<size_t> read_at(uint64_t offset, std::span<char> buffer) override {
+    const DiskOperation operation;
     ASSIGN_OR_RETURN(const uint64_t file_size_bytes, get_size());
     size_t total = 0;
     while (total < buffer.size() && offset + total < file_size_bytes) {
@@ -64,6 +66,7 @@ class PosixFile final : public File {
   }
 
   absl::Status write_at(uint64_t offset, std::string_view bytes) override {
+    const DiskOperation operation;
     while (!bytes.empty()) {
       const ssize_t size_bytes =
           TEMP_FAILURE_RETRY(pwrite(descriptor_, bytes.data(), bytes.size(), offset));
@@ -75,10 +78,12 @@ class PosixFile final : public File {
   }
 
   absl::Status sync() override {
+    const DiskOperation operation;
     return fdatasync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
   }
 
   absl::Status sync_with_metadata() {
+    const DiskOperation operation;
     return fsync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
   }
 

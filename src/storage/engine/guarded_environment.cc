@@ -6,6 +6,7 @@
 
 #include <filesystem>
 
+#include "runtime/disk_operation.h"
 #include "storage/engine/direct_file.h"
 #include "storage/engine/rocksdb_adapter.h"
 
@@ -21,6 +22,7 @@ IOStatus get_latched_error(const ErrorLatch& error_latch) {
 // Skips `step` if the latch is set, and sets the latch if it fails.
 IOStatus run_commit_step(ErrorLatch& error_latch, absl::FunctionRef<IOStatus()> step) {
   if (error_latch.has_error()) return get_latched_error(error_latch);
+  const DiskOperation operation;
   IOStatus status = step();
   if (!status.ok()) error_latch.set_error(convert_status(status));
   return status;
@@ -37,15 +39,15 @@ bool supports_direct_io(const std::string& path) {
   return file.ok() && (*file)->is_direct();
 }
 
-// A manifest, or the temporary file that becomes CURRENT.
-class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
+// `error_latch` is null unless the file is a manifest, or the temporary file that becomes CURRENT.
+class GuardedFile final : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  ManifestFile(std::unique_ptr<FSWritableFile> file, ErrorLatch& error_latch)
+  GuardedFile(std::unique_ptr<FSWritableFile> file, ErrorLatch* error_latch)
       : FSWritableFileOwnerWrapper(std::move(file)), error_latch_(error_latch) {}
 
   IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
                   rocksdb::IODebugContext* context) override {
-    return run_commit_step(error_latch_, [&] { return target()->Append(bytes, options, context); });
+    return run_call([&] { return target()->Append(bytes, options, context); });
   }
 
   IOStatus Append(const rocksdb::Slice& bytes, const rocksdb::IOOptions& options,
@@ -55,29 +57,41 @@ class ManifestFile final : public rocksdb::FSWritableFileOwnerWrapper {
   }
 
   IOStatus Flush(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
-    return run_commit_step(error_latch_, [&] { return target()->Flush(options, context); });
+    return run_call([&] { return target()->Flush(options, context); });
   }
 
   IOStatus Sync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
-    return run_commit_step(error_latch_, [&] { return target()->Sync(options, context); });
+    return run_call([&] { return target()->Sync(options, context); });
   }
 
   IOStatus Fsync(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
-    return run_commit_step(error_latch_, [&] { return target()->Fsync(options, context); });
+    return run_call([&] { return target()->Fsync(options, context); });
   }
 
   IOStatus RangeSync(uint64_t offset, uint64_t size_bytes, const rocksdb::IOOptions& options,
                      rocksdb::IODebugContext* context) override {
-    return run_commit_step(
-        error_latch_, [&] { return target()->RangeSync(offset, size_bytes, options, context); });
+    return run_call([&] { return target()->RangeSync(offset, size_bytes, options, context); });
   }
 
   IOStatus Close(const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
-    return run_commit_step(error_latch_, [&] { return target()->Close(options, context); });
+    return run_call([&] { return target()->Close(options, context); });
+  }
+
+  using FSWritableFileOwnerWrapper::PositionedAppend;
+  IOStatus PositionedAppend(const rocksdb::Slice& bytes, uint64_t offset,
+                            const rocksdb::IOOptions& options,
+                            rocksdb::IODebugContext* context) override {
+    return run_call([&] { return target()->PositionedAppend(bytes, offset, options, context); });
   }
 
  private:
-  ErrorLatch& error_latch_;
+  IOStatus run_call(absl::FunctionRef<IOStatus()> call) {
+    if (error_latch_ != nullptr) return run_commit_step(*error_latch_, call);
+    const DiskOperation operation;
+    return call();
+  }
+
+  ErrorLatch* error_latch_;
 };
 
 class GuardedDirectory final : public rocksdb::FSDirectoryWrapper {
@@ -127,16 +141,26 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
       return target()->NewWritableFile(path, file_options, file, context);
     };
     // If RocksDB cannot write CURRENT, it takes the manifest that CURRENT still names for obsolete.
-    if (!is_manifest_path(path) && !path.ends_with(".dbtmp")) return create_file();
-    IOStatus status = run_commit_step(error_latch_, create_file);
+    const bool is_commit_step = is_manifest_path(path) || path.ends_with(".dbtmp");
+    IOStatus status = is_commit_step ? run_commit_step(error_latch_, create_file) : create_file();
     if (!status.ok()) return status;
-    *file = std::make_unique<ManifestFile>(std::move(*file), error_latch_);
+    *file =
+        std::make_unique<GuardedFile>(std::move(*file), is_commit_step ? &error_latch_ : nullptr);
     if (!is_manifest_path(path)) return status;
     // RocksDB syncs the directory only after CURRENT names the new manifest.
     std::unique_ptr<rocksdb::FSDirectory> directory;
     status = NewDirectory(std::filesystem::path(path).parent_path(), options.io_options, &directory,
                           context);
     return status.ok() ? directory->Fsync(options.io_options, context) : status;
+  }
+
+  IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                              std::unique_ptr<rocksdb::FSWritableFile>* file,
+                              rocksdb::IODebugContext* context) override {
+    IOStatus status = target()->ReopenWritableFile(path, options, file, context);
+    if (status.ok())
+      *file = std::make_unique<GuardedFile>(std::move(*file), /*error_latch=*/nullptr);
+    return status;
   }
 
   IOStatus NewDirectory(const std::string& path, const rocksdb::IOOptions& options,

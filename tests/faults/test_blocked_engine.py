@@ -1,0 +1,48 @@
+"""A node whose engine blocks in the kernel gives up its shards, although its log still syncs."""
+
+from collections.abc import Callable
+from contextlib import suppress
+
+import pytest
+import redis
+from file_faults import FileFaults
+from harness import Cluster, execute_pipeline, wait_until
+
+
+@pytest.mark.parametrize(
+    ("call", "path_part"), [("read", ".sst$"), ("sync", ".sst$"), ("sync", "/MANIFEST-")]
+)
+def test_node_with_blocked_engine_loses_its_leaders_and_returns(
+    create_cluster: Callable[..., Cluster], call: str, path_part: str
+) -> None:
+    cluster = create_cluster(3, thread_count=1, memory_mib=128)
+    blocked_node = cluster.nodes[2]
+    faults = FileFaults(blocked_node)
+    cluster.start()
+    cluster.initialize()
+    client = cluster.connect()
+    wait_until(lambda: blocked_node.connect().info()["leaders"] > 0, "the node leads a shard")
+    commands = [
+        ("EDGE.ADD", "follow", source, 0, "PROPS", bytes(10_000)) for source in range(1, 101)
+    ]
+
+    def try_writes() -> bool:
+        with suppress(redis.ResponseError):
+            return bool(execute_pipeline(client, commands))
+        return False
+
+    def write_and_check_log() -> bool:
+        try_writes()
+        return "a disk operation is stalled" in blocked_node.read_log()
+
+    faults.set_rule(call, "block", path_part)
+    wait_until(write_and_check_log, "the node has disconnected")
+    wait_until(try_writes, "the other nodes lead")
+    # These exceed what the node could apply without a checkpoint.
+    for _ in range(100):
+        execute_pipeline(client, commands)
+    assert "Cluster is healthy" not in cluster.run("status", check=False).stdout
+
+    faults.clear_rule()
+    cluster.wait_until_healthy()
+    cluster.run("verify")
