@@ -291,6 +291,8 @@ void Compactor::monitor_garbage() {
 }
 
 void Compactor::estimate_dead_bytes() {
+  // A job counts its bytes before it updates the layout, and nothing would repeat this estimate.
+  update_layout();
   std::unique_lock lock(mutex_);
   const TableLayout layout = layout_;
   lock.unlock();
