@@ -10,6 +10,7 @@ namespace {
 
 // A slot, the unused capacity of its queue and the allocator's rounding.
 constexpr size_t entry_overhead_bytes = 112;
+constexpr size_t max_compacted_term_count = 64;
 constexpr size_t max_prefetched_payload_bytes = 4 * cache_line_size_bytes;
 
 }  // namespace
@@ -18,11 +19,14 @@ Entry make_configuration_entry(Position position, const Configuration& configura
   return {position, EntryKind::Configuration, Payload(encode(configuration))};
 }
 
-Log::Log(Position base, Configuration configuration, std::vector<Entry> entries)
+Log::Log(Position base, Configuration configuration, std::vector<Entry> entries,
+         std::vector<Position> term_starts)
     : base_(base),
       last_(base),
       written_index_(base.index + entries.size()),
-      durable_index_(written_index_) {
+      durable_index_(written_index_),
+      term_starts_(std::move(term_starts)) {
+  if (term_starts_.empty() || term_starts_.back().term != base.term) term_starts_ = {base};
   configurations_.push_back({base.index, std::move(configuration)});
   for (Entry& entry : entries) append_entry(std::move(entry));
 }
@@ -47,11 +51,16 @@ bool Log::contains_position(Position position) const {
          (position.index <= last_.index && get_position(position.index) == position);
 }
 
-// Terms never decrease within a log, so this also detects a conflict with compacted entries.
 bool Log::diverges_through(Index index, Position other) const {
   if (other.index > index) return other.term < get_position(index).term;
-  if (other.index < base_.index) return other.term > base_.term;
-  return other != get_position(other.index);
+  if (other.index >= base_.index) return other != get_position(other.index);
+  return get_history_through(index).find_relation(other) == LogRelation::Differs;
+}
+
+TermHistory Log::get_history_through(Index index) const {
+  return {
+      {term_starts_.begin(), std::ranges::upper_bound(term_starts_, index, {}, &Position::index)},
+      get_position(index)};
 }
 
 Index Log::find_match_candidate(Position other) const {
@@ -84,6 +93,7 @@ void Log::append_entry(Entry entry) {
   }
   const uint64_t end_offset = get_end_offset(last_.index) + entry_overhead_bytes +
                               (entry.payload ? entry.payload->size() : 0);
+  if (entry.position.term != last_.term) term_starts_.push_back(entry.position);
   last_ = entry.position;
   slots_.push_back({std::move(entry), end_offset});
 }
@@ -92,6 +102,7 @@ void Log::truncate_after(Index index) {
   last_ = get_position(index);
   while (slots_.size() > index - base_.index) slots_.pop_back();
   while (configurations_.back().index > index) configurations_.pop_back();
+  while (term_starts_.back().index > index) term_starts_.pop_back();
   written_index_ = std::min(written_index_, index);
   durable_index_ = std::min(durable_index_, index);
   for (size_t offset = 0; offset < pending_writes_.size(); ++offset) {
@@ -109,6 +120,10 @@ void Log::compact_through(Index index) {
       prefetch_bytes(payload->data(), std::min(payload->size(), max_prefetched_payload_bytes));
     }
     slots_.pop_front();
+  }
+  while (term_starts_.size() > max_compacted_term_count &&
+         term_starts_[max_compacted_term_count].index <= index) {
+    term_starts_.erase(term_starts_.begin());
   }
   while (configurations_.size() > 1 && configurations_[1].index <= index) {
     configurations_.erase(configurations_.begin());

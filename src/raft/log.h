@@ -3,7 +3,7 @@
 #include <vector>
 
 #include "base/inlined_queue.h"
-#include "raft/types.h"
+#include "raft/term_history.h"
 
 namespace hivegraph::raft {
 
@@ -13,7 +13,8 @@ Entry make_configuration_entry(Position position, const Configuration& configura
 class Log {
  public:
   // All of the arguments are durable.
-  Log(Position base, Configuration configuration, std::vector<Entry> entries);
+  Log(Position base, Configuration configuration, std::vector<Entry> entries,
+      std::vector<Position> term_starts);
 
   Position get_base() const { return base_; }
   Index get_last_index() const { return last_.index; }
@@ -32,6 +33,8 @@ class Log {
   // Whether a log that contains `other` must differ from this one at or before `index`, which must
   // be in [base, last].
   bool diverges_through(Index index, Position other) const;
+  // `index` must be in [base, last].
+  TermHistory get_history_through(Index index) const;
   // Returns the greatest index at which a log that contains `other` can match this one. A result
   // below the base index means that no retained position can.
   Index find_match_candidate(Position other) const;
@@ -77,6 +80,7 @@ class Log {
   InlinedQueue<Slot, 4> slots_;
   // The first is in effect at the base.
   absl::InlinedVector<IndexedConfiguration, 1> configurations_;
+  std::vector<Position> term_starts_;  // Covers at least the base and all later entries.
 };
 
 }  // namespace hivegraph::raft

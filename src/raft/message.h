@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "raft/types.h"
+#include "raft/term_history.h"
 
 namespace hivegraph::raft {
 
@@ -18,9 +18,11 @@ enum class MessageKind : uint8_t {
   AppendRejected,
   // `term` is the proposed term, `position` the last one, and `sequence` a random tie-breaker.
   PreVote,
-  PreVoteGranted,  // `term` is the proposed term.
-  Vote,            // `position` is the last one.
-  VoteGranted,
+  // `term` is the proposed term, `position` the last committed one, and `sequence` is nonzero if
+  // the sender has committed nothing since its restart.
+  PreVoteGranted,
+  Vote,           // `position` is the last one.
+  VoteGranted,    // `position` is the last committed one.
   ConfirmRead,    // `sequence` is the read round.
   ReadConfirmed,  // Echoes `sequence`.
   TimeoutNow,     // The target of a leader transfer must campaign. `commit_index` is the leader's.
@@ -28,9 +30,11 @@ enum class MessageKind : uint8_t {
   LeaderPresent,  // The sender is the receiver's leader in `term`.
   LeaderAbsent,   // The sender is not the receiver's leader.
   StaleTerm,      // Answers a message of an earlier term.
-  ReportRequest,  // From a quarantined replica. `sequence` is a nonce.
+  // From a quarantined replica. `sequence` is a nonce, and `position` the last committed one.
+  ReportRequest,
   // Echoes `sequence`. `position` is the vote floor that the sender's state requires.
-  // The only entry has the sender's last position and its configuration.
+  // The only entry has the sender's last position and its configuration. `relation` is that of its
+  // log to the request's position.
   Report,
   DamageNotice,  // From a damaged replica, which an idle leader would otherwise never probe.
 };
@@ -50,6 +54,7 @@ struct Message {
   Index durable_index = 0;
   uint64_t sequence = 0;
   std::vector<Entry> entries;
+  LogRelation relation = LogRelation::Unknown;
 
   // Whether a node without the replica `to` must create an uninitialized one to answer.
   bool is_request() const {

@@ -26,17 +26,35 @@ void Quarantine::add_report(const Message& report) {
   if (report.sequence != nonce_) return;
   if (const Reporter* known = find_reporter(report.from); known && !known->is_quarantined) return;
   std::erase_if(reporters_, [&](const Reporter& reporter) { return reporter.peer == report.from; });
-  reporters_.push_back({report.from, report.is_quarantined});
-  vote_floor_ = std::max(vote_floor_, report.position);
-  if (const Entry& entry = report.entries.at(0); entry.position > reported_last_position_) {
+  reporters_.push_back({report.from, report.is_quarantined, report.relation});
+  // However recent another history is, it holds nothing that this one has forgotten.
+  if (report.relation == LogRelation::Conflicts && !report.is_quarantined) {
+    conflicting_vote_floor_ = std::max(conflicting_vote_floor_, report.position);
+  }
+  if (report.relation == LogRelation::Conflicts) return;
+  const Entry& entry = report.entries.at(0);
+  const bool is_log_relevant = report.relation != LogRelation::Differs;
+  if (is_log_relevant || report.position != entry.position) {
+    vote_floor_ = std::max(vote_floor_, report.position);
+  }
+  if (is_log_relevant && entry.position > reported_last_position_) {
     reported_last_position_ = entry.position;
     reported_configuration_ = decode_trusted<Configuration>(*entry.payload);
   }
 }
 
 std::optional<Position> Quarantine::get_vote_floor() const {
-  if (has_enough_reports(VoterSet::Old) && has_enough_reports(VoterSet::New)) return vote_floor_;
-  return std::nullopt;
+  if (!has_enough_reports(VoterSet::Old) || !has_enough_reports(VoterSet::New)) return std::nullopt;
+  return is_history_refuted() ? std::max(vote_floor_, conflicting_vote_floor_) : vote_floor_;
+}
+
+bool Quarantine::is_history_refuted() const {
+  const auto has_intact_reporter = [this](LogRelation relation) {
+    return std::ranges::any_of(reporters_, [&](const Reporter& reporter) {
+      return !reporter.is_quarantined && reporter.relation == relation;
+    });
+  };
+  return has_intact_reporter(LogRelation::Conflicts) && !has_intact_reporter(LogRelation::Contains);
 }
 
 const Configuration& Quarantine::get_configuration() const {

@@ -28,11 +28,14 @@ class Quarantine {
   void add_report(const Message& report);
   // Returns the most recent reported position once enough voters have reported.
   std::optional<Position> get_vote_floor() const;
+  // Whether an intact voter has committed another history, and no intact voter shares this one.
+  bool is_history_refuted() const;
 
  private:
   struct Reporter {
     Peer peer;
     bool is_quarantined = false;
+    LogRelation relation = LogRelation::Unknown;
   };
 
   const Configuration& get_configuration() const;
@@ -47,6 +50,7 @@ class Quarantine {
   MonotonicTime deadline_;
   std::vector<Reporter> reporters_;
   Position vote_floor_;
+  Position conflicting_vote_floor_;  // Of the intact voters of another history.
   Position reported_last_position_;
   Configuration reported_configuration_;  // As of `reported_last_position_`.
 };

@@ -10,7 +10,8 @@ Raft::Raft(Environment& environment, Peer self, PersistentState state)
     : environment_(environment),
       self_(self),
       hard_state_(state.hard_state),
-      log_(state.base, std::move(state.configuration), std::move(state.entries)),
+      log_(state.base, std::move(state.configuration), std::move(state.entries),
+           std::move(state.term_starts)),
       commit_index_(std::clamp(state.commit_index, state.base.index, log_.get_last_index())) {
   if (const Term last_term = log_.get_last_position().term; hard_state_.term < last_term) {
     hard_state_.term = last_term;
@@ -64,15 +65,17 @@ void Raft::dispatch_message(Message& message) {
       handle_pre_vote(message);
       break;
     case PreVoteGranted:
-      if (message.term == hard_state_.term + 1 && !election_.pre_votes.empty()) {
-        count_pre_vote(message.from);
+      if (message.term == hard_state_.term + 1 && !election_.pre_votes.empty() &&
+          !lacks_committed_position(message)) {
+        count_pre_vote(message.from, /*is_voter_restarted=*/message.sequence != 0);
       }
       break;
     case Vote:
       handle_vote(message);
       break;
     case VoteGranted:
-      if (!election_.votes.empty()) election_.votes.push_back(message.from);
+      if (election_.votes.empty() || lacks_committed_position(message)) break;
+      election_.votes.push_back(message.from);
       check_election_result();
       break;
     case TimeoutNow:
@@ -221,7 +224,8 @@ PersistentState Raft::export_state(Index applied_index) const {
           .base = log_.get_position(applied_index),
           .configuration = log_.get_configuration_at(applied_index),
           .entries = log_.copy_entries(applied_index + 1, get_last_index()),
-          .commit_index = commit_index_};
+          .commit_index = commit_index_,
+          .term_starts = log_.get_history_through(applied_index).term_starts};
 }
 
 bool Raft::has_unwritten_state() const {

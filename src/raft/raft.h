@@ -79,6 +79,9 @@ class Raft {
   void campaign();
   // Starts no pre-vote on a timeout within `delay`, so that a preferred replica can win.
   void postpone_election(Duration delay);
+  // The state was read from a disk, which can have been rolled back without a trace. Until it has
+  // committed a new entry, an election that needs this replica waits for the other live voters.
+  void mark_restarted();
   // The caller knows that this quarantined replica has forgotten nothing.
   void end_quarantine();
   // Sets HardState::is_damaged.
@@ -125,6 +128,12 @@ class Raft {
   bool needs_snapshot(Position position) const {
     return hard_state_.is_damaged || !contains_position(position);
   }
+  // Whether the log of `history` lacks an entry that this replica knows to be committed.
+  bool conflicts_with_history(const TermHistory& history) const;
+  // Whether accepting `request` or a snapshot with `history` would discard a command that can be
+  // committed, because the term that replaces it is unconfirmed. The caller must keep a copy.
+  bool would_discard_unconfirmed_command(const Message& request) const;
+  bool would_discard_unconfirmed_command(const TermHistory& history) const;
   // A follower installs a snapshot by constructing a new Raft from it and from this state.
   HardState get_hard_state_for_snapshot() const;
 
@@ -207,6 +216,8 @@ class Raft {
     // term valid, so an election that is delayed by a slow sync still succeeds.
     std::vector<Peer> pre_votes;
     std::vector<Peer> votes;
+    std::vector<Peer> confirmed_pre_votes;  // Those of voters that are not is_restarted().
+    MonotonicTime unanimity_deadline = no_deadline;
   };
 
   struct DeferredMessage {
@@ -236,10 +247,12 @@ class Raft {
   void start_failover();
   void on_election_deadline();
   void start_pre_vote();
-  void start_election();
+  void start_election(bool is_unconfirmed);
   void request_votes(const Message& request);
   void handle_pre_vote(const Message& request);
-  void count_pre_vote(Peer voter);
+  bool is_restarted() const { return commit_index_ < restart_end_index_; }
+  bool lacks_committed_position(const Message& grant) const;
+  void count_pre_vote(Peer voter, bool is_voter_restarted);
   void handle_vote(const Message& request);
   void check_election_result();
 
@@ -284,6 +297,8 @@ class Raft {
   void on_transfer_deadline(MonotonicTime now);
 
   // raft_recovery.cc
+  Position get_committed_position() const;
+  bool is_replaced_without_confirmation(Position replacement) const;
   void answer_report_request(const Message& request);
   void observe_report_token(const Message& message);
   void continue_quarantine();
@@ -309,6 +324,7 @@ class Raft {
   uint64_t quarantine_end_sequence_ = 0;    // The write that ends it, until that is durable.
   MonotonicTime damage_notice_deadline_;
   uint32_t report_token_ = 0;
+  Index restart_end_index_ = 0;
 
   ReadRounds read_rounds_;
   Leadership leadership_;

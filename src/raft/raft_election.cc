@@ -54,7 +54,10 @@ void Raft::schedule_election(Duration min_delay) {
 }
 
 void Raft::forget_leader() {
-  if (leader_ != Peer{}) election_.backoff_start = environment_.get_time();
+  if (leader_ != Peer{}) {
+    election_.backoff_start = environment_.get_time();
+    election_.unanimity_deadline = no_deadline;
+  }
   leader_ = {};
   leadership_ = {};
   read_rounds_.cancel_rounds();
@@ -86,17 +89,18 @@ void Raft::start_pre_vote() {
   schedule_election(2ms);
   if (!can_campaign() || !is_hard_state_durable()) return;
   election_.pre_votes.clear();
+  election_.confirmed_pre_votes.clear();
   election_.tie_breaker = environment_.generate_random();
   request_votes({.kind = MessageKind::PreVote,
                  .term = hard_state_.term + 1,
                  .position = log_.get_last_position(),
                  .sequence = election_.tie_breaker});
-  count_pre_vote(self_);
+  count_pre_vote(self_, is_restarted());
 }
 
 // The requests leave in parallel with the local sync, which check_election_result() waits for.
-void Raft::start_election() {
-  advance_term(hard_state_.term + 1);
+void Raft::start_election(bool is_unconfirmed) {
+  advance_term(make_next_term(hard_state_.term, environment_.generate_random(), is_unconfirmed));
   hard_state_.vote = self_.replica;
   election_.votes = {self_};
   request_votes({.kind = MessageKind::Vote, .position = log_.get_last_position()});
@@ -138,7 +142,10 @@ void Raft::handle_pre_vote(const Message& request) {
       request.sequence < election_.tie_breaker) {
     return;
   }
-  send_message(request.from, {.kind = MessageKind::PreVoteGranted, .term = request.term});
+  send_message(request.from, {.kind = MessageKind::PreVoteGranted,
+                              .term = request.term,
+                              .position = get_committed_position(),
+                              .sequence = is_restarted() ? 1U : 0U});
   election_.pre_votes.clear();
   // Yielding only early in an election keeps a candidate that cannot win from blocking the others.
   const MonotonicTime now = environment_.get_time();
@@ -147,9 +154,29 @@ void Raft::handle_pre_vote(const Message& request) {
   }
 }
 
-void Raft::count_pre_vote(Peer voter) {
+// Terms do not order two histories, so a more recent log can lack what the voter has committed.
+// Invariant: no replica helps to elect a leader that would destroy its committed entries.
+bool Raft::lacks_committed_position(const Message& grant) const {
+  return log_.diverges_through(get_last_index(), grant.position);
+}
+
+// A restarted voter may have forgotten an entry that only one other voter holds. That voter grants
+// no pre-vote to an older log, and wins if the candidates wait for it.
+void Raft::count_pre_vote(Peer voter, bool is_voter_restarted) {
   election_.pre_votes.push_back(voter);
-  if (is_quorum(election_.pre_votes)) start_election();
+  if (!is_voter_restarted) election_.confirmed_pre_votes.push_back(voter);
+  if (!is_quorum(election_.pre_votes)) return;
+  if (is_quorum(election_.confirmed_pre_votes)) return start_election(/*is_unconfirmed=*/false);
+  const MonotonicTime now = environment_.get_time();
+  bool is_unconfirmed = false;
+  for (const Member& member : get_configuration().members) {
+    if (member.role == MemberRole::Learner || contains(election_.pre_votes, member.peer)) continue;
+    is_unconfirmed = true;
+    if (environment_.is_node_down(member.peer.node)) continue;
+    election_.unanimity_deadline = std::min(election_.unanimity_deadline, now + unanimity_timeout);
+    if (now < election_.unanimity_deadline) return;
+  }
+  start_election(is_unconfirmed);
 }
 
 void Raft::handle_vote(const Message& request) {
@@ -160,7 +187,8 @@ void Raft::handle_vote(const Message& request) {
     election_.pre_votes.clear();
   }
   if (hard_state_.vote == request.from.replica) {
-    send_when_durable(request.from, {.kind = MessageKind::VoteGranted});
+    send_when_durable(request.from,
+                      {.kind = MessageKind::VoteGranted, .position = get_committed_position()});
   }
 }
 

@@ -63,7 +63,7 @@ TEST(ElectionTest, PartialPartitionDoesNotDisruptLeader) {
   group.report_liveness(2, 0, /*is_down=*/false);
   EXPECT_TRUE(group.run_until(30ms, [&] { return group.is_idle(); }));
   EXPECT_EQ(group.get_raft(2).get_leader_node(), TestGroup::get_node_id(0));
-  EXPECT_EQ(group.get_raft(2).get_hard_state().term, 2);
+  EXPECT_EQ(count_elections(group.get_raft(2)), 1);
 }
 
 TEST(ElectionTest, RequestFindsUnreportedLeaderFailure) {
@@ -100,7 +100,7 @@ TEST(ElectionTest, SlowSyncsCauseNoElection) {
   group.elect_first_node();
   group.sync_delay = 10s;
   EXPECT_TRUE(group.commit_entry(0, 11s));
-  EXPECT_EQ(group.get_raft(0).get_hard_state().term, 2);
+  EXPECT_EQ(count_elections(group.get_raft(0)), 1);
 }
 
 TEST(ElectionTest, ElectionSucceedsDespiteSlowSyncs) {

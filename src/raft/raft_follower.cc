@@ -65,7 +65,7 @@ void Raft::handle_append(Message& request) {
   }
 }
 
-// True only after a majority has lost committed entries. The leader's history then prevails.
+// True only if the majority that elected the leader lacked these entries. Its history prevails.
 bool Raft::conflicts_with_committed_entries(const Message& request) const {
   if (log_.diverges_through(commit_index_, request.position)) return true;
   for (const Entry& entry : request.entries) {
@@ -85,7 +85,7 @@ void Raft::reject_append(const Message& request) {
 
 void Raft::handle_timeout_now(const Message& request) {
   advance_commit_index(std::min(request.commit_index, append_state_.accepted_index));
-  if (can_campaign()) start_election();
+  if (can_campaign()) start_election(/*is_unconfirmed=*/false);
 }
 
 // One response covers all Appends so far. It states what is durable instead of waiting for a sync.

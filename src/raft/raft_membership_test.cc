@@ -19,7 +19,7 @@ TEST(MembershipTest, OutgoingLeaderHandsOverAndLeaves) {
   EXPECT_FALSE(leader.is_configuration_changing());
   EXPECT_EQ(leader.get_configuration().find_member(NodeId{1}), nullptr);
   group.run_for(30s);  // The removed replica's pre-votes have no effect.
-  EXPECT_EQ(leader.get_hard_state().term, 3);
+  EXPECT_EQ(count_elections(leader), 2);
   EXPECT_EQ(group.get_raft(0).get_leader_node(), NodeId{});
 }
 

@@ -63,7 +63,7 @@ class RandomSchedule {
     for (int node = 0; node < node_count; ++node) {
       const Raft* raft = group_.find_raft(node);
       if (raft == nullptr) continue;
-      const auto [hard_state, last, configuration, entries, commit_index] =
+      const auto [hard_state, last, configuration, entries, commit_index, term_starts] =
           raft->export_state(raft->get_last_index());
       text += fmt::format(
           "\nnode ID {}: term {}, leader {}, last {}/{}, commit {}, quarantined {}, floor {}/{},",

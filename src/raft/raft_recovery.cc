@@ -7,17 +7,63 @@
 
 namespace hivegraph::raft {
 
+void Raft::mark_restarted() {
+  if (!hard_state_.is_quarantined) restart_end_index_ = get_last_index() + 1;
+}
+
+// A replica that has given way no longer defends its history.
+Position Raft::get_committed_position() const {
+  return hard_state_.is_divergent ? Position{} : log_.get_position(commit_index_);
+}
+
+bool Raft::conflicts_with_history(const TermHistory& history) const {
+  return history.find_relation(log_.get_position(commit_index_)) == LogRelation::Differs;
+}
+
+bool Raft::is_replaced_without_confirmation(Position replacement) const {
+  if (!is_unconfirmed_term(replacement.term) || replacement.index <= commit_index_ ||
+      log_.contains_position(replacement)) {
+    return false;
+  }
+  for (Index index = replacement.index; index <= get_last_index(); ++index) {
+    if (get_entry(index).kind == EntryKind::Command) return true;
+  }
+  return false;
+}
+
+bool Raft::would_discard_unconfirmed_command(const Message& request) const {
+  if (request.kind != MessageKind::Append || request.position.index >= get_last_index() ||
+      request.term < hard_state_.term) {
+    return false;
+  }
+  const auto first_new_entry = std::ranges::find_if_not(
+      request.entries, [this](const Entry& entry) { return contains_position(entry.position); });
+  return first_new_entry != request.entries.end() &&
+         is_replaced_without_confirmation(first_new_entry->position);
+}
+
+bool Raft::would_discard_unconfirmed_command(const TermHistory& history) const {
+  return std::ranges::any_of(history.term_starts, [this](Position start) {
+    return is_replaced_without_confirmation(start);
+  });
+}
+
 // A reported position that a crash then removed would leave a vote floor that no log reaches.
 void Raft::answer_report_request(const Message& request) {
   if (std::exchange(answered_nonces_[request.from.replica], request.sequence) != request.sequence) {
     report_token_ = static_cast<uint32_t>(environment_.generate_random()) | 1U;
   }
   const Position last_position = log_.get_last_position();
+  const LogRelation relation =
+      !hard_state_.is_divergent && log_.diverges_through(commit_index_, request.position)
+          ? LogRelation::Conflicts
+          : log_.get_history_through(last_position.index).find_relation(request.position);
   send_when_durable(request.from,
                     {.kind = MessageKind::Report,
                      .position = get_vote_threshold(),
                      .sequence = request.sequence,
-                     .entries = {make_configuration_entry(last_position, get_configuration())}});
+                     .entries = {make_configuration_entry(last_position, get_configuration())},
+                     .relation = relation});
 }
 
 // With more than three voters a quarantine can end without a report from the leader or candidate.
@@ -34,11 +80,13 @@ void Raft::continue_quarantine() {
   const std::optional<Position> vote_floor = quarantine_->get_vote_floor();
   if (!vote_floor) {
     for (const Peer peer : quarantine_->take_due_requests(environment_.get_time())) {
-      send_message(peer,
-                   {.kind = MessageKind::ReportRequest, .sequence = quarantine_->get_nonce()});
+      send_message(peer, {.kind = MessageKind::ReportRequest,
+                          .position = get_committed_position(),
+                          .sequence = quarantine_->get_nonce()});
     }
     return;
   }
+  if (quarantine_->is_history_refuted()) mark_divergent();
   hard_state_.vote_floor = std::max(hard_state_.vote_floor, *vote_floor);
   // The term is at least that of every report, and the replica may have voted in it.
   hard_state_.vote = self_.replica;

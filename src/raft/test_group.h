@@ -12,6 +12,12 @@
 
 namespace hivegraph::raft {
 
+// The elections that have led to the replica's term.
+inline uint64_t count_elections(const Raft& raft) {
+  return raft.get_hard_state().term /
+         make_next_term(0, /*random_bits=*/0, /*is_unconfirmed=*/false);
+}
+
 // Node `n` of `node_count` has the ID `n + 1`. Checks after every input that replicas commit the
 // same entries, that a term has one leader, and that no confirmed read misses a committed entry.
 class TestGroup {
@@ -58,6 +64,8 @@ class TestGroup {
     nodes_[node].disk = nodes_[node].disk_copy;
     restart_node(node);
   }
+  // Stops comparing the entries that different replicas commit.
+  void allow_divergence() { is_divergence_allowed_ = true; }
   // Accepts that a majority has lost the entries after `index`.
   void forget_commits_after(Index index) {
     committed_.erase(committed_.upper_bound(index), committed_.end());
@@ -120,6 +128,7 @@ class TestGroup {
   std::set<std::pair<int, int>> blocked_links_;
   std::map<Index, Entry> committed_;
   std::map<Term, Peer> leaders_;
+  bool is_divergence_allowed_ = false;
   size_t proposal_count_ = 0;
   size_t confirmed_read_count_ = 0;
   size_t snapshot_request_count_ = 0;

@@ -261,7 +261,7 @@ void TestGroup::check_safety(int node) {
   Node& state = nodes_[node];
   const Raft& raft = *state.raft;
   state.checked_index = std::max(state.checked_index, raft.get_base_index());
-  while (state.checked_index < raft.get_commit_index()) {
+  while (!is_divergence_allowed_ && state.checked_index < raft.get_commit_index()) {
     const Entry& entry = raft.get_entry(++state.checked_index);
     const Entry& expected = committed_.try_emplace(state.checked_index, entry).first->second;
     ASSERT_TRUE(entry.position == expected.position && entry.payload == expected.payload)

@@ -15,6 +15,8 @@ inline constexpr Duration vote_timeout = 25ms;
 inline constexpr Duration requested_election_delay = 50ms;
 // Candidates start within this interval after their leader has failed.
 inline constexpr Duration failover_window = 15ms;
+// How long an election that needs a restarted voter waits for the other live voters.
+inline constexpr Duration unanimity_timeout = 3s;
 
 // A follower's probes of its leader.
 inline constexpr Duration leader_probe_interval = 250ms;

@@ -99,10 +99,11 @@ struct HardState {
 // configuration, votes when asked, never campaigns, and needs a snapshot.
 struct PersistentState {
   HardState hard_state;
-  Position base;                // The last entry that the state machine includes.
-  Configuration configuration;  // As of `base`.
-  std::vector<Entry> entries;   // Those after `base`.
-  Index commit_index = 0;       // A lower bound.
+  Position base;                      // The last entry that the state machine includes.
+  Configuration configuration;        // As of `base`.
+  std::vector<Entry> entries;         // Those after `base`.
+  Index commit_index = 0;             // A lower bound.
+  std::vector<Position> term_starts;  // Up to `base`; see TermHistory. May be empty.
 };
 
 }  // namespace hivegraph::raft

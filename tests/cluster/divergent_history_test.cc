@@ -35,7 +35,7 @@ class DivergentHistoryTest : public ClusterFixture {
 };
 
 TEST_F(DivergentHistoryTest, ReplicaThatGivesWayStaysOnDiskAndIsReported) {
-  roll_back_one_of_two_holders(/*crash_delay=*/40s);
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
   for (const size_t index : {1, 2}) start_node(index);
   simulation_.run_for(10s);
   put_all_keys("later", 1);
@@ -49,6 +49,57 @@ TEST_F(DivergentHistoryTest, ReplicaThatGivesWayStaysOnDiskAndIsReported) {
   ASSERT_EQ(get_disk(0).remove_path("/data/superseded"), absl::OkStatus());
   simulation_.run_for(2s);
   EXPECT_EQ(get_status().nodes[0].superseded_history_count, 0);
+}
+
+TEST_F(DivergentHistoryTest, WriteStaysOnDiskAlthoughItsHolderDoesNotKnowThatItCommitted) {
+  roll_back_one_of_two_holders(/*crash_delay=*/0s);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  put_all_keys("later", 1);
+  start_node(0);
+  simulation_.run_for(60s);
+
+  ASSERT_TRUE(wait_until_healthy(10s));
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+  EXPECT_GT(get_status().nodes[0].superseded_history_count, 0);
+}
+
+TEST_F(DivergentHistoryTest, SnapshotReplacesNoHistoryWithoutSavingIt) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
+  // A restart after a checkpoint leaves no log from which node 0 could learn of the conflict.
+  for (int count = 0; count < 2; ++count) {
+    for (const size_t index : {1, 2}) crash_node(index);
+    for (const size_t index : {1, 2}) start_node(index);
+    simulation_.run_for(10s);
+    put_all_keys("later", 1);
+    simulation_.run_for(70s);
+  }
+  start_node(0);
+  simulation_.run_for(10s);
+
+  ASSERT_TRUE(wait_until_healthy(10s));
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, NodesThatStartTogetherKeepAWriteThatOnlyOneOfThemHolds) {
+  roll_back_one_of_two_holders(/*crash_delay=*/0s);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(200ms);
+  get_disk(0).set_latency({100ms, 100ms});
+  start_node(0);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_value(2, "key").value(), "acknowledged");
+}
+
+TEST_F(DivergentHistoryTest, RolledBackNodeThatIsMarkedOutdatedWaitsForTheOtherHolder) {
+  roll_back_one_of_two_holders(/*crash_delay=*/0s);
+  ASSERT_EQ(get_disk(1).write_file("/data/store/outdated", ""), absl::OkStatus());
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(absl::IsUnavailable(get_value(2, "key").status()));
+  start_node(0);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_value(2, "key").value(), "acknowledged");
 }
 
 }  // namespace

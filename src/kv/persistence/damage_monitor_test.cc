@@ -153,11 +153,13 @@ TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfMissingShard) {
 TEST_F(DamagedReplicaTest, ReplacesReplicaWhoseLogConflictsWithCommittedEntries) {
   lose_committed_writes(/*is_checkpointed=*/false);
   expect_repair(1, /*expected_snapshot_count=*/1);
+  EXPECT_FALSE(superseded_payloads_.empty());
 }
 
 TEST_F(DamagedReplicaTest, ReplacesReplicaWhoseCheckpointConflictsWithCommittedEntries) {
   lose_committed_writes(/*is_checkpointed=*/true);
   expect_repair(1, /*expected_snapshot_count=*/1);
+  EXPECT_FALSE(superseded_payloads_.empty());
 }
 
 TEST_F(DamagedReplicaTest, DamagedLocalRecordsStopTheNode) {

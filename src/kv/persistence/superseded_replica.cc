@@ -34,4 +34,17 @@ absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engi
   return options.write_superseded_file(name, "replica", encode(replica));
 }
 
+Task<> save_unconfirmed_entries(const StoreContext& context, ReplicaRecord record) {
+  const raft::Position last_position = record.raft.entries.back().position;
+  const std::string name =
+      fmt::format("entries-{}-{}-{}", record.name.shard, last_position.term, last_position.index);
+  log_warning(
+      "shard {}: keeping entries that an election without this node has replaced as superseded/{}",
+      record.name.shard, name);
+  const std::string payload = encode(StoredReplica{std::move(record)});
+  co_await context.run_storage_job(context.scan_executor, [&] {
+    return context.options.write_superseded_file(name, "replica", payload);
+  });
+}
+
 }  // namespace hivegraph::kv

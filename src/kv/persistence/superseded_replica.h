@@ -11,4 +11,8 @@ namespace hivegraph::kv {
 absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engine& engine,
                                      const StoreOptions& options);
 
+// Saves only `record`, whose uncommitted entries are about to be discarded although they may have
+// been acknowledged. Stops the node if that fails.
+Task<> save_unconfirmed_entries(const StoreContext& context, ReplicaRecord record);
+
 }  // namespace hivegraph::kv

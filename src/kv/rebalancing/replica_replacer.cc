@@ -61,10 +61,16 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
                           .rows = std::move(rows)};
   for (Replica* merged : merged_replicas)
     remove_replica(*merged, merged_shard_tombstone, replacement);
+  const raft::TermHistory history{header.term_starts, header.position};
+  if (replica.get_raft().conflicts_with_history(history)) replica.mark_divergent();
   retire_replica(replica, replacement);
+  if (replica.get_raft().would_discard_unconfirmed_command(history)) {
+    replacement.unconfirmed_record = replica.export_record();
+  }
 
   ReplicaRecord record = replica.export_record();
-  record.raft = {.hard_state = replica.get_raft().get_hard_state_for_snapshot()};
+  record.raft = {.hard_state = replica.get_raft().get_hard_state_for_snapshot(),
+                 .term_starts = std::move(header.term_starts)};
   record.set_state(std::move(header.state), header.position);
   replacement.writes.put_replica(record, absl::Cord(machine_state));
   co_await commit_replacement(std::move(replacement));
@@ -165,6 +171,9 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
     co_await context_.run_storage_job(context_.scan_executor, [&] {
       return save_superseded_replica(replica, context_.engine, context_.options);
     });
+  }
+  if (replacement.unconfirmed_record) {
+    co_await save_unconfirmed_entries(context_, *replacement.unconfirmed_record);
   }
   const std::vector<ShardId> old_shards = replacement.old_shards;
   co_await await_callback([&](auto on_committed) {

@@ -68,7 +68,8 @@ class ReplicaReplacer {
     LocalWrites writes;
     ReplacementRows rows;
     Callback<> on_committed;
-    std::vector<StoredReplica> divergent_replicas;  // Saved before any key is deleted.
+    std::vector<StoredReplica> divergent_replicas;    // Saved before any key is deleted.
+    std::optional<ReplicaRecord> unconfirmed_record;  // Likewise.
   };
 
   void retire_replica(Replica& replica, Replacement& replacement);

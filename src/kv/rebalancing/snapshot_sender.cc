@@ -48,9 +48,10 @@ Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer, ShardS
   const size_t chunk_size_bytes = context.options.snapshot_chunk_size_bytes;
   KeyRange remaining_range = state->descriptor.range;
   std::string_view remaining_state = snapshot.machine_state;
-  SnapshotChunk chunk{.transfer_id = context.reactor.generate_random(),
-                      .header = SnapshotHeader{transfer.receiver.replica, position, *state,
-                                               context.cache.is_full()}};
+  SnapshotChunk chunk{
+      .transfer_id = context.reactor.generate_random(),
+      .header = SnapshotHeader{transfer.receiver.replica, position, *state, context.cache.is_full(),
+                               snapshot.record.raft.term_starts}};
   // Each scan seeks in every sorted run and starts its readahead anew, so it covers several chunks.
   const size_t scan_size_bytes =
       std::max(chunk_size_bytes, context.get_queue_limit_bytes() / 8 * 7);

@@ -13,7 +13,8 @@ struct Flags {
   uint8_t has_durable_index : 1;
   uint8_t has_replicated_index : 1;
   uint8_t has_rare_fields : 1;
-  uint8_t reserved : 3;
+  uint8_t relation : 2;
+  uint8_t reserved : 1;
 };
 
 }  // namespace
@@ -27,7 +28,8 @@ void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
                     .has_durable_index = message.durable_index != 0,
                     .has_replicated_index = envelope.replicated_index != 0,
                     .has_rare_fields = message.report_token != 0 || envelope.vote_epoch != 0 ||
-                                       envelope.descriptor != nullptr};
+                                       envelope.descriptor != nullptr,
+                    .relation = static_cast<uint8_t>(message.relation)};
   output.append_value(envelope.shard);
   output.append_value(flags);
   append_varints(output, message.kind, envelope.lane, message.from.replica, message.to.replica,
@@ -48,6 +50,7 @@ void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope) {
   envelope.shard = input.read_value<ShardId>();
   const auto flags = input.read_value<Flags>();
   message.is_quarantined = flags.is_quarantined;
+  message.relation = static_cast<raft::LogRelation>(flags.relation);
   envelope.requests_effects = flags.requests_effects;
   read_varints(input, message.kind, envelope.lane, message.from.replica, message.to.replica,
                message.term, message.position.term, index, message.commit_index, message.sequence);

@@ -2,11 +2,19 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "kv/persistence/superseded_replica.h"
 #include "kv/rebalancing/leader.h"
 #include "kv/replica/forced_recovery.h"
 #include "kv/replica/replica_protocol.h"
 
 namespace hivegraph::kv {
+namespace {
+
+// A replica defends only the entries that it knows to be committed, so that knowledge must outlast
+// a restart. A busy shard logs it with its next entry.
+constexpr Duration commit_record_delay = 100ms;
+
+}  // namespace
 
 Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
                  std::string_view machine_state, storage::CacheGeneration generation)
@@ -16,6 +24,7 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       descriptor_index_(record.raft.base.index),
       initial_log_sequence_(record.log_sequence),
       log_sequence_(record.log_sequence),
+      logged_commit_index_(record.raft.commit_index),
       detached_log_(detach_log(record)),
       raft_(host, {name_.replica, context.get_node()}, std::move(record.raft)),
       applier_(context, *this, name_, raft_, record.state.value_or(ShardState{})),
@@ -26,6 +35,7 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       })) {
   get_data().set_generation(generation);
   if (!record.state) return;
+  if (!context.is_started()) raft_.mark_restarted();
   applier_.set_state_machine(
       context.options.key_spaces.at(get_descriptor().range.start.front())(*this));
   if (!machine_state.empty()) get_state_machine().load_state(machine_state);
@@ -89,11 +99,31 @@ void Replica::receive_raft_message(raft::Message message) {
     raft_.receive_message(std::move(message));
     return on_acknowledgment(commit_index);
   }
+  if (raft_.would_discard_unconfirmed_command(message) && !ensure_uncommitted_entries_saved()) {
+    return;  // The leader sends it again.
+  }
   const bool was_damaged = is_damaged();
   deliver_to_raft([&](raft::Raft& raft) { raft.receive_message(std::move(message)); });
   if (is_damaged() && !was_damaged) [[unlikely]] {
     mark_damaged("its committed entries conflict with the leader's log");
   }
+}
+
+bool Replica::ensure_uncommitted_entries_saved() {
+  const raft::Position position = raft_.get_last_position();
+  if (saving_position_ == saved_position_ && saved_position_ != position) {
+    saving_position_ = position;
+    spawn_task(save_unconfirmed_entries(context_, export_record()),
+               lifetime_.guard_callback([this] { saved_position_ = saving_position_; }));
+  }
+  return saved_position_ == position;
+}
+
+bool Replica::is_commit_record_due() {
+  if (raft_.get_commit_index() <= logged_commit_index_) return false;
+  const MonotonicTime now = context_.reactor.get_time();
+  commit_record_deadline_ = std::min(commit_record_deadline_, now + commit_record_delay);
+  return now >= commit_record_deadline_;
 }
 
 void Replica::discard_replicated_entries(raft::Index replicated_index) {
@@ -195,7 +225,7 @@ void Replica::process_events() {
   if (leader_) leader_->process_events();
   // Whatever was scheduled up to here is covered by this output, except for further commits.
   is_scheduled_ = false;
-  flush_raft_output();
+  flush_raft_output(/*force_log_record=*/is_commit_record_due());
   applier_.prefetch_entries();
   update_leadership();
   if (applier_.has_new_commits() || (leader_ && leader_->has_ready_work())) {
@@ -204,7 +234,7 @@ void Replica::process_events() {
   if (leader_) discard_replicated_entries(get_replicated_index());
   has_apply_backlog_ = has_unapplied_commits();
   has_waiting_operation_ = leader_ && leader_->has_waiting_operation();
-  schedule_timer(raft_.get_deadline());
+  schedule_timer(std::min(raft_.get_deadline(), commit_record_deadline_));
   if (leader_) schedule_timer(leader_->get_deadline());
 }
 
@@ -275,6 +305,8 @@ void Replica::flush_raft_output(bool force_log_record) {
         host_.get_read_confirmer().remove_witnesses(name_.shard);
     }
     has_changed_ = true;
+    logged_commit_index_ = raft_.get_commit_index();
+    commit_record_deadline_ = MonotonicTime::max();
     host_.append_log_record({name_, ++log_sequence_, raft_.get_hard_state(),
                              raft_.get_commit_index(), std::move(output.entries)},
                             output.write_sequence);

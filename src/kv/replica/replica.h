@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "kv/replica/entry_applier.h"
 #include "kv/replica/raft_envelope.h"
 #include "kv/replica/read_confirmer.h"
@@ -189,6 +190,10 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Whether `message` shows that its sender is in this replica's term and counts toward a quorum.
   bool is_term_confirmation(const raft::Message& message) const;
   void add_effect_subscriber(NodeId node);
+  // Returns true once the uncommitted entries are saved, and otherwise starts to save them.
+  bool ensure_uncommitted_entries_saved();
+  // Whether the log must record the commit index now, although Raft has nothing to write.
+  bool is_commit_record_due();
   void on_raft_input();
   // Half of a replica's inputs are acknowledgments that commit nothing, and need no processing.
   void on_acknowledgment(raft::Index previous_commit_index);
@@ -227,11 +232,16 @@ class Replica final : public Shard, private EntryApplier::Owner {
   const uint64_t initial_log_sequence_;
   uint64_t log_sequence_;
   uint64_t withheld_write_sequence_ = 0;
+  raft::Index logged_commit_index_;
+  MonotonicTime commit_record_deadline_ = MonotonicTime::max();
   const DetachedLog detached_log_;
   raft::Raft raft_;
   EntryApplier applier_;
   std::unique_ptr<Timer> timer_;
   std::vector<NodeId> watched_nodes_;
+  raft::Position saving_position_;  // The last one of the entries that are being saved, or were.
+  raft::Position saved_position_;
+  Lifetime lifetime_;
 };
 
 }  // namespace hivegraph::kv

@@ -26,6 +26,7 @@ struct SnapshotHeader {
   ShardState state;
   // The receiver's data will then probably exceed its cache too, so warming would be wasted.
   bool is_sender_cache_full = false;
+  std::vector<raft::Position> term_starts;  // See raft::TermHistory.
 };
 
 struct TransferOffer {

@@ -49,6 +49,10 @@ class NodeStoreTest : public testing::Test {
  protected:
   void start_cluster() {
     options_.key_spaces.try_emplace(user_key_prefix, create_key_value_state_machine);
+    options_.write_superseded_file = [this](auto, auto, std::string_view payload) {
+      superseded_payloads_.append(payload);
+      return absl::OkStatus();
+    };
     ShardDescriptor descriptor{ShardId{1}, get_key_space_range(user_key_prefix), 1};
     descriptor.configuration = {.version = 1, .last_replica_id = ReplicaId{3}};
     for (uint32_t index = 0; index < 3; ++index) {
@@ -146,6 +150,7 @@ class NodeStoreTest : public testing::Test {
 
   simulation::Simulation simulation_{/*seed=*/1};
   StoreOptions options_;
+  std::string superseded_payloads_;  // Of all nodes.
   std::array<simulation::Machine*, node_count> machines_{};
   std::array<std::unique_ptr<TestNode>, node_count> nodes_;
   std::map<std::string, std::string> expected_rows_;
