@@ -67,14 +67,17 @@ Json wait_until_healthy(client::Client& client, Duration timeout) {
 
 void print_status(const Json& status) {
   fmt::print("Cluster is {}: {} shards, {} unavailable, {} under-replicated\n",
-             status.at("healthy") ? "healthy" : "NOT healthy", status.at("shard_count").dump(),
-             status.at("unavailable_shard_count").dump(),
+             status.at("healthy") ? status.value("condition", "healthy") : "NOT healthy",
+             status.at("shard_count").dump(), status.at("unavailable_shard_count").dump(),
              status.at("under_replicated_shard_count").dump());
   // A node of release 0.1 reports no version.
   fmt::print("Cluster version: {}\n\n", status.value("cluster_version", 1));
   print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
                                    "replica_count", "leader_count", "size_bytes"});
   for (const Json& node : status.at("nodes")) {
+    for (const char* phase : {"starting", "stopping"}) {
+      if (node.value(phase, false)) fmt::print("Node {} is {}\n", node.value("address", ""), phase);
+    }
     if (node.value("disk_full", false)) {
       fmt::print("Node {} is short of disk space; its shards refuse new data\n",
                  node.value("address", ""));
@@ -205,7 +208,7 @@ class AdminCommandBuilder {
         ->capture_default_str();
     CLI::App& status = add_report(app, "status", "Show the cluster's health", run_status);
     status.add_flag("--wait-healthy", options_->waits_until_healthy,
-                    "Wait until every shard is available and fully replicated");
+                    "Wait until every shard is available, fully replicated and accepts new data");
     status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently used lists");
     for (CLI::App* command : {&init, &status}) {
       command->add_option("--timeout", options_->timeout_seconds, "Seconds to wait at most")

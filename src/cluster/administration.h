@@ -22,12 +22,15 @@ struct NodeStatus {
   uint64_t replaying_replica_count = 0;  // Far behind in applying their log after a restart.
   Slowness slowness = Slowness::None;
   uint64_t superseded_history_count = 0;  // See DataDirectory.
+  bool is_starting = false;
+  bool is_stopping = false;
 };
 
 struct ShardReport {
   // The leader's status. For an unavailable shard, only the newest known route, without a leader.
+  // `lagging_nodes` also has the voters that their own nodes report as unusable or about to stop.
   kv::ShardStatus status;
-  bool is_available = false;  // It has a leader and a live majority.
+  bool is_available = false;  // It has a serving leader and a live majority.
   // Its live, up-to-date voters are in fewer failure domains than the replication factor.
   bool is_under_replicated = false;
 };

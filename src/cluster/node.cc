@@ -90,7 +90,9 @@ class ClusterNode final : public Node {
   }
   bool is_serving() const override { return components_->context.is_serving; }
   Slowness get_slowness() const override { return components_->context.slowness; }
+  void announce_shutdown() override { components_->context.is_stopping = true; }
   void shut_down() override {
+    announce_shutdown();
     reactor_.post([this] { spawn_task(drain_and_stop()); });
   }
 

@@ -35,6 +35,8 @@ class Node {
   // Thread-safe.
   virtual rpc::TransportStatistics get_transport_statistics() const = 0;
 
+  // The node keeps serving, but `status` and `ok-to-stop` no longer count on it. Thread-safe.
+  virtual void announce_shutdown() = 0;
   // Hands over every leadership, then stops the runtime with an OK status. Thread-safe.
   virtual void shut_down() = 0;
 };

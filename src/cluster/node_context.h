@@ -20,6 +20,7 @@ struct NodeContext {
   NodeRecord self;  // As configured; the state is always Active.
   NodePhase phase = NodePhase::Starting;
   std::atomic<bool> is_serving = false;
+  std::atomic<bool> is_stopping = false;  // See Node::announce_shutdown().
   std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
   uint64_t superseded_history_count = 0;  // See DataDirectory.

@@ -1,6 +1,7 @@
 #include "cluster/status_collector.h"
 
 #include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <cmath>
 
@@ -47,23 +48,40 @@ size_t count_failure_domains(const ClusterView& view, const std::vector<NodeId>&
   return domains.size() + unknown_node_count;
 }
 
-// `leader_status` is null if no node claims to lead the shard.
+using ReplicaLocations = absl::flat_hash_set<std::pair<ShardId, NodeId>>;
+
+// `leader_status` is null if no node claims to lead the shard. What a leader knows of a follower
+// can predate that node's restart or restore, so a voter counts only if its own report agrees.
 ShardReport assess_shard(const kv::Route& route, const kv::ShardStatus* leader_status,
-                         const std::vector<NodeId>& damaged_nodes, const ReplicaReports& reports,
+                         const std::vector<NodeId>& unusable_nodes,
+                         const ReplicaLocations& locations, const ReplicaReports& reports,
                          const ClusterView& view) {
   ShardReport shard{.status = {.route = route}};
   const bool has_leader = leader_status && leader_status->route.term >= route.term &&
                           leader_status->route.descriptor.epoch == route.descriptor.epoch;
   if (has_leader) shard.status = *leader_status;
-  for (const NodeId node : damaged_nodes) {
-    if (!contains(shard.status.lagging_nodes, node)) shard.status.lagging_nodes.push_back(node);
-  }
   const auto is_healthy = [&](NodeId node) {
     return reports.contains(node) && !contains(shard.status.lagging_nodes, node);
   };
   const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
-  shard.is_available = has_leader && has_majority(descriptor, is_healthy);
   std::vector<NodeId> healthy_voters = list_voters(descriptor);
+  const auto mark_lagging_if = [&](const auto& predicate) {
+    for (const NodeId node : healthy_voters) {
+      if (is_healthy(node) && predicate(node, reports.at(node))) {
+        shard.status.lagging_nodes.push_back(node);
+      }
+    }
+  };
+  mark_lagging_if([&](NodeId node, const ReplicaReport& report) {
+    return report.is_starting || contains(unusable_nodes, node);
+  });
+  shard.is_available =
+      has_leader && !shard.status.is_stalled && has_majority(descriptor, is_healthy);
+  // These prove no outage: a stopping node still votes, and a report can predate a split.
+  mark_lagging_if([&](NodeId node, const ReplicaReport& report) {
+    return report.is_stopping ||
+           (report.packed_shard_ids && !locations.contains({descriptor.id, node}));
+  });
   std::erase_if(healthy_voters, std::not_fn(is_healthy));
   shard.is_under_replicated = count_failure_domains(view, healthy_voters) < view.replication_factor;
   if (!shard.is_available) shard.status.route.leader = {};
@@ -100,6 +118,7 @@ std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
 ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
                                 const ReplicaReports& reports) {
   constexpr uint64_t work_per_shard_ns = 1000;
+  constexpr uint64_t work_per_location_ns = 100;
   kv::RouteTable routes;
   for (const SharedChange& change : directory.changes) {
     yield_to_reactors(work_per_shard_ns);
@@ -107,10 +126,18 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
   }
   std::map<ShardId, kv::ShardStatus> leaders;
   absl::btree_set<ShardId> replaying_shards;
-  absl::btree_map<ShardId, std::vector<NodeId>> damaged_nodes;
+  absl::btree_map<ShardId, std::vector<NodeId>> unusable_nodes;
+  absl::btree_map<ShardId, uint64_t> follower_sizes_bytes;
+  ReplicaLocations locations;
   absl::btree_map<NodeId, uint64_t> damaged_replica_counts;
   absl::btree_map<NodeId, uint64_t> replaying_replica_counts;
   for (const auto& [node, report] : reports) {
+    if (report.packed_shard_ids) {
+      for (ByteReader input(*report.packed_shard_ids); !input.empty();) {
+        yield_to_reactors(work_per_location_ns);
+        locations.emplace(input.read_value<ShardId>(), node);
+      }
+    }
     for (ByteReader input(report.encoded_replicas); !input.empty();) {
       yield_to_reactors(work_per_shard_ns);
       kv::ShardStatus replica;
@@ -122,11 +149,12 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
         replaying_shards.insert(id);
         ++replaying_replica_counts[node];
       }
-      if (replica.is_damaged) {
-        damaged_nodes[id].push_back(node);
-        ++damaged_replica_counts[node];
+      if (replica.is_damaged || replica.is_quarantined) unusable_nodes[id].push_back(node);
+      if (replica.is_damaged) ++damaged_replica_counts[node];
+      if (replica.route.leader != node) {
+        follower_sizes_bytes[id] = replica.size_bytes;
+        continue;
       }
-      if (replica.route.leader != node) continue;
       const auto [leader, is_new] = leaders.try_emplace(id);
       if (is_new || replica.route.term > leader->second.route.term) {
         leader->second = std::move(replica);
@@ -143,7 +171,10 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
     const ShardId id = route->descriptor.id;
     const auto leader = leaders.extract(id);
     ShardReport& shard = status.shards.emplace_back(assess_shard(
-        *route, leader ? &leader.mapped() : nullptr, damaged_nodes[id], reports, view));
+        *route, leader ? &leader.mapped() : nullptr, unusable_nodes[id], locations, reports, view));
+    if (shard.status.size_bytes == 0 && !shard.is_available) {
+      shard.status.size_bytes = follower_sizes_bytes[id];
+    }
     shard.is_under_replicated |= replaying_shards.contains(id);
     status.unavailable_shard_count += shard.is_available ? 0 : 1;
     status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
@@ -153,6 +184,8 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
     node.damaged_replica_count = damaged_replica_counts[node.record.id];
     node.replaying_replica_count = replaying_replica_counts[node.record.id];
     if (!node.is_live) continue;
+    node.is_starting = reports.at(node.record.id).is_starting;
+    node.is_stopping = reports.at(node.record.id).is_stopping;
     node.slowness = reports.at(node.record.id).slowness;
     node.superseded_history_count = reports.at(node.record.id).superseded_history_count;
   }
@@ -180,24 +213,6 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
   return dependent_shards;
 }
 
-size_t count_lagging_replicas(const ClusterStatus& status, NodeId node) {
-  const auto self = std::ranges::find(status.nodes, node,
-                                      [](const NodeStatus& other) { return other.record.id; });
-  if (self == status.nodes.end()) return 0;
-  const auto is_predecessor = [&](NodeId voter) {
-    const NodeRecord* record = status.view.find_node(voter);
-    return record && record->is_replaced && self->record.replaces(*record);
-  };
-  const size_t count = std::ranges::count_if(status.shards, [&](const ShardReport& shard) {
-    const auto is_lagging = [&](NodeId voter) {
-      return voter == node ? contains(shard.status.lagging_nodes, node) : is_predecessor(voter);
-    };
-    return shard.is_available &&
-           std::ranges::any_of(list_voters(shard.status.route.descriptor), is_lagging);
-  });
-  return std::max<size_t>(count, self->replaying_replica_count);
-}
-
 StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
                                  ReactorStores& stores, MetadataCache& cache, Gossip& gossip)
     : context_(context),
@@ -215,19 +230,29 @@ StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
 
 ResultTask<ReplicaReport> StatusCollector::create_report() {
   if (!cache_.is_member()) co_return absl::UnavailableError("the node is not a member yet");
+  const bool is_starting = context_.phase == NodePhase::Starting;
   std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   ByteBuffer output;
+  ByteBuffer shard_ids;
   for (; !replicas.empty(); replicas.pop_back()) {
     if (replicas.size() % replicas_per_step == 0) co_await sleep_for(context_.reactor, 0s);
     const kv::ShardStatus& replica = replicas.back();
+    shard_ids.append_value(replica.route.descriptor.id);
     const NodeId leader = replica.route.leader;
     if (leader == NodeId{} || leader == context_.self.id || has_long_replay(replica) ||
-        replica.is_damaged || peer_client_.endpoint.is_peer_down(leader)) {
+        replica.is_damaged || replica.is_quarantined ||
+        peer_client_.endpoint.is_peer_down(leader)) {
       append_encoded(output, replica);
     }
   }
-  co_return ReplicaReport{cache_.get_metadata().get_version(), std::string(output.view()),
-                          context_.self, context_.slowness, context_.superseded_history_count};
+  co_return ReplicaReport{cache_.get_metadata().get_version(),
+                          std::string(output.view()),
+                          context_.self,
+                          context_.slowness,
+                          context_.superseded_history_count,
+                          is_starting,
+                          context_.is_stopping,
+                          std::string(shard_ids.view())};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {
@@ -337,7 +362,8 @@ ResultTask<std::vector<ShardId>> StatusCollector::list_dependent_shards(std::str
   co_return std::vector<ShardId>(shards.begin(), shards.end());
 }
 
-// Asks a second time if a shard seems to be in an election.
+// Asks a second time if a shard seems to be in an election, or if most nodes seem to be down, as
+// they do after a pause of this process until it has reconnected.
 Task<> StatusCollector::inspect_reports(
     Callback<const ClusterStatus&, const ReplicaReports&> inspect) {
   for (const bool is_final : {false, true}) {
@@ -353,7 +379,8 @@ Task<> StatusCollector::inspect_reports(
     const bool is_inspected = co_await run_job(executor_, context_.reactor, [&] {
       scheduler.set_backlog(WorkClass::Maintenance, summary_backlog);
       const ClusterStatus status = summarize_reports(*view, std::exchange(directory, {}), reports);
-      const bool is_confirmed = is_final || std::ranges::none_of(status.shards, is_electing);
+      const bool is_confirmed = is_final || (2 * reports.size() > status.nodes.size() &&
+                                             std::ranges::none_of(status.shards, is_electing));
       if (is_confirmed) inspect(status, reports);
       scheduler.set_backlog(WorkClass::Maintenance, 0);
       return is_confirmed;

@@ -14,12 +14,17 @@ namespace hivegraph::cluster {
 
 struct ReplicaReport {
   MetadataVersion metadata_version = 0;
-  // The replicas that lead, are damaged or far behind in a replay, or know of no reachable leader.
-  // Each is an encoded ShardStatus, so that no reactor decodes those of the whole cluster.
+  // The replicas that lead, are damaged, quarantined or far behind in a replay, or know of no
+  // reachable leader. Each is an encoded ShardStatus, so that no reactor decodes those of the whole
+  // cluster.
   std::string encoded_replicas;
   NodeRecord node;  // As configured, which the metadata may not show yet.
   Slowness slowness = Slowness::None;
   uint64_t superseded_history_count = 0;
+  bool is_starting = false;  // Its replicas may not vote yet.
+  bool is_stopping = false;
+  // The packed ShardIds of all of its replicas. Nodes below cluster version 4 omit it.
+  std::optional<std::string> packed_shard_ids;
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.
@@ -34,10 +39,6 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
 inline std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {
   return find_dependent_shards(status, std::vector{node});
 }
-
-// Counts the voters of available shards that `node` has yet to bring up to date, including those of
-// a member that it replaces. If it is also replaying its log, the result is a lower bound.
-size_t count_lagging_replicas(const ClusterStatus& status, NodeId node);
 
 class Gossip;
 

@@ -122,6 +122,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
+  status.is_stalled = leader && leader->is_stalled();
   const ShardId shard = replica.get_name().shard;
   status.is_recovering =
       context_.is_replaying() || warmer_.is_cold(shard) || transfer_receiver_.is_catching_up(shard);

@@ -30,6 +30,7 @@ struct ShardStatus {
   // See raft::HardState. Both are set likewise.
   bool is_quarantined = false;
   bool is_damaged = false;
+  bool is_stalled = false;  // See Leader::is_stalled(). Set by Store::list_replicas.
 };
 
 enum class AdminOperation : uint8_t {

@@ -76,6 +76,7 @@ class Server {
   // Clients go first, because their requests need a majority when all nodes stop together.
   Task<> shut_down() {
     if (readiness_probe_->test_and_set_draining()) co_return;
+    node_->announce_shutdown();
     log_info("shutting down in {} ms", options_.shutdown_delay / 1ms);
     Reactor& reactor = runtime_.get_reactor(0);
     co_await sleep_for(reactor, options_.shutdown_delay);

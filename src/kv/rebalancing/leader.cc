@@ -4,6 +4,12 @@
 #include "kv/rebalancing/shard_move.h"
 
 namespace hivegraph::kv {
+namespace {
+
+constexpr Duration stall_timeout = 1s;
+constexpr Duration frozen_redirect_interval = 250ms;
+
+}  // namespace
 
 Leader::Leader(StoreContext& context, ReplicaHost& host, Replica& replica)
     : context_(context),
@@ -49,6 +55,7 @@ void Leader::update_serving() {
   if (!should_serve) stop_serving();
   if (!should_serve || server_) return;
 
+  stall_time_ = next_redirect_time_ = MonotonicTime::max();
   server_.emplace(context_, replica_);
   replica_.get_state_machine().start_serving();
   paused_requests_.drain_requests([this](const ReceivedRequest& received) {
@@ -78,8 +85,24 @@ void Leader::process_events() {
   split_controller_.update_load();
   start_due_operation();
   update_serving();
-  if (server_) server_->process_requests();
+  server_ ? server_->process_requests() : monitor_pause();
 }
+
+// If this node misses a merge's commit, the merged shard serves elsewhere while this leader stays
+// frozen. The redirects make the routers look for it.
+void Leader::monitor_pause() {
+  const MonotonicTime now = context_.reactor.get_time();
+  stall_time_ = std::min(stall_time_, now + stall_timeout);
+  if (now >= next_redirect_time_) {
+    next_redirect_time_ = MonotonicTime::max();
+    redirect_paused_requests();
+  }
+  if (replica_.get_state().merge_phase == MergePhase::Frozen) {
+    next_redirect_time_ = std::min(next_redirect_time_, now + frozen_redirect_interval);
+  }
+}
+
+bool Leader::is_stalled() const { return context_.reactor.get_time() >= stall_time_; }
 
 void Leader::start_due_operation() {
   if (host_.is_draining()) return hand_over_leadership(operations_);
@@ -100,13 +123,17 @@ void Leader::start_due_operation() {
 
 MonotonicTime Leader::get_deadline() const {
   return std::min(operations_.get_deadline(),
-                  server_ ? server_->get_deadline() : MonotonicTime::max());
+                  server_ ? server_->get_deadline() : next_redirect_time_);
 }
 
 void Leader::resign() {
   stop_serving();
   admin_handler_.redirect_requests();
-  paused_requests_.visit_requests([this](const ReceivedRequest& received) {
+  redirect_paused_requests();
+}
+
+void Leader::redirect_paused_requests() {
+  paused_requests_.drain_requests([this](const ReceivedRequest& received) {
     context_.send_redirect(received.request.responder, received.request.key);
   });
 }

@@ -38,6 +38,8 @@ class Leader {
   }
   bool has_waiting_operation() const { return operations_.has_waiters(); }
   MonotonicTime get_deadline() const;
+  // Whether serving has been paused for longer than a split, merge or leader transfer takes.
+  bool is_stalled() const;
 
   // Redirects every unanswered request. The caller then destroys this object.
   void resign();
@@ -54,6 +56,8 @@ class Leader {
   void record_request(const ReceivedRequest& received);
   void stop_serving();
   void start_due_operation();
+  void monitor_pause();
+  void redirect_paused_requests();
 
   StoreContext& context_;
   const ReplicaHost& host_;
@@ -64,6 +68,9 @@ class Leader {
   std::optional<ShardServer> server_;
   RequestQueue paused_requests_;
   AdminHandler admin_handler_;
+  // Both are the maximum while the shard serves.
+  MonotonicTime stall_time_ = MonotonicTime::max();
+  MonotonicTime next_redirect_time_ = MonotonicTime::max();
 };
 
 }  // namespace hivegraph::kv

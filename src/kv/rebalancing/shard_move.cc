@@ -142,15 +142,20 @@ Task<absl::Status> change_replicas(OperationRunner& runner, std::vector<NodeId> 
     co_await warm_successor(runner, successor);
     CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
   }
+  CO_RETURN_IF_ERROR(co_await validate_new_members(runner, new_nodes));
+  CO_RETURN_IF_ERROR(co_await wait_for_learners(runner));
 
-  // No wait may precede this check: the end of a learner's quarantine briefly resets all progress.
-  const auto lagging_count = std::ranges::count_if(
-      runner.list_lagging_nodes(), [&](NodeId node) { return contains(nodes, node); });
-  if (2 * lagging_count >= std::ssize(nodes)) {
+  // The end of a learner's quarantine discards all acknowledgments for one round trip.
+  ptrdiff_t lagging_count = 0;
+  const auto has_current_majority = [&] {
+    lagging_count = std::ranges::count_if(runner.list_lagging_nodes(),
+                                          [&](NodeId node) { return contains(nodes, node); });
+    return 2 * lagging_count < std::ssize(nodes);
+  };
+  if (!co_await runner.wait_until(has_current_majority, transfer_catch_up_timeout)) {
     co_return absl::FailedPreconditionError(
         fmt::format("{} of the {} nodes are down or lagging", lagging_count, nodes.size()));
   }
-  CO_RETURN_IF_ERROR(co_await validate_new_members(runner, new_nodes));
   CO_RETURN_IF_ERROR(raft.change_voters(nodes, successor));
   co_await wait_for_configuration(runner);
   co_return absl::OkStatus();

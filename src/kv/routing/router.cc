@@ -128,7 +128,7 @@ void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was
   request.attempt_id += attempt_increment;
   request.shard = shard;
   request.has_ticket = false;
-  if (shard != ShardId{} && request.options.kind != RequestKind::Admin) {
+  if (shard != ShardId{}) {
     if (const NodeId proxy = select_proxy(request, leader); proxy != NodeId{}) {
       return send_attempt(request, {proxy, lane}, message_types::proxy_request);
     }
@@ -169,7 +169,8 @@ void Router::resume_request(uint64_t attempt_id) {
 NodeId Router::select_proxy(const PendingRequest& request, NodeId leader) {
   const uint8_t proxy_count = request.proxy_count;
   if (leader == NodeId{}) leader = routes_.find_route(request.get_key())->get_probable_leader();
-  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(leader); proxies && proxy_count == 0) {
+  if (const NodeGrid::Proxies* proxies = grid_.find_proxies(leader);
+      proxies && proxy_count == 0 && request.options.kind != RequestKind::Admin) {
     for (const NodeId proxy : *proxies) {
       if (!endpoint_.is_peer_down(proxy)) return proxy;
     }

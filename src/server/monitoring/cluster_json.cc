@@ -26,6 +26,8 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"state", state_names.at(static_cast<size_t>(node.record.state))},
           {"max_cluster_version", node.record.supported_versions.max_version},
           {"live", node.is_live},
+          {"starting", node.is_starting},
+          {"stopping", node.is_stopping},
           {"disk_full", node.record.is_disk_full},
           {"slow_resource", format_as(node.slowness)},
           {"reactor_count", node.record.reactor_count},
@@ -60,6 +62,24 @@ Json describe_unavailable_shards(const cluster::ClusterStatus& status) {
   return shards;
 }
 
+// Whether every shard is available, is fully replicated and accepts new data.
+bool are_shards_healthy(const cluster::ClusterStatus& status) {
+  return status.unavailable_shard_count + status.under_replicated_shard_count == 0 &&
+         std::ranges::none_of(status.nodes, [](const cluster::NodeStatus& node) {
+           return node.record.is_disk_full && node.replica_count > 0;
+         });
+}
+
+// The verdict that both `status` and the dashboard show.
+std::string_view describe_condition(const cluster::ClusterStatus& status) {
+  if (status.unavailable_shard_count > 0) return "unavailable";
+  const auto is_healthy = [](const cluster::NodeStatus& node) {
+    return node.is_live && !node.record.is_disk_full && node.slowness == cluster::Slowness::None;
+  };
+  return are_shards_healthy(status) && std::ranges::all_of(status.nodes, is_healthy) ? "healthy"
+                                                                                     : "degraded";
+}
+
 }  // namespace
 
 std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
@@ -70,7 +90,8 @@ std::string get_client_address(const cluster::ClusterView& view, NodeId node) {
 Json describe_cluster(const cluster::ClusterStatus& status) {
   return {{"cluster_id", std::to_string(status.cluster_id)},
           {"cluster_version", status.cluster_version},
-          {"healthy", status.unavailable_shard_count + status.under_replicated_shard_count == 0},
+          {"healthy", are_shards_healthy(status)},
+          {"condition", describe_condition(status)},
           {"replication_factor", status.replication_factor},
           {"shard_count", status.shards.size()},
           {"unavailable_shard_count", status.unavailable_shard_count},

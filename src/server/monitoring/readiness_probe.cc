@@ -1,7 +1,6 @@
 #include "server/monitoring/readiness_probe.h"
 
 #include "base/containers.h"
-#include "cluster/status_collector.h"
 
 namespace hivegraph::server {
 namespace {
@@ -99,7 +98,8 @@ Task<absl::Status> ReadinessProbe::check_cluster() {
                                                  sample.reached_count, sample.shard_count));
   }
   const MonotonicTime start_time = reactor.get_time();
-  if (!replica_result_.ok() && start_time >= next_replica_check_time_) {
+  const bool is_confirmed = replica_result_.ok() && !catch_up_state_.has_unchecked_shard;
+  if (!is_confirmed && start_time >= next_replica_check_time_) {
     replica_result_ = co_await check_replicas();
     // A pause of the process must not count as the cost of the check.
     const Duration cost = std::min<Duration>(reactor.get_time() - start_time, leader_timeout);
@@ -110,14 +110,14 @@ Task<absl::Status> ReadinessProbe::check_cluster() {
 
 Task<absl::Status> ReadinessProbe::check_replicas() {
   const NodeId node = services_.node.get_id();
-  size_t lagging_count = 0;
   CO_RETURN_IF_ERROR(co_await await_callback<absl::Status>([&](auto on_done) {
     services_.get_administration().inspect_status(
         [&](const cluster::ClusterStatus& status) {
-          lagging_count = cluster::count_lagging_replicas(status, node);
+          catch_up_state_ = cluster::assess_catch_up(status, node, catch_up_state_);
         },
         std::move(on_done));
   }));
+  const size_t lagging_count = catch_up_state_.count_lagging_replicas();
   if (lagging_count == 0) co_return absl::OkStatus();
   co_return absl::UnavailableError(fmt::format("catching up: {} lagging replicas", lagging_count));
 }

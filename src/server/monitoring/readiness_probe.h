@@ -3,6 +3,7 @@
 #include <atomic>
 #include <vector>
 
+#include "cluster/catch_up_state.h"
 #include "runtime/task.h"
 #include "server/services.h"
 
@@ -31,7 +32,9 @@ class ReadinessProbe {
   std::vector<Callback<>> waiters_;  // Not empty while a check is in progress.
   absl::Status result_;
   MonotonicTime result_expiry_time_;
-  // Stays OK until most sampled leaders are unreachable or report this node as lagging.
+  cluster::CatchUpState catch_up_state_;
+  // Once every replica's leader has confirmed it, it stays OK until most sampled leaders are
+  // unreachable or report this node as lagging.
   absl::Status replica_result_ = absl::UnavailableError("catching up");
   MonotonicTime next_replica_check_time_;
 };

@@ -1,0 +1,30 @@
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using StopApprovalTest = ClusterFixture;
+
+// The restored node waits for a peer that no longer exists before it starts its replicas.
+TEST_F(StopApprovalTest, RestoredNodeCountsOnlyOnceItVotes) {
+  create_cluster(3);
+  put_all_keys("value");
+  const simulation::DiskImage image = nodes_[0].machine.disk.copy_image();
+  crash_node(2);
+  nodes_[2].machine.disk.wipe_files();
+  start_node(2);
+  simulation_.run_for(20s);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  nodes_[0].node->shut_down();
+  ASSERT_TRUE(simulation_.run_until([&] { return !nodes_[0].node; }, 10s));
+  nodes_[0].machine.disk.restore_image(image, simulation::RestoreLevel::File);
+  start_node(0);
+
+  ASSERT_TRUE(wait_until_healthy(30s, 2));
+  EXPECT_TRUE(nodes_[0].node->is_serving());
+  crash_node(1);
+  expect_all_keys("value", 2);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
