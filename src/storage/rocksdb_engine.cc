@@ -3,6 +3,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/perf_context.h>
 #include <rocksdb/table.h>
+#include <xxhash.h>
 
 #include <atomic>
 #include <optional>
@@ -25,10 +26,13 @@
 #include "storage/engine/table_factory.h"
 #include "storage/engine/table_file.h"
 #include "storage/key_ranges.h"
-#include "storage/repeated_read.h"
+#include "storage/patch.h"
 
 namespace hivegraph::storage {
 namespace {
+
+// The mean size of the patches of a key between two of its whole values.
+constexpr size_t mean_patch_chain_bytes = 64 * kibibyte;
 
 // What an engine shares with its batches.
 struct Database {
@@ -129,16 +133,32 @@ class Snapshot final : public EngineSnapshot {
 
 class IngestedBatch final : public BatchWriter {
  public:
-  explicit IngestedBatch(Database& database)
+  IngestedBatch(Database& database, Engine& engine)
       : database_(database),
+        engine_(engine),
+        random_seed_(database.handle->GetLatestSequenceNumber()),
         tables_(database.options, make_path_prefix(), database.compactor->get_boundaries()) {}
 
   absl::Status put(std::string_view key, std::string_view value) override {
     return tables_.put(key, value);
   }
 
+  // Reads and compactions hold a key's whole chain of patches in memory. Each byte of a patch ends
+  // the chain with the same probability, which needs no state for each key: a chain reaches N times
+  // the mean size with a probability of e^-N.
   absl::Status patch(std::string_view key, std::string_view patch) override {
-    return tables_.patch(key, patch);
+    const uint64_t random = XXH3_64bits_withSeed(key.data(), key.size(), random_seed_);
+    if (random % mean_patch_chain_bytes >= patch.size()) return tables_.patch(key, patch);
+    std::string value;
+    const absl::Status status =
+        engine_.get_values(std::array{key}, [&](std::string_view /*key*/, std::string_view stored) {
+          value = stored;
+          return true;
+        });
+    if (!absl::IsDataLoss(status)) RETURN_IF_ERROR(status);
+    // A damaged key has no value that the patch fits.
+    return status.ok() && apply_patch(patch, value) ? tables_.put(key, value)
+                                                    : tables_.patch(key, patch);
   }
 
   absl::Status delete_range(const KeyRange& range) override {
@@ -200,6 +220,8 @@ class IngestedBatch final : public BatchWriter {
   }
 
   Database& database_;
+  Engine& engine_;
+  const uint64_t random_seed_;
   StagedTables tables_;
   std::vector<KeyRange> deleted_ranges_;
   std::atomic<bool>* visibility_flag_ = nullptr;
@@ -299,7 +321,7 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   std::unique_ptr<BatchWriter> create_batch() override {
-    return std::make_unique<IngestedBatch>(database_);
+    return std::make_unique<IngestedBatch>(database_, *this);
   }
 
   EngineStatistics get_statistics() const override {
@@ -320,6 +342,8 @@ class IngestingEngine final : public RocksDbEngine {
 
   // Unlike a PointLookup, this repeats a failed read, and records the damage or the error.
   absl::StatusOr<std::string> scan_value(std::string_view key) {
+    // An iterator holds blocks of every sorted run, and all load threads can get here.
+    const std::lock_guard lock(scan_value_mutex_);
     std::string result;
     const auto copy_value = [&](std::string_view /*key*/, std::string_view value) {
       result = value;
@@ -340,11 +364,16 @@ class IngestingEngine final : public RocksDbEngine {
   }
 
   Database database_;
+  std::mutex scan_value_mutex_;
 };
 
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<RocksDbEngine>> open_rocksdb_engine(const RocksDbOptions& options) {
+  if (!BloomFilter::is_hash_compatible()) {
+    return absl::FailedPreconditionError(
+        "this build's rocksdb::Hash64 is not the hash of the table format; build with RocksDB 7.8");
+  }
   auto engine = std::make_unique<IngestingEngine>();
   RETURN_IF_ERROR(engine->open_database(options));
   return engine;

@@ -15,6 +15,17 @@ uint64_t BloomFilter::hash_key(std::string_view key) {
   return rocksdb::Hash64(key.data(), key.size());
 }
 
+bool BloomFilter::is_hash_compatible() {
+  constexpr size_t max_key_size_bytes = 300;  // The algorithm changes at several sizes up to 240.
+  constexpr uint64_t expected_sum = 0xc4108ff4cd6c521d;
+  uint64_t sum = 0;
+  for (std::string key; key.size() < max_key_size_bytes;) {
+    key.push_back(static_cast<char>(key.size()));
+    sum += hash_key(key);
+  }
+  return sum == expected_sum;
+}
+
 BloomFilter::BloomFilter(std::string_view block) {
   constexpr uint16_t format_marker = 0x00ff;
   constexpr uint8_t max_probe_count = 30;

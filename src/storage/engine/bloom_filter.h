@@ -9,6 +9,9 @@ namespace hivegraph::storage {
 class BloomFilter {
  public:
   static uint64_t hash_key(std::string_view key);
+  // Whether the linked RocksDB's function computes the hash of the table format. Otherwise filters
+  // would exclude stored keys.
+  static bool is_hash_compatible();
 
   // An empty `block`, or one of another format, matches every key.
   explicit BloomFilter(std::string_view block = {});
