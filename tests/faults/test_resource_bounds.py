@@ -123,3 +123,26 @@ def test_log_stays_bounded_while_checkpoint_is_blocked(
     cluster.wait_until_healthy()
     assert node.connect().execute_command("KV.GET", "key0") == LARGE_VALUE
     assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
+
+
+@pytest.mark.parametrize(
+    ("key_size_bytes", "value_size_bytes"), [(1000, 10), (4096, 10), (4096, 4000)]
+)
+def test_long_keys_with_common_prefix_are_evicted(
+    start_cluster: Callable[..., Cluster], key_size_bytes: int, value_size_bytes: int
+) -> None:
+    cluster = start_cluster(1, replica_count=1, memory_mib=MEMORY_MIB)
+    [node] = cluster.nodes
+    client = node.connect()
+    value = bytes(value_size_bytes)
+    numbers = random.Random(1).sample(range(10**8), 30_000)
+    keys = [f"{number:0{key_size_bytes}}" for number in numbers]
+    for start in range(0, len(keys), 100):
+        execute_pipeline(client, [("KV.PUT", key, value) for key in keys[start : start + 100]])
+    assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
+    node.restart()
+    cluster.wait_until_healthy()
+    assert (
+        execute_pipeline(node.connect(), [("KV.GET", key) for key in keys[::300]]) == [value] * 100
+    )
+    assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB

@@ -82,13 +82,13 @@ class PageBuilder {
   uint64_t gap_key_count_ = 0;  // Of deleted keys.
 };
 
-// Keeps evenly spaced keys with the size that precedes each, and doubles the spacing as needed.
+// Keeps evenly spaced keys with the size that precedes each, and increases the spacing as needed.
 class MedianFinder {
  public:
   void add_row(std::string_view key, uint64_t value_size_bytes) {
-    if (size_bytes_ >= (samples_.empty() ? 0 : samples_.back().first) + spacing_bytes_) {
+    if (is_sample_due(size_bytes_)) {
       samples_.emplace_back(size_bytes_, key);
-      if (samples_.size() % median_sample_count == 0) spacing_bytes_ *= 2;
+      if (samples_.size() == 2 * median_sample_count) increase_spacing();
     }
     size_bytes_ += static_cast<int64_t>(key.size() + value_size_bytes);
   }
@@ -103,6 +103,16 @@ class MedianFinder {
   }
 
  private:
+  void increase_spacing() {
+    spacing_bytes_ = (size_bytes_ / static_cast<int64_t>(median_sample_count)) + 1;
+    for (auto& sample : std::exchange(samples_, {})) {
+      if (is_sample_due(sample.first)) samples_.push_back(std::move(sample));
+    }
+  }
+  bool is_sample_due(int64_t offset) const {
+    return offset >= (samples_.empty() ? 0 : samples_.back().first) + spacing_bytes_;
+  }
+
   std::vector<std::pair<int64_t, std::string>> samples_;
   int64_t size_bytes_ = 0;
   int64_t spacing_bytes_ = 1;

@@ -90,7 +90,10 @@ double CompactionPolicy::compute_backlog() const {
 bool CompactionPolicy::should_delay_commits() const {
   const uint64_t allowance_bytes =
       std::min(2 * garbage_allowance_bytes, context_.free_disk_bytes / 8);
+  // Their merge reads all of them at once. A batch can add one for each stack.
+  const size_t max_level_zero_count = std::max(merge_trigger_run_count, 4 * layout_.stacks.size());
   return max_stack_run_count_ >= max_run_count ||
+         layout_.level_zero_tables.size() >= max_level_zero_count ||
          garbage_bytes_ > (garbage_limit_bytes_ / 100 * full_backlog_percent) + allowance_bytes;
 }
 

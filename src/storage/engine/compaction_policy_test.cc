@@ -50,6 +50,15 @@ TEST_F(CompactionPolicyTest, RewritesOnlyPartitionWithMostGarbageAtTheLimit) {
   EXPECT_TRUE(make_policy().should_delay_commits());
 }
 
+TEST_F(CompactionPolicyTest, DelaysCommitsWhileLevelZeroHasManyTables) {
+  add_table("a", bottom_level, 100);
+  for (size_t index = 0; index < merge_trigger_run_count; ++index) {
+    EXPECT_FALSE(make_policy().should_delay_commits());
+    add_table(fmt::format("a{}", index), 0, 1);
+  }
+  EXPECT_TRUE(make_policy().should_delay_commits());
+}
+
 TEST_F(CompactionPolicyTest, CompactsNewRowsWithoutDelayingCommits) {
   add_table("a", bottom_level, 100);
   for (const int level : {62, 61, 60, 59}) add_table("a", level, 90).has_only_new_rows = true;

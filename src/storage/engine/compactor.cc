@@ -46,6 +46,20 @@ std::vector<TableInfo> list_tables(rocksdb::DB& database) {
   return tables;
 }
 
+// Each partition can have `max_run_count` tables. RocksDB and this engine hold many copies of each
+// table's first and last key.
+size_t limit_partition_count(size_t partition_count, const std::vector<TableInfo>& tables,
+                             size_t memory_bytes) {
+  constexpr size_t key_copy_count = 16;
+  constexpr size_t min_partition_count = 4;  // A compaction needs free space for one partition.
+  size_t key_bytes = 0;
+  for (const TableInfo& table : tables)
+    key_bytes += table.smallest_key.size() + table.largest_key.size();
+  const size_t partition_bytes = max_run_count * key_copy_count * key_bytes / (tables.size() + 1);
+  return std::min(partition_count,
+                  std::max(memory_bytes / (partition_bytes + 1), min_partition_count));
+}
+
 std::set<std::string> list_input_names(const std::list<CompactionJob>& jobs) {
   std::set<std::string> names;
   for (const CompactionJob& job : jobs)
@@ -160,7 +174,8 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
     if (dead_bytes_.contains(table.name)) table.dead_bytes = dead_bytes_[table.name];
   }
   const uint64_t partition_size_bytes = choose_partition_size_bytes(
-      statistics_.disk_size_bytes, max_partition_count_,
+      statistics_.disk_size_bytes,
+      limit_partition_count(max_partition_count_, tables, options_.memory_bytes),
       std::min(min_partition_size_bytes, max_table_size_bytes_ * tables_per_partition));
   layout_ = build_layout(std::move(tables), boundaries_);
   boundaries_ = adjust_boundaries(layout_, boundaries_, partition_size_bytes);

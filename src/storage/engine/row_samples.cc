@@ -12,6 +12,8 @@ constexpr const char* samples_property = "hivegraph.row_samples";
 constexpr const char* first_key_property = "hivegraph.first_key";
 
 constexpr size_t max_samples_per_table = 32;
+// Each open table keeps its samples in memory.
+constexpr size_t max_sampled_key_bytes = 4 * kibibyte;
 constexpr size_t lookups_per_run = 64;
 
 struct RowSample {
@@ -31,7 +33,7 @@ class RowSampler final : public rocksdb::TablePropertiesCollector {
     size_bytes_ += key.size() + value.size();
     while ((samples_.size() + 1) * stride_bytes_ <= size_bytes_) {
       samples_.emplace_back(key.ToString(), type == rocksdb::kEntryPut ? value.size() : 0);
-      if (samples_.size() == max_samples_per_table) double_stride();
+      while (exceeds_limits()) double_stride();
     }
     return rocksdb::Status::OK();
   }
@@ -46,6 +48,13 @@ class RowSampler final : public rocksdb::TablePropertiesCollector {
   const char* Name() const override { return samples_property; }
 
  private:
+  bool exceeds_limits() const {
+    size_t key_bytes = 0;
+    for (const RowSample& sample : samples_) key_bytes += sample.key.size();
+    return samples_.size() == max_samples_per_table ||
+           (samples_.size() > 1 && key_bytes > max_sampled_key_bytes);
+  }
+
   void double_stride() {
     for (size_t index = 0; index < samples_.size() / 2; ++index) {
       samples_[index] = std::move(samples_[(2 * index) + 1]);

@@ -4,10 +4,14 @@
 #include <rocksdb/env.h>
 
 #include "base/logging.h"
+#include "base/types.h"
 #include "runtime/pinned_directory.h"
 
 namespace hivegraph::storage {
 namespace {
+
+// No more than what RocksDB holds for each open table anyway.
+constexpr size_t negligible_metadata_bytes = 4 * kibibyte;
 
 absl::Status open_file(Table& table) {
   if (table.file) return absl::OkStatus();
@@ -25,6 +29,7 @@ absl::Status open_file(Table& table) {
 absl::Status load_metadata(Table& table) {
   RETURN_IF_ERROR(open_file(table));
   ASSIGN_OR_RETURN(TableMetadata metadata, read_table_metadata(*table.file, table.size_bytes));
+  table.metadata_bytes = metadata.index.get_used_bytes() + metadata.filter.get_used_bytes();
   table.metadata = std::make_shared<TableMetadata>(std::move(metadata));
   return absl::OkStatus();
 }
@@ -99,14 +104,32 @@ std::vector<Table> TableCatalog::list_tables(rocksdb::DB& database) const {
   return tables;
 }
 
+size_t TableCatalog::update_metadata(std::vector<Table>& tables) const {
+  size_t total_bytes = 0;
+  for (Table& table : tables) {
+    const auto is_within_limit = [&] {
+      return table.metadata_bytes <= negligible_metadata_bytes ||
+             total_bytes + table.metadata_bytes <= max_memory_bytes_;
+    };
+    if (!table.metadata && is_within_limit()) load_metadata(table).IgnoreError();
+    if (table.metadata && is_within_limit()) {
+      total_bytes += table.metadata_bytes;
+      continue;
+    }
+    table.metadata.reset();
+    table.filter_blocks.reset();
+    table.index_blocks.reset();
+  }
+  return total_bytes;
+}
+
 bool TableCatalog::load_and_publish(std::vector<Table>& tables) {
-  size_t planned_bytes = 0;
+  size_t planned_bytes = update_metadata(tables);
   size_t peak_bytes = used_bytes_;
   bool is_complete = true;
   const auto update_blocks = [&](Table& table, const PartitionList& partitions,
                                  std::shared_ptr<const ResidentBlocks>& blocks) {
     const size_t size_bytes = partitions.get_extent().size_bytes;
-    planned_bytes += partitions.get_used_bytes();
     if (size_bytes == 0 || planned_bytes + size_bytes > max_memory_bytes_) {
       blocks.reset();
     } else if (!blocks && peak_bytes + size_bytes > max_memory_bytes_) {
@@ -119,7 +142,7 @@ bool TableCatalog::load_and_publish(std::vector<Table>& tables) {
   };
   for (size_t index = 0; index < tables.size(); ++index) {
     Table& table = tables[index];
-    if (table.metadata || load_metadata(table).ok()) {
+    if (table.metadata) {
       update_blocks(table, table.metadata->filter, table.filter_blocks);
       update_blocks(table, table.metadata->index, table.index_blocks);
     }

@@ -26,6 +26,9 @@ class TableCatalog {
 
  private:
   std::vector<Table> list_tables(rocksdb::DB& database) const;
+  // Drops the metadata that exceeds the limit, which leaves those tables to RocksDB's iterators.
+  // Returns the size of the rest.
+  size_t update_metadata(std::vector<Table>& tables) const;
   // Returns false if some blocks fit only once the published ones have been released.
   bool load_and_publish(std::vector<Table>& tables);
 

@@ -3,6 +3,7 @@
 #include <rocksdb/cache.h>
 #include <rocksdb/filter_policy.h>
 
+#include "storage/engine/block_size_policy.h"
 #include "storage/engine/rocksdb_adapter.h"
 #include "storage/engine/table_file.h"
 #include "storage/engine/table_format.h"
@@ -36,14 +37,17 @@ class TieredFilterPolicy final : public rocksdb::FilterPolicy {
   std::unique_ptr<const FilterPolicy> newer_run_policy_{rocksdb::NewBloomFilterPolicy(16)};
 };
 
-rocksdb::BlockBasedTableOptions make_reader_options(size_t block_cache_bytes) {
+rocksdb::BlockBasedTableOptions make_reader_options(std::shared_ptr<rocksdb::Cache> block_cache,
+                                                    bool pins_top_level) {
   rocksdb::BlockBasedTableOptions options;
-  options.block_cache = rocksdb::NewLRUCache(block_cache_bytes, /*num_shard_bits=*/2);
+  options.block_cache = std::move(block_cache);
+  options.pin_top_level_index_and_filter = pins_top_level;
   options.cache_index_and_filter_blocks = true;
   return options;
 }
 
-rocksdb::BlockBasedTableOptions make_builder_options(size_t memory_bytes) {
+rocksdb::BlockBasedTableOptions make_builder_options(size_t memory_bytes,
+                                                     bool has_long_index_entries) {
   rocksdb::BlockBasedTableOptions options;
   options.no_block_cache = true;
   options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
@@ -51,6 +55,8 @@ rocksdb::BlockBasedTableOptions make_builder_options(size_t memory_bytes) {
   options.filter_policy = std::make_shared<TieredFilterPolicy>();
   options.index_block_restart_interval = 8;  // Enables delta encoding, which shrinks the index.
   options.block_size_deviation = 50;         // A large value mostly starts a block of its own.
+  // A builder holds several whole keys for each index partition until its table is finished.
+  if (has_long_index_entries) options.metadata_block_size = 32 * kibibyte;
   options.checksum = rocksdb::kXXH3;
   options.format_version = table_format_version;
   return options;
@@ -60,9 +66,17 @@ class GuardedTableFactory final : public rocksdb::TableFactory {
  public:
   GuardedTableFactory(size_t memory_bytes, ErrorLatch* error_latch)
       : error_latch_(error_latch),
+        max_pinned_bytes_(memory_bytes / 8),
+        block_cache_(
+            rocksdb::NewLRUCache(get_block_cache_bytes(memory_bytes), /*num_shard_bits=*/2)),
         reader_factory_(rocksdb::NewBlockBasedTableFactory(
-            make_reader_options(get_block_cache_bytes(memory_bytes)))),
-        builder_factory_(rocksdb::NewBlockBasedTableFactory(make_builder_options(memory_bytes))) {}
+            make_reader_options(block_cache_, /*pins_top_level=*/true))),
+        unpinned_reader_factory_(rocksdb::NewBlockBasedTableFactory(
+            make_reader_options(block_cache_, /*pins_top_level=*/false))),
+        builder_factory_(create_builder_factory(
+            make_builder_options(memory_bytes, /*has_long_index_entries=*/false))),
+        long_key_builder_factory_(create_builder_factory(
+            make_builder_options(memory_bytes, /*has_long_index_entries=*/true))) {}
 
   const char* Name() const override { return kBlockBasedTableName(); }
   const Customizable* Inner() const override { return reader_factory_.get(); }
@@ -76,22 +90,37 @@ class GuardedTableFactory final : public rocksdb::TableFactory {
                                  bool /*prefetches_metadata*/) const override {
     // RocksDB tolerates some failed reads here, and would keep the incomplete reader.
     const ReadScope scope(error_latch_ != nullptr ? ReadMode::Preload : ReadMode::Default);
+    // The top-level indexes of open tables can exceed the block cache's capacity.
+    const TableFactory& factory = block_cache_->GetPinnedUsage() <= max_pinned_bytes_
+                                      ? *reader_factory_
+                                      : *unpinned_reader_factory_;
     rocksdb::Status status =
-        reader_factory_->NewTableReader(read_options, options, std::move(file), file_size, reader,
-                                        /*prefetch_index_and_filter_in_cache=*/false);
+        factory.NewTableReader(read_options, options, std::move(file), file_size, reader,
+                               /*prefetch_index_and_filter_in_cache=*/false);
     if (!status.ok() && error_latch_ != nullptr) error_latch_->set_error(convert_status(status));
     return status;
   }
 
   rocksdb::TableBuilder* NewTableBuilder(const rocksdb::TableBuilderOptions& options,
                                          rocksdb::WritableFileWriter* file) const override {
-    return builder_factory_->NewTableBuilder(options, file);
+    return (has_long_index_entries_ ? long_key_builder_factory_ : builder_factory_)
+        ->NewTableBuilder(options, file);
   }
 
  private:
-  ErrorLatch* error_latch_;  // Null for inspections.
+  TableFactory* create_builder_factory(rocksdb::BlockBasedTableOptions options) {
+    options.flush_block_policy_factory = create_block_size_policy_factory(has_long_index_entries_);
+    return rocksdb::NewBlockBasedTableFactory(options);
+  }
+
+  std::atomic<bool> has_long_index_entries_ = false;  // In any table that this factory has built.
+  ErrorLatch* error_latch_;                           // Null for inspections.
+  const size_t max_pinned_bytes_;
+  const std::shared_ptr<rocksdb::Cache> block_cache_;
   const std::unique_ptr<TableFactory> reader_factory_;
+  const std::unique_ptr<TableFactory> unpinned_reader_factory_;
   const std::unique_ptr<TableFactory> builder_factory_;
+  const std::unique_ptr<TableFactory> long_key_builder_factory_;
 };
 
 }  // namespace

@@ -113,8 +113,16 @@ class MetadataReader {
 }  // namespace
 
 void PartitionList::add_partition(std::string_view last_key, BlockHandle handle) {
-  last_keys_.emplace_back(key_bytes_.size(), last_key.size());
-  key_bytes_ += last_key;
+  constexpr size_t max_suffix_bytes = 64;
+  const std::string_view whole_key(&key_bytes_[last_whole_key_.offset], last_whole_key_.size_bytes);
+  size_t prefix_bytes = std::ranges::mismatch(last_key, whole_key).in1 - last_key.begin();
+  if (last_key.size() - prefix_bytes > max_suffix_bytes || last_key.size() <= max_suffix_bytes) {
+    prefix_bytes = 0;
+  }
+  last_keys_.emplace_back(last_whole_key_.offset, prefix_bytes, key_bytes_.size(),
+                          last_key.size() - prefix_bytes);
+  if (prefix_bytes == 0) last_whole_key_ = last_keys_.back();
+  key_bytes_ += last_key.substr(prefix_bytes);
   handles_.push_back(handle);
 }
 
@@ -126,7 +134,11 @@ BlockHandle PartitionList::get_extent() const {
 BlockHandle PartitionList::find_partition(std::string_view key) const {
   const auto partition =
       std::partition_point(last_keys_.begin(), last_keys_.end() - 1, [&](KeyLocation last_key) {
-        return std::string_view(&key_bytes_[last_key.offset], last_key.size_bytes) < key;
+        const std::string_view prefix(&key_bytes_[last_key.prefix_offset],
+                                      last_key.prefix_size_bytes);
+        if (!key.starts_with(prefix)) return prefix < key;
+        return std::string_view(&key_bytes_[last_key.offset], last_key.size_bytes) <
+               key.substr(prefix.size());
       });
   return handles_[partition - last_keys_.begin()];
 }

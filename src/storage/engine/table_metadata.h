@@ -24,13 +24,17 @@ class PartitionList {
   size_t get_used_bytes() const;
 
  private:
+  // A key can begin with a prefix of an earlier one, which then is not stored again.
   struct KeyLocation {
+    uint32_t prefix_offset;
+    uint32_t prefix_size_bytes;
     uint32_t offset;
     uint32_t size_bytes;
   };
 
   std::string key_bytes_;
   std::vector<KeyLocation> last_keys_;
+  KeyLocation last_whole_key_{};
   std::vector<BlockHandle> handles_;
 };
 

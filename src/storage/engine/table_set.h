@@ -44,6 +44,7 @@ struct Table {
   // All partitions, or none if their read has failed.
   std::shared_ptr<const ResidentBlocks> filter_blocks;
   std::shared_ptr<const ResidentBlocks> index_blocks;
+  size_t metadata_bytes = 0;  // Known once `metadata` has been read, even if it was dropped.
 };
 
 // The tables of one state of a database. Immutable.
