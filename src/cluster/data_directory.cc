@@ -14,6 +14,8 @@ namespace {
 constexpr std::string_view identity_file_names[] = {"identity", "identity-2"};
 constexpr std::string_view invalidation_file_name = "invalid";
 constexpr std::string_view outdated_file_name = "outdated";
+constexpr std::string_view duplicate_file_name = "duplicate";
+constexpr std::string_view fork_file_name = "forked";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
 constexpr std::string_view retired_store_prefix = "retired-";
@@ -27,6 +29,10 @@ std::string join_path(std::string_view directory, std::string_view name) {
 bool is_retired_store_name(std::string_view name) {
   return name.starts_with(retired_store_prefix) && name != retired_store_prefix &&
          name.find_first_not_of("0123456789", retired_store_prefix.size()) == std::string::npos;
+}
+
+bool is_data_directory_entry(std::string_view name) {
+  return name == "store" || name == "superseded" || is_retired_store_name(name);
 }
 
 DataDirectory::DataDirectory(FileSystem& file_system, std::string path)
@@ -70,7 +76,14 @@ absl::Status DataDirectory::create_store(NodeId id) {
 }
 
 absl::Status DataDirectory::load_store(const std::vector<std::string>& file_names) {
+  if (contains(file_names, duplicate_file_name) && !contains(file_names, outdated_file_name)) {
+    ASSIGN_OR_RETURN(const auto message, file_system_.read_file(get_path(duplicate_file_name)));
+    return absl::FailedPreconditionError(message);
+  }
   ASSIGN_OR_RETURN(identity_, read_identity(store_path_));
+  if (contains(file_names, fork_file_name)) {
+    return absl::DataLossError("it has run with copies of the other nodes' stores");
+  }
   for (const std::string& path : {get_engine_path(), get_log_path()}) {
     if (!contains(file_names, path.substr(store_path_.size() + 1))) {
       return absl::DataLossError(fmt::format("{} is missing", path));
@@ -124,7 +137,22 @@ absl::StatusOr<std::optional<uint64_t>> DataDirectory::read_outdated_mark() cons
 }
 
 absl::Status DataDirectory::remove_outdated_mark() const {
+  RETURN_IF_ERROR(file_system_.remove_path(get_path(duplicate_file_name)));
   return file_system_.remove_path(get_path(outdated_file_name));
+}
+
+// A supervisor would otherwise restart the process until the node's own one is down.
+absl::Status DataDirectory::mark_duplicate(std::string_view reason) const {
+  const std::string message = fmt::format(
+      "{} {}. Run the node on its other data directory; only if that is lost, create the empty "
+      "file store/{} in this one",
+      path_, reason, outdated_file_name);
+  RETURN_IF_ERROR(file_system_.write_file(get_path(duplicate_file_name), message));
+  return absl::FailedPreconditionError(message);
+}
+
+absl::Status DataDirectory::mark_forked() const {
+  return file_system_.write_file(get_path(fork_file_name), "");
 }
 
 absl::Status DataDirectory::invalidate_on_data_loss(absl::Status status) const {
@@ -147,6 +175,16 @@ absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() co
 }
 
 absl::Status DataDirectory::retire_store() {
+  ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path_));
+  if (contains(file_names, fork_file_name)) {
+    // Unlike a retired store, it must be neither deleted nor a source of `shard recover`.
+    ASSIGN_OR_RETURN(const FileIdentity mark, file_system_.get_identity(get_path(fork_file_name)));
+    const std::string target =
+        fmt::format("{}/store-{}-{}", get_superseded_path(), identity_.node, mark.inode);
+    log_warning("moving the store to {}", target);
+    RETURN_IF_ERROR(file_system_.create_directories(get_superseded_path()));
+    return file_system_.rename_path(store_path_, target);
+  }
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   ASSIGN_OR_RETURN(const FileIdentity directory, file_system_.get_identity(store_path_));
   RETURN_IF_ERROR(

@@ -18,6 +18,8 @@ inline constexpr std::string_view kept_store_file_name = "keep";
 
 // Whether `name` is "retired-" and a number.
 bool is_retired_store_name(std::string_view name);
+// Whether a node creates `name` in its data directory.
+bool is_data_directory_entry(std::string_view name);
 
 // Ignores the change time, which a write, a rename, chown and chmod all advance.
 inline bool is_same_inode(const FileIdentity& left, const FileIdentity& right) {
@@ -45,6 +47,11 @@ class DataDirectory {
   // Returns that generation until the mark is removed.
   absl::StatusOr<std::optional<uint64_t>> read_outdated_mark() const;
   absl::Status remove_outdated_mark() const;
+  // Records that the node has run on another copy of this store. Until an operator creates the
+  // outdated mark, open_store() then fails with the result of this call, which is never OK.
+  absl::Status mark_duplicate(std::string_view reason) const;
+  // Makes the next open_store() return DataLoss, and retire_store() move the store to `superseded`.
+  absl::Status mark_forked() const;
 
   // If `status` is DataLoss, makes the next open_store() return it and returns Aborted, which asks
   // for a restart, or else the error of that write. Otherwise returns `status`.

@@ -98,14 +98,15 @@ Task<> Discovery::contact_join_addresses() {
   }
 }
 
-ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, uint64_t token) {
+ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, uint64_t token,
+                                                         Invitees invitees) {
   const auto identity = co_await peer_client_.identify_peer(address);
   CO_RETURN_IF_ERROR(identity.status());
   const DiscoveryRequest request{
       .peer_address = cache_.is_member() ? "" : context_.self.peer_address, .token = token};
   auto response = co_await peer_client_.call_peer(identity->node, discover_method, request);
   CO_RETURN_IF_ERROR(response.status());
-  if (response->cluster_id == 0 && is_expected_node(response->node)) {
+  if (response->cluster_id == 0 && is_expected_node(response->node, invitees)) {
     response->cluster_id = cache_.get_view()->cluster_id;
     CO_RETURN_IF_ERROR(co_await announce_cluster(identity->node, response->cluster_id));
   } else if (contains(context_.options.join_addresses, address) ||
@@ -115,11 +116,12 @@ ResultTask<DiscoveryResponse> Discovery::contact_address(std::string address, ui
   co_return response;
 }
 
-bool Discovery::is_expected_node(const NodeRecord& node) const {
+bool Discovery::is_expected_node(const NodeRecord& node, Invitees invitees) const {
   return std::ranges::any_of(cache_.get_view()->nodes, [&](const NodeRecord& member) {
     return member.id == node.id ||
            (member.state != NodeState::Removed && node.replaces(member) &&
-            (member.id == node.predecessor || member.join_fingerprint == node.join_fingerprint));
+            (member.id == node.predecessor || (invitees == Invitees::EmptyReplacements &&
+                                               member.join_fingerprint == node.join_fingerprint)));
   });
 }
 
@@ -134,6 +136,11 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
       .node = context_.self,
       .cluster_id = cache_.is_member() ? cache_.get_view()->cluster_id : chosen_cluster_id_};
   if (response.cluster_id != 0) co_return response;
+  if (request.peer_address.empty() && !std::exchange(was_contacted_by_member_, true)) {
+    log_warning(
+        "a running cluster has had a member at this peer address. To replace that member, "
+        "--join must list a running one; otherwise `init` creates a new cluster");
+  }
   if (!request.peer_address.empty() && known_addresses_.size() < max_known_address_count)
     known_addresses_.insert(request.peer_address);
   if (request.token != 0) {

@@ -40,6 +40,14 @@ struct DiscoveryResponse {
 inline constexpr PeerMethod<ClusterProposal, bool> propose_method{message_types::propose_cluster,
                                                                   10s};
 
+// The nodes without a cluster that a member invites.
+enum class Invitees : uint8_t {
+  KnownStores,  // A member, or the successor of one in its data directory.
+  // Also an empty node with the peer address and the join addresses of a member. It can be meant
+  // for a new cluster that reuses them, so only an operator's command may invite it.
+  EmptyReplacements,
+};
+
 // Finds a cluster for a node that has none, and is the acceptor of the protocol in initializer.h.
 class Discovery {
  public:
@@ -62,9 +70,10 @@ class Discovery {
 
   // Exchanges addresses and cluster IDs. A node without a cluster joins one that it finds at a join
   // address, or whose proposal it accepted. A member invites the contacted node if
-  // is_expected_node() holds. With a `token`, returns DataLoss if that node has data but has lost
+  // it is among `invitees`. With a `token`, returns DataLoss if that node has data but has lost
   // its metadata.
-  ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0);
+  ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0,
+                                                Invitees invitees = Invitees::EmptyReplacements);
   // Makes `node` join the cluster, unless it has one. The cluster's proposal must have been chosen.
   StatusTask announce_cluster(NodeId node, rpc::ClusterId cluster_id);
 
@@ -73,10 +82,7 @@ class Discovery {
   ResultTask<bool> accept_proposal(ClusterProposal proposal);
   Task<> contact_join_addresses();
   Task<> join_cluster(NodeId member, rpc::ClusterId cluster_id);
-  // Whether `node` is a member, succeeds one, or has the peer address and the join addresses of
-  // one, as after the loss of its disk. Any other node can be meant for a new cluster that reuses
-  // an address.
-  bool is_expected_node(const NodeRecord& node) const;
+  bool is_expected_node(const NodeRecord& node, Invitees invitees) const;
   bool has_proposal_for(rpc::ClusterId cluster_id) const;
   // Only a member writes to its log, so a node that has a log but no cluster has lost its metadata.
   bool has_log_records() const;
@@ -94,6 +100,7 @@ class Discovery {
   ClusterProposal proposal_;
   rpc::ClusterId chosen_cluster_id_ = 0;  // The cache can hold part of its metadata.
   bool is_joining_ = false;
+  bool was_contacted_by_member_ = false;
   Callback<> on_found_;
 };
 

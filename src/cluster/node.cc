@@ -114,6 +114,7 @@ class ClusterNode final : public Node {
   absl::Status adopt_files() {
     ProgressRecord record = store_.progress.get_loaded_record();
     record.log_position = store_.stores->get_log().get_durable_position();
+    store_.progress.add_start(transport_->get_start_record());
     RETURN_IF_ERROR(store_.progress.save_record(std::move(record)));
     RETURN_IF_ERROR(directory_.remove_outdated_mark());
     return directory_.remove_marker();
@@ -130,6 +131,8 @@ class ClusterNode final : public Node {
         .get_log_progress =
             [&log] { return rpc::LogProgress{log.get_durable_position(), log.get_end_position()}; },
         .peer_records = store_.progress.get_loaded_record().peers,
+        .earlier_starts = store_.progress.get_loaded_record().starts,
+        .shard_peers = store_.stores->get_recovered_peers(),
         .generation = store_.progress.get_generation(),
         .is_removed =
             [this](NodeId node) {
@@ -138,6 +141,16 @@ class ClusterNode final : public Node {
             },
         .on_store_old = std::bind_front(&ClusterNode::restart_in_quarantine, this),
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
+        .on_store_forked =
+            [this] {
+              restart_with_mark([this] { return directory_.mark_forked(); },
+                                "a majority of the peers has another history");
+            },
+        .on_process_duplicated =
+            [this](NodeId peer) {
+              stop_as_duplicate(
+                  fmt::format("is a copy of a running node, which node {} reaches", peer));
+            },
         .max_send_queue_size_bytes = options_.max_send_queue_size_bytes,
         .max_unaggregated_peer_count = options_.max_unaggregated_peer_count};
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
@@ -153,11 +166,35 @@ class ClusterNode final : public Node {
   }
 
   // Blocks the reactor, which must not run another callback on the outdated store.
-  void restart_in_quarantine(NodeId peer, uint64_t remembered_generation) {
-    const absl::Status status = directory_.mark_outdated(remembered_generation);
-    if (!status.ok()) return runtime_.request_stop(status);
-    runtime_.request_stop(
-        absl::AbortedError(fmt::format("node {} has seen writes that this store lacks", peer)));
+  void restart_in_quarantine(NodeId peer, rpc::OldStoreEvidence evidence) {
+    if (is_abandoned_store(evidence)) {
+      return stop_as_duplicate(fmt::format(
+          "is an old store of a node that has since run on another one, as node {} remembers",
+          peer));
+    }
+    restart_with_mark([&] { return directory_.mark_outdated(evidence.remembered_generation); },
+                      fmt::format("node {} has seen writes that this store lacks", peer));
+  }
+
+  // Nobody has restored such a store, and it would evict the current one: the node has moved away
+  // from it, or no other replica could bring it up to date.
+  bool is_abandoned_store(const rpc::OldStoreEvidence& evidence) const {
+    const NodeRecord* record = get_view(0).find_node(get_id());
+    if (store_.is_copy || !evidence.is_process_unknown || !record) return false;
+    return get_view(0).replication_factor == 1 ||
+           (evidence.has_node_moved &&
+            record->peer_address == transport_->get_advertised_address());
+  }
+
+  void restart_with_mark(absl::FunctionRef<absl::Status()> write_mark, const std::string& reason) {
+    if (std::exchange(is_store_marked_, true)) return;
+    const absl::Status status = write_mark();
+    runtime_.request_stop(status.ok() ? absl::AbortedError(reason) : status);
+  }
+
+  void stop_as_duplicate(std::string_view reason) {
+    if (!std::exchange(is_store_marked_, true))
+      runtime_.request_stop(directory_.mark_duplicate(reason));
   }
 
   // Peers refuse a copy while its original answers, but would accept it at that node's next
@@ -167,10 +204,7 @@ class ClusterNode final : public Node {
     if (!record) return;
     transport_->identify_peer(record->peer_address, reactor_, [this](const auto& identity) {
       if (!absl::IsAlreadyExists(identity.status())) return;
-      runtime_.request_stop(absl::FailedPreconditionError(fmt::format(
-          "{} is a copy of a running node: {}. Stop that process, or start the copy in a network "
-          "that cannot reach it",
-          options_.data_directory, std::string(identity.status().message()))));
+      stop_as_duplicate("is a copy of a running node: " + std::string(identity.status().message()));
     });
   }
 
@@ -251,11 +285,12 @@ class ClusterNode final : public Node {
     }
   }
 
-  // A node that others join through need not list them, and so cannot find them after losing its
-  // disk.
+  // A node that others join through need not list them, and so cannot find them after retiring
+  // its store.
   void invite_replacement(const NodeRecord& peer) {
     if (!contains(options_.join_addresses, peer.peer_address)) return;
-    spawn_and_ignore_result(components_->discovery.contact_address(peer.peer_address));
+    spawn_and_ignore_result(components_->discovery.contact_address(peer.peer_address, /*token=*/0,
+                                                                   Invitees::KnownStores));
   }
 
   // Gives the peers the chance to prove the store old before its replicas vote.
@@ -317,6 +352,7 @@ class ClusterNode final : public Node {
   RecoveringRuntime runtime_;
   Reactor& reactor_;
   LocalStore store_;
+  bool is_store_marked_ = false;  // Only the first evidence against the store has an effect.
   absl::btree_set<NodeId> unconfirmed_peers_;
   std::unique_ptr<rpc::Transport> transport_;
   std::unique_ptr<Components> components_;

@@ -6,6 +6,12 @@
 #include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
+namespace {
+
+constexpr std::string_view sentinel_file_name = "sentinel";
+constexpr size_t max_start_count = 64;
+
+}  // namespace
 
 absl::StatusOr<ProgressFiles> ProgressFiles::open_files(FileSystem& file_system,
                                                         const DataDirectory& directory) {
@@ -16,7 +22,33 @@ absl::StatusOr<ProgressFiles> ProgressFiles::open_files(FileSystem& file_system,
   files.generation_ = files.loaded_record_.generation;
   ASSIGN_OR_RETURN(files.are_files_original_, files.sequence_ == 0 ? directory.has_original_marker()
                                                                    : files.compare_identities());
+  files.starts_ = files.loaded_record_.starts;
+  if (files.are_files_original_) files.sentinel_file_ = files.loaded_record_.sentinel_file;
   return files;
+}
+
+void ProgressFiles::add_start(const rpc::PeerRecord& start) {
+  if (starts_.size() >= max_start_count) starts_.pop_back();
+  starts_.insert(starts_.begin(), start);
+}
+
+absl::StatusOr<bool> ProgressFiles::is_sentinel_original() const {
+  if (!loaded_record_.sentinel_file) return true;
+  const std::string path = directory_->get_path(sentinel_file_name);
+  const absl::StatusOr<FileIdentity> actual = file_system_->get_identity(path);
+  if (absl::IsNotFound(actual.status())) return false;
+  RETURN_IF_ERROR(actual.status());
+  const FileIdentity& expected = *loaded_record_.sentinel_file;
+  return *actual == expected ||
+         (is_same_inode(*actual, expected) && file_system_->has_reserved_blocks(path));
+}
+
+absl::Status ProgressFiles::create_sentinel() {
+  const std::string path = directory_->get_path(sentinel_file_name);
+  RETURN_IF_ERROR(file_system_->write_file(path, "Detects a restore of this directory.\n"));
+  RETURN_IF_ERROR(file_system_->reserve_blocks(path));
+  ASSIGN_OR_RETURN(sentinel_file_, file_system_->get_identity(path));
+  return absl::OkStatus();
 }
 
 std::string ProgressFiles::get_path(uint64_t sequence) const {
@@ -48,12 +80,13 @@ absl::StatusOr<bool> ProgressFiles::compare_identities() const {
   if (actual->birth_time_ns == 0 ? *actual != expected : !is_same_inode(*actual, expected)) {
     return false;
   }
+  ASSIGN_OR_RETURN(const bool has_original_sentinel, is_sentinel_original());
   ASSIGN_OR_RETURN(const auto segments, identify_log_segments());
-  return std::ranges::all_of(segments, [this](const auto& segment) {
-    const auto recorded = loaded_record_.log_segments.find(segment.first);
-    return recorded == loaded_record_.log_segments.end() ||
-           is_same_inode(recorded->second, segment.second);
-  });
+  return has_original_sentinel && std::ranges::all_of(segments, [this](const auto& segment) {
+           const auto recorded = loaded_record_.log_segments.find(segment.first);
+           return recorded == loaded_record_.log_segments.end() ||
+                  is_same_inode(recorded->second, segment.second);
+         });
 }
 
 absl::StatusOr<std::map<std::string, FileIdentity>> ProgressFiles::identify_log_segments() const {
@@ -71,7 +104,10 @@ absl::StatusOr<std::map<std::string, FileIdentity>> ProgressFiles::identify_log_
 }
 
 absl::Status ProgressFiles::save_record(ProgressRecord record) {
+  if (!sentinel_file_) RETURN_IF_ERROR(create_sentinel());
+  record.sentinel_file = sentinel_file_;
   record.generation = generation_;
+  record.starts = starts_;
   ASSIGN_OR_RETURN(record.log_segments, identify_log_segments());
   // Writes both files if the previous one is missing.
   for (int write_count = 0; write_count < 2; ++write_count) {

@@ -24,11 +24,14 @@ struct ProgressRecord {
   FileIdentity previous_file;
   std::map<std::string, FileIdentity> log_segments;  // By file name.
   uint64_t generation = 0;                           // See rpc::TransportOptions.
+  std::vector<rpc::PeerRecord> starts;  // Of the recent runs on this store, newest first.
+  std::optional<FileIdentity> sentinel_file;
 };
 
 // Stores the ProgressRecord in two files in turn. Each record holds the identities of the other
 // file and of the log segments, so restoring any of them is detected: a replaced file has a new
 // identity, and an old record that was written in place names a file that no longer exists.
+// A copy that is as recent as the records truncates the sentinel file when it is written in place.
 // Every call blocks. Not thread-safe. See journal/old-disks.md.
 class ProgressFiles {
  public:
@@ -43,6 +46,8 @@ class ProgressFiles {
   uint64_t get_generation() const { return generation_; }
   // Applies to every later record.
   void set_generation(uint64_t generation) { generation_ = generation; }
+  // Likewise.
+  void add_start(const rpc::PeerRecord& start);
 
   absl::Status save_record(ProgressRecord record);
 
@@ -50,6 +55,8 @@ class ProgressFiles {
   std::string get_path(uint64_t sequence) const;
   absl::Status load_newest_record();
   absl::StatusOr<bool> compare_identities() const;
+  absl::StatusOr<bool> is_sentinel_original() const;
+  absl::Status create_sentinel();
   absl::StatusOr<std::map<std::string, FileIdentity>> identify_log_segments() const;
 
   FileSystem* file_system_ = nullptr;
@@ -57,6 +64,8 @@ class ProgressFiles {
   ProgressRecord loaded_record_;
   uint64_t sequence_ = 0;  // Of the newest stored record.
   uint64_t generation_ = 0;
+  std::vector<rpc::PeerRecord> starts_;
+  std::optional<FileIdentity> sentinel_file_;
   bool are_files_original_ = false;
 };
 

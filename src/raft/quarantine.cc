@@ -54,7 +54,14 @@ bool Quarantine::is_history_refuted() const {
       return !reporter.is_quarantined && reporter.relation == relation;
     });
   };
-  return has_intact_reporter(LogRelation::Conflicts) && !has_intact_reporter(LogRelation::Contains);
+  const Configuration& configuration = get_configuration();
+  const auto shares_history = [&](size_t index) {
+    const Peer peer = configuration.members[index].peer;
+    const Reporter* reporter = find_reporter(peer);
+    return peer == self_ || (reporter != nullptr && reporter->relation == LogRelation::Contains);
+  };
+  return has_intact_reporter(LogRelation::Conflicts) &&
+         !has_intact_reporter(LogRelation::Contains) && !has_quorum(configuration, shares_history);
 }
 
 const Configuration& Quarantine::get_configuration() const {

@@ -28,7 +28,8 @@ class Quarantine {
   void add_report(const Message& report);
   // Returns the most recent reported position once enough voters have reported.
   std::optional<Position> get_vote_floor() const;
-  // Whether an intact voter has committed another history, and no intact voter shares this one.
+  // Whether an intact voter has committed another history, and neither an intact voter nor a
+  // quorum shares this one.
   bool is_history_refuted() const;
 
  private:

@@ -3,6 +3,8 @@
 #include <openssl/crypto.h>
 #include <openssl/hmac.h>
 
+#include "rpc/history_checker.h"
+
 namespace hivegraph::rpc {
 namespace {
 
@@ -22,8 +24,10 @@ absl::Status validate_support(const Hello& hello, const Hello& member) {
 
 }  // namespace
 
-Handshake::Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done)
+Handshake::Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done,
+                     const HistoryChecker* history_checker)
     : local_(local),
+      history_checker_(history_checker),
       on_done_(std::move(on_done)),
       timer_(local.get_control_reactor().create_timer(
           [this] { fail(absl::UnavailableError("timed out")); })) {}
@@ -133,7 +137,8 @@ void Handshake::prepare_hello() {
            .stamp = local_.create_stamp(local_.get_control_reactor()),
            .purpose = purpose_,
            .receiver = local_.get_peer_record(receiver_)};
-  local_.get_options().advertised_address.copy(hello.address.data(), hello.address.size());
+  local_.get_options().advertised_address.copy(hello.address.data(), max_address_length);
+  if (history_checker_) hello.history = history_checker_->create_report(receiver_);
   local_hello_.signature = compute_signature(hello, is_initiator_);
   has_sent_hello_ = true;
 }

@@ -21,7 +21,7 @@
 namespace hivegraph::rpc {
 
 inline constexpr uint32_t protocol_version = 3;
-inline constexpr size_t max_address_length = 264;
+inline constexpr size_t max_address_length = 259;
 
 // Names a data connection of a session. On each node it belongs to the reactor of `lane`, and it
 // carries the messages that the reactors with exactly that index send.
@@ -42,6 +42,27 @@ struct ConnectionPurpose {
   uint64_t session_id = 0;
 };
 
+// How a node's store relates to a peer's record of that node; see HistoryChecker. "Earlier" refers
+// to a generation that a quarantine has ended. The last four are in the order of severity.
+enum class HistoryVerdict : uint8_t {
+  Consistent,
+  Pending,           // The record has not arrived.
+  DuplicateProcess,  // Another process of the peer runs, so the record was ignored.
+  LostEarlierPosition,
+  LostPosition,  // The log lacks writes that the recorded process made.
+  UnknownEarlierProcess,
+  UnknownProcess,  // The recorded process never ran on this store.
+};
+
+// Releases before cluster version 4 send zeros, as the end of their address.
+struct HistoryReport {
+  HistoryVerdict verdict = HistoryVerdict::Consistent;
+  uint8_t is_sender_unconfirmed : 1 = 0;  // No majority has accepted the sender's process yet.
+  uint8_t has_receiver_moved : 1 = 0;     // The receiver is registered at another address.
+  uint8_t reserved : 6 = 0;
+  uint16_t incarnation_tag = 0;  // Of the receiver's process that `verdict` is for.
+};
+
 struct Hello {
   std::string get_address() const { return {address.begin(), std::ranges::find(address, '\0')}; }
   PeerRecord get_start_record() const { return {node, incarnation, start_position, generation}; }
@@ -57,7 +78,8 @@ struct Hello {
   ConnectionPurpose purpose;
   // What the sender remembers of the node that it expects to reach; zeros if it expects none.
   PeerRecord receiver;
-  std::array<char, max_address_length> address{};
+  std::array<char, max_address_length + 1> address{};
+  HistoryReport history;
 };
 
 struct AuthenticatedStream {
@@ -65,10 +87,14 @@ struct AuthenticatedStream {
   Hello remote;
 };
 
+class HistoryChecker;
+
 // Runs on the control reactor. Destroying it cancels it; its completion may destroy it.
 class Handshake {
  public:
-  Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done);
+  // `history_checker` is null for a link, whose session has been checked.
+  Handshake(LocalNode& local, Callback<absl::StatusOr<AuthenticatedStream>> on_done,
+            const HistoryChecker* history_checker = nullptr);
 
   void initiate(const std::string& address, Duration connect_timeout, NodeId expected_node,
                 ConnectionPurpose purpose);
@@ -107,6 +133,7 @@ class Handshake {
   void finish(absl::StatusOr<AuthenticatedStream> result);
 
   LocalNode& local_;
+  const HistoryChecker* history_checker_;
   Callback<absl::StatusOr<AuthenticatedStream>> on_done_;
   std::unique_ptr<Timer> timer_;
   bool is_initiator_ = false;

@@ -141,12 +141,14 @@ void PeerManager::add_statistics(TransportStatistics& statistics) const {
 
 std::unique_ptr<Handshake> PeerManager::create_handshake(Callback<HandshakeResult> on_done) {
   return std::make_unique<Handshake>(
-      local_, [this, on_done = std::move(on_done)](HandshakeResult result) mutable {
+      local_,
+      [this, on_done = std::move(on_done)](HandshakeResult result) mutable {
         const absl::Status status = result.ok() ? observe_hello(result->remote) : result.status();
         if (status.ok()) return on_done(std::move(result));
         if (!absl::IsUnavailable(status)) log_refusal(status);
         on_done(status);
-      });
+      },
+      &history_checker_);
 }
 
 Handshake& PeerManager::add_handshake(std::list<std::unique_ptr<Handshake>>& handshakes,
@@ -171,9 +173,9 @@ absl::Status PeerManager::observe_hello(const Hello& remote) {
     return absl::UnavailableError("the previous process of the node may still run");
   }
   RETURN_IF_ERROR(local_.observe_stamp(reactor_, remote.stamp));
-  RETURN_IF_ERROR(check_local_store(remote));
-
   Peer& peer = get_peer(remote.node);
+  RETURN_IF_ERROR(check_local_store(peer, remote));
+
   if (peer.session && peer.session->get_remote_incarnation() != remote.incarnation) {
     close_session(peer, absl::UnavailableError("it restarted"));
   }
@@ -188,25 +190,44 @@ absl::Status PeerManager::observe_hello(const Hello& remote) {
   return absl::OkStatus();
 }
 
-absl::Status PeerManager::check_local_store(const Hello& remote) {
+absl::Status PeerManager::check_local_store(Peer& peer, const Hello& remote) {
   const TransportOptions& options = local_.get_options();
-  const PeerRecord& remembered = remote.receiver;
-  if (remembered.node != options.node) return absl::OkStatus();
-  // A virtual machine that was reverted together with its memory keeps its incarnation.
-  const uint64_t position = remembered.incarnation == local_.get_incarnation()
-                                ? local_.get_log_progress().durable_position
-                                : local_.get_start_position();
-  absl::Status status;
-  if (!options.is_removed(remote.node)) {
-    status = validate_progress(
-        {options.node, local_.get_incarnation(), position, options.generation}, remembered);
+  const bool has_peer_moved =
+      !peer.configured_address.empty() && peer.configured_address != remote.get_address();
+  const auto is_first_report = [&](bool is_old) {
+    return remote.receiver.node == options.node &&
+           reported_store_checks_.emplace(remote.node, is_old).second;
+  };
+  switch (history_checker_.check_hello(remote, has_peer_moved)) {
+    case HistoryDecision::Accept:
+      if (is_first_report(/*is_old=*/false) && handlers_.on_store_confirmed) {
+        handlers_.on_store_confirmed(remote.node);
+      }
+      return absl::OkStatus();
+    case HistoryDecision::AwaitVerdict:
+      peer.learned_address = remote.get_address();
+      peer.demand_deadline = current_tick_ + demand_duration;
+      return absl::UnavailableError("the histories of the two stores are being compared");
+    case HistoryDecision::LocalStoreIsOld:
+      if (is_first_report(/*is_old=*/true) && handlers_.on_store_old) {
+        handlers_.on_store_old(remote.node, history_checker_.describe_evidence(remote));
+      }
+      return absl::FailedPreconditionError(
+          fmt::format("the store of node {} is old: it lacks writes that node {} has seen",
+                      options.node, remote.node));
+    case HistoryDecision::LocalProcessIsDuplicate:
+      options.on_process_duplicated(remote.node);
+      return absl::FailedPreconditionError(
+          fmt::format("node {} reaches another process of this node", remote.node));
+    case HistoryDecision::LocalStoreIsFork:
+      options.on_store_forked();
+      break;
+    case HistoryDecision::Refuse:
+      break;
   }
-  if (!reported_store_checks_.emplace(remote.node, !status.ok()).second) return status;
-  if (status.ok() && handlers_.on_store_confirmed) handlers_.on_store_confirmed(remote.node);
-  if (!status.ok() && handlers_.on_store_old) {
-    handlers_.on_store_old(remote.node, remembered.generation);
-  }
-  return status;
+  return absl::FailedPreconditionError(fmt::format(
+      "nodes {} and {} have different histories: one has run with a copy of the other's store",
+      options.node, remote.node));
 }
 
 // An ordinary restart ends the session first, and keeps the address and the generation.
@@ -224,17 +245,20 @@ bool PeerManager::may_be_duplicate(const Peer& peer, const Hello& remote) const 
 void PeerManager::probe_previous_process(Peer& peer, const Hello& candidate) {
   if (peer.session) peer.session->resume_monitoring();
   if (peer.probe) return;
-  peer.probe =
-      std::make_unique<Handshake>(local_, [this, &peer, candidate](HandshakeResult result) {
+  peer.probe = std::make_unique<Handshake>(
+      local_,
+      [this, &peer, candidate](HandshakeResult result) {
         peer.probe.reset();
         if (result.ok() && result->remote.incarnation != candidate.incarnation) {
+          history_checker_.record_duplicate(candidate);
           return log_refusal(create_duplicate_error(result->remote));
         }
         // A session whose process is gone fails within the silence timeout.
         if (!result.ok() && peer.session) return;
         peer.verified_incarnation = candidate.incarnation;
         if (observe_hello(candidate).ok() && is_needed(peer)) connect_peer(peer);
-      });
+      },
+      &history_checker_);
   peer.probe->initiate(peer.get_last_address(), extended_connect_timeout, peer.node,
                        {ConnectionKind::Identification});
 }
@@ -343,6 +367,7 @@ void PeerManager::run_peer_tick(Peer& peer) {
         (!peer.session->is_monitored() && peer.session->get_idle_ticks() >= idle_timeout)) {
       close_session(peer, status);
     } else if (peer.session->is_accepted()) {
+      if (peer.session->has_received_heartbeat()) history_checker_.record_agreement(peer.node);
       return;
     }
   }

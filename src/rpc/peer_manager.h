@@ -7,6 +7,7 @@
 #include <memory>
 #include <string>
 
+#include "rpc/history_checker.h"
 #include "rpc/session.h"
 
 namespace hivegraph::rpc {
@@ -24,7 +25,7 @@ class PeerManager {
   struct Handlers {
     Callback<PeerState> on_state_changed;
     Callback<Link> on_link_opened;
-    Callback<NodeId, uint64_t> on_store_old;
+    Callback<NodeId, OldStoreEvidence> on_store_old;
     Callback<NodeId> on_store_confirmed;
   };
 
@@ -85,7 +86,7 @@ class PeerManager {
   Handshake& add_handshake(std::list<std::unique_ptr<Handshake>>& handshakes,
                            Callback<HandshakeResult> on_done);
   absl::Status observe_hello(const Hello& remote);
-  absl::Status check_local_store(const Hello& remote);
+  absl::Status check_local_store(Peer& peer, const Hello& remote);
   bool may_be_duplicate(const Peer& peer, const Hello& remote) const;
   void probe_previous_process(Peer& peer, const Hello& candidate);
   void log_refusal(const absl::Status& reason);
@@ -108,6 +109,7 @@ class PeerManager {
   LocalNode& local_;
   Reactor& reactor_;
   Handlers handlers_;
+  HistoryChecker history_checker_{local_};
   std::map<NodeId, Peer> peers_;
   // Those that a tick visits: get_peer() adds one, and a tick drops it if nothing is to be done.
   std::map<NodeId, Peer*> active_peers_;

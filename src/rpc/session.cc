@@ -129,6 +129,7 @@ absl::Status Session::receive_heartbeat(const Frame& frame) {
   RETURN_IF_ERROR(local_.observe_stamp(reactor_, frame.stamp));
   ASSIGN_OR_RETURN(const Heartbeat heartbeat, decode<Heartbeat>(frame.body));
   silent_ticks_ = {};
+  has_received_heartbeat_ = true;
   remote_interval_ = heartbeat.requested_interval;
   clock_rate_monitor_.observe_times(reactor_.get_time(), MonotonicTime(heartbeat.monotonic_time));
   if (!std::exchange(is_accepted_, true)) handlers_.on_accepted();

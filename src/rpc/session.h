@@ -40,6 +40,7 @@ class Session {
   uint64_t get_id() const { return remote_.purpose.session_id; }
   uint64_t get_remote_incarnation() const { return remote_.incarnation; }
   bool is_accepted() const { return is_accepted_; }
+  bool has_received_heartbeat() const { return has_received_heartbeat_; }
   bool is_monitored() const { return get_heartbeat_interval() != no_heartbeats; }
   // The time since a link last carried data.
   Ticks get_idle_ticks() const { return idle_ticks_; }
@@ -79,6 +80,7 @@ class Session {
   const std::string address_;
   Handlers handlers_;
   bool is_accepted_;
+  bool has_received_heartbeat_ = false;
 
   std::shared_ptr<ConnectionCounters> control_counters_ = std::make_shared<ConnectionCounters>();
   FrameWriter writer_;

@@ -60,6 +60,10 @@ class PeerTransport final : public Transport {
     manager_.post_task(&PeerManager::identify_peer, std::move(address), std::move(post_result));
   }
 
+  PeerRecord get_start_record() const override {
+    return {options_.node, local_.get_incarnation(), local_.get_start_position(),
+            options_.generation};
+  }
   std::vector<PeerRecord> get_peer_records() const override { return local_.get_peer_records(); }
 
   TransportStatistics get_statistics() const override {

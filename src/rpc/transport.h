@@ -37,6 +37,13 @@ struct PeerIdentity {
   std::string address;  // The advertised peer address.
 };
 
+// What a peer remembers that the local store lacks.
+struct OldStoreEvidence {
+  uint64_t remembered_generation = 0;
+  bool is_process_unknown = false;  // The node has been started on another copy of the store.
+  bool has_node_moved = false;      // The node is registered at another address.
+};
+
 struct LogProgress {
   uint64_t durable_position = 0;
   uint64_t end_position = 0;  // Exceeds durable_position while a write is pending.
@@ -58,6 +65,12 @@ struct TransportOptions {
   // The result of get_peer_records() that an earlier run persisted.
   std::vector<PeerRecord> peer_records;
 
+  // The results of get_start_record() for the earlier runs on this store, newest first.
+  std::vector<PeerRecord> earlier_starts;
+  // The nodes of which a majority decides whether the store is a fork. Empty selects those of
+  // `peer_records`.
+  std::vector<NodeId> shard_peers;
+
   // Rises whenever the store's replicas are quarantined, which voids the log positions that peers
   // remember of earlier generations.
   uint64_t generation = 0;
@@ -66,10 +79,13 @@ struct TransportOptions {
   std::function<bool(NodeId)> is_removed = [](NodeId /*node*/) { return false; };
 
   // Both run on reactor 0 after a handshake, at most once for each peer, and may be null. Watch a
-  // peer to cause a handshake. The local store is old if the peer remembers a later generation, or
+  // peer to cause a handshake. The local store is old if the peer remembers an unknown process, or
   // a position that the log has lost; then no message flows between the two.
-  Callback<NodeId /*peer*/, uint64_t /*remembered_generation*/> on_store_old;
+  Callback<NodeId /*peer*/, OldStoreEvidence> on_store_old;
   Callback<NodeId /*peer*/> on_store_confirmed;
+  // Both run on reactor 0; see HistoryChecker. No message flows to the peers that say so.
+  std::function<void()> on_store_forked = [] {};
+  std::function<void(NodeId)> on_process_duplicated = [](NodeId /*peer*/) {};
 
   // A connection that still has more unsent bytes when a message is added is reset, as is one that
   // receives while another local reactor has more undelivered bytes.
@@ -117,6 +133,8 @@ class Transport {
   virtual void identify_peer(std::string address, Reactor& reactor,
                              Callback<absl::StatusOr<PeerIdentity>> on_identified) = 0;
 
+  // Describes this run, with the log position at its start. Persist it before the runtime runs.
+  virtual PeerRecord get_start_record() const = 0;
   // Sorted by node.
   virtual std::vector<PeerRecord> get_peer_records() const = 0;
 

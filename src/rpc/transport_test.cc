@@ -47,7 +47,7 @@ struct TestNode {
         .peer_records = peer_records,
         .generation = generation,
         .is_removed = [this](NodeId node) { return node == removed_node; },
-        .on_store_old = [this](NodeId peer, uint64_t) { objecting_peers.push_back(peer); },
+        .on_store_old = [this](NodeId peer, OldStoreEvidence) { objecting_peers.push_back(peer); },
         .on_store_confirmed = [this](NodeId peer) { confirming_peers.push_back(peer); },
         .max_send_queue_size_bytes = mebibyte,
         .max_unaggregated_peer_count = max_unaggregated_peer_count};

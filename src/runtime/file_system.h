@@ -53,6 +53,10 @@ class FileSystem {
   // Replaces the file atomically and durably.
   virtual absl::Status write_file(const std::string& path, std::string_view content) = 0;
   virtual absl::StatusOr<FileIdentity> get_identity(const std::string& path) = 0;
+  // Durably allocates blocks beyond the end of a small file, if the file system can. Writing a copy
+  // over the file frees them, and a change of its owner or mode does not.
+  virtual absl::Status reserve_blocks(const std::string& /*path*/) { return absl::OkStatus(); }
+  virtual bool has_reserved_blocks(const std::string& /*path*/) { return false; }
   // Describes the file system that holds `path`.
   virtual absl::StatusOr<DiskSpace> get_space(const std::string& path) = 0;
 

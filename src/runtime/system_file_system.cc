@@ -16,6 +16,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr off_t reserved_size_bytes = off_t{256} * 1024;
+
 absl::Status make_error(std::string_view operation, const std::string& path,
                         int error_number = errno) {
   const std::string message = fmt::format("cannot {} '{}': {}", operation, path,
@@ -82,6 +84,14 @@ class PosixFile final : public File {
     return fdatasync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
   }
 
+  absl::Status reserve_blocks() {
+    if (fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, 0, reserved_size_bytes) != 0 &&
+        errno != EOPNOTSUPP && errno != ENOSPC) {
+      return make_error("allocate blocks for", path_);
+    }
+    return sync_with_metadata();
+  }
+
   absl::Status sync_with_metadata() {
     const DiskOperation operation;
     return fsync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
@@ -134,6 +144,17 @@ class SystemFileSystem final : public FileSystem {
     RETURN_IF_ERROR(rename_path(temporary_path, path));
     // The rename updated the change time, which is part of the file's identity.
     return file->sync_with_metadata();
+  }
+
+  absl::Status reserve_blocks(const std::string& path) override {
+    ASSIGN_OR_RETURN(const auto file, PosixFile::open_path(path, O_WRONLY));
+    return file->reserve_blocks();
+  }
+
+  bool has_reserved_blocks(const std::string& path) override {
+    struct stat attributes{};
+    return stat(resolve_pinned_path(path).c_str(), &attributes) == 0 &&
+           attributes.st_blocks * S_BLKSIZE >= reserved_size_bytes;
   }
 
   absl::StatusOr<DiskSpace> get_space(const std::string& path) override {

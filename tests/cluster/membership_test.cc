@@ -94,12 +94,26 @@ TEST_F(MembershipTest, InitializationCompletesTheClusterOfAnInterruptedRun) {
   expect_one_cluster();
 }
 
-TEST_F(MembershipTest, WipedNodeRejoinsWhenItIsTheOnlyJoinAddress) {
+TEST_F(MembershipTest, WipedSeedNodeRejoinsOnceItListsAMember) {
   options_.join_addresses = {"node0:1"};
   create_cluster(3);
   put_all_keys("value");
   crash_node(0);
   nodes_[0].machine.disk.wipe_files();
+  nodes_[0].options.join_addresses.emplace_back("node1:1");
+  start_node(0);
+
+  expect_one_cluster();
+  EXPECT_TRUE(absl::IsAlreadyExists(initialize_cluster(0)));
+  expect_all_keys("value");
+}
+
+TEST_F(MembershipTest, NodeWithARetiredStoreRejoinsWhenItIsTheOnlyJoinAddress) {
+  options_.join_addresses = {"node0:1"};
+  create_cluster(3);
+  put_all_keys("value");
+  crash_node(0);
+  ASSERT_EQ(nodes_[0].machine.disk.remove_path("/data/store/engine"), absl::OkStatus());
   start_node(0);
 
   expect_one_cluster();

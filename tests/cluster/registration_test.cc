@@ -72,6 +72,22 @@ TEST_F(RegistrationTest, NewClusterCanReuseTheAddressOfAnotherClustersDeadNode) 
   expect_all_keys("first");
 }
 
+TEST_F(RegistrationTest, NewClusterCanReuseTheOnlyJoinAddressOfAnotherCluster) {
+  options_.join_addresses = {"node2:1"};
+  create_cluster(3);
+  put_all_keys("first");
+  wipe_node(2);
+  start_node(2);
+  simulation_.run_for(10s);
+  add_nodes(2);
+  simulation_.run_for(10s);
+
+  ASSERT_EQ(initialize_cluster(2), absl::OkStatus());
+  expect_all_keys("", 4);
+  put_all_keys("second", 3);
+  expect_all_keys("first");
+}
+
 TEST_F(RegistrationTest, BalancingWaitsWhileAReplacedNodeIsAVoter) {
   create_cluster(5);
   put_all_keys("value");

@@ -6,7 +6,7 @@ import shutil
 import time
 
 import pytest
-from harness import execute_pipeline, scan_list, wait_until
+from harness import execute_pipeline, run_program, scan_list, wait_until
 
 HUB = 7
 
@@ -81,3 +81,14 @@ def test_cluster_resumes_at_new_addresses_from_snapshots_of_different_ages(start
     restored.run("verify", "--repair")
     assert not any(list(node.data_directory.glob("retired-*")) for node in restored.nodes)
     assert sorted(map(int, scan_list(restored.connect(), "IN", HUB))) == list(range(100, 400))
+
+
+def test_current_copy_that_is_restored_in_place_is_detected(start_cluster, tmp_path):
+    cluster = start_cluster(1, replica_count=1)
+    [node] = cluster.nodes
+    node.kill()
+    shutil.copytree(node.data_directory, tmp_path / "copy")
+    run_program("cp", "-a", f"{tmp_path}/copy/.", node.data_directory)
+    node.start()
+    cluster.wait_until_healthy()
+    assert "the store is a copy" in node.read_log()

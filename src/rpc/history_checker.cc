@@ -1,0 +1,131 @@
+#include "rpc/history_checker.h"
+
+namespace hivegraph::rpc {
+namespace {
+
+using enum HistoryVerdict;
+
+// How long a starting node seeks its own majority before it yields to a peer that has none. Its
+// replicas wait longer for that peer, so they do not vote meanwhile.
+constexpr Duration confirmation_timeout = 2s;
+
+uint16_t make_incarnation_tag(uint64_t incarnation) {
+  return static_cast<uint16_t>(incarnation | 1);
+}
+
+struct Party {
+  HistoryVerdict verdict;  // On the other party's record of it.
+  bool is_confirmed;
+};
+
+bool is_refused_as_fork(Party suspect, Party judge) {
+  if (suspect.is_confirmed || judge.verdict < UnknownEarlierProcess) return false;
+  return suspect.verdict != Consistent || (judge.verdict == UnknownProcess && judge.is_confirmed);
+}
+
+}  // namespace
+
+HistoryChecker::HistoryChecker(const LocalNode& local)
+    : local_(local),
+      confirmation_deadline_(local.get_control_reactor().get_time() + confirmation_timeout),
+      known_peers_(local.get_options().shard_peers.begin(), local.get_options().shard_peers.end()) {
+  if (!known_peers_.empty()) return;
+  for (const PeerRecord& record : local.get_options().peer_records)
+    known_peers_.insert(record.node);
+}
+
+HistoryReport HistoryChecker::create_report(NodeId peer) const {
+  const auto entry = assessments_.find(peer);
+  const Assessment assessment = entry == assessments_.end() ? Assessment{} : entry->second;
+  return {.verdict = assessment.verdict,
+          .is_sender_unconfirmed = !is_confirmed(),
+          .has_receiver_moved = assessment.has_peer_moved,
+          .incarnation_tag = make_incarnation_tag(assessment.incarnation)};
+}
+
+HistoryVerdict HistoryChecker::judge_record(const PeerRecord& remembered) const {
+  const TransportOptions& options = local_.get_options();
+  const bool is_void = remembered.generation < options.generation;
+  const auto judge_position = [&](uint64_t end_position) {
+    if (remembered.log_position <= end_position) return Consistent;
+    return is_void ? LostEarlierPosition : LostPosition;
+  };
+  // A virtual machine that was reverted together with its memory keeps its incarnation.
+  if (remembered.incarnation == local_.get_incarnation()) {
+    return judge_position(local_.get_log_progress().durable_position);
+  }
+  PeerRecord next_start{.log_position = local_.get_start_position(),
+                        .generation = options.generation};
+  for (const PeerRecord& start : options.earlier_starts) {
+    if (start.incarnation == remembered.incarnation) return judge_position(next_start.log_position);
+    next_start = start;
+  }
+  if (!remembered.is_newer_than(next_start)) return Consistent;  // It precedes the recorded starts.
+  if (options.earlier_starts.empty() && remembered.generation == options.generation) {
+    return LostPosition;
+  }
+  return is_void ? UnknownEarlierProcess : UnknownProcess;
+}
+
+HistoryVerdict HistoryChecker::get_remote_verdict(const Hello& remote) const {
+  const uint16_t tag = remote.history.incarnation_tag;
+  const bool is_about_this_process =
+      tag == 0 || tag == make_incarnation_tag(local_.get_incarnation());
+  return is_about_this_process ? remote.history.verdict : Pending;
+}
+
+HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_moved) {
+  using enum HistoryDecision;
+  const TransportOptions& options = local_.get_options();
+  Assessment& assessment = assessments_[remote.node];
+  if (assessment.incarnation != remote.incarnation || assessment.verdict == DuplicateProcess) {
+    assessment = {.incarnation = remote.incarnation};
+  }
+  assessment.has_peer_moved = has_peer_moved;
+  if (options.is_removed(remote.node)) {
+    assessment.verdict = Consistent;
+    return Accept;
+  }
+  if (remote.receiver.node == options.node) {
+    // The peer can replace its record before it has received this verdict.
+    const HistoryVerdict verdict = judge_record(remote.receiver);
+    if (assessment.verdict == Pending || verdict > assessment.verdict) assessment.verdict = verdict;
+  }
+
+  const Party self{assessment.verdict, is_confirmed()};
+  const Party peer{get_remote_verdict(remote), !remote.history.is_sender_unconfirmed};
+  if (peer.verdict == DuplicateProcess) {
+    return peer.is_confirmed && !self.is_confirmed ? LocalProcessIsDuplicate : AwaitVerdict;
+  }
+  if (self.verdict == Pending) return Accept;  // An identification carries no record.
+  if (self.verdict == LostPosition) return LocalStoreIsOld;
+  if (peer.verdict == Pending) return self.verdict == Consistent ? Accept : AwaitVerdict;
+  if (is_refused_as_fork(self, peer)) {
+    if (known_peers_.contains(remote.node)) refusing_peers_.insert(remote.node);
+    return peer.is_confirmed && is_majority(refusing_peers_.size()) ? LocalStoreIsFork : Refuse;
+  }
+  refusing_peers_.erase(remote.node);
+  if (is_refused_as_fork(peer, self)) return Refuse;
+  if (self.verdict == UnknownProcess) {
+    const bool is_starting = local_.get_control_reactor().get_time() < confirmation_deadline_;
+    return is_starting && !peer.is_confirmed ? AwaitVerdict : LocalStoreIsOld;
+  }
+  assessment.verdict = Consistent;
+  return Accept;
+}
+
+OldStoreEvidence HistoryChecker::describe_evidence(const Hello& remote) const {
+  return {.remembered_generation = remote.receiver.generation,
+          .is_process_unknown = assessments_.at(remote.node).verdict == UnknownProcess,
+          .has_node_moved = remote.history.has_receiver_moved != 0};
+}
+
+void HistoryChecker::record_duplicate(const Hello& duplicate) {
+  assessments_[duplicate.node] = {duplicate.incarnation, DuplicateProcess};
+}
+
+void HistoryChecker::record_agreement(NodeId peer) {
+  if (!is_confirmed() && known_peers_.contains(peer)) agreeing_peers_.insert(peer);
+}
+
+}  // namespace hivegraph::rpc

@@ -1,0 +1,153 @@
+// Copies of a store that have run elsewhere: in a restore test, or as the node itself after a move.
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using simulation::DiskImage;
+using simulation::RestoreLevel;
+using testing::HasSubstr;
+
+struct ForkScenario {
+  RestoreLevel test_level = RestoreLevel::File;     // Of the copies that the restore test runs on.
+  RestoreLevel restore_level = RestoreLevel::File;  // Of the copy that then replaces node 0's disk.
+  size_t node_count = 3;
+  int test_round_count = 1;
+  bool is_original_lost_early = false;  // Node 0 never runs again after the copies are made.
+  bool are_all_nodes_restarted = false;
+};
+
+class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
+ protected:
+  void crash_all_nodes() {
+    for (size_t index = 0; index < nodes_.size(); ++index) crash_node(index);
+  }
+
+  void start_nodes_from(size_t first_index) {
+    for (size_t index = first_index; index < nodes_.size(); ++index) start_node(index);
+    simulation_.run_for(8s);
+  }
+
+  void restore_disks(const std::vector<DiskImage>& images, RestoreLevel level) {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      nodes_[index].machine.disk.restore_image(images[index], level);
+    }
+  }
+
+  // Leaves the nodes stopped and their disks unchanged. Returns the test's disk of node 0.
+  DiskImage run_restore_test() {
+    crash_all_nodes();
+    std::vector<DiskImage> images(nodes_.size());
+    std::ranges::transform(nodes_, images.begin(),
+                           [](const TestNode& node) { return node.machine.disk.copy_image(); });
+    restore_disks(images, GetParam().test_level);
+    for (int round = 0; round < GetParam().test_round_count; ++round) {
+      start_nodes_from(0);
+      put_all_keys("from the restore test");
+      const std::string key{kv::user_key_prefix, static_cast<char>(10 + round)};
+      EXPECT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard(key).id, key),
+                absl::OkStatus());
+      simulation_.run_for(2s);
+      crash_all_nodes();
+    }
+    DiskImage fork = nodes_[0].machine.disk.copy_image();
+    restore_disks(images, RestoreLevel::Block);
+    return fork;
+  }
+};
+
+TEST_P(ForkedStoreTest, IntactMajorityKeepsItsHistory) {
+  create_cluster(GetParam().node_count);
+  put_all_keys("old");
+  const DiskImage fork = run_restore_test();
+  start_nodes_from(GetParam().is_original_lost_early ? 1 : 0);
+  put_all_keys("new", 1);
+  simulation_.run_for(2s);
+
+  GetParam().are_all_nodes_restarted ? crash_all_nodes() : crash_node(0);
+  nodes_[0].machine.disk.restore_image(fork, GetParam().restore_level);
+  GetParam().are_all_nodes_restarted ? start_nodes_from(0) : start_node(0);
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_NO_FATAL_FAILURE(expect_all_keys("new", 1));
+    simulation_.run_for(500ms);
+  }
+
+  ASSERT_TRUE(wait_until_healthy(30s, 1));
+  expect_all_keys("new", 0);
+  for (const NodeStatus& node : get_status().nodes) {
+    EXPECT_EQ(node.superseded_history_count, node.record.client_address == get_address(0) ? 1 : 0);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Scenarios, ForkedStoreTest,
+    testing::ValuesIn(std::vector<ForkScenario>{
+        {},
+        {.restore_level = RestoreLevel::Block},
+        {.test_level = RestoreLevel::Block},
+        {.test_level = RestoreLevel::Block,
+         .restore_level = RestoreLevel::Block,
+         .test_round_count = 4},
+        {.node_count = 5, .test_round_count = 4},
+        {.is_original_lost_early = true},
+        {.test_level = RestoreLevel::Block, .is_original_lost_early = true},
+        {.test_round_count = 4, .are_all_nodes_restarted = true},
+        {.test_round_count = 4, .is_original_lost_early = true, .are_all_nodes_restarted = true}}));
+
+// Node 3 runs on a copy of the disk of node 2.
+class MovedNodeTest : public ClusterFixture, public testing::WithParamInterface<RestoreLevel> {
+ protected:
+  void SetUp() override {
+    create_cluster(3);
+    simulation_.run_for(2s);
+    add_nodes(1);
+    for (const size_t index : {2, 3}) crash_node(index);
+    nodes_[3].machine.disk.restore_image(nodes_[2].machine.disk.copy_image(), GetParam());
+    start_node(3);
+    simulation_.run_for(10s);
+    put_all_keys("moved");
+  }
+
+  void expect_old_store_to_stay_stopped() {
+    start_node(2);
+    absl::Status reason;
+    nodes_[2].runtime->set_stop_handler([&](const absl::Status& status) { reason = status; });
+    simulation_.run_for(5s);
+    crash_node(2);
+    ASSERT_THAT(reason.ToString(), HasSubstr("Run the node on its other data directory"));
+    crash_node(3);
+    EXPECT_EQ(try_start_node(2), reason);
+    crash_node(2);
+  }
+
+  void expect_replica_on_node(size_t index) {
+    start_node(index);
+    simulation_.run_for(10s);
+    ASSERT_TRUE(wait_until_healthy(10s));
+    crash_node(0);
+    expect_all_keys("moved", index);
+  }
+};
+
+TEST_P(MovedNodeTest, OldStoreStopsBesideTheMovedNode) {
+  ASSERT_NO_FATAL_FAILURE(expect_old_store_to_stay_stopped());
+  expect_replica_on_node(3);
+}
+
+TEST_P(MovedNodeTest, OldStoreStopsWhileTheMovedNodeIsDown) {
+  crash_node(3);
+  ASSERT_NO_FATAL_FAILURE(expect_old_store_to_stay_stopped());
+  expect_replica_on_node(3);
+}
+
+TEST_P(MovedNodeTest, OperatorCanReturnToTheOldStore) {
+  ASSERT_NO_FATAL_FAILURE(expect_old_store_to_stay_stopped());
+  ASSERT_EQ(nodes_[2].machine.disk.write_file("/data/store/outdated", ""), absl::OkStatus());
+  expect_replica_on_node(2);
+}
+
+INSTANTIATE_TEST_SUITE_P(Levels, MovedNodeTest,
+                         testing::Values(RestoreLevel::File, RestoreLevel::Block));
+
+}  // namespace
+}  // namespace hivegraph::cluster
