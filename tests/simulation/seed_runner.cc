@@ -7,6 +7,7 @@
 #include "simulation/faults/deposed_leader.h"
 #include "simulation/faults/fault_injector.h"
 #include "simulation/faults/lost_majority.h"
+#include "simulation/faults/restored_history.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -61,6 +62,13 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
   }
   if (cluster.draw_boolean(0.25)) {
     co_await recover_from_lost_majority(cluster, workload);
+    co_await wait_for_repair(cluster);
+    co_await check_repaired_cluster(cluster, workload);
+  }
+  // An undetected corruption would be a second lost disk.
+  if (!injector.has_corrupted_disk() && cluster.draw_boolean(0.4)) {
+    co_await (cluster.draw_boolean(0.5) ? roll_back_block_device(cluster, workload)
+                                        : restore_forked_disk(cluster, workload));
     co_await wait_for_repair(cluster);
     co_await check_repaired_cluster(cluster, workload);
   }

@@ -19,6 +19,7 @@ class FaultInjector {
   // Requires a fully replicated cluster. Starts faults during `duration`, under load, and finishes
   // when all of them have ended.
   Task<> inject_faults(Duration duration);
+  bool has_corrupted_disk() const { return context_.corrupted_disk_count > 0; }
   uint64_t get_fault_count() const { return fault_count_; }
 
  private:
