@@ -18,6 +18,9 @@ void add_node_options(CLI::App& command, ServerOptions& options) {
     command.add_option(name, address, description)->type_name("HOST:PORT")->capture_default_str();
   };
   command.add_option("--data-dir", node.data_directory, "Directory of the node's data (required)");
+  command.add_flag(
+      "--require-store", options.requires_store,
+      "Exit if --data-dir has no subdirectory `store`, as when its disk is not mounted");
   add_address("--listen", options.listen_address, "Client port");
   add_address("--peer-listen", node.peer_listen_address, "Port for the other nodes");
   add_address("--http-listen", options.http_listen_address, "Port for metrics and the dashboard");

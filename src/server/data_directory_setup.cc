@@ -61,7 +61,7 @@ absl::Status set_up_data_directory(const std::string& directory) {
   if (contains(names, "store")) RETURN_IF_ERROR(sync_directory_tree(directory + "/store"));
   bool has_foreign_files = false;
   for (const std::string& name : names) {
-    if (name != "store" && !cluster::is_retired_store_name(name)) {
+    if (!cluster::is_data_directory_entry(name)) {
       has_foreign_files |= name != "lost+found";
     } else if (const std::error_code error = make_store_private(pinned_path / name)) {
       // A container can get a new user at each start, and then has access only through the group.

@@ -7,6 +7,7 @@
 #include "runtime/descriptor_budget.h"
 #include "server/host.h"
 #include "server/memory_budget.h"
+#include "server/missing_disk_check.h"
 #include "server/protocol/arguments.h"
 
 namespace hivegraph::server {
@@ -118,6 +119,7 @@ absl::Status resolve_options(ServerOptions& options) {
   if (options.node.failure_domain.empty()) options.node.failure_domain = get_host_name();
   RETURN_IF_ERROR(resolve_resources(options));
   RETURN_IF_ERROR(read_credentials(options));
+  RETURN_IF_ERROR(check_for_missing_disk(options.node.data_directory, options.requires_store));
   return resolve_addresses(options);
 }
 

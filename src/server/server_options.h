@@ -21,6 +21,10 @@ struct ServerOptions {
   TlsOptions tls;
   Duration slow_request_threshold = 250ms;
   Duration shutdown_delay{};
+  // Refuses an empty data directory. It is off because a new or wiped node would need an operator.
+  // Turn it on if the disk is mounted by other means than /etc/fstab. See
+  // journal/missing-mounts.md.
+  bool requires_store = false;
   // For a new store. The page engine gains throughput and tail latency when the data exceeds the
   // memory. It is off because its format can change and its file never shrinks. Turn it on only for
   // data that can be loaded again. See journal/page-engine.md.
