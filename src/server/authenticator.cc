@@ -3,7 +3,7 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr size_t max_pending_check_count = 1024;
+constexpr size_t max_pending_check_count = 1024;  // For each queue.
 constexpr size_t max_name_count = 1024;
 
 }  // namespace
@@ -42,16 +42,14 @@ void Authenticator::authenticate_user(std::string_view name, std::string_view pa
     lock.unlock();
     return on_done(*role);
   }
-  const bool is_pending = pending_checks_.contains(name);
-  if (is_pending ? pending_check_count_ >= max_pending_check_count
-                 : pending_names_.size() >= max_name_count) {
+  const std::string queue_name(users_.contains(name) ? name : "");
+  std::deque<PendingCheck>& checks = pending_checks_[queue_name];
+  if (checks.size() >= max_pending_check_count) {
     lock.unlock();
     return on_done(absl::ResourceExhaustedError("too many pending password checks"));
   }
-  if (!is_pending) pending_names_.emplace_back(name);
-  pending_checks_[std::string(name)].push_back(
-      {std::string(password), &reactor, std::move(on_done)});
-  ++pending_check_count_;
+  if (checks.empty()) pending_names_.push_back(queue_name);
+  checks.push_back({std::string(name), std::string(password), &reactor, std::move(on_done)});
   executor_->submit([this] { run_next_check(); });
 }
 
@@ -67,16 +65,16 @@ std::optional<Role> Authenticator::find_cached_result(std::string_view name,
 
 void Authenticator::run_next_check() {
   std::unique_lock lock(mutex_);
-  const std::string name = std::move(pending_names_.front());
+  const std::string queue_name = std::move(pending_names_.front());
   pending_names_.pop_front();
-  std::deque<PendingCheck>& checks = pending_checks_[name];
+  std::deque<PendingCheck>& checks = pending_checks_[queue_name];
   PendingCheck check = std::move(checks.front());
   checks.pop_front();
-  --pending_check_count_;
+  const std::string& name = check.name;
   if (checks.empty()) {
-    pending_checks_.erase(name);
+    pending_checks_.erase(queue_name);
   } else {
-    pending_names_.push_back(name);
+    pending_names_.push_back(queue_name);
   }
   std::optional<Role> role = find_cached_result(name, check.password);
   while (!role) {

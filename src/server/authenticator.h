@@ -11,8 +11,8 @@
 namespace hivegraph::server {
 
 // Checks passwords without blocking a reactor. User names take turns, and a repeated password is
-// checked only once, so the clients of one user cannot delay those of another. Thread-safe. It must
-// live until the runtime stops.
+// checked only once, so the clients of one user cannot delay those of another. All unknown names
+// share one turn. Thread-safe. It must live until the runtime stops.
 class Authenticator {
  public:
   // Without users, authentication is disabled and every client has the role Admin.
@@ -32,6 +32,7 @@ class Authenticator {
 
  private:
   struct PendingCheck {
+    std::string name;
     std::string password;
     Reactor* reactor;
     Callback<absl::StatusOr<Role>> on_done;
@@ -48,9 +49,9 @@ class Authenticator {
   // The last correct and the last wrong password of each name, hashed with one iteration.
   UserMap verified_users_;
   UserMap rejected_users_;
-  std::map<std::string, std::deque<PendingCheck>, std::less<>> pending_checks_;  // By name.
+  // By name, which is empty for an unknown one.
+  std::map<std::string, std::deque<PendingCheck>, std::less<>> pending_checks_;
   std::deque<std::string> pending_names_;  // In the order of their turns.
-  size_t pending_check_count_ = 0;
 };
 
 }  // namespace hivegraph::server
