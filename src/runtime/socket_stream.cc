@@ -3,6 +3,7 @@
 #include <linux/sockios.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -112,6 +113,16 @@ void SocketStream::write_all(std::string_view bytes, Callback<absl::Status> on_w
   unwritten_bytes_ = bytes;
   on_written_ = std::move(on_written);
   if (continue_write()) write_event_.set_ready();
+}
+
+void SocketStream::wait_for_input(Callback<absl::Status> on_done) {
+  on_written_ = std::move(on_done);
+  write_event_.wait_for(registration_, Registration::wait_read);
+}
+
+bool SocketStream::has_remote_closed() const {
+  pollfd request{.fd = socket_->descriptor, .events = POLLRDHUP};
+  return poll(&request, 1, /*timeout=*/0) > 0;
 }
 
 void SocketStream::perform_handshake(Callback<absl::Status> on_done) {

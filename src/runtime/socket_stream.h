@@ -38,6 +38,10 @@ class SocketStream final : public Stream, public CallbackOwner {
   std::string get_remote_address() const override { return socket_->remote_address; }
   void discard_callbacks() override;
 
+  // Completes once a read would not block, without reading. It counts as a write in progress.
+  void wait_for_input(Callback<absl::Status> on_done);
+  // Whether the remote host has closed its output, even if input remains.
+  bool has_remote_closed() const;
   // Must complete before the first read or write of a TLS socket.
   void perform_handshake(Callback<absl::Status> on_done);
 

@@ -10,6 +10,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/host_resolver.h"
 #include "runtime/socket_stream.h"
+#include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
 namespace {
@@ -21,6 +22,8 @@ constexpr size_t max_accepts_per_iteration = 64;
 constexpr Duration accept_retry_delay = 100ms;
 constexpr size_t max_tls_handshake_count = 1024;
 constexpr Duration tls_handshake_timeout = 10s;
+// A handshake takes milliseconds of processor time, and thousands of clients can connect at once.
+constexpr Duration max_handshake_time_per_iteration = 5ms;
 constexpr Duration certificate_warning_interval = 60s;
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
@@ -48,7 +51,8 @@ class SocketListener final : public Listener {
         local_address_(format_endpoint(acceptor_.local_endpoint())),
         on_accepted_(std::move(on_accepted)),
         event_(reactor, [this] { accept_connections(); }),
-        retry_timer_(reactor.create_timer([this] { accept_connections(); })) {
+        retry_timer_(reactor.create_timer([this] { accept_connections(); })),
+        handshake_timer_(reactor.create_timer([this] { start_handshakes(); })) {
     event_.set_ready();
   }
 
@@ -61,9 +65,14 @@ class SocketListener final : public Listener {
   struct TlsHandshake {
     std::unique_ptr<SocketStream> stream;
     std::unique_ptr<Timer> timer;
+    bool is_ready = false;  // The client has sent its first message, which awaits its turn.
   };
 
   void accept_connections() {
+    // Further clients wait in the kernel, where they cannot evict a handshake that is ready.
+    if (handshake_timer_->is_scheduled() && handshakes_.size() >= max_tls_handshake_count / 2) {
+      return retry_timer_->schedule_after(Duration::zero());
+    }
     const std::weak_ptr<bool> lifetime = lifetime_;
     for (size_t count = 0; count < max_accepts_per_iteration; ++count) {
       error_code error;
@@ -103,6 +112,30 @@ class SocketListener final : public Listener {
     handshake->timer = reactor_.create_timer([this, handshake] { handshakes_.erase(handshake); });
     handshake->timer->schedule_after(tls_handshake_timeout);
     handshake->stream = std::make_unique<SocketStream>(reactor_, std::move(socket));
+    handshake->stream->wait_for_input([this, handshake](const absl::Status&) {
+      handshake->is_ready = true;
+      if (!handshake_timer_->is_scheduled()) handshake_timer_->schedule_after(Duration::zero());
+    });
+  }
+
+  void start_handshakes() {
+    const MonotonicTime end_time = reactor_.get_time() + max_handshake_time_per_iteration;
+    for (auto next = handshakes_.begin(); next != handshakes_.end();) {
+      const auto handshake = next++;
+      if (!std::exchange(handshake->is_ready, false)) continue;
+      // Clients that have given up must not use the time of their own later attempts.
+      if (handshake->stream->has_remote_closed()) {
+        handshakes_.erase(handshake);
+        continue;
+      }
+      start_handshake(handshake);
+      if (read_monotonic_clock() >= end_time) {
+        return handshake_timer_->schedule_after(Duration::zero());
+      }
+    }
+  }
+
+  void start_handshake(std::list<TlsHandshake>::iterator handshake) {
     handshake->stream->perform_handshake([this, handshake](const absl::Status& status) {
       std::unique_ptr<Stream> stream = std::move(handshake->stream);
       handshakes_.erase(handshake);
@@ -118,6 +151,7 @@ class SocketListener final : public Listener {
   Callback<std::unique_ptr<Stream>> on_accepted_;
   IoEvent event_;
   std::unique_ptr<Timer> retry_timer_;
+  std::unique_ptr<Timer> handshake_timer_;
   size_t descriptor_bound_ = get_descriptor_budget().peer_socket_bound;
   bool is_failing_ = false;
   std::list<TlsHandshake> handshakes_;
