@@ -4,6 +4,7 @@
 #include <openssl/rand.h>
 #include <sys/resource.h>
 #include <unistd.h>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/signal_set.hpp>
 
 #include <csignal>
@@ -11,6 +12,7 @@
 
 #include "runtime/system_network.h"
 #include "runtime/system_reactor.h"
+#include "runtime/termination_signal.h"
 #include "runtime/thread_pool.h"
 #include "runtime/thread_scheduling.h"
 #include "runtime/tls.h"
@@ -32,6 +34,7 @@ class ThreadedRuntime final : public SystemRuntime {
   ~ThreadedRuntime() override {
     request_stop(absl::OkStatus());
     release_pending_work();
+    if (termination_event_) termination_event_->release();
   }
 
   size_t get_reactor_count() const override { return reactors_.size(); }
@@ -82,7 +85,12 @@ class ThreadedRuntime final : public SystemRuntime {
   }
 
   void set_termination_handler(Callback<> handler) override {
-    add_signal_handler({SIGTERM, SIGINT}, std::move(handler));
+    termination_event_.emplace(reactors_[0]->get_io_context(), watch_termination_signals());
+    termination_event_->async_wait(
+        boost::asio::posix::stream_descriptor::wait_read,
+        [this, handler = std::move(handler)](const boost::system::error_code& error) mutable {
+          if (!error) reactors_[0]->post(std::move(handler));
+        });
   }
 
   void set_reload_handler(Callback<> handler) override {
@@ -131,6 +139,7 @@ class ThreadedRuntime final : public SystemRuntime {
   std::unique_ptr<TlsContext> tls_;
   std::vector<std::unique_ptr<SystemReactor>> reactors_;
   std::list<SignalHandler> signal_handlers_;
+  std::optional<boost::asio::posix::stream_descriptor> termination_event_;
 
   std::mutex mutex_;
   std::vector<std::unique_ptr<ThreadPool>> pools_;

@@ -31,7 +31,8 @@ class SystemRuntime : public Runtime {
   // returns the first reason given. Call it at most once.
   virtual absl::Status run() = 0;
 
-  // Runs `handler` on reactor 0 for each SIGTERM or SIGINT. Call it before run().
+  // Runs `handler` on reactor 0 once the process has received SIGTERM or SIGINT, even before this
+  // call. Call it before run().
   virtual void set_termination_handler(Callback<> handler) = 0;
   // Likewise for each SIGHUP.
   virtual void set_reload_handler(Callback<> handler) = 0;

@@ -237,6 +237,15 @@ TEST_F(FrontendTest, DrainsAConnectionWhoseWindowIsAlwaysFull) {
   EXPECT_TRUE(client.is_closed);
 }
 
+TEST_F(FrontendTest, AnswersEveryStartedCommandWithinOneTimeoutOfADrain) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("WRITE 1 a\nREAD 1 a\n", 400) + "READ 1 slow\nWRITE 2 a\n");
+  frontend_.drain_connections(DrainPhase::All);
+  const MonotonicTime exit_time = server_.get_reactor(0).get_time() + 5s;
+  while (server_.get_reactor(0).get_time() < exit_time) complete_requests("a");
+  EXPECT_EQ(client.count_replies('\n'), 802);
+}
+
 TEST_F(FrontendTest, RefusesNothingOfOneLongPipeline) {
   EXPECT_EQ(serve_long_pipelines(1, "READ {} a\n"), 0);
 }

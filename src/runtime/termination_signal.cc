@@ -1,0 +1,36 @@
+#include "runtime/termination_signal.h"
+
+#include <sys/eventfd.h>
+
+#include <atomic>
+#include <cerrno>
+#include <csignal>
+
+#include "base/status.h"
+
+namespace hivegraph {
+namespace {
+
+std::atomic<int> event_descriptor = -1;
+std::atomic<bool> has_signal = false;
+
+void handle_signal(int /*signal_number*/) {
+  has_signal = true;
+  eventfd_write(event_descriptor, 1);
+}
+
+}  // namespace
+
+int watch_termination_signals() {
+  static const int descriptor = [] {
+    event_descriptor = eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK);
+    HIVEGRAPH_CHECK(event_descriptor >= 0, "eventfd failed with errno={}", errno);
+    for (const int signal_number : {SIGTERM, SIGINT}) std::signal(signal_number, handle_signal);
+    return event_descriptor.load();
+  }();
+  return descriptor;
+}
+
+bool has_termination_signal() { return has_signal; }
+
+}  // namespace hivegraph
