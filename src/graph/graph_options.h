@@ -20,7 +20,7 @@ struct GraphOptions {
   // An attempt without a reply can be repeated only until then, so it must outlast a failover.
   Duration bulk_write_lifetime = 3s;
   // A node whose replicas hold this many bytes of outcomes and fences refuses new writes. It delays
-  // bulk writes from three quarters of it, and while intents take a quarter of it.
+  // bulk writes from three quarters of it, and while unexpired intents take a quarter of it.
   size_t write_state_bytes = 256 * mebibyte;
   // The queueing delay that bulk writes may cause while there are interactive requests.
   Duration bulk_queue_delay = 12ms;

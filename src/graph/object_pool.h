@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <memory>
 #include <vector>
@@ -28,6 +29,8 @@ class ObjectPool {
   }
 
   size_t get_acquired_count() const { return objects_.size() - free_objects_.size(); }
+  // `predicate` must be false for a default-constructed object.
+  size_t count_objects(auto predicate) const { return std::ranges::count_if(objects_, predicate); }
 
  private:
   std::deque<T> objects_;

@@ -1,5 +1,7 @@
 #include "graph/service/bulk_pacer.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "runtime/core_scheduler.h"
@@ -8,6 +10,18 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr Duration min_latency_window = 10s;
+
+// Keeps the first occurrence of each edge, after which the others would change nothing.
+std::vector<BulkEdge> remove_duplicates(std::span<const BulkEdge> edges) {
+  absl::flat_hash_set<std::pair<VertexId, VertexId>> endpoints;
+  endpoints.reserve(edges.size());
+  std::vector<BulkEdge> distinct_edges;
+  distinct_edges.reserve(edges.size());
+  for (const BulkEdge& edge : edges) {
+    if (endpoints.emplace(edge.source, edge.target).second) distinct_edges.push_back(edge);
+  }
+  return distinct_edges;
+}
 
 }  // namespace
 
@@ -31,7 +45,7 @@ void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges,
   const MonotonicTime now = context_.reactor.get_time();
   Operation& operation = *operations_.acquire();
   operation = {.type = type,
-               .edges = {edges.begin(), edges.end()},
+               .edges = remove_duplicates(edges),
                .deadline = deadline,
                .pacing_end_time = now + (deadline.get_time(now, context_.endpoint) - now) / 4,
                .on_done = std::move(on_done),

@@ -10,6 +10,8 @@ constexpr Duration max_stalled_backoff = 100ms;
 // No retry starts in this last part of a write's time, where it would turn a certain failure into
 // an unknown outcome.
 constexpr int retry_margin_percent = 1;
+// Bounds the requests of one round for the busy edges of a batch.
+constexpr size_t max_single_request_count = 256;
 
 MonotonicTime get_retry_deadline(MonotonicTime start_time, MonotonicTime deadline) {
   return deadline - (deadline - start_time) / 100 * retry_margin_percent;
@@ -125,7 +127,11 @@ void EdgeWriter::record_reply(const Request& request,
   for (size_t index = 0; index < request.records.size(); ++index) {
     const auto outcome = static_cast<Outcome>((*reply)[1 + index]);
     if (outcome == Outcome::Applied) ++operation.changed_count;
-    if (outcome == Outcome::Applied || outcome == Outcome::Unchanged) continue;
+    if (outcome == Outcome::Applied || outcome == Outcome::Unchanged) {
+      round.has_progress = true;
+      continue;
+    }
+    round.has_busy_edge |= outcome == Outcome::Busy;
     operation.remaining.push_back(request.records[index]);
     round.is_uncertain |= has_unknown_attempt && outcome != Outcome::Aborted;
     round.has_expired |= outcome == Outcome::Aborted || outcome == Outcome::Expired;
@@ -182,11 +188,17 @@ void EdgeWriter::retry_remaining(Operation& operation) {
   }
   operation.was_uncertain = operation.round.is_uncertain;
   if (operation.round.has_expired) operation.lifetime = context_.options.max_write_lifetime;
+  const bool is_contended = operation.round.has_busy_edge && !operation.round.has_progress;
   operation.round = {};
   if (!operation.was_uncertain) assign_request_id(operation);
-  // Duplicates of an edge were in one request, so they are still in their original order.
   const Records records = std::exchange(operation.remaining, {});
-  start_round(operation, records);
+  // A shard queues only single writes behind an intent, and those would overtake a batch forever.
+  const size_t single_count = is_contended ? std::min(records.size(), max_single_request_count) : 0;
+  for (const EdgeRecord& record : std::span(records).first(single_count)) {
+    send_request(operation, {&record, 1});
+  }
+  if (single_count < records.size())
+    start_round(operation, std::span(records).subspan(single_count));
 }
 
 void EdgeWriter::fail_operation(Operation& operation, const absl::Status& error) {

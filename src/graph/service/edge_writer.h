@@ -26,7 +26,8 @@ class EdgeWriter {
 
   explicit EdgeWriter(ReactorContext& context);
 
-  // `header` gives the type and the flags. The ordinals of `records` must be their indexes.
+  // `header` gives the type and the flags. The ordinals of `records` must be their indexes,
+  // and their edges distinct.
   void write_edges(const WriteHeader& header, std::span<const EdgeRecord> records,
                    std::string_view properties, kv::Priority priority, kv::WriteDeadline deadline,
                    Completion on_done);
@@ -39,6 +40,8 @@ class EdgeWriter {
     size_t pending_request_count = 0;
     bool is_uncertain = false;  // An attempt for one of them has an unknown outcome.
     bool has_expired = false;
+    bool has_busy_edge = false;
+    bool has_progress = false;  // Another edge has reached its outcome.
     Duration max_backoff{};
     absl::Status error;
   };

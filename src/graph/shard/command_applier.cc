@@ -37,7 +37,7 @@ CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPo
       storage_(state.get_storage()) {}
 
 kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
-  if (coordinator_ != nullptr) state_.reverted_pages.clear();
+  if (coordinator_ != nullptr) state_.undecided_links.clear();
   if (progress_.edge_index == 0) progress_.expiry_watermark = state_.get_expiry_watermark();
   if (const auto step = load_value<WriteStep>(bytes.data()); step == WriteStep::ConfirmById) {
     confirm_intents(bytes.substr(1));

@@ -49,6 +49,24 @@ bool is_awaiting_reply(const Intent* intent, WriteStep step) {
          (intent->phase == IntentPhase::Requested || intent->phase == IntentPhase::Idle);
 }
 
+// An intent that outlives its write waits for an unavailable shard, so delaying other bulk writes
+// would not free its memory.
+bool has_intent_memory(LeaderContext& context) {
+  const ReactorContext& common = context.common;
+  const ObjectPool<Intent>& intents = context.memory.intents;
+  const size_t max_count = common.options.write_state_bytes / common.reactor_count / sizeof(Intent);
+  const size_t count = intents.get_acquired_count();
+  if (count <= max_count / 4) return true;
+  if (const MonotonicTime now = common.reactor.get_time(); now >= context.next_intent_count_time) {
+    context.next_intent_count_time = now + expiry_interval;
+    context.expired_intent_count = intents.count_objects(
+        [cluster_time = common.endpoint.get_cluster_time()](const Intent& intent) {
+          return intent.id != IntentId{} && intent.request.expiry < cluster_time;
+        });
+  }
+  return count <= std::min(context.expired_intent_count + max_count / 4, max_count);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
@@ -71,7 +89,7 @@ void Coordinator::resume_intents() {
 }
 
 void Coordinator::discard_replies() {
-  state_.reverted_pages.clear();
+  state_.undecided_links.clear();
   for (Intent* intent : state_.intents.list_intents()) {
     PendingReply* reply = std::exchange(intent->reply, nullptr);
     if (reply != nullptr && --reply->pending_count == 0) context_.replies.release(reply);
@@ -181,11 +199,9 @@ bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
   if (request.is_retry) return false;
   const size_t reactor_count = context_.common.reactor_count;
   const size_t used_bytes = context_.memory.outcome_bytes * reactor_count;
-  const size_t intent_bytes =
-      context_.memory.intents.get_acquired_count() * sizeof(Intent) * reactor_count;
   const size_t limit_bytes = context_.common.options.write_state_bytes;
   if (request.priority == kv::Priority::Bulk &&
-      (used_bytes >= limit_bytes / 4 * 3 || intent_bytes >= limit_bytes / 4)) {
+      (used_bytes >= limit_bytes / 4 * 3 || !has_intent_memory(context_))) {
     send_stalled_reply(request);
     return true;
   }
@@ -470,7 +486,7 @@ void Coordinator::confirm_intents(IntentSpan intents) {
   }
   send_step(WriteStep::Confirm, remote_links);
   propose_released_writes();
-  state_.reverted_pages.clear();
+  state_.undecided_links.clear();
   state_.shard.wake_reads();
 }
 

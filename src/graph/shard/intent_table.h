@@ -112,11 +112,16 @@ class IntentTable {
     });
   }
 
-  // Returns an intent of the list that satisfies `predicate`, or null. The order is unspecified.
-  const Intent* find_list_intent(EdgeType type, VertexId source, auto predicate) const {
-    return search_chain(BySource, hash_vertex(source), [&](const Intent& intent) {
-      return intent.edge.source == source && intent.edge.type == type && predicate(intent);
+  // Visits the intents of a forward list in any order. Returns the number of intents that it
+  // examined, which includes some of other lists.
+  size_t visit_list_intents(EdgeType type, VertexId source, auto visit) const {
+    size_t count = 0;
+    search_chain(BySource, hash_vertex(source), [&](const Intent& intent) {
+      if (intent.edge.source == source && intent.edge.type == type) visit(intent);
+      ++count;
+      return false;
     });
+    return count;
   }
 
   // Ordered by ID.

@@ -38,6 +38,8 @@ struct LeaderContext {
   ReactorContext& common;
   const ReactorMemory& memory;  // Of all replicas of the reactor.
   StallTracker stalls;
+  size_t expired_intent_count = 0;  // Of all replicas, at the last count.
+  MonotonicTime next_intent_count_time;
   RateMeter fetch_rates;  // Of hot lists.
   ObjectPool<StepRequest> step_requests;
   ObjectPool<PendingReply> replies;

@@ -1,8 +1,6 @@
 #include "graph/shard/read_executor.h"
 
 #include <algorithm>
-#include <functional>
-#include <iterator>
 #include <vector>
 
 #include "base/codec.h"
@@ -13,31 +11,6 @@ namespace {
 
 constexpr size_t default_max_properties_bytes = 256 * kibibyte;
 constexpr size_t prefetch_group_size = 16;
-
-bool is_undecided(const Intent& intent) {
-  return intent.phase != IntentPhase::Committed && !intent.is_repair;
-}
-
-// Returns the links of `spans`, newest first, as they were before `intents`.
-std::vector<Link> undo_intents(const BlockList::Spans& spans,
-                               std::span<const Intent* const> intents) {
-  std::vector<Link> stored;
-  for (const LinkSpan& span : spans) span.append_reversed(stored);
-  if (intents.empty()) return stored;
-  std::vector<Link> changed;
-  for (const Intent* intent : intents) {
-    const Link link = intent->get_link();
-    if (!intent->is_add || (!stored.empty() && stored.back() <= link && link <= stored.front())) {
-      changed.push_back(link);
-    }
-  }
-  std::sort(changed.begin(), changed.end(), std::greater());
-  std::vector<Link> links;
-  links.reserve(stored.size() + changed.size());
-  std::set_symmetric_difference(stored.begin(), stored.end(), changed.begin(), changed.end(),
-                                std::back_inserter(links), std::greater());
-  return links;
-}
 
 // Appends an element of the reply to GetEdges, and deducts its properties from `remaining_bytes`.
 void append_edge_value(const EdgeValue& value, uint64_t& remaining_bytes, ByteBuffer& body) {
@@ -85,25 +58,12 @@ ReadResult ReadExecutor::execute_read() {
   return request_.kind == ReadKind::Count ? count_links(list) : describe_part(list);
 }
 
-bool ReadExecutor::is_undecided_in_range(const Intent& intent) const {
-  return intent.records.link && is_undecided(intent) && request_.range.contains(intent.get_link());
-}
-
 bool ReadExecutor::has_undecided_intents() const {
-  return request_.direction == Direction::Out &&
-         state_.intents.find_list_intent(request_.type, request_.vertex, [&](const Intent& intent) {
-           return is_undecided_in_range(intent);
-         }) != nullptr;
+  return request_.direction == Direction::Out && find_undecided_links().has_links(request_.range);
 }
 
-ReadExecutor::UndecidedIntents ReadExecutor::find_undecided_intents() const {
-  UndecidedIntents intents;
-  if (request_.direction == Direction::In || state_.intents.empty()) return intents;
-  state_.intents.find_list_intent(request_.type, request_.vertex, [&](const Intent& intent) {
-    if (is_undecided_in_range(intent)) intents.push_back(&intent);
-    return false;
-  });
-  return intents;
+const UndecidedLinks& ReadExecutor::find_undecided_links() const {
+  return state_.undecided_links.find_links(state_.intents, request_.get_list());
 }
 
 std::optional<Link> ReadExecutor::find_next_part(const BlockList& list) const {
@@ -240,50 +200,14 @@ ReadResult ReadExecutor::read_property_page() {
   return ReadResult::Replied;
 }
 
-std::optional<RevertedPage> ReadExecutor::revert_page(const BlockList& list,
-                                                      const UndecidedIntents& intents) const {
-  const ScanOrder order = request_.get_order();
-  const bool is_ascending = order == ScanOrder::Ascending;
-  const size_t limit = request_.limit;
-  const size_t stored_limit = limit + 1 + intents.size();
-  BlockList::Spans spans;
-  const std::optional<size_t> stored_count =
-      is_ascending
-          ? list.read_links(list.narrow_to_oldest(request_.range, stored_limit), SIZE_MAX, spans)
-          : list.read_links(request_.range, stored_limit, spans);
-  if (!stored_count) return std::nullopt;
-  RevertedPage page{undo_intents(spans, intents)};
-  std::vector<Link>& links = page.links;
-  if (is_ascending) std::ranges::reverse(links);
-  page.has_more = links.size() > limit;
-  if (page.has_more) links.resize(limit);
-  for (const Intent* intent : intents) {
-    const bool is_inside =
-        links.size() < limit || !is_before(links.back(), intent->get_link(), order);
-    raft::Index& min_index = is_inside ? page.min_inside_index : page.min_following_index;
-    min_index = std::min(min_index, intent->log_index);
-  }
-  return page;
-}
-
 ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) const {
   const ScanOrder order = request_.get_order();
-  const RevertedPageCache::PageKey key{request_.get_list(), request_.range.newest,
-                                       request_.range.oldest, request_.limit, order};
-  const RevertedPage* reverted = state_.reverted_pages.find_page(key);
-  std::optional<RevertedPage> computed;
-  if (reverted == nullptr) {
-    const UndecidedIntents intents = find_undecided_intents();
-    computed = revert_page(list, intents);
-    if (!computed) return ReadResult::NeedsLoad;
-    reverted = &*computed;
-    if (intents.size() >= RevertedPageCache::min_intent_count) {
-      state_.reverted_pages.add_page(key, *reverted);
-    }
-  }
-  if (reverted->min_inside_index <= read_index_) return ReadResult::NeedsOutcome;
-  page.links = computed ? std::move(computed->links) : std::vector(reverted->links);
-  if (reverted->has_more || reverted->min_following_index <= read_index_) {
+  std::optional<RevertedPage> reverted =
+      find_undecided_links().revert_page(list, request_.range, request_.limit, order, read_index_);
+  if (!reverted) return ReadResult::NeedsLoad;
+  if (reverted->is_blocked) return ReadResult::NeedsOutcome;
+  page.links = std::move(reverted->links);
+  if (reverted->has_more) {
     page.next = get_next_link(page.links.back(), order);
   } else {
     page.next = order == ScanOrder::Ascending ? find_newer_part(list) : find_part_after_gap(list);
@@ -361,11 +285,10 @@ std::optional<ReadExecutor::LinkInterval> ReadExecutor::find_link_interval(
 ReadResult ReadExecutor::count_links(const BlockList& list) {
   const std::optional<LinkInterval> interval = find_link_interval(list);
   if (!interval) return ReadResult::NeedsLoad;
-  uint64_t link_count = interval->end - interval->begin;
-  for (const Intent* intent : find_undecided_intents()) {
-    if (must_wait_for(*intent)) return ReadResult::NeedsOutcome;
-    link_count = intent->is_add ? link_count - 1 : link_count + 1;
-  }
+  const UndecidedLinks::Summary undecided = find_undecided_links().summarize_range(request_.range);
+  if (undecided.min_log_index <= read_index_) return ReadResult::NeedsOutcome;
+  const uint64_t link_count =
+      interval->end - interval->begin - undecided.add_count + undecided.removal_count;
   store_value(allocate_reply(find_next_part(list), sizeof(uint64_t)), link_count);
   return ReadResult::Replied;
 }

@@ -28,8 +28,6 @@ class ReadExecutor {
   ReadResult execute_read();
 
  private:
-  using UndecidedIntents = absl::InlinedVector<const Intent*, 4>;
-
   struct IndexEntry {
     std::optional<uint64_t> time_ms;  // Nullopt if the edge is absent.
     bool may_have_properties = false;
@@ -62,9 +60,6 @@ class ReadExecutor {
   // Slower than find_page(), but supports intents and both orders. Fills `page` if it returns
   // Replied.
   ReadResult copy_page(const BlockList& list, CopiedPage& page) const;
-  // Returns nullopt while blocks load.
-  std::optional<RevertedPage> revert_page(const BlockList& list,
-                                          const UndecidedIntents& intents) const;
   ReadResult send_copied_page(const BlockList& list);
   ReadResult merge_pages();
   // Returns nullopt while blocks load.
@@ -88,10 +83,8 @@ class ReadExecutor {
   // Returns false if the properties of `spans` are too large for one reply, or not cached.
   bool find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const;
 
-  // Whether `intent`, which is of the requested list, has an undecided link in the requested range.
-  bool is_undecided_in_range(const Intent& intent) const;
   bool has_undecided_intents() const;
-  UndecidedIntents find_undecided_intents() const;
+  const UndecidedLinks& find_undecided_links() const;
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
   // Returns the start of the following sub-partition if the requested range reaches into it.
   std::optional<Link> find_next_part(const BlockList& list) const;

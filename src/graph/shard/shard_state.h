@@ -7,8 +7,8 @@
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
 #include "graph/shard/outcome_table.h"
-#include "graph/shard/reverted_page_cache.h"
 #include "graph/shard/seal_set.h"
+#include "graph/shard/undecided_links.h"
 
 namespace hivegraph::graph {
 
@@ -47,7 +47,7 @@ struct ShardState {
   // The removals that were undone since this replica was created.
   uint64_t undone_removal_count = 0;
 
-  RevertedPageCache reverted_pages;  // Empty unless the replica serves.
+  UndecidedLinkCache undecided_links;  // Empty unless the replica serves.
 
   ListStorage get_storage() const {
     return {shard.get_data(), shard.get_descriptor().range, options.max_block_link_count};
