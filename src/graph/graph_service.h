@@ -119,6 +119,8 @@ struct VertexPage {
   // at the end.
   std::vector<EdgeType> types;
   EdgeType next_type{};
+  // Only in a shard's reply: the lists of the page that it cannot prove to have a link.
+  std::vector<ListId> unconfirmed_lists;
 };
 
 struct HotList {
@@ -199,8 +201,8 @@ class GraphService {
   virtual void locate_list(const ListId& list, MonotonicTime deadline,
                            ResultCallback<std::vector<SubPartition>> on_done) = 0;
 
-  // Returns exactly once each vertex with a link that is present throughout the enumeration. It can
-  // also return a vertex whose list is split and empty.
+  // Returns exactly once each vertex with a link that is present throughout the enumeration, and
+  // none whose list is empty and unchanged throughout.
   virtual void list_vertices(const VertexPageRequest& request, MonotonicTime deadline,
                              ResultCallback<VertexPage> on_done) = 0;
 

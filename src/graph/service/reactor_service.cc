@@ -10,6 +10,7 @@
 #include "graph/service/list_intersection.h"
 #include "graph/service/list_merge.h"
 #include "graph/service/property_page_reader.h"
+#include "graph/service/vertex_page_filter.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -187,9 +188,15 @@ class ReactorService final : public GraphService {
         return;
       scan.first_hash = request.cursor;
     }
+    auto on_reply = [=, this, on_done = std::move(on_done)](const auto& reply) mutable {
+      if (!reply.ok()) return on_done(reply.status());
+      absl::StatusOr<VertexPage> page = decode<VertexPage>(*reply);
+      if (!page.ok()) return on_done(page);
+      remove_empty_lists(pages_, *std::move(page), deadline, std::move(on_done));
+    };
     context_.router.send_request(scan.get_first_section().get_start_key(), view_bytes(scan),
                                  {kv::RequestKind::Read, kv::Priority::Bulk, deadline},
-                                 map_result(std::move(on_done), decode<VertexPage>));
+                                 std::move(on_reply));
   }
 
   void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,

@@ -70,12 +70,17 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
     }
   };
   for (const auto& [key, value] : result.rows) add_if_covered(Section::from_key(key));
-  // A list can be non-empty without a header: if it is split, or if a removal is undecided.
+  // The header does not tell whether a list is empty if it is split, or if a write is undecided.
+  absl::btree_set<std::string> unconfirmed_keys;
+  const auto add_unconfirmed = [&](const Section& section) {
+    add_if_covered(section);
+    unconfirmed_keys.emplace(section.get_start_key());
+  };
   const std::string& shard_end = state_.shard.get_descriptor().range.end;
-  if (shard_end.size() == position_key_size_bytes) add_if_covered(Section::from_key(shard_end));
+  if (shard_end.size() == position_key_size_bytes) add_unconfirmed(Section::from_key(shard_end));
   for (const Intent* intent : state_.intents.list_intents()) {
-    if (!intent->is_add && intent->phase != IntentPhase::Committed) {
-      add_if_covered(Section(intent->edge.get_forward_list()));
+    if (request.direction == Direction::Out && intent->phase != IntentPhase::Committed) {
+      add_unconfirmed(Section(intent->edge.get_forward_list()));
     }
   }
 
@@ -92,6 +97,10 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
     }
     page.vertices.push_back(invert_vertex_hash(section.get_vertex_hash()));
     if (request.includes_all_types != 0) page.types.push_back(section.get_type());
+    if (unconfirmed_keys.contains(key)) {
+      page.unconfirmed_lists.push_back(
+          {section.get_type(), request.direction, page.vertices.back()});
+    }
   }
   if (next_section) {
     page.next_cursor = next_section->get_vertex_hash();

@@ -65,6 +65,53 @@ TEST_F(VertexScannerTest, EnumeratesAllTypesOfVertexThatSpansShards) {
   }
 }
 
+TEST_F(VertexScannerTest, ReturnsSplitListOnlyWhileItHasALink) {
+  for (const Direction direction : {Direction::Out, Direction::In}) {
+    const ListId hub{test_type, direction, VertexId{1000}};
+    ASSERT_TRUE(
+        add_edge(get_list_edge({earlier_type, direction, hub.vertex}, VertexId{1}), 1).ok());
+    const auto list_types = [&] {
+      std::vector<EdgeType> types;
+      VertexPageRequest request{.direction = direction, .includes_all_types = true};
+      do {
+        const auto page = call_service<VertexPage>(&GraphService::list_vertices, request).value();
+        EXPECT_EQ(page.vertices, std::vector(page.types.size(), hub.vertex));
+        types.insert(types.end(), page.types.begin(), page.types.end());
+        std::tie(request.cursor, request.type) = std::pair(page.next_cursor, page.next_type);
+      } while (request.cursor != 0);
+      return types;
+    };
+    for (uint64_t index = 1; index <= 50; ++index) {
+      ASSERT_TRUE(add_edge(get_list_edge(hub, VertexId{index}), index).value());
+    }
+    do simulation.run_for(300ms);
+    while (apply_requested_splits());
+    for (uint64_t index = 50; index > 0; --index) {
+      EXPECT_THAT(list_types(), testing::ElementsAre(earlier_type, test_type));
+      ASSERT_TRUE(remove_edge(get_list_edge(hub, VertexId{index})).value());
+    }
+    ASSERT_GT(call_service<std::vector<SubPartition>>(&GraphService::locate_list, hub)->size(), 1);
+    EXPECT_THAT(list_types(), testing::ElementsAre(earlier_type));
+    EXPECT_THAT(list_vertices(test_type), testing::IsEmpty());
+    ASSERT_TRUE(
+        remove_edge(get_list_edge({earlier_type, direction, hub.vertex}, VertexId{1})).ok());
+  }
+}
+
+TEST_F(VertexScannerTest, OmitsListOfAnAddThatNeverCommits) {
+  const EdgeId edge{test_type, invert_vertex_hash(1), VertexId{1}};
+  request_filter = [](const auto& request) { return !is_step(request, WriteStep::Commit); };
+  ASSERT_FALSE(add_edge(edge, 1).ok());
+  PendingResult<VertexPage> page;
+  draw_service().list_vertices({.type = test_type, .direction = Direction::Out}, get_deadline(),
+                               store_result(page));
+  simulation.run_for(1s);
+  request_filter = nullptr;
+  resend_requests(find_shard(Section(edge.get_reverse_list()).get_start_key()));
+  EXPECT_THAT(wait_for_result(page).value().vertices, testing::IsEmpty());
+  expect_edge_time(edge, std::nullopt);
+}
+
 TEST_F(VertexScannerTest, ReturnsEachListOnceUnderWrites) {
   std::vector<VertexId> sources(10);
   for (uint64_t hash = boundary_hash; VertexId & source : sources)
