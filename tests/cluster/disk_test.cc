@@ -377,7 +377,7 @@ TEST_F(DiskTest, RaisesTheFormatVersionBeforeOpeningTheEngine) {
     return simulation::open_memory_engine(get_disk(), directory);
   };
   start_node(2);
-  EXPECT_EQ(format_version, 3);
+  EXPECT_EQ(format_version, 4);
   expect_catch_up("old");
 }
 
