@@ -47,7 +47,7 @@ bool Checkpointer::is_pinning_log() const {
 bool Checkpointer::is_log_too_long() const {
   const size_t interval_bytes = context_.options.checkpoint_log_size_bytes;
   const size_t max_bytes = std::clamp(context_.options.cache_size_bytes, 2 * interval_bytes,
-                                      (3 * interval_bytes) + log_allowance_bytes);
+                                      (2 * interval_bytes) + log_allowance_bytes);
   return covered_size_bytes_ + logged_size_bytes_ > context_.get_reactor_share(max_bytes);
 }
 

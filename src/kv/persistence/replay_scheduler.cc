@@ -163,7 +163,24 @@ Task<> ReplayScheduler::warm_cold_shards() {
   is_warming_ = false;
 }
 
+// The log of a process with more memory would otherwise stay beside the dirty values that it
+// yields.
+void ReplayScheduler::discard_replayed_entries() {
+  if (context_.cache.get_statistics().dirty_bytes <=
+      context_.get_reactor_share(context_.options.cache_size_bytes) / 2) {
+    return;
+  }
+  for (Replica* replica : replicas_.list_replicas()) {
+    const raft::Raft& raft = replica->get_raft();
+    while (raft.get_log_size_bytes() > context_.get_unapplied_limit_bytes() &&
+           raft.get_base_index() < replica->get_applied_index()) {
+      replica->compact_log(raft.get_base_index() + 1);
+    }
+  }
+}
+
 void ReplayScheduler::set_apply_limits() {
+  discard_replayed_entries();
   std::vector<Replica*> followers;
   std::vector<Replica*> urgent_replicas;
   for (Replica* replica : replicas_.list_replicas()) {

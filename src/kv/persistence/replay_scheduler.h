@@ -40,6 +40,7 @@ class ReplayScheduler {
   void warm_new_shards();
   Task<> warm_cold_shards();
 
+  void discard_replayed_entries();
   void set_apply_limits();
   void yield_to_first_voter(Replica& replica) const;
   void limit_urgent_replicas(const std::vector<Replica*>& replicas);

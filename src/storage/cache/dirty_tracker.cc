@@ -43,7 +43,8 @@ bool visit_patch_keys(UnsavedKeyCursor::Interval& interval, uint64_t first_numbe
 }  // namespace
 
 DirtyTracker::DirtyTracker(size_t cache_capacity_bytes)
-    : negligible_change_bytes_(cache_capacity_bytes / 32 / dirty_partition_count),
+    : cache_capacity_bytes_(cache_capacity_bytes),
+      negligible_change_bytes_(cache_capacity_bytes / 32 / dirty_partition_count),
       patches_(std::clamp<size_t>(cache_capacity_bytes / 1024, 1, 512 * 1024)) {}
 
 DirtyTracker::Sequences DirtyTracker::make_initial_boundaries() {
@@ -121,8 +122,10 @@ void DirtyTracker::record_change(const CacheEntry& entry, const Splice& splice) 
   const size_t previous_capacity = partition.changes.capacity();
   partition.changes.add_change(entry.get_key(), splice);
   dirty_size_.overhead_bytes += partition.changes.capacity() - previous_capacity;
-  // Writing the values is then the smaller job.
-  if (partition.changes.size() > partition.values.entry_bytes + negligible_change_bytes_) {
+  // Writing the values is then the smaller job. Only a replay can exceed the cache's capacity, and
+  // its checkpoint writes all values anyway.
+  if (partition.changes.size() > partition.values.entry_bytes + negligible_change_bytes_ ||
+      get_dirty_bytes() > cache_capacity_bytes_) {
     replace_changes(partition, {});
     partition.records_changes = false;
   }

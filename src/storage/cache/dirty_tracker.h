@@ -140,6 +140,7 @@ class DirtyTracker {
   bool should_postpone_write_back() const;
 
   // A partition records this much even if its changes exceed its values.
+  size_t cache_capacity_bytes_;
   size_t negligible_change_bytes_;
   PendingPatches patches_;
   uint64_t first_patch_number_ = 0;  // The total key count of all earlier values of `patches_`.

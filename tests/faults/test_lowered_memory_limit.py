@@ -1,0 +1,86 @@
+"""A node restarts with less memory than the process that wrote its log and change files."""
+
+import time
+from collections.abc import Callable
+
+from harness import Cluster, execute_pipeline
+from known_issues import detect_known_issue, expect_known_issue
+from test_memory import MEMORY_MIB, read_memory_mib
+
+PROPERTIES = bytes(20_000)
+TARGET = 10**6
+
+
+class LargeNode:
+    """The only node of a cluster, which first runs with 4 GiB."""
+
+    def __init__(
+        self, create_cluster: Callable[..., Cluster], thread_count: int, checkpoint_log_mib: int
+    ) -> None:
+        arguments = [f"--checkpoint-log-mib={checkpoint_log_mib}"]
+        self.cluster = create_cluster(
+            1, thread_count=thread_count, memory_mib=4096, server_arguments=arguments
+        )
+        self.cluster.start()
+        self.cluster.initialize(replica_count=1)
+        [self.node] = self.cluster.nodes
+        self.client = self.node.connect()
+        self.edge_count = 0
+
+    def add_edges(self, batch_count: int) -> None:
+        for _ in range(batch_count):
+            sources = range(self.edge_count, self.edge_count + 100)
+            execute_pipeline(
+                self.client,
+                [("EDGE.ADD", "follow", source, TARGET, "PROPS", PROPERTIES) for source in sources],
+            )
+            self.edge_count += len(sources)
+
+    def measure_restart_mib(self) -> float:
+        self.cluster.memory_mib = MEMORY_MIB
+        self.cluster.thread_count = min(self.cluster.thread_count, 2)
+        self.node.restart()
+        self.cluster.wait_until_healthy()
+        assert (
+            self.node.connect().execute_command("EDGE.DEGREE", "follow", "IN", TARGET)
+            == self.edge_count
+        )
+        return read_memory_mib(self.node, "VmHWM")
+
+
+def test_change_files_are_ingested_within_lower_limit(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    large_node = LargeNode(create_cluster, thread_count=1, checkpoint_log_mib=24)
+    large_node.add_edges(batch_count=300)
+    # Slow writes leave a short log when a checkpoint finishes.
+    checkpoint_count = large_node.client.info()["checkpoints_total"]
+    while large_node.client.info()["checkpoints_total"] < checkpoint_count + 3:
+        large_node.add_edges(batch_count=1)
+        time.sleep(0.2)
+    change_files = (large_node.node.data_directory / "store/changes").iterdir()
+    assert sum(path.stat().st_size for path in change_files) > 100 * 2**20
+    assert large_node.measure_restart_mib() <= MEMORY_MIB
+
+
+LOG_ISSUE = "a restart holds the whole log since the last checkpoint in memory"
+
+
+@expect_known_issue(LOG_ISSUE)
+def test_log_is_replayed_within_lower_limit(create_cluster: Callable[..., Cluster]) -> None:
+    large_node = LargeNode(create_cluster, thread_count=8, checkpoint_log_mib=224)
+    large_node.add_edges(batch_count=60)
+    peak_mib = large_node.measure_restart_mib()
+    with detect_known_issue():
+        assert peak_mib <= MEMORY_MIB
+
+
+@expect_known_issue(LOG_ISSUE, strict=False)
+def test_kill_under_load_is_recovered_within_lower_limit(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    large_node = LargeNode(create_cluster, thread_count=1, checkpoint_log_mib=24)
+    large_node.add_edges(batch_count=300)
+    peak_mib = large_node.measure_restart_mib()
+    with detect_known_issue():
+        assert peak_mib <= MEMORY_MIB
