@@ -31,7 +31,7 @@ then 8 to 10 ms, as before the fault. [regression-check.md](regression-check.md)
 - A fourth resource, the age of the oldest table read, detected hung reads in the simulator and moved three of
   four leaders. The transfer request of the shard with the blocked entry failed. Handing over as a shutdown
   does left that shard without a reachable leader, for a reason that was not found. Both were removed, so
-  **a node whose table reads hang still keeps its leaders.**
+  a node whose table reads hung kept its leaders, until [hung-disk-operations.md](hung-disk-operations.md).
 
 Two slow nodes of three keep their leaders too.
 
