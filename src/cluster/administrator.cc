@@ -6,6 +6,7 @@
 
 #include "base/containers.h"
 #include "cluster/initializer.h"
+#include "cluster/placement/reserved_moves.h"
 #include "cluster/recovery/metadata_rebuild.h"
 #include "cluster/recovery/recovery_coordinator.h"
 #include "cluster/shard_operations.h"
@@ -194,7 +195,7 @@ StatusTask Administrator::merge_shard(ShardId shard) {
         "shard {} ends at a boundary that `init` created; only the results of splits merge",
         shard));
   }
-  co_return co_await shard_client_.align_and_merge(left, *right);
+  co_return co_await align_and_merge(peer_client_, shard_client_, left, *right);
 }
 
 StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
@@ -205,7 +206,7 @@ StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
   CO_ASSIGN_OR_RETURN(const NodeId target, view->resolve_node(target_node));
   CO_RETURN_IF_ERROR(
       validate_move(*view, descriptor, *view->find_node(source), *view->find_node(target)));
-  co_return co_await shard_client_.change_voters(descriptor,
+  co_return co_await change_voters_with_reservations(peer_client_, shard_client_, descriptor,
                                                  replace_voter(descriptor, source, target));
 }
 

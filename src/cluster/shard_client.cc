@@ -61,11 +61,8 @@ StatusTask ShardClient::split_at_key(kv::ShardDescriptor shard, std::string spli
                                                             .split_key = std::move(split_key)}));
 }
 
-StatusTask ShardClient::align_and_merge(kv::ShardDescriptor left, kv::ShardDescriptor right) {
-  if (!std::ranges::is_permutation(list_voters(left), list_voters(right))) {
-    CO_RETURN_IF_ERROR(co_await change_voters(right, list_voters(left)));
-  }
-  // The new replicas of `right` learn shortly after the move that it has completed.
+StatusTask ShardClient::merge_following_shard(kv::ShardDescriptor left) {
+  // The following shard's new replicas learn shortly after a move that it has completed.
   for (int attempt_count = 1;; ++attempt_count) {
     const absl::Status status =
         co_await get_outcome(run_shard_operation(left, {.operation = kv::AdminOperation::Merge}));

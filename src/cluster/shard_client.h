@@ -24,8 +24,7 @@ class ShardClient {
   StatusTask transfer_leadership(kv::ShardDescriptor shard, NodeId target,
                                  bool warms_target = true);
   StatusTask split_at_key(kv::ShardDescriptor shard, std::string split_key);
-  // Moves `right` to the nodes of `left`, which then absorbs it.
-  StatusTask align_and_merge(kv::ShardDescriptor left, kv::ShardDescriptor right);
+  StatusTask merge_following_shard(kv::ShardDescriptor left);
 
  private:
   ResultTask<kv::ShardStatus> run_shard_operation(kv::ShardDescriptor shard,

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/placement/load_tracker.h"
+#include "cluster/placement/reserved_moves.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
@@ -71,7 +72,7 @@ StatusTask execute_action(PeerClient& peer_client, ShardClient& shard_client,
   co_return status;
 }
 
-StatusTask try_merge(ShardClient& shard_client, kv::ShardStatus left) {
+StatusTask try_merge(PeerClient& peer_client, ShardClient& shard_client, kv::ShardStatus left) {
   const kv::ShardDescriptor& descriptor = left.route.descriptor;
   CO_ASSIGN_OR_RETURN(const kv::ShardStatus right,
                       co_await shard_client.describe_shard(descriptor.range.end));
@@ -79,7 +80,7 @@ StatusTask try_merge(ShardClient& shard_client, kv::ShardStatus left) {
     co_return absl::FailedPreconditionError("the following shard is too large or busy");
   }
   log_info("merging shard {} into shard {}", right.route.descriptor.id, descriptor.id);
-  co_return co_await shard_client.align_and_merge(descriptor, right.route.descriptor);
+  co_return co_await align_and_merge(peer_client, shard_client, descriptor, right.route.descriptor);
 }
 
 }  // namespace hivegraph::cluster

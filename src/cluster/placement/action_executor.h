@@ -12,6 +12,6 @@ StatusTask execute_action(PeerClient& peer_client, ShardClient& shard_client,
                           PlacementAction action, PlacementShard shard);
 
 // Merges the following shard into `left` if the two are small enough.
-StatusTask try_merge(ShardClient& shard_client, kv::ShardStatus left);
+StatusTask try_merge(PeerClient& peer_client, ShardClient& shard_client, kv::ShardStatus left);
 
 }  // namespace hivegraph::cluster

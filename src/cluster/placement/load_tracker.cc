@@ -121,6 +121,9 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
     return absl::ResourceExhaustedError("the node is rebuilding replicas");
   }
   if (!reservation.needs_snapshot) return absl::OkStatus();
+  if (context_.is_stopping) return absl::ResourceExhaustedError("the node is stopping");
+  RETURN_IF_ERROR(check_disk_space(reservation));
+  if (reservation.is_space_only) return absl::OkStatus();
   const auto get_reactor = [this](const Reservation& other) {
     return get_reactor_index(other.weight.lane, context_.self.reactor_count);
   };
@@ -135,6 +138,21 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
     return absl::OkStatus();
   }
   return absl::ResourceExhaustedError("the node cannot receive another replica now");
+}
+
+// All incoming replicas together must fit. A completed one counts until its grant expires, by when
+// the headroom has been measured again.
+absl::Status LoadTracker::check_disk_space(const Reservation& reservation) const {
+  uint64_t incoming_bytes = reservation.size_bytes;
+  for (const auto& [shard, grant] : grants_) {
+    if (grant.reservation.needs_snapshot) incoming_bytes += grant.reservation.size_bytes;
+  }
+  const DiskHeadroom& headroom = context_.disk_headroom;
+  const uint64_t limit_bytes = reservation.is_repair ? headroom.repair_bytes : headroom.move_bytes;
+  if (incoming_bytes < limit_bytes) return absl::OkStatus();
+  return absl::ResourceExhaustedError(
+      fmt::format("the node is short of disk space: {} incoming bytes, and a headroom of {}",
+                  incoming_bytes, limit_bytes));
 }
 
 StatusTask LoadTracker::pace_leader_transfer(double requests_per_second) {
@@ -168,6 +186,7 @@ ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation re
 
 void LoadTracker::apply_grant(const Grant& grant, int sign) {
   const Reservation& reservation = grant.reservation;
+  if (reservation.is_space_only) return;
   const ReplicaRole previous_role{.is_voter = !reservation.needs_snapshot,
                                   .is_leader = grant.owner == context_.self.id};
   load_.add_role(reservation.weight, previous_role, -sign);

@@ -25,6 +25,8 @@ struct Reservation {
   uint64_t size_bytes = 0;
   double requests_per_second = 0;
   bool is_repair = false;
+  // Reserves only disk space: it changes no load, and is not refused for concurrent transfers.
+  bool is_space_only = false;
 };
 
 struct ReservationRelease {
@@ -66,6 +68,7 @@ class LoadTracker {
   ResultTask<GroupLoad> reserve_capacity(NodeId owner, Reservation reservation);
   ResultTask<std::monostate> release_capacity(NodeId owner, ReservationRelease release);
   absl::Status check_capacity(const Reservation& reservation) const;
+  absl::Status check_disk_space(const Reservation& reservation) const;
   StatusTask pace_leader_transfer(double requests_per_second);
   // Changes the load by the effect of `grant`, or reverts that if `sign` is -1.
   void apply_grant(const Grant& grant, int sign);

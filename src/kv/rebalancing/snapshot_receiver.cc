@@ -1,6 +1,7 @@
 #include "kv/rebalancing/snapshot_receiver.h"
 
 #include "base/codec.h"
+#include "kv/disk_reserve.h"
 #include "kv/transfer_weight.h"
 
 namespace hivegraph::kv {
@@ -31,6 +32,18 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
     receiver.deliver_to_raft([&](raft::Raft& raft) { raft.advance_commit_index(position.index); });
   }
   return receiver.has_unapplied_split();
+}
+
+// A failed write stops the node, so snapshots leave half of the reserve to the log and checkpoints.
+// The first chunk needs space for the whole shard. Blocks.
+bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk) {
+  const auto space = context.runtime.get_file_system().get_space(context.change_directory);
+  // Some file systems report no size.
+  if (!space.ok() || space->capacity_bytes == 0) return true;
+  const uint64_t size_bytes =
+      std::max(chunk.header ? chunk.header->state.size_bytes : 0, std::ssize(chunk.rows));
+  return space->free_bytes >=
+         size_bytes + (compute_disk_reserve_bytes(context.options, 0, space->capacity_bytes) / 2);
 }
 
 }  // namespace
@@ -76,10 +89,16 @@ Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   } else if (!chunk.rows.empty()) {
     if (!transfer.rows.batch) transfer.rows.batch = context_.engine.create_batch();
     transfer.is_writing = true;
+    bool has_space = false;
     co_await context_.run_background_job(write_executor_, WorkClass::Transfer, [&] {
-      return put_rows(chunk.rows, *transfer.rows.batch);
+      has_space = has_disk_space(context_, chunk);
+      return has_space ? put_rows(chunk.rows, *transfer.rows.batch) : absl::OkStatus();
     });
     transfer.is_writing = false;
+    if (!has_space) {
+      discard_transfers(transfer.header.state.descriptor.id);
+      co_return absl::ResourceExhaustedError("the receiver is short of disk space");
+    }
   }
   const MonotonicTime now = context_.reactor.get_time();
   transfer.expiry_time = now + get_resumption_timeout(now - transfer.start_time) + expiry_interval;
