@@ -19,6 +19,7 @@ class ShardClient {
   ResultTask<kv::ShardStatus> describe_shard(std::string key);
 
   // These fail with FailedPrecondition unless the shard still has the epoch of its descriptor.
+  // A change that may have been applied, or still may be, fails with Unknown.
   StatusTask compare_checksums(kv::ShardDescriptor shard);
   StatusTask change_voters(kv::ShardDescriptor shard, std::vector<NodeId> voters);
   StatusTask transfer_leadership(kv::ShardDescriptor shard, NodeId target,
@@ -27,7 +28,8 @@ class ShardClient {
   StatusTask merge_following_shard(kv::ShardDescriptor left);
 
  private:
-  ResultTask<kv::ShardStatus> run_shard_operation(kv::ShardDescriptor shard,
+  ResultTask<kv::ShardStatus> send_request(std::string key, kv::AdminRequest request, MonotonicTime deadline);
+  StatusTask run_shard_operation(kv::ShardDescriptor shard,
                                                   kv::AdminRequest request);
 
   Reactor& reactor_;

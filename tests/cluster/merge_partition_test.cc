@@ -1,6 +1,6 @@
 // Merges during which the link between the two leaders breaks.
 #include "cluster/cluster_fixture.h"
-#include "cluster/shard_client.h"
+#include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -52,15 +52,25 @@ TEST_P(MergePartitionTest, BothRangesServeOnEveryNode) {
   }
 }
 
-// The left shard cannot log its decision without the disks of a majority.
-TEST_P(MergePartitionTest, StatusCountsAShardThatStaysFrozen) {
-  start_merge();
-  for (const size_t index : {0, 2}) nodes_[index].machine.disk.set_stalled(true);
-  const bool is_readable = get_value(1, right_key_).ok();
-  EXPECT_TRUE(is_readable || get_status(1).unavailable_shard_count > 0);
-}
-
 INSTANTIATE_TEST_SUITE_P(EachStep, MergePartitionTest, testing::Range(0, 80, 4));
+
+using FrozenShardTest = ClusterFixture;
+
+TEST_F(FrozenShardTest, CountsAsUnavailableUntilItIsUnfrozen) {
+  create_cluster(3);
+  std::vector<NodeId> nodes = list_voters(find_shard("k"));
+  std::ranges::sort(nodes);
+  for (const auto operation : {kv::AdminOperation::Freeze, kv::AdminOperation::Unfreeze}) {
+    const auto result = await_result<absl::StatusOr<kv::ShardStatus>>([&](auto on_done) {
+      kv::send_admin_request(nodes_[0].node->get_router(0), "k",
+                             {.operation = operation, .epoch = find_shard("k").epoch, .nodes = nodes},
+                             nodes_[0].runtime->get_reactor(0).get_time() + 10s, on_done);
+    });
+    ASSERT_EQ(result.status(), absl::OkStatus());
+    simulation_.run_for(2s);
+    EXPECT_EQ(get_status().unavailable_shard_count, operation == kv::AdminOperation::Freeze ? 1 : 0);
+  }
+}
 
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -15,11 +15,17 @@ TEST_F(StopApprovalTest, RestoredNodeCountsOnlyOnceItVotes) {
   start_node(2);
   simulation_.run_for(20s);
   ASSERT_TRUE(wait_until_healthy(30s));
-  nodes_[0].node->shut_down();
-  ASSERT_TRUE(simulation_.run_until([&] { return !nodes_[0].node; }, 10s));
+  // The leaders must have its acknowledgments, or they would report it as lagging.
+  for (size_t index = 0; index < reactor_count_; ++index) {
+    nodes_[0].node->get_store(index).drain_leaders([] {});
+  }
+  simulation_.run_for(100ms);
+  crash_node(0);
   nodes_[0].machine.disk.restore_image(image, simulation::RestoreLevel::File);
   start_node(0);
 
+  simulation_.run_for(500ms);
+  ASSERT_FALSE(nodes_[0].node->is_serving());
   ASSERT_TRUE(wait_until_healthy(30s, 2));
   EXPECT_TRUE(nodes_[0].node->is_serving());
   crash_node(1);

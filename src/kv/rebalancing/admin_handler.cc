@@ -13,21 +13,27 @@ constexpr Duration checksum_timeout = 20s;
 constexpr Duration checksum_retry_delay = 100ms;
 constexpr int max_checksum_attempt_count = 200;
 
+bool is_shard_change(AdminOperation operation) {
+  return operation != AdminOperation::Describe && operation != AdminOperation::CompareReplicas;
+}
+
 }  // namespace
 
 void AdminHandler::receive_request(const Request& request) {
-  spawn_task(answer_request({request.responder, std::string(request.key)},
+  spawn_task(answer_request({request.responder, std::string(request.key), request.is_retry},
                             decode_trusted<AdminRequest>(request.payload)));
 }
 
 Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest request) {
   const auto position = pending_requests_.insert(pending_requests_.end(), pending);
+  // A refusal must not claim that an earlier attempt had no effect.
+  const bool may_have_applied = pending.is_retry && is_shard_change(request.operation);
   const absl::Status status = co_await execute_request(std::move(request));
   pending_requests_.erase(position);
   if (status.ok()) {
     runner_.get_replica().send_reply(pending.responder, encode(get_status()));
   } else {
-    runner_.get_replica().send_error(pending.responder, status);
+    runner_.get_replica().send_error(pending.responder, may_have_applied ? absl::UnknownError(status.message()) : status);
   }
 }
 
@@ -125,7 +131,7 @@ void AdminHandler::receive_checksum(NodeId node, const ChecksumReport& report) {
 }
 
 void AdminHandler::redirect_requests() {
-  for (const auto& [responder, key] : pending_requests_) {
+  for (const auto& [responder, key, is_retry] : pending_requests_) {
     runner_.get_context().send_redirect(responder, key);
   }
 }

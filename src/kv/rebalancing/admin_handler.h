@@ -29,6 +29,7 @@ class AdminHandler {
   struct PendingRequest {
     Responder responder;
     std::string key;
+    bool is_retry = false;
   };
 
   Task<void> answer_request(PendingRequest pending, AdminRequest request);

@@ -333,6 +333,8 @@ void Router::receive_redirect(std::string_view message) {
   const auto redirect = decode_trusted<Redirect>(message);
   if (redirect.route) routes_.update_route(*redirect.route);
   if (PendingRequest* request = find_request(redirect.attempt_id)) {
+    // A resigning leader also redirects the administrative requests that it has started.
+    request->has_unanswered_attempt |= request->options.kind == RequestKind::Admin;
     start_attempt(*request, /*was_redirected=*/true);
   }
 }
