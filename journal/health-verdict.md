@@ -10,5 +10,5 @@ The server now computes the `condition` that both show. `healthy` is false while
 It stays true beside a dead node whose replicas are rebuilt, because scripts wait for a repair with
 `--wait-healthy`; `status` then prints "degraded".
 
-`tests/integration/test_dashboard_states.py` and `src/server/monitoring/cluster_json_test.cc` test it. A
+`tests/integration/test_dashboard.py` and `src/server/monitoring/cluster_json_test.cc` test it. A
 rollout that waits for `healthy` now stops while a disk is full.

@@ -207,7 +207,7 @@ StatusTask Administrator::move_replica(ShardId shard, std::string source_node,
   CO_RETURN_IF_ERROR(
       validate_move(*view, descriptor, *view->find_node(source), *view->find_node(target)));
   co_return co_await change_voters_with_reservations(peer_client_, shard_client_, descriptor,
-                                                 replace_voter(descriptor, source, target));
+                                                     replace_voter(descriptor, source, target));
 }
 
 StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node) {

@@ -51,7 +51,8 @@ StatusTask ShardClient::run_shard_operation(kv::ShardDescriptor shard, kv::Admin
   const MonotonicTime deadline =
       reactor_.get_time() +
       (copies_no_data ? operation_timeout : get_replica_change_timeout(initial.size_bytes));
-  const absl::Status status = (co_await send_request(shard.range.start, request, deadline)).status();
+  const absl::Status status =
+      (co_await send_request(shard.range.start, request, deadline)).status();
   const bool is_outcome_known = !absl::IsUnknown(status) && !absl::IsUnavailable(status);
   if (is_outcome_known || request.operation == CompareReplicas) co_return status;
 

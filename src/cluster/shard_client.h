@@ -28,9 +28,9 @@ class ShardClient {
   StatusTask merge_following_shard(kv::ShardDescriptor left);
 
  private:
-  ResultTask<kv::ShardStatus> send_request(std::string key, kv::AdminRequest request, MonotonicTime deadline);
-  StatusTask run_shard_operation(kv::ShardDescriptor shard,
-                                                  kv::AdminRequest request);
+  ResultTask<kv::ShardStatus> send_request(std::string key, kv::AdminRequest request,
+                                           MonotonicTime deadline);
+  StatusTask run_shard_operation(kv::ShardDescriptor shard, kv::AdminRequest request);
 
   Reactor& reactor_;
   kv::Router& router_;

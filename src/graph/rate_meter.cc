@@ -8,8 +8,19 @@ namespace {
 
 constexpr Duration window_duration = 400ms;
 constexpr double window_seconds = std::chrono::duration<double>(window_duration).count();
-constexpr ptrdiff_t max_busiest_list_count = 64;
+constexpr size_t max_busiest_list_count = 64;
 constexpr uint64_t min_early_event_count = 512;  // Keeps `rates_` small.
+constexpr int mean_window_count = 10;
+constexpr Duration mean_duration = mean_window_count * window_duration;
+
+void retain_busiest_lists(std::vector<HotList>& lists, size_t max_count) {
+  const auto end = lists.begin() + static_cast<ptrdiff_t>(std::min(lists.size(), max_count));
+  std::partial_sort(lists.begin(), end, lists.end(), [](const auto& left, const auto& right) {
+    return std::tie(left.reads_per_second, left.list) >
+           std::tie(right.reads_per_second, right.list);
+  });
+  lists.erase(end, lists.end());
+}
 
 }  // namespace
 
@@ -25,22 +36,41 @@ void RateMeter::add_events(const ListId& list, uint64_t event_count, MonotonicTi
 void RateMeter::advance_window(MonotonicTime now) {
   if (now - window_start_ < window_duration) return;
   const double seconds = std::chrono::duration<double>(now - window_start_).count();
-  window_start_ = now;
+  const MonotonicTime start_time = std::exchange(window_start_, now);
   busiest_.clear();
   for (const auto& [list, count] : event_counts_) {
     busiest_.push_back({list, static_cast<double>(count) / seconds});
   }
   event_counts_.clear();
 
-  const auto end = busiest_.begin() + std::min(std::ssize(busiest_), max_busiest_list_count);
-  std::partial_sort(busiest_.begin(), end, busiest_.end(), [](const auto& left, const auto& right) {
-    return std::tie(left.reads_per_second, left.list) >
-           std::tie(right.reads_per_second, right.list);
-  });
-  busiest_.erase(end, busiest_.end());
+  retain_busiest_lists(busiest_, max_busiest_list_count);
+  recent_windows_.push_back({start_time, seconds, busiest_});
+  std::erase_if(recent_windows_,
+                [&](const Window& window) { return now - window.start_time > mean_duration; });
   max_rate_ = busiest_.empty() ? 0 : busiest_.front().reads_per_second;
   rates_.clear();
   for (const HotList& entry : busiest_) rates_[entry.list] = entry.reads_per_second;
+}
+
+std::vector<HotList> RateMeter::estimate_busiest_lists(size_t max_list_count) const {
+  absl::flat_hash_map<ListId, double> counts;
+  double seconds = 0;
+  for (const Window& window : recent_windows_) {
+    seconds += window.duration_seconds;
+    for (const HotList& entry : window.busiest_lists) {
+      counts[entry.list] += entry.reads_per_second * window.duration_seconds;
+    }
+  }
+  // The windows cover less only if an idle period precedes them.
+  seconds = std::max(seconds, (mean_window_count - 1) * window_seconds);
+  std::vector<HotList> lists;
+  for (const auto& [list, count] : counts) {
+    const double rate = get_rate(list);
+    lists.push_back(
+        {list, rate * window_seconds >= min_early_event_count ? rate : count / seconds});
+  }
+  retain_busiest_lists(lists, max_list_count);
+  return lists;
 }
 
 double RateMeter::get_rate(const ListId& list) const {

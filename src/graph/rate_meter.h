@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <deque>
 #include <vector>
 
 #include "graph/graph_service.h"
@@ -27,13 +28,23 @@ class RateMeter {
   double get_rate(const ListId& list) const;
   double get_max_rate() const { return max_rate_; }
   const std::vector<HotList>& get_busiest_lists() const { return busiest_; }
+  // The same for an operator. One window has too few samples of a low rate, so this reports its
+  // mean over the last 4 s.
+  std::vector<HotList> estimate_busiest_lists(size_t max_list_count) const;
 
  private:
+  struct Window {
+    MonotonicTime start_time;
+    double duration_seconds = 0;
+    std::vector<HotList> busiest_lists;
+  };
+
   MonotonicTime window_start_;
   absl::flat_hash_map<ListId, uint64_t> event_counts_;
   std::vector<HotList> busiest_;  // By descending rate.
   absl::flat_hash_map<ListId, double> rates_;
   double max_rate_ = 0;
+  std::deque<Window> recent_windows_;
 };
 
 }  // namespace hivegraph::graph

@@ -19,5 +19,18 @@ TEST(RateMeterTest, ReportsABurstBeforeItsWindowEndsAndThenForgetsIt) {
   EXPECT_EQ(meter.get_max_rate(), 0);
 }
 
+TEST(RateMeterTest, EstimateOfALowRateSpansSeveralWindows) {
+  const ListId list{.vertex = VertexId{7}};
+  MonotonicTime now{1h};
+  RateMeter meter;
+  for (int index = 0; index < 20; ++index) {
+    meter.add_events(list, index % 2 == 0 ? 40 : 160, now);
+    meter.advance_window(now += 400ms);
+    if (index >= 10) EXPECT_NEAR(meter.estimate_busiest_lists(1).at(0).reads_per_second, 250, 1);
+  }
+  meter.advance_window(now + 5s);
+  EXPECT_TRUE(meter.estimate_busiest_lists(1).empty());
+}
+
 }  // namespace
 }  // namespace hivegraph::graph

@@ -18,8 +18,9 @@ class ChangeOutcomeTest : public ClusterFixture, public testing::WithParamInterf
     ASSERT_EQ(administer<absl::Status>(3, &Administration::transfer_leader, find_shard("k").id,
                                        get_address(1)),
               absl::OkStatus());
-    ASSERT_EQ(administer<absl::Status>(3, &Administration::split_shard, find_shard("k").id, "k\x10"),
-              absl::OkStatus());
+    ASSERT_EQ(
+        administer<absl::Status>(3, &Administration::split_shard, find_shard("k").id, "k\x10"),
+        absl::OkStatus());
     ASSERT_TRUE(wait_until_healthy(10s));
     original_ = find_shard("k");
     simulation_.get_network().set_delay({5ms, 5ms});

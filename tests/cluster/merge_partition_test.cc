@@ -62,13 +62,15 @@ TEST_F(FrozenShardTest, CountsAsUnavailableUntilItIsUnfrozen) {
   std::ranges::sort(nodes);
   for (const auto operation : {kv::AdminOperation::Freeze, kv::AdminOperation::Unfreeze}) {
     const auto result = await_result<absl::StatusOr<kv::ShardStatus>>([&](auto on_done) {
-      kv::send_admin_request(nodes_[0].node->get_router(0), "k",
-                             {.operation = operation, .epoch = find_shard("k").epoch, .nodes = nodes},
-                             nodes_[0].runtime->get_reactor(0).get_time() + 10s, on_done);
+      kv::send_admin_request(
+          nodes_[0].node->get_router(0), "k",
+          {.operation = operation, .epoch = find_shard("k").epoch, .nodes = nodes},
+          nodes_[0].runtime->get_reactor(0).get_time() + 10s, on_done);
     });
     ASSERT_EQ(result.status(), absl::OkStatus());
     simulation_.run_for(2s);
-    EXPECT_EQ(get_status().unavailable_shard_count, operation == kv::AdminOperation::Freeze ? 1 : 0);
+    EXPECT_EQ(get_status().unavailable_shard_count,
+              operation == kv::AdminOperation::Freeze ? 1 : 0);
   }
 }
 

@@ -62,5 +62,26 @@ TEST_F(StatusTest, TwoReplicasInOneFailureDomainCountAsOne) {
   }
 }
 
+TEST_F(StatusTest, PauseOfTheAskingNodeIsNoOutage) {
+  create_cluster(4);
+  nodes_[0].runtime->pause();
+  simulation_.run_for(2s);
+  nodes_[0].runtime->resume();
+  const ClusterStatus status = get_status();
+  EXPECT_TRUE(std::ranges::all_of(status.nodes, &NodeStatus::is_live));
+  EXPECT_EQ(status.unavailable_shard_count, 0);
+}
+
+TEST_F(StatusTest, ShardWithoutALeaderKeepsItsSize) {
+  create_cluster(3);
+  put_all_keys("value");
+  simulation_.run_for(30s);
+  const uint64_t size_bytes = get_status().nodes[0].size_bytes;
+  crash_node(1);
+  crash_node(2);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_status().nodes[0].size_bytes, size_bytes);
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -79,8 +79,9 @@ TEST_F(TransferSpaceTest, MergeMovesNoReplicaToANodeWithoutHeadroom) {
   fill_prefix('\x11');
   ASSERT_EQ(move_first_shard(), absl::OkStatus());
   set_free_bytes(3, get_reserve_bytes() * 7 / 4);
-  EXPECT_THAT(administer<absl::Status>(0, &Administration::merge_shard, find_shard("k").id).ToString(),
-              HasSubstr("disk space"));
+  EXPECT_THAT(
+      administer<absl::Status>(0, &Administration::merge_shard, find_shard("k").id).ToString(),
+      HasSubstr("disk space"));
   EXPECT_THAT(list_voter_indexes(find_shard("k\x11")), testing::ElementsAre(0, 1, 2));
 }
 

@@ -1,10 +1,13 @@
 """The dashboard in a real browser."""
 
+import json
 import os
 import shutil
+from collections.abc import Callable
 
 import pytest
-from harness import execute_pipeline, wait_until
+from harness import Cluster, execute_pipeline, wait_until
+from http_client import fetch_path
 from raw_client import RawClient
 
 webdriver = pytest.importorskip("selenium.webdriver", reason="needs the package group `browser`")
@@ -127,3 +130,76 @@ def test_shows_failures_timeouts_and_unavailable_shards(cluster, browser):
     assert latency.startswith("> 4.1 s")
     wait_for_text(browser, "#health", "Shards unavailable")
     wait_for_text(browser, "#unavailable-shards", f"{others[0].address} (down)")
+
+
+def test_status_agrees_after_the_replicas_of_a_killed_node_are_rebuilt(
+    start_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = start_cluster(4, thread_count=1, server_arguments=["--dead-node-timeout-ms=1000"])
+    wait_until(lambda: len(cluster.run_json("status")["nodes"]) == 4, "all nodes are members")
+    cluster.nodes[3].kill()
+    assert "Cluster is degraded" in cluster.run("status", "--wait-healthy").stdout
+
+
+def test_hottest_list_rises_above_cold_rows_that_precede_the_focus(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    open_dashboard(browser, cluster)
+    script = """
+        const renderVertices = (vertices) => {
+          overview.hot_lists = vertices.map((vertex) => ({type: "like", direction: "IN", vertex}));
+          renderHotLists();
+          return [...document.querySelectorAll("#hot-lists a")];
+        };
+        renderVertices([1, 2, 3])[2].focus();
+        return [...renderVertices([4]), document.activeElement].map((link) => link.text.at(-1));"""
+    assert browser.execute_script(script) == ["4", "1", "3", "3"]
+
+
+def test_lists_a_list_that_only_merges_read(cluster: Cluster, browser: webdriver.Chrome) -> None:
+    open_dashboard(browser, cluster)
+    command = ("EDGE.MERGE", "like", "OUT", 2, 7, 8)
+    repeat_until_hot(browser, cluster.connect(), lambda _: command, "like OUT 7")
+
+
+def test_form_keeps_a_type_that_does_not_exist_yet(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    open_dashboard(browser, cluster, "#block/IN/7")
+    find_element(browser, "#locate button").click()
+    assert browser.current_url.endswith("#block/IN/7")
+    cluster.connect().execute_command("EDGE.CREATETYPE", "block")
+    wait_for_text(browser, "#list-summary", "block IN 7: 0 edges")
+    assert find_element(browser, "[name=type]").get_property("value") == "block"
+
+
+def test_counts_the_commands_of_a_restarted_node(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    node = cluster.nodes[0]
+    open_dashboard(browser, cluster)
+    overviews = []
+    for read_count in (1000, 100):
+        node.restart()
+        cluster.wait_until_healthy()
+        execute_pipeline(node.connect(), [("KV.GET", "key")] * read_count)
+        overviews.append(json.loads(fetch_path(node, "/api/overview")[1]))
+    script = "overview = arguments[1]; return computeSample(arguments[0], overview.nodes).readRate"
+    seconds = (overviews[1]["time_ms"] - overviews[0]["time_ms"]) / 1000
+    assert browser.execute_script(script, *overviews) == pytest.approx(100 / seconds)
+
+
+def test_shows_no_rate_for_the_time_in_which_its_node_was_down(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    open_dashboard(browser, cluster)
+    wait_for_text(browser, "#failure-rate", "0")
+    cluster.nodes[0].kill()
+    wait_for_text(browser, "#health", "No status")
+    browser.execute_script("""
+        const figure = getElement("failure-rate");
+        new MutationObserver(() => { window.firstRate ??= figure.textContent; })
+          .observe(figure, {childList: true});""")
+    cluster.nodes[0].start()
+    rate = wait_until(lambda: browser.execute_script("return window.firstRate"), "it has refreshed")
+    assert rate == "\N{EN DASH}"

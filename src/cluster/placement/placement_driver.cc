@@ -205,7 +205,8 @@ void PlacementDriver::start_merges(const PlacementInput& input) {
     // The jitter separates the attempts of adjacent shards, which exclude each other.
     const auto percentage = static_cast<int64_t>(10 + context_.reactor.generate_random() % 50);
     history.next_merge_time = now + context_.options.merge_delay * percentage / 100;
-    spawn_and_ignore_result(track_operation(left.id, try_merge(peer_client_, shard_client_, shard.status)));
+    spawn_and_ignore_result(
+        track_operation(left.id, try_merge(peer_client_, shard_client_, shard.status)));
   }
 }
 

@@ -46,8 +46,7 @@ bool Fetcher::is_hot(const ListId& list) const {
 
 std::vector<HotList> Fetcher::get_hot_lists(size_t max_list_count) {
   read_rates_.advance_window(context_.reactor.get_time());
-  std::vector<HotList> lists = read_rates_.get_busiest_lists();
-  lists.resize(std::min(lists.size(), max_list_count));
+  std::vector<HotList> lists = read_rates_.estimate_busiest_lists(max_list_count);
   for (HotList& entry : lists) entry.relay_count = relays_.get_relay_count(entry.list);
   return lists;
 }

@@ -133,6 +133,9 @@ class ReactorService final : public GraphService {
     if (validate_argument("limit", request.limit, 1, max_page_limit, on_done) &&
         validate_argument("vertex count", request.vertices.size(), 1, max_merge_vertex_count,
                           on_done)) {
+      for (const VertexId vertex : request.vertices) {
+        fetcher_.record_read({request.type, request.direction, vertex});
+      }
       read_merge_page(context_.router, merge_limiter_, request, deadline, std::move(on_done));
     }
   }
@@ -221,10 +224,9 @@ class ReactorService final : public GraphService {
 
   std::vector<HotList> get_write_hot_lists(size_t max_list_count) override {
     write_rates_.advance_window(context_.reactor.get_time());
-    std::vector<HotList> lists = write_rates_.get_busiest_lists();
-    lists.resize(std::min(lists.size(), max_list_count));
+    std::vector<HotList> lists = write_rates_.estimate_busiest_lists(max_list_count);
     for (HotList& entry : lists) {
-      entry = {.list = entry.list, .writes_per_second = write_rates_.get_rate(entry.list)};
+      entry = {.list = entry.list, .writes_per_second = entry.reads_per_second};
     }
     return lists;
   }

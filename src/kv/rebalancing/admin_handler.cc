@@ -33,7 +33,8 @@ Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest req
   if (status.ok()) {
     runner_.get_replica().send_reply(pending.responder, encode(get_status()));
   } else {
-    runner_.get_replica().send_error(pending.responder, may_have_applied ? absl::UnknownError(status.message()) : status);
+    runner_.get_replica().send_error(
+        pending.responder, may_have_applied ? absl::UnknownError(status.message()) : status);
   }
 }
 

@@ -57,6 +57,7 @@ Task<HttpResponse> get_overview(Services& services) {
     overview["traffic"][std::to_string(format_as(node.node))] = {
         {"reads", node.read_latency_counts},
         {"writes", node.write_latency_counts},
+        {"uptime_ms", node.uptime / 1ms},
         {"failure_count", node.failure_count},
         {"remaining_capacity_percent", node.remaining_capacity_percent},
         {"resident_memory_bytes", node.resident_memory_bytes}};

@@ -59,6 +59,7 @@ NodeTraffic summarize_traffic(const NodeSample& sample) {
   traffic.read_latency_counts.assign(reads.counts.begin(), reads.counts.end());
   traffic.write_latency_counts.assign(writes.counts.begin(), writes.counts.end());
   traffic.remaining_capacity_percent = sample.get_remaining_capacity_percent();
+  traffic.uptime = sample.uptime;
   return traffic;
 }
 

@@ -54,6 +54,7 @@ struct NodeTraffic {
   uint64_t resident_memory_bytes = 0;
   std::vector<graph::HotList> hot_lists;
   uint64_t remaining_capacity_percent = 0;
+  Duration uptime{};
 };
 
 // One for each node. It is set up before the runtime runs, and then usable on every reactor.
