@@ -19,13 +19,17 @@ struct ProgressRecord {
   MonotonicTime monotonic_time;
   std::string boot_id;
 
-  // ProgressFiles sets the remaining fields.
+  // ProgressFiles sets these fields.
   uint64_t sequence = 0;  // Zero in format version 1.
   FileIdentity previous_file;
   std::map<std::string, FileIdentity> log_segments;  // By file name.
   uint64_t generation = 0;                           // See rpc::TransportOptions.
   std::vector<rpc::PeerRecord> starts;  // Of the recent runs on this store, newest first.
   std::optional<FileIdentity> sentinel_file;
+
+  // Set by the caller. Nothing had changed since the previous record, so the node can have run for
+  // any time without saving another.
+  bool is_idle = false;
 };
 
 // Stores the ProgressRecord in two files in turn. Each record holds the identities of the other

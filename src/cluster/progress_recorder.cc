@@ -20,8 +20,12 @@ ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime reco
   // The monotonic clock of a suspended virtual machine can stop, so the wall clock may add to it.
   const Duration record_age =
       std::max(now.monotonic_time - record.monotonic_time, now.wall_time - record.wall_time);
-  // A greater difference can be a jump of cluster time, which says nothing about the uptime.
-  const Duration uptime = std::min(stored_time - record.cluster_time, 2 * save_interval);
+  // Only an idle node leaves its record unchanged for long. Otherwise a greater difference is a
+  // jump of cluster time, which says nothing about the uptime.
+  const Duration difference = stored_time - record.cluster_time;
+  const Duration uptime = record.is_idle && difference <= record_age + save_interval
+                              ? difference
+                              : std::min(difference, 2 * save_interval);
   return stored_time + std::clamp(record_age - uptime, Duration{}, max_counted_downtime);
 }
 
@@ -33,16 +37,18 @@ Task<> ProgressRecorder::save_periodically() {
 }
 
 Task<> ProgressRecorder::save_if_changed() {
-  const ProgressRecord record{.log_position = stores_.node_store.get_log().get_durable_position(),
-                              .peers = peer_client_.transport.get_peer_records(),
-                              .cluster_time = peer_client_.endpoint.get_cluster_time(),
-                              .wall_time = context_.reactor.get_wall_time(),
-                              .monotonic_time = context_.reactor.get_time(),
-                              .boot_id = context_.options.boot_id};
-  if (saved_record_.wall_time != WallTime{} && record.log_position == saved_record_.log_position &&
-      record.peers == saved_record_.peers) {
-    co_return;
-  }
+  ProgressRecord record{.log_position = stores_.node_store.get_log().get_durable_position(),
+                        .peers = peer_client_.transport.get_peer_records(),
+                        .cluster_time = peer_client_.endpoint.get_cluster_time(),
+                        .wall_time = context_.reactor.get_wall_time(),
+                        .monotonic_time = context_.reactor.get_time(),
+                        .boot_id = context_.options.boot_id};
+  const Duration time_jump = (record.cluster_time - saved_record_.cluster_time) -
+                             (record.monotonic_time - saved_record_.monotonic_time);
+  record.is_idle = saved_record_.wall_time != WallTime{} &&
+                   record.log_position == saved_record_.log_position &&
+                   record.peers == saved_record_.peers;
+  if (record.is_idle && saved_record_.is_idle && time_jump < save_interval) co_return;
   const absl::Status status = co_await run_job(node_files_.executor, context_.reactor,
                                                [&] { return files_.save_record(record); });
   if (status.ok()) {

@@ -38,6 +38,15 @@ TEST_F(ClusterTimeEstimateTest, CountsDowntimeAfterUnrecordedJumpOfClusterTime) 
   EXPECT_EQ(count_downtime(20s, 20s), 5s);
 }
 
+TEST_F(ClusterTimeEstimateTest, DoesNotCountAnIdlePeriodAsDowntime) {
+  record.is_idle = true;
+  recovered_time = record.cluster_time + 13s;
+  EXPECT_EQ(count_downtime(13100ms, 13100ms), 100ms);
+  EXPECT_EQ(count_downtime(20s, 20s), 5s);
+  recovered_time += 1h;
+  EXPECT_EQ(count_downtime(20s, 20s), 5s);
+}
+
 TEST_F(ClusterTimeEstimateTest, ExpiresEveryWriteWhenDowntimeIsUnknown) {
   EXPECT_EQ(count_downtime(1s, 1s, "another boot"), 5s);
   record = {};
