@@ -23,6 +23,12 @@ namespace hivegraph::rpc {
 inline constexpr uint32_t protocol_version = 3;
 inline constexpr size_t max_address_length = 259;
 
+struct Greeting {
+  std::array<char, 12> magic{"HIVEGRAPH\r\n"};
+  uint32_t version = protocol_version;
+  std::array<char, 16> nonce{};
+};
+
 // Names a data connection of a session. On each node it belongs to the reactor of `lane`, and it
 // carries the messages that the reactors with exactly that index send.
 struct LinkId {
@@ -104,12 +110,6 @@ class Handshake {
   bool has_sent_hello() const { return has_sent_hello_; }
 
  private:
-  struct Greeting {
-    std::array<char, 12> magic{"HIVEGRAPH\r\n"};
-    uint32_t version = protocol_version;
-    std::array<char, 16> nonce{};
-  };
-
   using Signature = std::array<unsigned char, 32>;
 
   struct SignedHello {

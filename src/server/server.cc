@@ -18,6 +18,7 @@
 #include "server/memory_controller.h"
 #include "server/monitoring/http_routes.h"
 #include "server/monitoring/monitor.h"
+#include "server/upgrade_check.h"
 #include "storage/page_engine.h"
 
 namespace hivegraph::server {
@@ -254,6 +255,7 @@ absl::Status run_server(ServerOptions options) {
   configure_allocator(options.memory_mib);
   SystemRuntimeOptions runtime_options{.reactor_count = options.reactor_count};
   if (options.uses_tls()) runtime_options.tls = options.tls;
+  RETURN_IF_ERROR(check_peers_before_upgrade(options.node, runtime_options));
   while (true) {
     ASSIGN_OR_RETURN(const auto runtime, create_system_runtime(runtime_options));
     const absl::Status status = Server(*runtime, options).run();
