@@ -23,14 +23,19 @@ void LogStallDetector::observe_tick(const LogProgress& progress) {
   if (++healthy_ticks_ >= stall_recovery_duration) timeout_ = base_timeout_;
 }
 
-void ClockRateMonitor::observe_times(MonotonicTime local_time, MonotonicTime remote_time) {
+void ClockRateMonitor::observe_times(MonotonicTime local_time, MonotonicTime remote_time,
+                                     int remote_sign) {
+  remote_sign_ = remote_sign;
   if (window_local_start_) {
     const Duration local_elapsed = local_time - *window_local_start_;
     const Duration remote_elapsed = remote_time - window_remote_start_;
     if (std::max(local_elapsed, remote_elapsed) < min_window_duration) return;
     const Duration tolerance = remote_elapsed / tolerated_deviation_divisor;
-    const int sign = (local_elapsed > remote_elapsed + tolerance ? 1 : 0) -
-                     (local_elapsed < remote_elapsed - tolerance ? 1 : 0);
+    const auto get_sign = [difference = local_elapsed - remote_elapsed](Duration limit) {
+      return (difference > limit ? 1 : 0) - (difference < -limit ? 1 : 0);
+    };
+    const int sign = get_sign(tolerance);
+    recent_sign_ = get_sign(tolerance / 2);
     same_sign_window_count_ = sign == window_sign_ ? same_sign_window_count_ + 1 : 1;
     window_sign_ = sign;
   }
@@ -39,7 +44,9 @@ void ClockRateMonitor::observe_times(MonotonicTime local_time, MonotonicTime rem
 }
 
 int ClockRateMonitor::get_deviation_sign() const {
-  return same_sign_window_count_ >= min_deviating_window_count ? window_sign_ : 0;
+  return same_sign_window_count_ >= min_deviating_window_count && remote_sign_ == -window_sign_
+             ? window_sign_
+             : 0;
 }
 
 }  // namespace hivegraph::rpc

@@ -28,10 +28,15 @@ class LogStallDetector {
   Ticks timeout_ = base_timeout_;
 };
 
-// Compares the rate of the local monotonic clock with that of one peer.
+// Compares the rate of the local monotonic clock with that of one peer. A growing delay makes each
+// clock look fast to its own node, so only a deviation that the peer sees reversed counts.
 class ClockRateMonitor {
  public:
-  void observe_times(MonotonicTime local_time, MonotonicTime remote_time);
+  // `remote_sign` is the peer's get_recent_sign().
+  void observe_times(MonotonicTime local_time, MonotonicTime remote_time, int remote_sign);
+
+  // Like get_deviation_sign(), for half of the tolerance and this node's last measurement alone.
+  int get_recent_sign() const { return recent_sign_; }
 
   // Returns 1 if the local clock has stayed over 10% faster, -1 if slower, and otherwise 0.
   int get_deviation_sign() const;
@@ -40,6 +45,8 @@ class ClockRateMonitor {
   std::optional<MonotonicTime> window_local_start_;
   MonotonicTime window_remote_start_;
   int window_sign_ = 0;
+  int recent_sign_ = 0;
+  int remote_sign_ = 0;
   int same_sign_window_count_ = 0;
 };
 

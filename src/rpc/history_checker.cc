@@ -34,6 +34,16 @@ HistoryChecker::HistoryChecker(const LocalNode& local)
     known_peers_.insert(record.node);
 }
 
+bool HistoryChecker::is_starting() const {
+  return local_.get_control_reactor().get_time() < confirmation_deadline_;
+}
+
+// Some of the peers that an old store knows may no longer exist.
+bool HistoryChecker::is_outvoted() const {
+  return is_majority(refusing_peers_.size()) ||
+         (!is_starting() && refusing_peers_.size() > agreeing_peers_.size() + 1);
+}
+
 HistoryReport HistoryChecker::create_report(NodeId peer) const {
   const auto entry = assessments_.find(peer);
   const Assessment assessment = entry == assessments_.end() ? Assessment{} : entry->second;
@@ -102,13 +112,12 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
   if (peer.verdict == Pending) return self.verdict == Consistent ? Accept : AwaitVerdict;
   if (is_refused_as_fork(self, peer)) {
     if (known_peers_.contains(remote.node)) refusing_peers_.insert(remote.node);
-    return peer.is_confirmed && is_majority(refusing_peers_.size()) ? LocalStoreIsFork : Refuse;
+    return peer.is_confirmed && is_outvoted() ? LocalStoreIsFork : Refuse;
   }
   refusing_peers_.erase(remote.node);
   if (is_refused_as_fork(peer, self)) return Refuse;
   if (self.verdict == UnknownProcess) {
-    const bool is_starting = local_.get_control_reactor().get_time() < confirmation_deadline_;
-    return is_starting && !peer.is_confirmed ? AwaitVerdict : LocalStoreIsOld;
+    return is_starting() && !peer.is_confirmed ? AwaitVerdict : LocalStoreIsOld;
   }
   assessment.verdict = Consistent;
   return Accept;

@@ -48,6 +48,8 @@ class HistoryChecker {
   HistoryVerdict get_remote_verdict(const Hello& remote) const;
   bool is_majority(size_t node_count) const { return 2 * node_count > known_peers_.size() + 1; }
   bool is_confirmed() const { return is_majority(agreeing_peers_.size() + 1); }
+  bool is_starting() const;
+  bool is_outvoted() const;
 
   const LocalNode& local_;
   const MonotonicTime confirmation_deadline_;

@@ -183,8 +183,6 @@ absl::Status PeerManager::observe_hello(const Hello& remote) {
   if (remembered.incarnation != remote.incarnation) {
     RETURN_IF_ERROR(validate_progress(remote.get_start_record(), remembered));
   }
-  local_.update_peer_record(
-      {remote.node, remote.incarnation, remote.stamp.log_position, remote.generation});
   peer.learned_address = remote.get_address();
   if (peer.is_down && remote.purpose.kind == ConnectionKind::Identification) connect_peer(peer);
   return absl::OkStatus();

@@ -19,6 +19,7 @@ struct Heartbeat {
   Duration monotonic_time{};
   // Listing a link also asks the initiator of the session to open it.
   std::vector<std::pair<LinkId, uint64_t>> sent_sizes_bytes;
+  int clock_deviation_sign = 0;
 };
 
 }  // namespace
@@ -102,10 +103,14 @@ void Session::request_link(LinkId id) {
 void Session::add_link(LinkId id, std::unique_ptr<Stream> stream) {
   LinkState& link = links_[id];
   link.handshake.reset();
+  has_opened_link_ = true;
   handlers_.on_link_opened({remote_.node, get_id(), id, link.counters, std::move(stream)});
 }
 
 void Session::update_peer_record() {
+  // Until the peer has judged the previous record and accepted the session, that record can be the
+  // only evidence of a fork.
+  if (!has_received_heartbeat_ && !has_opened_link_) return;
   uint64_t position = control_counters_->remote_log_position.get_value();
   for (const auto& [id, link] : links_) {
     position = std::max(position, link.counters->remote_log_position.get_value());
@@ -119,6 +124,7 @@ void Session::send_heartbeat() {
   for (const auto& [id, link] : links_) {
     heartbeat.sent_sizes_bytes.emplace_back(id, link.counters->sent_size_bytes.get_value());
   }
+  heartbeat.clock_deviation_sign = clock_rate_monitor_.get_recent_sign();
   writer_.open_frame();
   writer_.append_bytes(encode(heartbeat));
   writer_.close_frame(local_.create_stamp(reactor_));
@@ -129,9 +135,10 @@ absl::Status Session::receive_heartbeat(const Frame& frame) {
   RETURN_IF_ERROR(local_.observe_stamp(reactor_, frame.stamp));
   ASSIGN_OR_RETURN(const Heartbeat heartbeat, decode<Heartbeat>(frame.body));
   silent_ticks_ = {};
-  has_received_heartbeat_ = true;
+  if (!std::exchange(has_received_heartbeat_, true)) update_peer_record();
   remote_interval_ = heartbeat.requested_interval;
-  clock_rate_monitor_.observe_times(reactor_.get_time(), MonotonicTime(heartbeat.monotonic_time));
+  clock_rate_monitor_.observe_times(reactor_.get_time(), MonotonicTime(heartbeat.monotonic_time),
+                                    heartbeat.clock_deviation_sign);
   if (!std::exchange(is_accepted_, true)) handlers_.on_accepted();
 
   const size_t lane_count =

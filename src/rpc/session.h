@@ -81,6 +81,7 @@ class Session {
   Handlers handlers_;
   bool is_accepted_;
   bool has_received_heartbeat_ = false;
+  bool has_opened_link_ = false;
 
   std::shared_ptr<ConnectionCounters> control_counters_ = std::make_shared<ConnectionCounters>();
   FrameWriter writer_;

@@ -551,6 +551,16 @@ TEST_P(TransportTest, OnlyNodeWithWrongClockRateStops) {
   EXPECT_FALSE(first.runtime->get_stop_reason() || third.runtime->get_stop_reason());
 }
 
+TEST_P(TransportTest, GrowingNetworkDelayStopsNoNode) {
+  watch_all_peers();
+  for (Duration delay = 15ms; delay < 4s; delay += 15ms) {
+    simulation.run_for(100ms);
+    simulation.get_network().set_delay({delay, delay});
+  }
+  EXPECT_THAT(first.events, testing::Not(testing::Contains(PeerEvent::Down)));
+  for (const auto* node : {&first, &second, &third}) EXPECT_FALSE(node->runtime->get_stop_reason());
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, TransportTest, testing::Range(0, 8));
 
 }  // namespace
