@@ -86,6 +86,10 @@ void print_status(const Json& status) {
       fmt::print("Node {} is slow ({}); other nodes lead its shards\n", node.value("address", ""),
                  resource);
     }
+    if (node.value("replaced_missing_store", false)) {
+      fmt::print("Node {} started without its earlier store; check that its disk is mounted\n",
+                 node.value("address", ""));
+    }
     if (const int count = node.value("superseded_history_count", 0); count > 0) {
       fmt::print(
           "Node {} keeps {} superseded histories, whose acknowledged writes the cluster may lack; "

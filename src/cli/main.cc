@@ -26,6 +26,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_server_commands(app);
   add_local_cluster_commands(app);
   add_admin_commands(app);
+  add_superseded_command(app);
 
   // Data subcommands.
   add_data_commands(app);

@@ -24,6 +24,8 @@ struct NodeStatus {
   uint64_t superseded_history_count = 0;  // See DataDirectory.
   bool is_starting = false;
   bool is_stopping = false;
+  // Its process started on an empty data directory, and has replaced a member.
+  bool has_replaced_missing_store = false;
 };
 
 struct ShardReport {

@@ -232,6 +232,9 @@ class ClusterNode final : public Node {
   }
 
   absl::Status load_membership() {
+    components_->context.was_data_directory_empty =
+        store_.progress.get_loaded_record().sequence == 0 && !store_.is_copy &&
+        !directory_.was_created_in_version_1() && directory_.get_predecessor() == NodeId{};
     // Peers can replace the metadata, and the proposal is obsolete once the replicas exist.
     const bool has_log_records = store_.stores->get_log().get_durable_position() > 0;
     for (const absl::Status& status :

@@ -24,6 +24,7 @@ struct NodeContext {
   std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
   uint64_t superseded_history_count = 0;  // See DataDirectory.
+  bool was_data_directory_empty = false;  // When this process started.
 };
 
 }  // namespace hivegraph::cluster

@@ -188,6 +188,10 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
     node.is_stopping = reports.at(node.record.id).is_stopping;
     node.slowness = reports.at(node.record.id).slowness;
     node.superseded_history_count = reports.at(node.record.id).superseded_history_count;
+    node.has_replaced_missing_store = reports.at(node.record.id).was_data_directory_empty &&
+                                      std::ranges::any_of(view.nodes, [&](const NodeRecord& other) {
+                                        return other.is_replaced && node.record.replaces(other);
+                                      });
   }
   return status;
 }
@@ -252,7 +256,8 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
                           context_.superseded_history_count,
                           is_starting,
                           context_.is_stopping,
-                          std::string(shard_ids.view())};
+                          std::string(shard_ids.view()),
+                          context_.was_data_directory_empty};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {

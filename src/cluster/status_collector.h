@@ -25,6 +25,7 @@ struct ReplicaReport {
   bool is_stopping = false;
   // The packed ShardIds of all of its replicas. Nodes below cluster version 4 omit it.
   std::optional<std::string> packed_shard_ids;
+  bool was_data_directory_empty = false;
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.

@@ -70,6 +70,19 @@ TEST_F(DiskTest, EmptyStoreReplacesThePreviousIdentity) {
   expect_replacement("old");
 }
 
+TEST_F(DiskTest, StatusReportsANodeThatStartedWithoutItsStore) {
+  crash_node(2);
+  get_disk().wipe_files();
+  start_node(2);
+  simulation_.run_for(10s);
+  EXPECT_TRUE(get_status().nodes[2].has_replaced_missing_store);
+  EXPECT_FALSE(get_status().nodes[1].has_replaced_missing_store);
+  crash_node(2);
+  start_node(2);
+  simulation_.run_for(5s);
+  EXPECT_FALSE(get_status().nodes[2].has_replaced_missing_store);
+}
+
 TEST_F(DiskTest, CurrentCopyKeepsItsIdentity) {
   crash_node(2);
   get_disk().restore_image(get_disk().copy_image(), RestoreLevel::File);
@@ -357,6 +370,16 @@ TEST_F(DiskTest, NodeThatCrashesAsSoonAsItServesCountsItsDowntime) {
   simulation_.run_for(4s);
   start_node(3);
   EXPECT_GT(nodes_[3].node->get_endpoint(0).get_cluster_time(), crash_time + 3s);
+}
+
+TEST_F(DiskTest, QuickRestartAfterAnIdlePeriodDoesNotAdvanceClusterTime) {
+  simulation_.run_for(13s);
+  ASSERT_EQ(put_value(2, "key", "value"), absl::OkStatus());
+  simulation_.run_for(10ms);
+  crash_node(2);
+  start_node(2);
+  EXPECT_LT(nodes_[2].node->get_endpoint(0).get_cluster_time(),
+            nodes_[0].node->get_endpoint(0).get_cluster_time() + 100ms);
 }
 
 TEST_F(DiskTest, RefusesAnUnknownFormatVersionAndKeepsTheStore) {

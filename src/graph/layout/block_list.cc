@@ -67,6 +67,10 @@ size_t BlockList::get_entry_offset(size_t block_index) {
   return sizeof(Summary) + block_index * sizeof(DirectoryEntry);
 }
 
+std::string_view BlockList::get_header_links(std::string_view header) {
+  return header.substr(get_entry_offset(load_value<Summary>(header.data()).directory_size));
+}
+
 std::string_view BlockList::get_directory(size_t begin, size_t end) const {
   if (begin >= end) return {};
   return header_.substr(get_entry_offset(begin), (end - begin) * sizeof(DirectoryEntry));

@@ -64,6 +64,8 @@ class BlockList {
   Link get_block_bound(size_t block_index) const;
   size_t get_block_link_count(size_t block_index) const;
   LinkSpan get_newest_block() const;
+  // Returns the packed links of the newest block in a stored header.
+  static std::string_view get_header_links(std::string_view header);
 
   // Flags are the caller's. Removing the last link clears them.
   uint8_t get_flags() const { return summary_.flags; }

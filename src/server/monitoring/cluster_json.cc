@@ -33,6 +33,7 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"reactor_count", node.record.reactor_count},
           {"replica_count", node.replica_count},
           {"damaged_replica_count", node.damaged_replica_count},
+          {"replaced_missing_store", node.has_replaced_missing_store},
           {"superseded_history_count", node.superseded_history_count},
           {"leader_count", node.leader_count},
           {"size_bytes", node.size_bytes},

@@ -1,0 +1,135 @@
+// Prints the data of a replica that a node has kept under superseded/.
+#include <absl/strings/escaping.h>
+
+#include "cli/command.h"
+#include "cli/operator_commands.h"
+#include "cluster/data_directory.h"
+#include "cluster/metadata.h"
+#include "cluster/record_file.h"
+#include "graph/layout/block_list.h"
+#include "graph/write_messages.h"
+#include "kv/key_value_service.h"
+#include "kv/persistence/shard_scanner.h"
+#include "runtime/system_runtime.h"
+
+namespace hivegraph::cli {
+namespace {
+
+class ReplicaPrinter {
+ public:
+  ReplicaPrinter(KeyRange range, cluster::ClusterView view)
+      : range_(std::move(range)), view_(std::move(view)) {}
+
+  void print_row(std::string_view key, std::string_view value) const {
+    if (key.front() == kv::user_key_prefix) {
+      print_key("key", key, value.substr(kv::value_marker_size_bytes));
+    }
+    if (key.front() != graph::key_space_prefix) return;
+    const auto section = graph::Section::from_key(key);
+    const graph::VertexId vertex = graph::invert_vertex_hash(section.get_vertex_hash());
+    if (key.size() == graph::properties_key_size_bytes) {
+      const auto link = section.parse_position_key(key.substr(0, graph::position_key_size_bytes));
+      return print_edge("properties",
+                        {section.get_type(), vertex, link.value_or(graph::max_link).neighbor}, 0,
+                        value);
+    }
+    if (section.get_kind() == graph::SectionKind::Index) return;
+    const bool is_header = key.size() == graph::section_key_size_bytes || key == range_.start;
+    const std::string_view links = is_header ? graph::BlockList::get_header_links(value) : value;
+    for (size_t offset = 0; offset < links.size(); offset += graph::link_size_bytes) {
+      const graph::Link link = graph::load_link(&links[offset]);
+      if (section.get_kind() == graph::SectionKind::Forward) {
+        print_edge("out", {section.get_type(), vertex, link.neighbor}, link.time_ms, "");
+      } else {
+        print_edge("in", {section.get_type(), link.neighbor, vertex}, link.time_ms, "");
+      }
+    }
+  }
+
+  void print_entry(const raft::Entry& entry) const {
+    if (entry.kind != raft::EntryKind::Command || kv::is_control_entry(entry)) return;
+    std::vector<std::string_view> commands;
+    kv::parse_commands(kv::parse_entry_payload(*entry.payload).body, commands);
+    for (const std::string_view command : commands) {
+      if (range_.start.front() == graph::key_space_prefix) print_edge_command(command);
+      if (range_.start.front() != kv::user_key_prefix) continue;
+      constexpr std::array names = {"put", "put-if-absent", "compare-and-swap", "delete"};
+      const kv::KeyValueWrite write = decode_trusted<kv::KeyValueCommand>(command).write;
+      print_key(names.at(static_cast<size_t>(write.operation)), write.key, write.value);
+    }
+  }
+
+ private:
+  static void print_key(std::string_view kind, std::string_view key, std::string_view value) {
+    fmt::print("{}\t{}\t{}\n", kind, absl::CEscape(std::string(key.substr(1))),
+               absl::CEscape(std::string(value)));
+  }
+
+  void print_edge(std::string_view kind, const graph::EdgeId& edge, uint64_t time_ms,
+                  std::string_view properties) const {
+    const auto type = static_cast<cluster::NameId>(edge.type);
+    const std::optional<uint16_t> index = view_.find_name_index(type);
+    fmt::print("{}\t{}\t{}\t{}\t{}\t{}\n", kind, index ? view_.names[*index] : std::to_string(type),
+               edge.source, edge.target, time_ms, absl::CEscape(std::string(properties)));
+  }
+
+  void print_edge_command(std::string_view bytes) const {
+    const auto step = static_cast<graph::WriteStep>(bytes.front());
+    if (step != graph::WriteStep::Begin && step != graph::WriteStep::Commit) return;
+    const graph::WriteCommand command(bytes);
+    const graph::WriteHeader& header = command.get_header();
+    for (size_t index = 0; index < header.edge_count && !header.is_repair; ++index) {
+      const graph::EdgeRecord record = command.get_record(index);
+      print_edge(header.is_add ? "add" : "remove", record.get_edge(header.type), record.time_ms,
+                 command.get_properties());
+    }
+  }
+
+  KeyRange range_;
+  cluster::ClusterView view_;
+};
+
+// Returns an empty view if the replica's directory has been moved out of its data directory.
+cluster::ClusterView read_view(const std::string& replica_directory) {
+  const auto page = cluster::read_record_file<cluster::ChangePage>(
+      get_system_file_system(),
+      fmt::format("{}/../../store/{}", replica_directory, cluster::metadata_file_name));
+  cluster::Metadata metadata;
+  if (page.ok()) {
+    for (const auto& change : page->changes) metadata.apply_change(change);
+  }
+  return metadata.create_view();
+}
+
+absl::Status print_replica(const std::string& directory) {
+  FileSystem& file_system = get_system_file_system();
+  ASSIGN_OR_RETURN(const std::string payload,
+                   cluster::read_record_payload(file_system, directory + "/replica"));
+  ASSIGN_OR_RETURN(const auto replica, decode<kv::StoredReplica>(payload));
+  const ReplicaPrinter printer(replica.record.state.value_or(kv::ShardState{}).descriptor.range,
+                               read_view(directory));
+  for (size_t index = 0;; ++index) {
+    const auto rows =
+        cluster::read_record_payload(file_system, fmt::format("{}/rows-{}", directory, index));
+    if (absl::IsNotFound(rows.status())) break;
+    RETURN_IF_ERROR(rows.status());
+    for (ByteReader reader(*rows); !reader.empty();) {
+      const std::string_view key = reader.read_string();
+      printer.print_row(key, reader.read_string());
+    }
+  }
+  for (const raft::Entry& entry : replica.record.raft.entries) printer.print_entry(entry);
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+void add_superseded_command(CLI::App& app) {
+  const auto directory = std::make_shared<std::string>();
+  add_command(app, "print-superseded", "Print a replica that a node has kept under superseded/",
+              [directory] { return print_replica(*directory); })
+      .add_option("directory", *directory, "A shard-* or entries-* directory")
+      ->required();
+}
+
+}  // namespace hivegraph::cli

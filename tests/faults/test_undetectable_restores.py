@@ -1,0 +1,220 @@
+"""Disk faults that leave no evidence on the node, and the procedures that make them safe."""
+
+import shutil
+import time
+
+import pytest
+import redis
+from harness import execute_pipeline, run_hivegraph, wait_until
+from known_issues import detect_known_issue, expect_known_issue
+
+FOLLOWERS = range(100, 2100)
+
+
+@pytest.fixture
+def start_cluster(create_cluster):
+    def start_initialized_cluster(node_count=3, **options):
+        cluster = create_cluster(node_count, **options)
+        cluster.start()
+        cluster.initialize()
+        return cluster
+
+    return start_initialized_cluster
+
+
+def read_key(cluster):
+    """Returns the value, or None while its shard does not serve or the node restarts itself."""
+    try:
+        return cluster.connect().execute_command("KV.GET", "key") or b"absent"
+    except (redis.ResponseError, redis.ConnectionError):
+        return None
+
+
+def take_block_snapshot(node, link_directory):
+    """Returns a function that restores the inodes of the store's files, and their contents."""
+
+    def list_files():
+        paths = node.data_directory.rglob("*")
+        return [path for path in paths if path.is_file() and path.name != "sentinel"]
+
+    node.pause()
+    node.wait_until_paused()
+    contents = {path: path.read_bytes() for path in list_files()}
+    for index, path in enumerate(contents):
+        (link_directory / str(index)).hardlink_to(path)
+    node.resume()
+
+    def restore_snapshot():
+        for path in list_files():
+            path.unlink()
+        for index, (path, content) in enumerate(contents.items()):
+            (link_directory / str(index)).rename(path).write_bytes(content)
+
+    return restore_snapshot
+
+
+@pytest.fixture
+def rolled_back_cluster(start_cluster, tmp_path):
+    """A stopped cluster in which only node 0 has the last writes, and node 1 has lost them."""
+    cluster = start_cluster()
+    cluster.connect().execute_command("KV.PUT", "key", "old")
+    cluster.nodes[2].kill()
+    wait_until(lambda: read_key(cluster), "two nodes serve")
+    restore_snapshot = take_block_snapshot(cluster.nodes[1], tmp_path)
+    commands = [("EDGE.ADD", "follow", source, 7, "TIME", 5, "PROPS", "p") for source in FOLLOWERS]
+    execute_pipeline(cluster.connect(), commands)
+    time.sleep(0.5)  # Node 0 logs that the edges are committed, but not that the key is.
+    cluster.connect().execute_command("KV.PUT", "key", "new")
+    for node in cluster.nodes:
+        node.kill()
+    restore_snapshot()
+    return cluster
+
+
+@expect_known_issue("a rolled-back block device serves while the other holder of a write is down")
+def test_rolled_back_node_and_lagging_node_serve_no_old_value(rolled_back_cluster):
+    for node in rolled_back_cluster.nodes[1:]:
+        node.start()
+    deadline = time.monotonic() + 60
+    while time.monotonic() < deadline:
+        with detect_known_issue():
+            assert read_key(rolled_back_cluster) in (None, b"new")
+        time.sleep(0.1)
+
+
+def test_outdated_mark_makes_a_block_rollback_safe(rolled_back_cluster):
+    nodes = rolled_back_cluster.nodes
+    (nodes[1].data_directory / "store/outdated").touch()
+    for node in nodes[1:]:
+        node.start()
+    time.sleep(8)
+    assert read_key(rolled_back_cluster) is None
+    nodes[0].start()
+    assert wait_until(lambda: read_key(rolled_back_cluster), "all nodes serve") == b"new"
+
+
+def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
+    cluster = rolled_back_cluster
+    for node in cluster.nodes[1:]:
+        node.start()
+    wait_until(
+        lambda: read_key(cluster) and cluster.run_json("status")["unavailable_shard_count"] == 0,
+        "two nodes serve every shard",
+    )
+    cluster.start()
+    wait_until(
+        lambda: "superseded histories" in cluster.run("status", check=False).stdout,
+        "status reports it",
+    )
+    expected_lines = {f"properties\tfollow\t{source}\t7\t0\tp" for source in FOLLOWERS} | {
+        f"{kind}\tfollow\t{source}\t7\t5\t" for kind in ("in", "out") for source in FOLLOWERS
+    }
+
+    def are_all_writes_saved():
+        lines = set()
+        for path in cluster.nodes[0].data_directory.glob("superseded/*/replica"):
+            lines.update(run_hivegraph("print-superseded", path.parent).stdout.splitlines())
+        return lines >= expected_lines and lines & {"key\tkey\tnew", "put\tkey\tnew"}
+
+    wait_until(are_all_writes_saved, "node 0 has saved every lost write")
+    cluster.wait_until_healthy()
+
+
+def switch_directories(nodes, *, hidden_suffix, visible_suffix):
+    """Restarts the nodes with another directory at their mount points."""
+    for node in nodes:
+        node.stop()
+    for node in nodes:
+        directory = node.data_directory
+        directory.rename(directory.with_suffix(hidden_suffix))
+        directory.with_suffix(visible_suffix).mkdir(exist_ok=True)
+        directory.with_suffix(visible_suffix).rename(directory)
+        node.start()
+
+
+def replace_stores_in_turn(cluster, **suffixes):
+    def get_node_id(address):
+        nodes = cluster.run_json("status", "--wait-healthy")["nodes"]
+        return next(node["id"] for node in nodes if node["address"] == address)
+
+    for node in cluster.nodes:
+        old_id = get_node_id(node.address)
+        switch_directories([node], **suffixes)
+        wait_until(
+            lambda address=node.address, old_id=old_id: get_node_id(address) != old_id,
+            "the node has a new ID and all of its replicas",
+        )
+
+
+@pytest.fixture
+def remounted_cluster(start_cluster):
+    """All nodes have run without their disks, which have then been mounted together."""
+    cluster = start_cluster()
+    replace_stores_in_turn(cluster, hidden_suffix=".disk", visible_suffix=".root")
+    assert cluster.run("status").stdout.count("check that its disk is mounted") == 3
+    cluster.connect().execute_command("KV.PUT", "key", "new")
+    switch_directories(cluster.nodes, hidden_suffix=".root", visible_suffix=".disk")
+    return cluster
+
+
+@expect_known_issue("without /etc/fstab or --require-store, a missing mount looks like a new disk")
+def test_cluster_serves_after_missing_disks_are_mounted_together(remounted_cluster):
+    with detect_known_issue(TimeoutError):
+        wait_until(lambda: read_key(remounted_cluster) == b"new", "the key is served", 20)
+
+
+def test_missing_disks_can_be_mounted_in_turn(remounted_cluster):
+    time.sleep(10)
+    switch_directories(remounted_cluster.nodes, hidden_suffix=".disk", visible_suffix=".root")
+    for node in remounted_cluster.nodes:
+        shutil.rmtree(node.data_directory.with_suffix(".disk"))
+    replace_stores_in_turn(remounted_cluster, hidden_suffix=".root", visible_suffix=".disk")
+    assert wait_until(lambda: read_key(remounted_cluster), "the key is served") == b"new"
+
+
+def list_placements(cluster):
+    shards = cluster.run_json("shard", "list")
+    return {shard["start"]: (shard["id"], shard["replicas"]) for shard in shards}
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        "A B C D E",
+        "A B C AD BE D E",
+        pytest.param(
+            "D E AD BE A B CA C",
+            marks=expect_known_issue("a shard that moves between snapshots can be in none"),
+        ),
+    ],
+)
+def test_snapshots_of_all_nodes_keep_an_earlier_write(start_cluster, steps):
+    """One letter snapshots that node, and two move a replica. The shard starts on A, B and C."""
+    cluster = start_cluster(5, server_arguments=["--balancing=false"])
+    cluster.connect().execute_command("KV.PUT", "key", "old")
+    placements = list_placements(cluster)
+    shard_id, addresses = placements[b"k".hex()]
+    ordered_nodes = sorted(cluster.nodes, key=lambda node: node.address not in addresses)
+    nodes = dict(zip("ABCDE", ordered_nodes, strict=True))
+    for step in steps.split():
+        node = nodes[step[0]]
+        if len(step) == 1:
+            node.pause()
+            node.wait_until_paused()
+            shutil.copytree(node.data_directory, node.data_directory.with_suffix(".snapshot"))
+            node.resume()
+        else:
+            target = nodes[step[1]].address
+            cluster.run("shard", "move", shard_id, "--from", node.address, "--to", target)
+            time.sleep(4)  # The source destroys its replica.
+    assert (list_placements(cluster) == placements) == (steps == "A B C D E")
+
+    switch_directories(cluster.nodes, hidden_suffix=".lost", visible_suffix=".snapshot")
+    time.sleep(10)
+    cluster.run("shard", "recover", "--accept-data-loss", check=False)
+    with detect_known_issue(TimeoutError):
+        wait_until(lambda: read_key(cluster) == b"old", "the key is served", 20)
+    for writer in cluster.nodes:
+        writer.connect().execute_command("KV.PUT", "key", writer.name)
+        for reader in cluster.nodes:
+            assert reader.connect().execute_command("KV.GET", "key") == writer.name.encode()
