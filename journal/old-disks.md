@@ -102,6 +102,10 @@ once, without the dead-node timeout, and the new node can be the target even in 
 
 ## Limits
 
+Later tests turned several of these limits into bugs: see [forks](restored-forks.md),
+[rollbacks](undetected-rollbacks.md), [moves between snapshots](snapshots-across-moves.md) and
+[reused seed addresses](reused-seed-address.md).
+
 - A block-level rollback is undetected if every peer that knows better is down too. Peers persist
   positions once a second, so a peer that crashed can also have forgotten the last second. The same holds
   for files restored in place from a copy that is less than one save old.
