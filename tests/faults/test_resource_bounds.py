@@ -129,10 +129,10 @@ def test_log_stays_bounded_while_checkpoint_is_blocked(
     ("key_size_bytes", "value_size_bytes"), [(1000, 10), (4096, 10), (4096, 4000)]
 )
 def test_long_keys_with_common_prefix_are_evicted(
-    start_cluster: Callable[..., Cluster], key_size_bytes: int, value_size_bytes: int
+    create_cluster: Callable[..., Cluster], key_size_bytes: int, value_size_bytes: int
 ) -> None:
-    cluster = start_cluster(1, replica_count=1, memory_mib=MEMORY_MIB)
-    [node] = cluster.nodes
+    cluster = create_cluster(1, memory_mib=MEMORY_MIB)
+    node = start_only_node(cluster)
     client = node.connect()
     value = bytes(value_size_bytes)
     numbers = random.Random(1).sample(range(10**8), 30_000)
