@@ -39,6 +39,6 @@ as delay in the network, which only `DEADLINE` covers.
 
 ## Cost
 
-Writes that a pipeline cannot start within 5 s are refused, and those in progress at that moment can be
-`INDETERMINATE`. `redis-cli --pipe` can no longer load a file that takes longer. After such a backlog,
+Writes that a pipeline cannot start within 5 s are refused. None starts within 100 ms of its deadline,
+so only a slower one ends `INDETERMINATE`. `redis-cli --pipe` can no longer load a file that takes longer. After such a backlog,
 new writes of that connection can be refused for up to 1 s. The effect on throughput was not measured.

@@ -10,6 +10,7 @@
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
+#include "runtime/termination_signal.h"
 #include "server/allocator.h"
 #include "server/commands/commands.h"
 #include "server/data_directory_setup.h"
@@ -250,6 +251,7 @@ class Server {
 
 absl::Status run_server(ServerOptions options) {
   std::signal(SIGHUP, SIG_IGN);  // Until the runtime handles it.
+  watch_termination_signals();
   RETURN_IF_ERROR(resolve_options(options));
   RETURN_IF_ERROR(set_up_data_directory(options.node.data_directory));
   configure_allocator(options.memory_mib);
@@ -260,6 +262,10 @@ absl::Status run_server(ServerOptions options) {
     ASSIGN_OR_RETURN(const auto runtime, create_system_runtime(runtime_options));
     const absl::Status status = Server(*runtime, options).run();
     if (!absl::IsAborted(status)) return status;
+    if (has_termination_signal()) {
+      log_warning("ending the shutdown early: {}", std::string(status.message()));
+      return absl::OkStatus();
+    }
     log_warning("restarting the node: {}", std::string(status.message()));
   }
 }

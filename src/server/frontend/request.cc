@@ -12,6 +12,8 @@ namespace {
 // Bounds both the number of attempts of a read and the share of its work that is repeated.
 constexpr size_t credit_growth_factor = 16;
 constexpr size_t max_reused_argument_bytes = 256;
+// With less time, starting a write would turn a certain refusal into an unknown outcome.
+constexpr Duration min_write_timeout = 100ms;
 
 static_assert(sizeof(Request) == 2 * cache_line_size_bytes);
 
@@ -151,7 +153,7 @@ void Request::run_handler() {
   if (command_->is_refusable()) {
     Frontend& frontend = connection_->get_frontend();
     const MonotonicTime now = frontend.get_reactor().get_time();
-    if (update_deadline() <= now) [[unlikely]] {
+    if (update_deadline() - now <= (command_->is_write() ? min_write_timeout : 0ns)) [[unlikely]] {
       return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
     }
     if (frontend.get_poll_monitor().has_long_pause_since(start_time_, now)) [[unlikely]] {
