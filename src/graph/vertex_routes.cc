@@ -4,14 +4,15 @@
 
 namespace hivegraph::graph {
 
-Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, const kv::RouteTable& routes) {
+Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, kv::Router& router) {
   std::vector<VertexRoute> result;
   constexpr uint64_t routes_per_step = 1024;
   for (uint64_t hash = 0, count = 1;; ++count) {
     if (count % routes_per_step == 0) co_await sleep_for(reactor, 0s);
-    const kv::Route* route =
-        routes.find_route(Section(hash, EdgeType{}, SectionKind::Index).get_start_key());
+    const kv::Route* route = router.get_routes().find_route(
+        Section(hash, EdgeType{}, SectionKind::Index).get_start_key());
     if (route == nullptr) co_return result;
+    router.refresh_route(*route);
     const NodeId node = route->get_probable_leader();
     if (result.empty() || result.back().node != node) result.push_back({hash, node});
     const std::string& end_key = route->descriptor.range.end;

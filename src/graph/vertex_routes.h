@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "kv/routing/route_table.h"
+#include "kv/routing/router.h"
 #include "runtime/task.h"
 
 namespace hivegraph::graph {
@@ -15,7 +15,8 @@ struct VertexRoute {
 };
 
 // Returns ascending routes from hash zero. A vertex that spans several shards has the route of the
-// one that holds its first keys. Runs in short steps on the reactor that owns `routes`.
-Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, const kv::RouteTable& routes);
+// one that holds its first keys. Runs in short steps on the reactor that owns `router`,
+// and refreshes the routes for later calls.
+Task<std::vector<VertexRoute>> list_vertex_routes(Reactor& reactor, kv::Router& router);
 
 }  // namespace hivegraph::graph

@@ -16,11 +16,12 @@ constexpr Duration proxy_delay = 400ms;
 }  // namespace
 
 LeaderFinder::LeaderFinder(Reactor& reactor, rpc::Endpoint& endpoint, RouteTable& routes,
-                           Callback<uint64_t> on_found)
+                           Callback<uint64_t> on_found, Callback<NodeId, ShardId> on_deposed)
     : reactor_(reactor),
       endpoint_(endpoint),
       routes_(routes),
       on_found_(std::move(on_found)),
+      on_deposed_(std::move(on_deposed)),
       query_timer_(reactor.create_timer([this] { send_queries(); })) {
   endpoint.set_message_handler(
       message_types::leader_report,
@@ -88,9 +89,15 @@ void LeaderFinder::send_queries() {
     if (search.next_query_time <= now) {
       if (const Route* route = routes_.find_route(search.key)) {
         const std::string query = encode(LeaderQuery{shard, search.key});
+        bool has_live_member = false;
         for (const raft::Member& member : route->descriptor.configuration.members) {
+          has_live_member |= !endpoint_.is_peer_down(member.peer.node);
           endpoint_.send_message({member.peer.node, route->descriptor.lane},
                                  message_types::leader_query, query);
+        }
+        // Repair can have moved the shard while the metadata shard could not publish that.
+        if (!has_live_member && now >= search.earliest_proxy_time) {
+          query_other_node(search, route->descriptor.lane, query);
         }
       }
       search.next_query_time = now + search.query_interval;
@@ -104,9 +111,35 @@ void LeaderFinder::send_queries() {
   for (const ShardId shard : finished_shards) finish_search(shard);
 }
 
+void LeaderFinder::query_node(NodeId node, const Route& route) {
+  const ShardDescriptor& shard = route.descriptor;
+  endpoint_.send_message({node, shard.lane}, message_types::leader_query,
+                         encode(LeaderQuery{shard.id, shard.range.start}));
+}
+
+void LeaderFinder::query_other_node(Search& search, Lane lane, std::string_view query) {
+  absl::btree_set<NodeId>& nodes = search.unqueried_nodes;
+  if (nodes.empty()) {
+    for (const SharedRoute& route : routes_.list_shared_routes()) {
+      for (const raft::Member& member : route->descriptor.configuration.members) {
+        nodes.insert(member.peer.node);
+      }
+    }
+  }
+  endpoint_.send_message({nodes.extract(nodes.begin()).value(), lane}, message_types::leader_query,
+                         query);
+}
+
 void LeaderFinder::receive_report(rpc::Address source, std::string_view message) {
   const auto report = decode_trusted<LeaderReport>(message);
-  if (report.route) routes_.update_route(*report.route);
+  if (report.route) {
+    const std::string& key = report.route->descriptor.range.start;
+    const RouteTarget previous = routes_.find_target(key);
+    routes_.update_route(*report.route);
+    if (previous.leader != NodeId{} && previous.leader != routes_.find_target(key).leader) {
+      on_deposed_(previous.leader, previous.shard);
+    }
+  }
   const auto search = searches_.find(report.shard);
   if (search == searches_.end()) return;
   // A deposed leader can still claim to lead, but its route is older than its successor's.

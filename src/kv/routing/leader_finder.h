@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <cstdint>
 #include <memory>
@@ -21,8 +22,9 @@ namespace hivegraph::kv {
 class LeaderFinder {
  public:
   // `on_found` receives the ID of each waiting attempt whose key has a usable route or proxy.
+  // `on_deposed` receives a former leader and its shard, when a report has replaced it.
   LeaderFinder(Reactor& reactor, rpc::Endpoint& endpoint, RouteTable& routes,
-               Callback<uint64_t> on_found);
+               Callback<uint64_t> on_found, Callback<NodeId, ShardId> on_deposed);
 
   bool is_searching(ShardId shard) const { return !searches_.empty() && searches_.contains(shard); }
 
@@ -35,6 +37,9 @@ class LeaderFinder {
   // or zero.
   NodeId find_proxy(ShardId shard);
 
+  // Asks `node` for a newer route, once. This also makes the transport check that it is up.
+  void query_node(NodeId node, const Route& route);
+
  private:
   struct Search {
     std::string key;
@@ -45,9 +50,11 @@ class LeaderFinder {
     std::vector<uint64_t> attempt_ids;
     MonotonicTime earliest_proxy_time;
     NodeId proxy{};
+    absl::btree_set<NodeId> unqueried_nodes;  // Of all routes, while every replica is down.
   };
 
   void send_queries();
+  void query_other_node(Search& search, Lane lane, std::string_view query);
   void receive_report(rpc::Address source, std::string_view message);
   void update_proxy(Search& search, NodeId reporter, const LeaderReport& report);
   void clear_proxy(Search& search);
@@ -58,6 +65,7 @@ class LeaderFinder {
   rpc::Endpoint& endpoint_;
   RouteTable& routes_;
   Callback<uint64_t> on_found_;
+  Callback<NodeId, ShardId> on_deposed_;
   absl::btree_map<ShardId, Search> searches_;
   std::unique_ptr<Timer> query_timer_;
 };

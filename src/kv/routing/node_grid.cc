@@ -14,7 +14,10 @@ NodeGrid::NodeGrid(std::span<const NodeId> nodes, NodeId local_node) {
     const size_t column = index % column_count;
     const size_t row_proxy = local_index - local_column + column;
     const size_t column_proxy = index - column + local_column;
-    if (row_proxy == index || column_proxy == index) continue;
+    if (row_proxy == index || column_proxy == index) {
+      if (index != local_index) neighbors_.push_back(nodes[index]);
+      continue;
+    }
     proxies_[nodes[index]] = {nodes[row_proxy < nodes.size() ? row_proxy : column_proxy],
                               nodes[column_proxy < nodes.size() ? column_proxy : row_proxy]};
   }

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <span>
+#include <vector>
 
 #include "base/types.h"
 
@@ -28,8 +29,11 @@ class NodeGrid {
     const auto entry = proxies_.find(destination);
     return entry == proxies_.end() ? nullptr : &entry->second;
   }
+  // The other nodes of the local node's row and column.
+  std::span<const NodeId> get_neighbors() const { return neighbors_; }
 
  private:
+  std::vector<NodeId> neighbors_;
   absl::flat_hash_map<NodeId, Proxies> proxies_;
 };
 

@@ -18,6 +18,7 @@ constexpr size_t max_cached_route_count = 64;
 constexpr size_t route_prefetch_distance = 3;
 constexpr Duration min_expiry_interval = 10ms;
 constexpr Duration retry_interval = 50ms;
+constexpr Duration min_refresh_interval = 250ms;
 constexpr Duration max_refusal_backoff = 20ms;
 // Closer to its deadline a refused request is not resent, which would risk an unknown outcome.
 constexpr Duration min_refusal_retry_timeout = 500ms;
@@ -39,7 +40,10 @@ uint16_t get_timeout_ms(Duration timeout) {
 Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
     : reactor_(reactor),
       endpoint_(endpoint),
-      leader_finder_(reactor, endpoint, routes_, std::bind_front(&Router::resume_request, this)),
+      leader_finder_(reactor, endpoint, routes_, std::bind_front(&Router::resume_request, this),
+                     [this](NodeId node, ShardId shard) {
+                       if (!is_direct_peer(node)) resend_requests(node, shard);
+                     }),
       epoch_prober_(reactor, endpoint, routes_),
       on_reply_released_(std::bind_front(&Router::release_reply, this)),
       retry_timer_(reactor.create_timer([this] {
@@ -108,6 +112,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
   request.key_size_bytes = static_cast<uint16_t>(key.size());
   request.has_unanswered_attempt = false;
   request.proxy_count = 0;
+  request.may_use_grid = true;
   schedule_expiry(options.deadline);
   return request;
 }
@@ -144,7 +149,22 @@ void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was
     request.options.deadline = reactor_.get_time();
     return schedule_expiry(request.options.deadline + 1ms);
   }
+  if (!is_direct_peer(leader)) [[unlikely]] {
+    verify_leader(*routes_.find_route(request.get_key()));
+  }
   send_attempt(request, {leader, lane}, message_types::request, select_vote_epoch(request, target));
+}
+
+// A leader outside the local row and column is not watched, so it may have been silent for long.
+void Router::verify_leader(const Route& route) {
+  if (reactor_.get_time() >= query_interval_end_time_) {
+    query_interval_end_time_ = reactor_.get_time() + min_refresh_interval;
+    queried_shards_.clear();
+  }
+  if (!queried_shards_.insert(route.descriptor.id).second) return;
+  for (const raft::Member& member : route.descriptor.configuration.members) {
+    if (member.peer.node != route.leader) leader_finder_.query_node(member.peer.node, route);
+  }
 }
 
 uint64_t Router::select_vote_epoch(PendingRequest& request, const RouteTarget& target) {
@@ -170,7 +190,8 @@ NodeId Router::select_proxy(const PendingRequest& request, NodeId leader) {
   const uint8_t proxy_count = request.proxy_count;
   if (leader == NodeId{}) leader = routes_.find_route(request.get_key())->get_probable_leader();
   if (const NodeGrid::Proxies* proxies = grid_.find_proxies(leader);
-      proxies && proxy_count == 0 && request.options.kind != RequestKind::Admin) {
+      proxies && request.may_use_grid && proxy_count == 0 &&
+      request.options.kind != RequestKind::Admin) {
     for (const NodeId proxy : *proxies) {
       if (!endpoint_.is_peer_down(proxy)) return proxy;
     }
@@ -200,12 +221,38 @@ void Router::send_attempt(PendingRequest& request, rpc::Address receiver, rpc::M
   std::ranges::copy(request.key_and_payload, store_value(message, header));
 }
 
+// A request that had to find each silent proxy by itself would spend a second on each.
+void Router::set_grid(NodeGrid grid) {
+  for (const NodeId node : grid.get_neighbors()) endpoint_.watch_peer(node);
+  for (const NodeId node : grid_.get_neighbors()) endpoint_.unwatch_peer(node);
+  grid_ = std::move(grid);
+}
+
+void Router::refresh_route(const Route& route) {
+  const NodeId leader = route.get_probable_leader();
+  const bool is_leader_down = endpoint_.is_peer_down(leader);
+  if (!is_leader_down) {
+    // One route suffices to find out whether its leader is up.
+    MonotonicTime& next_time = next_refresh_times_[leader];
+    if (reactor_.get_time() < next_time) return;
+    next_time = reactor_.get_time() + min_refresh_interval;
+  }
+  for (const raft::Member& member : route.descriptor.configuration.members) {
+    const NodeId node = member.peer.node;
+    if (is_leader_down || (is_direct_peer(node) && (node == leader || !is_direct_peer(leader)))) {
+      leader_finder_.query_node(node, route);
+    }
+  }
+}
+
 absl::Status Router::check_disk_space(std::string_view key) {
   const Route* route = has_full_nodes() ? routes_.find_route(key) : nullptr;
   if (route == nullptr) return absl::OkStatus();
   for (const raft::Member& member : route->descriptor.configuration.members) {
     const auto node = full_nodes_.find(member.peer.node);
     if (node == full_nodes_.end() || endpoint_.is_peer_down(node->first)) continue;
+    // Only a message shows whether the node is still up, and a refused write sends none.
+    leader_finder_.query_node(node->first, *route);
     return absl::OutOfRangeError(
         fmt::format("node {}, which has a replica of shard {}, is short of disk space",
                     node->second, route->descriptor.id));
@@ -252,15 +299,23 @@ void Router::receive_error(std::string_view message) {
   if (request == nullptr) return;
   const absl::Status error(reply.code, reply.message);
   request->has_unanswered_attempt |= absl::IsUnknown(error);  // An attempt of a proxy.
+  // A proxy may be the only node that cannot reach the shard, as after its own partition.
+  if (absl::IsUnavailable(error) && request->options.kind != RequestKind::Admin &&
+      request->proxy_count == 0 &&
+      !is_direct_peer(routes_.find_route(request->get_key())->get_probable_leader()) &&
+      request->options.deadline - reactor_.get_time() > min_refusal_retry_timeout &&
+      std::exchange(request->may_use_grid, false)) {
+    return start_attempt(*request);
+  }
   if (request->has_unknown_outcome() &&
       (absl::IsUnknown(error) || absl::IsUnavailable(error) || absl::IsResourceExhausted(error))) {
     return schedule_retry(*request);
   }
-  // The entry node has reserved memory for an interactive request, so it waits here for the shard.
+  // The entry node has reserved memory for a client's request, so it waits here for the shard.
   if (absl::IsResourceExhausted(error) && request->options.kind != RequestKind::Admin &&
-      request->options.priority == Priority::Interactive && request->proxy_count == 0 &&
+      request->options.priority != Priority::Critical && request->proxy_count == 0 &&
       request->options.deadline - reactor_.get_time() > min_refusal_retry_timeout) {
-    if (!retry_timer_->is_scheduled()) {
+    if (request->options.priority == Priority::Interactive && !retry_timer_->is_scheduled()) {
       retry_timer_->schedule_after(
           Duration(reactor_.generate_random() % max_refusal_backoff.count()));
     }

@@ -51,11 +51,13 @@ class Router {
   // Adds a hint. Redirects and local replicas add theirs unprompted.
   void update_route(const Route& route) { routes_.update_route(route); }
   void update_route(const SharedRoute& route) { routes_.update_route(route); }
+  // Starts to correct `route` if its leader is down, for a caller that sends it no request.
+  void refresh_route(const Route& route);
   const RouteTable& get_routes() const { return routes_; }
   EpochProber& get_epoch_prober() { return epoch_prober_; }
 
   // Reads and writes for a leader outside the local row and column of `grid` pass through a proxy.
-  void set_grid(NodeGrid grid) { grid_ = std::move(grid); }
+  void set_grid(NodeGrid grid);
   bool is_direct_peer(NodeId node) const { return grid_.find_proxies(node) == nullptr; }
 
   // The number of routers in the cluster, this one included.
@@ -87,6 +89,7 @@ class Router {
     bool has_unanswered_attempt = false;
     uint8_t proxy_count = 0;  // The proxies that it has passed, this router included.
     bool has_ticket = false;  // The reply of the current attempt counts only once that is verified.
+    bool may_use_grid = true;  // False once a proxy of the grid has failed it.
     // Last, because a reply does not need it.
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
@@ -103,6 +106,7 @@ class Router {
   // `was_redirected` keeps the request from returning to its last receiver without a search.
   void start_attempt(PendingRequest& request, bool was_redirected = false);
   void start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected);
+  void verify_leader(const Route& route);
   void start_unsent_requests(size_t remaining_count);
   void resume_request(uint64_t attempt_id);
   // Returns zero if the request should go directly to the leader of `route`.
@@ -132,6 +136,9 @@ class Router {
   NodeGrid grid_;
   size_t router_count_ = 1;
   FullNodes full_nodes_;
+  absl::btree_set<ShardId> queried_shards_;  // By verify_leader(), until the following time.
+  MonotonicTime query_interval_end_time_;
+  absl::btree_map<NodeId, MonotonicTime> next_refresh_times_;  // By leader.
   LeaderFinder leader_finder_;
   EpochProber epoch_prober_;
   EpochProber::ReleaseHandler on_reply_released_;

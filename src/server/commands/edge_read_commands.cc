@@ -396,9 +396,8 @@ void list_types(Request& request, ArgumentReader& /*arguments*/) {
 void list_routes(Request& request, ArgumentReader& /*arguments*/) {
   if (!require_cluster(request)) return;
   const Services& services = request.get_services();
-  const kv::RouteTable& routes =
-      services.node.get_router(services.reactor.get_index()).get_routes();
-  spawn_task(graph::list_vertex_routes(services.reactor, routes),
+  kv::Router& router = services.node.get_router(services.reactor.get_index());
+  spawn_task(graph::list_vertex_routes(services.reactor, router),
              std::bind_front(reply_with_routes, std::ref(request)));
 }
 
