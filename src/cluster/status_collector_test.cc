@@ -5,7 +5,7 @@
 namespace hivegraph::cluster {
 namespace {
 
-TEST(StatusSummaryTest, DamagedReplicaIsUnhealthyBeforeItsLeaderNotices) {
+TEST(StatusSummaryTest, UnusableReplicaIsUnhealthyBeforeItsLeaderNotices) {
   ClusterView view{.replication_factor = 3};
   kv::Route route{.descriptor = {.id = ShardId{7}, .range = {"a", "z"}}, .leader = NodeId{1}};
   ReplicaReports reports;
@@ -25,6 +25,16 @@ TEST(StatusSummaryTest, DamagedReplicaIsUnhealthyBeforeItsLeaderNotices) {
     EXPECT_EQ(node.damaged_replica_count, node.record.id == NodeId{3} ? 1 : 0);
   }
   EXPECT_THAT(find_dependent_shards(status, NodeId{2}), testing::ElementsAre(ShardId{7}));
+
+  const std::string quarantined = encode(kv::ShardStatus{.route = route, .is_quarantined = true});
+  for (const ReplicaReport& report :
+       {ReplicaReport{.encoded_replicas = quarantined}, ReplicaReport{.is_starting = true},
+        ReplicaReport{.is_stopping = true},
+        ReplicaReport{.packed_shard_ids = encode(ShardId{8})}}) {
+    reports[NodeId{3}] = report;
+    EXPECT_THAT(find_dependent_shards(summarize_reports(view, {}, reports), NodeId{2}),
+                testing::ElementsAre(ShardId{7}));
+  }
 }
 
 }  // namespace

@@ -32,5 +32,22 @@ TEST_F(StopApprovalTest, RestoredNodeCountsOnlyOnceItVotes) {
   expect_all_keys("value", 2);
 }
 
+// Node 2, which leads every shard, has node 0's acknowledgments from before the restart.
+TEST_F(StopApprovalTest, EveryShardDependsOnTheOthersWhileANodeStarts) {
+  create_cluster(3);
+  for (size_t index = 0; index < 2 * reactor_count_; ++index) {
+    nodes_[index / reactor_count_].node->get_store(index % reactor_count_).drain_leaders([] {});
+  }
+  simulation_.run_for(100ms);
+  crash_node(0);
+  simulation_.get_network().set_link_blocked("node0", "node1", true);
+  start_node(0);
+  simulation_.run_for(500ms);
+  const auto shards = administer<absl::StatusOr<std::vector<ShardId>>>(
+      2, &Administration::list_dependent_shards, get_address(1));
+  ASSERT_FALSE(nodes_[0].node->is_serving());
+  EXPECT_EQ(shards.value().size(), get_status(2).shards.size());
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

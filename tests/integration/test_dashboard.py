@@ -178,12 +178,13 @@ def test_counts_the_commands_of_a_restarted_node(
 ) -> None:
     node = cluster.nodes[0]
     open_dashboard(browser, cluster)
-    overviews = []
-    for read_count in (1000, 100):
-        node.restart()
-        cluster.wait_until_healthy()
-        execute_pipeline(node.connect(), [("KV.GET", "key")] * read_count)
-        overviews.append(json.loads(fetch_path(node, "/api/overview")[1]))
+    overviews = [json.loads(fetch_path(node, "/api/overview")[1])]
+    for traffic in overviews[0]["traffic"].values():
+        traffic["reads"] = [1000] * len(traffic["reads"])  # As after a long uptime.
+    node.restart()
+    cluster.wait_until_healthy()
+    execute_pipeline(node.connect(), [("KV.GET", "key")] * 100)
+    overviews.append(json.loads(fetch_path(node, "/api/overview")[1]))
     script = "overview = arguments[1]; return computeSample(arguments[0], overview.nodes).readRate"
     seconds = (overviews[1]["time_ms"] - overviews[0]["time_ms"]) / 1000
     assert browser.execute_script(script, *overviews) == pytest.approx(100 / seconds)
