@@ -126,6 +126,7 @@ void LeaderFinder::query_other_node(Search& search, Lane lane, std::string_view 
       }
     }
   }
+  if (nodes.empty()) return;
   endpoint_.send_message({nodes.extract(nodes.begin()).value(), lane}, message_types::leader_query,
                          query);
 }
