@@ -58,9 +58,17 @@ class SimulatedDisk final : public FileSystem {
   void set_stalled(bool is_stalled) { is_stalled_ = is_stalled; }
   bool is_stalled() const { return is_stalled_; }
   // Operations that need space fail with ResourceExhausted while the disk is full.
-  void set_full(bool is_full) { is_full_ = is_full; }
+  void set_full(bool is_full) {
+    is_full_ = is_full;
+    has_lacked_space_ |= is_full;
+  }
   // Changes only the result of get_space(), which does not depend on the files.
-  void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
+  void set_free_bytes(uint64_t free_bytes) {
+    free_bytes_ = free_bytes;
+    has_lacked_space_ |= free_bytes < capacity_bytes;
+  }
+  // Whether either of those has ever reduced the free space.
+  bool has_lacked_space() const { return has_lacked_space_; }
   static constexpr uint64_t capacity_bytes = uint64_t{1} << 40;
 
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
@@ -101,6 +109,7 @@ class SimulatedDisk final : public FileSystem {
   DelayRange latency_{100us, 1ms};
   bool is_stalled_ = false;
   bool is_full_ = false;
+  bool has_lacked_space_ = false;
   uint64_t free_bytes_ = capacity_bytes;
   bool is_interrupted_ = false;
   size_t remaining_mutation_count_ = 0;

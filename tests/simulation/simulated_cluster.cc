@@ -52,6 +52,16 @@ Task<absl::StatusOr<cluster::ClusterStatus>> SimulatedCluster::fetch_status() {
   co_return std::move(outcome.result);
 }
 
+void SimulatedCluster::check_full_error(std::string_view message, bool can_add_data) {
+  HIVEGRAPH_CHECK(can_add_data, "a request that adds no data failed with {}", message);
+  const auto is_cause = [&](SimulatedNode& node) {
+    return message.find(node.get_client_address()) != std::string_view::npos &&
+           node.get_machine().disk.has_lacked_space();
+  };
+  HIVEGRAPH_CHECK(std::ranges::any_of(nodes_, is_cause), "a disk that never lacked space caused {}",
+                  message);
+}
+
 Services* SimulatedCluster::draw_serving_reactor() {
   std::vector<SimulatedNode*> nodes = list_nodes();
   std::erase_if(nodes, [this](const SimulatedNode* node) {

@@ -45,9 +45,12 @@ class SimulatedCluster : public Simulation {
   Task<Outcome<T>> send_request(Request<T> request, Duration timeout = 5s);
 
   // For a linearizable read or write. Checks that it does not succeed within
-  // an interval that set_majority_lost() has marked.
+  // an interval that set_majority_lost() has marked, and gets FULL only if it `can_add_data`.
   template <typename T>
-  Task<Outcome<T>> send_data_request(Request<T> request);
+  Task<Outcome<T>> send_data_request(Request<T> request, bool can_add_data = false);
+  // The node that `message` names must have lacked space. It need not still, because FULL ends
+  // only through the metadata shard.
+  void check_full_error(std::string_view message, bool can_add_data);
   void set_majority_lost(bool is_lost);
   // Unless `node` is null, only it receives requests.
   void set_entry_node(const SimulatedNode* node) { entry_node_ = node; }
@@ -101,11 +104,14 @@ Task<Outcome<T>> SimulatedCluster::send_request(Request<T> request, Duration tim
 }
 
 template <typename T>
-Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request) {
+Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request, bool can_add_data) {
   const Duration timeout = has_short_timeouts_ && draw_boolean(0.3)
                                ? draw_choice<Duration>(*this, {2ms, 100ms, 1s, 1s})
                                : 5s;
   Outcome<T> outcome = co_await send_request<T>(std::move(request), timeout);
+  if (absl::IsOutOfRange(outcome.result.status())) {
+    check_full_error(outcome.result.status().ToString(), can_add_data);
+  }
   record_data_outcome(outcome.result.status(), outcome.start_time);
   co_return outcome;
 }

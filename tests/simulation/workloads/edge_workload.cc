@@ -7,9 +7,9 @@ namespace {
 
 template <typename T>
 Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*> edges,
-                            SimulatedCluster::Request<T> request) {
+                            SimulatedCluster::Request<T> request, bool can_add_data) {
   for (TrackedEdge* edge : edges) ++edge->undecided_write_count;
-  Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request));
+  Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request), can_add_data);
   if (absl::IsUnknown(outcome.result.status())) co_return outcome;
   for (TrackedEdge* edge : edges) {
     --edge->undecided_write_count;
@@ -19,8 +19,8 @@ Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*>
 }
 
 Task<Outcome<bool>> send_write(SimulatedCluster& cluster, TrackedEdge& edge,
-                               SimulatedCluster::Request<bool> request) {
-  return send_write<bool>(cluster, {&edge}, std::move(request));
+                               SimulatedCluster::Request<bool> request, bool can_add_data = false) {
+  return send_write<bool>(cluster, {&edge}, std::move(request), can_add_data);
 }
 
 }  // namespace
@@ -29,13 +29,15 @@ Task<> add_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge)
   const uint64_t time_ms = model.draw_time();
   const uint64_t properties = cluster.draw_boolean(0.3) ? draw_payload_number(cluster) : 0;
   const auto outcome = co_await send_write(
-      cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
+      cluster, edge,
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
         const std::string payload = format_payload(properties);
         services.graph.add_edge(
             edge.id, time_ms,
             properties == 0 ? std::nullopt : std::optional<std::string_view>(payload), deadline,
             std::move(on_done));
-      });
+      },
+      /*can_add_data=*/true);
   // After an unknown outcome, either operation can have taken effect.
   if (outcome.result.value_or(true)) {
     edge.last_created_time_ms = time_ms;
@@ -58,9 +60,11 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
     batch.push_back({edge->id.source, edge->id.target, model.draw_time()});
   }
   const auto outcome = co_await send_write<uint64_t>(
-      cluster, edges, [&](Services& services, MonotonicTime deadline, auto on_done) {
+      cluster, edges,
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.add_edges({}, batch, deadline, std::move(on_done));
-      });
+      },
+      /*can_add_data=*/true);
   for (size_t index = 0; index < edges.size(); ++index) {
     History& history = edges[index]->history;
     if (outcome.result.value_or(1) != 0) {

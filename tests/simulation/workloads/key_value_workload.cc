@@ -36,7 +36,8 @@ Task<> KeyValueWorkload::write_key(TrackedKey& key) {
   const auto outcome = co_await cluster_.send_data_request<bool>(
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.key_value.write_value(write, deadline, std::move(on_done));
-      });
+      },
+      /*can_add_data=*/operation != Delete);
   key.history.record_outcome(outcome, describe_write(write, outcome.result.value_or(true)));
   if (outcome.result.value_or(false) && operation != Delete) key.last_written_value = number;
 }

@@ -64,7 +64,8 @@ void RespPipeline::check_reply(const Reply& reply) {
       values.insert(command.value);
     } else {
       HIVEGRAPH_CHECK(reply.text.starts_with("UNAVAILABLE") ||
-                          reply.text.starts_with("OVERLOADED") || reply.text.starts_with("FULL"),
+                          reply.text.starts_with("OVERLOADED") ||
+                          (reply.text.starts_with("FULL") && command.action == Action::Write),
                       "pipeline {} got the error '{}'", id_, reply.text);
     }
     count_event<"RESP error replies">();
