@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "base/bytes.h"
 
@@ -17,6 +18,12 @@ constexpr size_t max_batch_edge_count = 8192;
 constexpr std::chrono::milliseconds target_latency{500};
 // The full batches of many writers to one list can keep expiring in its shard's queue.
 constexpr size_t failure_batch_divisor = 8;
+
+std::optional<size_t> find_invalid_edge(const Reply& reply) {
+  constexpr std::string_view prefix = "ERR time of edge ";
+  if (reply.type != ReplyType::Error || !reply.text.starts_with(prefix)) return std::nullopt;
+  return std::stoul(reply.text.substr(prefix.size()));
+}
 
 }  // namespace
 
@@ -46,6 +53,9 @@ void BulkWriter::send_batch() {
         set_batch_edge_count(batch_edge_count_ / failure_batch_divisor);
         prepare_attempt();
       });
+  if (const std::optional<size_t> index = find_invalid_edge(replies.front())) {
+    buffer_.erase(*index * sizeof(PackedEdge), sizeof(PackedEdge));
+  }
   replies.front().throw_if_error();
   created_count_ += replies.front().get_unsigned();
   buffer_.erase(0, command_[packed_argument_index].size());

@@ -43,6 +43,10 @@ bool is_refusal(const Reply& reply) {
   return has_error(reply, ErrorCode::Unavailable) || has_error(reply, ErrorCode::Overloaded);
 }
 
+bool is_node_failure(const Reply& reply) {
+  return has_error(reply, ErrorCode::Unavailable) || has_error(reply, ErrorCode::Indeterminate);
+}
+
 bool should_retry(const Reply& reply, Retry retry) {
   return (retry != Retry::Never && is_refusal(reply)) ||
          (retry == Retry::Always && has_error(reply, ErrorCode::Indeterminate));
@@ -54,7 +58,8 @@ Reply create_error_reply(std::string_view prefix, std::string_view message) {
 
 // A refused retry does not prove that an earlier attempt with an unknown outcome was not applied.
 void record_attempt(Reply attempt, Reply& reply) {
-  if (has_error(reply, ErrorCode::Indeterminate) && is_refusal(attempt)) {
+  if (has_error(reply, ErrorCode::Indeterminate) &&
+      (is_refusal(attempt) || has_error(attempt, ErrorCode::Full))) {
     reply = create_error_reply("INDETERMINATE retry failed:", attempt.text);
   } else {
     reply = std::move(attempt);
@@ -107,15 +112,14 @@ std::vector<Reply> Client::execute_with_retries(std::span<const Command> command
   Backoff backoff;
   while (!pending_indexes.empty()) {
     exchange(commands, pending_indexes, replies);
+    // This node may be the one that is partitioned from the majority.
+    const auto is_failure = [&](size_t index) { return is_node_failure(replies[index]); };
+    if (connection_ && std::ranges::any_of(pending_indexes, is_failure)) select_next_address();
     const auto is_finished = [&](size_t index) { return !should_retry(replies[index], retry); };
     if (std::erase_if(pending_indexes, is_finished) > 0) backoff = {};
     if (pending_indexes.empty() || !backoff.wait_before_retry(options_.retry_timeout)) break;
     retry_count_ += pending_indexes.size();
     before_retry();
-    // This node may be the one that is partitioned from the majority.
-    if (connection_ && !has_error(replies[pending_indexes.front()], ErrorCode::Overloaded)) {
-      select_next_address();
-    }
   }
   return replies;
 }
@@ -158,6 +162,8 @@ Reply Client::receive_reply() {
 
 void Client::connect() {
   std::vector<std::string> failures;
+  ErrorCode failure_code = ErrorCode::Unreachable;
+  connection_.reset();
   while (failures.size() < options_.addresses.size()) {
     try {
       connection_ = open_connection(options_.addresses[address_index_], options_);
@@ -166,13 +172,17 @@ void Client::connect() {
       return;
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
-      if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) throw;
+      // Unlike the password, a certificate belongs to one node.
+      if (code == ErrorCode::AccessDenied && !connection_) {
+        failure_code = code;
+      } else if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) {
+        throw;
+      }
       failures.emplace_back(error.what());
       select_next_address();
     }
   }
-  throw Error(ErrorCode::Unreachable,
-              fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
+  throw Error(failure_code, fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
 }
 
 void Client::select_next_address() {

@@ -14,6 +14,7 @@
 #include "base/bytes.h"
 #include "client/resp.h"
 #include "hivegraph/bulk_writer.h"
+#include "hivegraph/routing.h"
 
 namespace hivegraph::client {
 namespace {
@@ -132,6 +133,34 @@ TEST(ClientTest, KeepsOutcomeIndeterminateWhenRetriesAreRefused) {
   EXPECT_GT(attempt_count, 1);
 }
 
+TEST(ClientTest, KeepsOutcomeIndeterminateWhenRetriesGetFull) {
+  std::atomic<int> attempt_count = 0;
+  const FakeNode node([&](const Reply& /*command*/) {
+    return attempt_count++ == 0 ? "-INDETERMINATE timeout\r\n" : "-FULL no space\r\n";
+  });
+  const ClientOptions options{.addresses = {node.get_address()}, .retry_timeout = 100ms};
+  EXPECT_EQ(get_failure_code(Client(options), Retry::Always), ErrorCode::Indeterminate);
+}
+
+TEST(ClientTest, LeavesUnavailableNodeWithoutRetrying) {
+  const FakeNode isolated_node(reply_with("-UNAVAILABLE no majority\r\n"));
+  const FakeNode live_node(reply_with(":1\r\n"));
+  Client client({.addresses = {isolated_node.get_address(), live_node.get_address()}});
+  EXPECT_THROW(client.execute({"WRITE"}, Retry::Never), Error);
+  EXPECT_EQ(client.execute({"WRITE"}, Retry::Never).get_integer(), 1);
+}
+
+TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
+  const FakeNode leader(reply_with(":1\r\n"));
+  const FakeNode node(reply_with("*1\r\n*2\r\n$1\r\n0\r\n+" + leader.get_address() + "\r\n"));
+  RoutingClient router({.addresses = {node.get_address()}, .retry_timeout = 1s});
+  Client& client = router.get_client(1);
+  leader.stop_listening();
+  node.stop_listening();
+  EXPECT_THROW(client.execute({"READ"}), Error);
+  EXPECT_GT(client.get_retry_count(), 0);
+}
+
 TEST(ClientTest, ReportsWrongPassword) {
   const FakeNode node(reply_with("-WRONGPASS invalid password\r\n"));
   const ClientOptions options{.addresses = {node.get_address()}, .user = "a", .password = "b"};
@@ -180,6 +209,21 @@ TEST(BulkWriterTest, StoresEachEdgeOnceInOrderWhenLargeBatchesExpire) {
     EXPECT_GT(client.get_retry_count(), 0);
   }
   EXPECT_EQ(stored_edges, expected_edges);
+}
+
+TEST(BulkWriterTest, DiscardsOnlyTheInvalidEdge) {
+  const std::array<uint64_t, 6> valid_edges{1, 2, 3, 7, 8, 9};
+  const FakeNode node([&](const Reply& command) {
+    return command.get_element(2).text == view_bytes(valid_edges)
+               ? ":2\r\n"
+               : "-ERR time of edge 1 must be\r\n";
+  });
+  Client client({.addresses = {node.get_address()}});
+  BulkWriter writer(client, "follow");
+  for (const uint64_t source : {1, 4, 7}) writer.add_edge(source, source + 1, source + 2);
+  EXPECT_THROW(writer.flush(), Error);
+  writer.flush();
+  EXPECT_EQ(writer.get_created_count(), 2);
 }
 
 TEST(BulkWriterTest, FailsAfterRetryTimeoutWithoutProgress) {

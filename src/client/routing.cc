@@ -36,7 +36,8 @@ Client& RoutingClient::get_client(uint64_t vertex) {
   if (const auto entry = clients_.find(address); entry != clients_.end()) return entry->second;
   ClientOptions options = route_client_.get_options();
   options.addresses.insert(options.addresses.begin(), address);
-  return clients_.try_emplace(address, std::move(options)).first->second;
+  return clients_.try_emplace(address, route_client_.clone_with_options(std::move(options)))
+      .first->second;
 }
 
 void RoutingClient::refresh_routes() {

@@ -25,7 +25,8 @@ class BulkWriter {
 
   // Buffers the edge, and sends the batch if it is full.
   void add_edge(uint64_t source, uint64_t target, uint64_t time_ms = unspecified_time);
-  // Sends the buffered edges. The destructor does not.
+  // Sends the buffered edges. The destructor does not. After an error they stay buffered, except
+  // for an edge whose time the error names as invalid.
   void flush();
 
   // Edges that a failed attempt created are not counted.
