@@ -1,5 +1,6 @@
 #include "bulk/file.h"
 
+#include <absl/strings/numbers.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -8,6 +9,7 @@
 
 #include <cerrno>
 #include <filesystem>
+#include <optional>
 #include <random>
 
 #include "base/directory_sync.h"
@@ -40,6 +42,17 @@ void remove_abandoned_files(const std::string& prefix) {
   }
 }
 
+// The file behind such a path can have earlier content, so it must not be replaced.
+std::optional<int> parse_descriptor_path(const fs::path& path) {
+  if (path == "/dev/stdout") return STDOUT_FILENO;
+  if (path == "/dev/stderr") return STDERR_FILENO;
+  int descriptor = 0;
+  const bool is_descriptor =
+      (path.parent_path() == "/dev/fd" || path.parent_path() == "/proc/self/fd") &&
+      absl::SimpleAtoi(path.filename().string(), &descriptor);
+  return is_descriptor ? std::optional(descriptor) : std::nullopt;
+}
+
 }  // namespace
 
 void GzipCloser::operator()(gzFile_s* stream) const { gzclose(stream); }
@@ -53,6 +66,8 @@ absl::StatusOr<std::unique_ptr<OutputFile>> OutputFile::create(const std::string
   if (path == "-") {
     file->path_ = "<stdout>";
     file->descriptor_ = dup(STDOUT_FILENO);
+  } else if (const std::optional<int> descriptor = parse_descriptor_path(path)) {
+    file->descriptor_ = dup(*descriptor);
   } else if (fs::exists(status) && !fs::is_regular_file(status)) {
     file->descriptor_ = ::open(path.c_str(), O_WRONLY | O_CLOEXEC);
   } else {
@@ -98,6 +113,10 @@ absl::Status OutputFile::commit() {
 absl::Status OutputFile::check_result(bool succeeded) const {
   if (succeeded) return absl::OkStatus();
   return absl::ErrnoToStatus(errno == 0 ? EIO : errno, fmt::format("cannot write {}", path_));
+}
+
+bool is_standard_output(const std::string& path) {
+  return path == "-" || parse_descriptor_path(path) == STDOUT_FILENO;
 }
 
 absl::Status create_durable_directory(const fs::path& directory) {

@@ -43,6 +43,8 @@ class OutputFile {
   std::unique_ptr<gzFile_s, GzipCloser> stream_;
 };
 
+bool is_standard_output(const std::string& path);
+
 // Creates `directory` for its owner alone unless it exists, and makes its whole path durable.
 absl::Status create_durable_directory(const std::filesystem::path& directory);
 

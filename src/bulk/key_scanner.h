@@ -17,7 +17,7 @@ class KeyScanner {
 
   explicit KeyScanner(client::Client& client) : client_(client) {}
 
-  // Returns no rows only at the end.
+  // Returns no rows only at the end, which it reaches even while clients append keys.
   Rows read_rows();
 
  private:
@@ -26,6 +26,8 @@ class KeyScanner {
 
   client::Client& client_;
   std::string start_key_;
+  std::string end_key_;
+  uint64_t page_count_ = 0;
   size_t row_limit_ = 4;
 };
 

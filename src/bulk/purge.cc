@@ -17,6 +17,7 @@ struct ListInterval {
   PurgedList& list;
   std::string cursor;
   uint64_t edge_count = 0;
+  std::vector<client::Link> self_links;
 };
 
 absl::Status remove_links(client::Client& client, uint64_t vertex, const PurgedList& list,
@@ -29,15 +30,13 @@ absl::Status remove_links(client::Client& client, uint64_t vertex, const PurgedL
                            ? graph.build_remove_command(vertex, link.neighbor)
                            : graph.build_remove_command(link.neighbor, vertex));
   }
-  // A removal also finds nothing if the link has lost its index entry, and then the link remains.
+  execute_all(client, removals);
+  // A link remains if its index entry is lost or has another time, whatever the removal replied.
   std::vector<client::Command> checks;
-  auto link = links.begin();
-  for (const client::Reply& reply : execute_all(client, removals)) {
-    if (reply.get_integer() == 0) {
-      checks.push_back(
-          graph.build_has_link_command(list.direction, vertex, link->neighbor, link->time_ms));
-    }
-    ++link;
+  checks.reserve(links.size());
+  for (const client::Link& link : links) {
+    checks.push_back(
+        graph.build_has_link_command(list.direction, vertex, link.neighbor, link.time_ms));
   }
   if (std::ranges::none_of(execute_all(client, checks), &client::Reply::get_integer)) {
     return absl::OkStatus();
@@ -55,11 +54,14 @@ absl::Status purge_interval(client::Client& client, uint64_t vertex, const Purge
                                    .cursor = interval.cursor,
                                    .since_ms = options.since_ms,
                                    .until_ms = options.until_ms};
+  page_options.with_all_links = true;
   do {
     client::Page page = graph.read_page(list.direction, vertex, page_options);
     if (list.direction == Direction::In && !options.direction) {
-      // The OUT list has the same edge.
-      std::erase_if(page.links, [&](const client::Link& link) { return link.neighbor == vertex; });
+      // The OUT list should have the same edge, so this link is checked last.
+      const auto is_self_link = [&](const client::Link& link) { return link.neighbor == vertex; };
+      std::ranges::copy_if(page.links, std::back_inserter(interval.self_links), is_self_link);
+      std::erase_if(page.links, is_self_link);
     }
     if (!options.is_dry_run) RETURN_IF_ERROR(remove_links(client, vertex, list, page.links));
     interval.edge_count += page.links.size();
@@ -115,7 +117,13 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
     client.wait_for_unanswered_writes();
     return absl::OkStatus();
   }));
-  for (const ListInterval& interval : intervals) interval.list.edge_count += interval.edge_count;
+  for (const ListInterval& interval : intervals) {
+    interval.list.edge_count += interval.edge_count;
+    if (options.is_dry_run) continue;
+    RETURN_IF_ERROR(
+        remove_links(pool.get_control_client(), vertex, interval.list, interval.self_links));
+  }
+  pool.get_control_client().wait_for_unanswered_writes();
   return lists;
 }
 

@@ -14,6 +14,7 @@
 #include "bulk/backup/restore.h"
 #include "bulk/edge_list/field.h"
 #include "bulk/exporter.h"
+#include "bulk/file.h"
 #include "bulk/importer.h"
 #include "bulk/purge.h"
 #include "bulk/verify/verifier.h"
@@ -187,7 +188,7 @@ absl::Status run_and_print_report(DataFunction run, const DataOptions& options) 
   report.fields["elapsed_seconds"] = elapsed.count();
   report.text += fmt::format(" ({:.1f} s)", elapsed.count());
   // An export to standard output must hold nothing but its rows.
-  const bool writes_rows = options.path == "-" || options.path == "/dev/stdout";
+  const bool writes_rows = bulk::is_standard_output(options.path);
   std::FILE* const stream = writes_rows ? stderr : stdout;
   fmt::print(stream, "{}\n", options.json ? report.fields.dump(2) : report.text);
   std::fflush(stream);

@@ -13,6 +13,11 @@ LISTEN_BACKLOG = 64
 DataFilter = Callable[[bytes], bool]
 
 
+def hide_nodes(reply: bytes) -> bool:
+    """Drops the list of nodes, so that a subcommand sends everything through its proxy."""
+    return b'"nodes"' not in reply
+
+
 def forward_stream(source: socket.socket, target: socket.socket, data_filter: DataFilter) -> None:
     with suppress(OSError):
         while (data := source.recv(1 << 20)) and data_filter(data):

@@ -6,7 +6,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from client_proxy import start_proxy
+from client_proxy import hide_nodes, start_proxy
 from edge_files import import_edges
 from harness import BINARY_PATH, HOST, run_hivegraph, start_program, wait_until
 
@@ -51,7 +51,7 @@ def test_killed_export_leaves_nothing_that_is_imported_or_kept(shared_cluster, e
         start_proxy(
             shared_cluster.nodes[0].port,
             lambda data: b"EDGE.VERTICES" not in data,
-            lambda data: b'"nodes"' not in data,
+            hide_nodes,
         ) as port,
         # Without the list of nodes, this export uses only the proxy, where its scans keep failing.
         start_program(BINARY_PATH, *arguments, "--address", f"{HOST}:{port}"),

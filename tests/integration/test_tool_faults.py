@@ -1,14 +1,23 @@
 """The subcommands under failures of nodes, of their input and of their output."""
 
 import gzip
+import itertools
 import json
 import subprocess
 import time
 
 import pytest
-from client_proxy import start_proxy
+from client_proxy import hide_nodes, start_proxy
 from edge_files import export_edges, format_edges
-from harness import BINARY_PATH, HOST, run_hivegraph, start_program
+from harness import (
+    BINARY_PATH,
+    HOST,
+    create_tls_options,
+    execute_pipeline,
+    run_hivegraph,
+    start_program,
+)
+from test_backup import UNFINISHED_RESTORE_KEY
 
 # Enough bytes that the loader asks the cluster for its memory, and far more than a pipe holds.
 LARGE_EDGES = {(source, 1): (5, bytes(20_000)) for source in range(700)}
@@ -83,3 +92,78 @@ def test_unwritable_output_fails_the_subcommand(shared_cluster, arguments):
         result = subprocess.run(command, stdout=output, stderr=subprocess.PIPE, timeout=180)
     assert result.returncode == 1
     assert b"cannot write standard output" in result.stderr
+
+
+def test_backup_ends_while_greater_keys_are_appended(start_cluster, tmp_path):
+    [node] = start_cluster(1, replica_count=1).nodes
+    client = node.connect()
+    suffixes = [b"", b"\x00", b"\x00\x00", b"a", b"ab", b"\x80", b"\xff", b"\xff\xff"]
+    keys = [bytes([first_byte]) + suffix for first_byte in range(0, 250, 50) for suffix in suffixes]
+    for key in keys:  # Each fills a page of the scan.
+        client.execute_command("KV.PUT", key, bytes(1 << 20))
+    numbers = itertools.count()
+
+    def append_key(data: bytes) -> bool:
+        if b"KV.SCAN" in data and (number := next(numbers)) < 1000:
+            client.execute_command("KV.PUT", keys[-1] + b"%06d" % number, "")
+        return True
+
+    with start_proxy(node.port, append_key, hide_nodes) as port:
+        run_hivegraph("backup", tmp_path, "--address", f"{HOST}:{port}")
+    assert len(keys) / 4 < next(numbers) < 1000
+    content = gzip.decompress((tmp_path / "keys.gz").read_bytes())
+    for key in keys:
+        assert len(key).to_bytes(4, "little") + key + (1 << 20).to_bytes(4, "little") in content
+
+
+def test_backup_refuses_the_directory_of_a_running_backup(start_cluster, tmp_path):
+    cluster = start_cluster(1, replica_count=1)
+    # With many types, a backup enumerates their lists before it creates a file.
+    execute_pipeline(cluster.connect(), [("EDGE.CREATETYPE", name) for name in "abcd"])
+    request_numbers = itertools.count()
+    results = []
+
+    def start_second_backup(data: bytes) -> bool:
+        if b"EDGE.LISTS" in data and next(request_numbers) == 0:
+            results.append(cluster.run("backup", tmp_path, check=False))
+        return True
+
+    with start_proxy(cluster.nodes[0].port, start_second_backup, hide_nodes) as port:
+        run_hivegraph("backup", tmp_path, "--address", f"{HOST}:{port}")
+    assert "the directory is not empty" in results[0].stderr
+    run_hivegraph("restore", tmp_path, "--dry-run")
+
+
+def test_only_one_of_two_concurrent_restores_starts(start_cluster, tmp_path):
+    cluster = start_cluster(1, replica_count=1)
+    cluster.run("backup", tmp_path)
+    checksum = json.loads((tmp_path / "manifest.json").read_text())["checksum"]
+
+    def record_other_restore(data: bytes) -> bool:
+        if b"KV.PUT" in data:
+            cluster.connect().execute_command("KV.PUT", UNFINISHED_RESTORE_KEY, checksum)
+        return True
+
+    with start_proxy(cluster.nodes[0].port, record_other_restore) as port:
+        result = run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}", check=False)
+    assert "another restore" in result.stderr
+
+
+@pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/1"])
+def test_export_to_a_descriptor_appends_to_its_file(shared_cluster, edge_type, tmp_path, name):
+    path = tmp_path / "all.csv"
+    path.write_text("earlier content\n")
+    with path.open("a") as output:
+        command = shared_cluster.build_command("export", name, "--type", edge_type)
+        subprocess.run(command, stdout=output, check=True, timeout=180)
+    assert path.read_text() == "earlier content\n" + format_edges({})
+
+
+def test_subcommand_skips_a_node_whose_certificate_is_untrusted(start_cluster, tmp_path_factory):
+    untrusted, trusted = (
+        start_cluster(1, replica_count=1, **create_tls_options(tmp_path_factory.mktemp("tls")))
+        for _ in range(2)
+    )
+    addresses = f"{untrusted.get_addresses()},{trusted.get_addresses()}"
+    result = run_hivegraph("shard", "list", "--address", addresses, *trusted.client_arguments)
+    assert trusted.get_addresses() in result.stdout

@@ -78,6 +78,11 @@ class FakeGraph:
                 return [b"0"]
             case ["EDGE.REMOVE", _, *edge] if tuple(edge) not in self.index:
                 return 0
+            case ["EDGE.REMOVE", _, source, target]:
+                time_ms = self.index.pop((source, target))
+                self.links["OUT"].discard((source, target, time_ms))
+                self.links["IN"].discard((target, source, time_ms))
+                return 1
         raise AssertionError(f"unexpected command {command}")
 
 
@@ -225,6 +230,16 @@ def test_repair_fails_if_edge_stays_inconsistent():
 def test_purge_fails_if_link_has_no_index_entry():
     graph = FakeGraph()
     graph.links["IN"].add((77, 78, 100))
+    result = run_on_fake_node(graph, "purge", 77)
+    assert result.returncode == 1
+    assert "follow IN 77: a link remains" in result.stderr
+
+
+@pytest.mark.parametrize(("source", "link_times"), [(78, [100]), (78, [100, 200]), (77, [100])])
+def test_purge_fails_if_link_has_another_time_than_its_index_entry(source, link_times):
+    graph = FakeGraph()
+    graph.index[source, 77] = 200
+    graph.links["IN"] |= {(77, source, time_ms) for time_ms in link_times}
     result = run_on_fake_node(graph, "purge", 77)
     assert result.returncode == 1
     assert "follow IN 77: a link remains" in result.stderr

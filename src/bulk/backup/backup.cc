@@ -1,5 +1,6 @@
 #include "bulk/backup/backup.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <absl/time/clock.h>
 
 #include <optional>
@@ -16,10 +17,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-absl::Status create_empty_directory(const fs::path& directory) {
+// Exists while a backup runs. Of concurrent backups, only one can create it.
+constexpr const char* claim_name = "unfinished";
+
+void release_directory(const fs::path& directory) {
+  std::error_code ignored_error;  // A restore reads only the files of the manifest.
+  fs::remove(directory / claim_name, ignored_error);
+}
+
+absl::Status claim_empty_directory(const fs::path& directory) {
   RETURN_IF_ERROR(create_durable_directory(directory));
   std::error_code error;
-  if (fs::is_empty(directory, error)) return absl::OkStatus();
+  if (fs::create_directory(directory / claim_name, error)) {
+    if (std::distance(fs::directory_iterator(directory, error), {}) == 1) return absl::OkStatus();
+    release_directory(directory);
+  }
   return absl::FailedPreconditionError(
       fmt::format("cannot write a backup to {}: {}", directory.string(),
                   error ? error.message() : "the directory is not empty"));
@@ -81,7 +93,8 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
   Manifest manifest{.start_time =
                         absl::FormatTime(absl::RFC3339_sec, absl::Now(), absl::UTCTimeZone())};
   const std::vector<std::string> edge_types = client::get_edge_types(pool.get_control_client());
-  RETURN_IF_ERROR(create_empty_directory(directory));
+  RETURN_IF_ERROR(claim_empty_directory(directory));
+  const absl::Cleanup release = [&] { release_directory(directory); };
   ProgressReporter progress("backup", "records");
   ASSIGN_OR_RETURN(const VerticesByType sources,
                    enumerate_small_types(pool, edge_types.size(), client::Direction::Out));

@@ -39,9 +39,10 @@ std::optional<std::string> read_recorded_checksum(client::Client& client) {
   return reply.get_string();
 }
 
-void write_restore_record(client::Client& client, const client::Command& command) {
-  client.execute(command, client::Retry::Always);
+client::Reply write_restore_record(client::Client& client, const client::Command& command) {
+  client::Reply reply = client.execute(command, client::Retry::Always);
   client.wait_for_unanswered_writes();
+  return reply;
 }
 
 absl::Status check_restore_is_recorded(client::Client& client, const std::string& checksum) {
@@ -63,7 +64,13 @@ absl::Status record_restore_start(ClientPool& pool, const std::string& checksum)
     return create_not_empty_error("an unfinished restore of this backup; --resume completes it");
   }
   RETURN_IF_ERROR(check_cluster_is_empty(pool));
-  write_restore_record(client, {"KV.PUT", std::string(unfinished_restore_key), checksum, "NX"});
+  const uint64_t retry_count = client.get_retry_count();
+  const client::Reply reply =
+      write_restore_record(client, {"KV.PUT", std::string(unfinished_restore_key), checksum, "NX"});
+  // A retry can find the record of its own first attempt.
+  if (reply.type == client::ReplyType::Null && client.get_retry_count() == retry_count) {
+    return create_not_empty_error("another restore, which has just started");
+  }
   return absl::OkStatus();
 }
 
