@@ -31,7 +31,7 @@ A client that bounds its outstanding commands therefore sees no backpressure. If
 while the node does not read, `ArrivalTracker` stops the arrival time. It resumes when the node has waited for
 input for as long as the backpressure lasted, up to 1 s, or has been idle for a twentieth of that, up
 to 250 ms. These are judgments about TCP, not proofs: input that a network holds back for longer counts
-as delay in the network, which only `DEADLINE` covers.
+as delay in the network, which only `DEADLINE` covers. [A later test](backlog-arrival-times.md) refined them.
 
 ## Tests
 

@@ -11,7 +11,8 @@ def test_requests_do_not_multiply_with_edge_types(start_cluster, tmp_path):
     cluster = start_cluster()
     client = cluster.connect()
     types = [f"type{index}" for index in range(100)]
-    execute_pipeline(client, [("EDGE.CREATETYPE", name) for name in types])
+    for name in types:
+        client.execute_command("EDGE.CREATETYPE", name)
     edges = [(name, source, source + 1) for name in types[::10] for source in range(5)]
     execute_pipeline(client, [("EDGE.ADD", *edge, "TIME", 7) for edge in edges])
 

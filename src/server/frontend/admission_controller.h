@@ -66,6 +66,10 @@ class AdmissionController {
 
   // Whether other connections need memory that this one holds.
   bool holds_scarce_memory() const;
+  // Whether the unsent replies leave the memory to start another command.
+  bool can_hold_replies() const {
+    return small_memory_.get_used_bytes() < get_small_memory_limit({});
+  }
 
  private:
   bool is_small_memory_scarce() const;

@@ -15,6 +15,8 @@ constexpr size_t min_blocking_burst_bytes = 16 * kibibyte;
 constexpr Duration max_catch_up_duration = 1s;
 constexpr Duration max_idle_duration = 250ms;
 constexpr int backpressure_to_idle_ratio = 20;
+// The same for a stream whose pauses are not between commands.
+constexpr Duration max_queue_drain_duration = 30s;
 
 }  // namespace
 
@@ -38,12 +40,23 @@ rpc::Uptime ArrivalTracker::record_read(const Read& read) {
   return arrival_time_;
 }
 
+Duration ArrivalTracker::get_backpressure_duration() const {
+  if (burst_size_bytes_ < min_blocking_burst_bytes) return backpressure_duration_;
+  return backpressure_duration_ + burst_duration_ +
+         std::max(read_start_time_ - read_end_time_, 0ns);
+}
+
+Duration ArrivalTracker::get_min_idle_duration() const {
+  return std::min(get_backpressure_duration() / backpressure_to_idle_ratio, max_idle_duration);
+}
+
 void ArrivalTracker::finish_burst() {
   const bool was_catch_up_paused =
       backpressure_duration_ != 0ns && burst_duration_ >= min_pause_duration;
   if (burst_size_bytes_ >= min_blocking_burst_bytes || was_catch_up_paused) {
     backpressure_duration_ += burst_duration_;
     catch_up_duration_ = std::max(catch_up_duration_ - burst_duration_, 0ns);
+    total_wait_duration_ = std::max(total_wait_duration_ - burst_duration_, 0ns);
   }
   burst_size_bytes_ = 0;
   burst_duration_ = {};
@@ -56,12 +69,17 @@ void ArrivalTracker::record_wait(Duration duration, Activity activity) {
     arrival_time_ += duration;
     return;
   }
-  catch_up_duration_ += duration;
-  const Duration min_idle_duration =
-      std::min(backpressure_duration_ / backpressure_to_idle_ratio, max_idle_duration);
+  total_wait_duration_ += duration;
+  if (activity == Activity::Partial && backpressure_duration_ >= max_catch_up_duration) {
+    // A queue that drains over a slow link pauses at any byte, and a client between commands.
+    catch_up_duration_ = std::max(catch_up_duration_ - duration, 0ns);
+  } else {
+    catch_up_duration_ += std::min(duration, max_idle_duration);
+  }
   if (catch_up_duration_ >= std::min(backpressure_duration_, max_catch_up_duration) ||
-      (activity == Activity::Idle && duration >= min_idle_duration)) {
-    backpressure_duration_ = catch_up_duration_ = {};
+      total_wait_duration_ >= max_queue_drain_duration ||
+      (activity == Activity::Idle && duration >= get_min_idle_duration())) {
+    backpressure_duration_ = catch_up_duration_ = total_wait_duration_ = {};
   }
 }
 

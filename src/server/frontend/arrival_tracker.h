@@ -17,7 +17,8 @@ class ArrivalTracker {
   enum class Activity : uint8_t {
     Idle,       // It had answered all of its input.
     Receiving,  // It needed more of a command that the previous read did not complete either.
-    Busy,
+    Partial,    // The previous read completed a command, and ended inside another.
+    Busy,       // Its input ended with a whole command.
   };
 
   struct Read {
@@ -35,6 +36,11 @@ class ArrivalTracker {
   // Returns the earliest arrival time of the bytes of `read`. It never decreases.
   rpc::Uptime record_read(const Read& read);
 
+  // For how long the node has blocked input that may still be on its way, up to the last read.
+  Duration get_backpressure_duration() const;
+  // An idle connection that waits this long for input has none on its way.
+  Duration get_min_idle_duration() const;
+
  private:
   void finish_burst();
   void record_wait(Duration duration, Activity activity);
@@ -48,6 +54,7 @@ class ArrivalTracker {
   Duration burst_duration_{};
   Duration backpressure_duration_{};  // Zero unless older input may still be on its way.
   Duration catch_up_duration_{};      // The wait for input since then, less any new backpressure.
+  Duration total_wait_duration_{};    // The same, whether or not it was between commands.
   bool is_socket_drained_ = true;
 };
 

@@ -19,6 +19,12 @@ constexpr Duration scarce_memory_progress_timeout = 1s;
 constexpr Duration max_write_duration = 200ms;
 constexpr size_t max_unsent_bytes = mebibyte;
 
+constexpr Duration min_probed_backpressure_duration = 500ms;
+constexpr Duration min_probe_duration = 1s;
+constexpr Duration min_probe_interval = 250ms;
+constexpr Duration probe_poll_interval = 10ms;
+constexpr size_t max_scarce_withheld_bytes = 32 * kibibyte;
+
 constexpr size_t max_read_size_bytes = 64 * kibibyte;
 // Reading must outpace an overloading client, although iterations are then long.
 constexpr size_t max_backlog_read_size_bytes = 512 * kibibyte;
@@ -163,10 +169,11 @@ bool Connection::record_read(size_t size_bytes) {
 
 ArrivalTracker::Activity Connection::get_activity() const {
   using enum ArrivalTracker::Activity;
-  if (state_ != State::Reading) return Busy;
+  const std::string_view unparsed = input_.get_unparsed();
+  if (state_ != State::Reading) return unparsed.ends_with('\n') ? Busy : Partial;
   if (!has_parsed_command_) return Receiving;
-  const bool has_command = skipper_ || !input_.get_unparsed().empty();
-  return has_command || replies_.get_request_count() != 0 ? Busy : Idle;
+  if (skipper_ || !unparsed.empty()) return Partial;
+  return replies_.get_request_count() != 0 ? Busy : Idle;
 }
 
 void Connection::resume_commands() {
@@ -258,6 +265,10 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   }
   Request& request = append_request(command, input_.find_deadlines(size_bytes));
   if (!validate_request(request, arguments)) return true;
+  if (is_write && !is_probing_ &&
+      arrivals_.get_backpressure_duration() >= min_probed_backpressure_duration) [[unlikely]] {
+    start_backlog_probe(request.get_deadline());
+  }
   const size_t memory_bytes = command_copy_count * size_bytes;
   if (!admission_.try_reserve_memory(request.get_reservation(), memory_bytes)) [[unlikely]] {
     request.set_awaited_bytes(memory_bytes);
@@ -399,7 +410,12 @@ bool Connection::flush_replies() {
     stream_->cork_output();
     state_ = State::Discarding;
   }
-  if (replies_.has_output() && !replies_.is_writing()) {
+  if (is_probing_ && !should_withhold_replies()) [[unlikely]] {
+    is_probing_ = false;
+    probe_end_time_ = get_time();
+    probe_timer_.reset();
+  }
+  if (replies_.has_output() && !replies_.is_writing() && !is_probing_) {
     write_start_time_ = get_time();
     stream_->write_all(replies_.start_write(),
                        [this](absl::Status status) { handle_write(status); });
@@ -409,6 +425,35 @@ bool Connection::flush_replies() {
   if (replies_.has_output()) return true;
   if (state_ == State::Discarding && !linger_timer_) start_lingering();
   return state_ != State::Finishing;
+}
+
+// A client that sends more for each reply can keep the socket full although its commands are
+// recent. Without replies it falls silent, which shows the ArrivalTracker that nothing is queued.
+void Connection::start_backlog_probe(MonotonicTime write_deadline) {
+  const MonotonicTime now = get_time();
+  if (now < probe_end_time_ + min_probe_interval) return;
+  is_probing_ = true;
+  probe_end_time_ = write_deadline > now ? write_deadline : now + min_probe_duration;
+  probe_timer_ = frontend_.get_reactor().create_timer([this] {
+    schedule_flush();
+    probe_timer_->schedule_after(probe_poll_interval);
+  });
+  probe_timer_->schedule_after(probe_poll_interval);
+}
+
+bool Connection::should_withhold_replies() {
+  const size_t max_bytes =
+      admission_.holds_scarce_memory() ? max_scarce_withheld_bytes : max_unsent_bytes;
+  if (get_time() >= probe_end_time_ || replies_.get_output_size_bytes() > max_bytes ||
+      frontend_.get_drain_phase() != DrainPhase::None ||
+      (state_ != State::Reading && state_ != State::Stalled)) {
+    return false;
+  }
+  // A command that waits for memory can need that of the replies.
+  if (replies_.get_request_count() != 0) return replies_.get_request(0).get_awaited_bytes() == 0;
+  if (state_ == State::Stalled) return admission_.can_hold_replies();
+  return get_activity() != ArrivalTracker::Activity::Idle ||
+         get_time() - read_start_time_ <= arrivals_.get_min_idle_duration();
 }
 
 bool Connection::is_output_blocked() const {

@@ -79,6 +79,9 @@ class alignas(cache_line_size_bytes) Connection {
   void wait_for_memory(Request& request);
   void resume_request(Request& request, bool has_memory);
 
+  void start_backlog_probe(MonotonicTime write_deadline);
+  bool should_withhold_replies();
+
   bool is_output_blocked() const;
   bool should_drain() const;
   void start_lingering();
@@ -92,6 +95,7 @@ class alignas(cache_line_size_bytes) Connection {
   State state_ = State::Reading;
   bool is_flush_scheduled_ = false;
   bool is_resume_scheduled_ = false;
+  bool is_probing_ = false;  // Withholds replies; see start_backlog_probe().
   bool is_read_pending_ = false;
   bool has_input_ended_ = false;    // Reading ahead has found the end of the stream.
   bool is_input_stale_ = false;     // It waited during a long pause of the node.
@@ -115,6 +119,8 @@ class alignas(cache_line_size_bytes) Connection {
   InputBuffer input_;
   std::unique_ptr<CommandSkipper> skipper_;  // While the rest of a refused command arrives.
   std::unique_ptr<Timer> linger_timer_;
+  std::unique_ptr<Timer> probe_timer_;
+  MonotonicTime probe_end_time_;
 };
 
 }  // namespace hivegraph::server

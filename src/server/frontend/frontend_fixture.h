@@ -77,7 +77,9 @@ inline std::string repeat_command(std::string_view format, size_t count) {
 
 struct TestClient {
   void send_bytes(std::string bytes) {
-    stream->write_all(sent.emplace_back(std::move(bytes)), [](absl::Status) {});
+    is_sending = true;
+    stream->write_all(sent.emplace_back(std::move(bytes)),
+                      [this](const absl::Status&) { is_sending = false; });
   }
 
   void start_reading() {
@@ -94,6 +96,7 @@ struct TestClient {
   std::vector<char> buffer = std::vector<char>(mebibyte);
   std::deque<std::string> sent;
   std::string received;
+  bool is_sending = false;
   bool is_closed = false;
   std::unique_ptr<Stream> stream;
 };

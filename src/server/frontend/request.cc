@@ -150,7 +150,7 @@ MonotonicTime Request::update_deadline() {
 }
 
 void Request::run_handler() {
-  if (command_->is_refusable()) {
+  if (command_->is_refusable() || command_->is_write()) {
     Frontend& frontend = connection_->get_frontend();
     const MonotonicTime now = frontend.get_reactor().get_time();
     if (update_deadline() - now <= (command_->is_write() ? min_write_timeout : 0ns)) [[unlikely]] {

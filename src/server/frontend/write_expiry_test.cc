@@ -141,6 +141,40 @@ TEST_F(WriteExpiryTest, RefusesNothingOfAClientThatKeepsManyWritesOutstanding) {
   EXPECT_EQ(client.count_replies('-'), 0);
 }
 
+TEST_F(WriteExpiryTest, RefusesNothingOfAClientWhoseOutstandingWritesExceedTheInputBuffer) {
+  constexpr size_t outstanding_count = 12 * window_request_count;
+  TestClient& client = connect_client();
+  for (size_t sent_count = 0; simulation_.get_elapsed_time() < 12s;) {
+    const size_t count = client.count_replies('\n') + outstanding_count - sent_count;
+    if (count != 0 && !client.is_sending) {
+      client.send_bytes(repeat_command("WRITE {:300} a\n", count));
+      sent_count += count;
+    }
+    complete_requests("a");
+  }
+  EXPECT_GT(client.count_replies('+'), 150 * window_request_count);
+  EXPECT_EQ(client.count_replies('-'), 0);
+}
+
+TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatDrainsOverASlowLink) {
+  constexpr size_t command_count = 100'000;
+  TestClient& client = connect_client();
+  const MonotonicTime send_time = get_time();
+  send_through_proxy(client, repeat_command("WRITE {:60} a\n", command_count), 30ms);
+  simulation_.run_for(15s);
+  EXPECT_LE(serve_requests(10s), send_time + 5s);
+  EXPECT_EQ(client.count_replies('-'), command_count - window_request_count);
+}
+
+TEST_F(WriteExpiryTest, DoesNotStartAnAdministrativeChangeAfterItsDeadline) {
+  TestClient& client = connect_client();
+  send_commands(client, "READ 1 a\nADMIN\n");
+  frontend_.visit_sessions([](Session& session) { session.role = Role::Admin; });
+  simulation_.run_for(5s);
+  complete_requests("a");
+  EXPECT_THAT(client.received.substr(0, 100), StartsWith("+a\r\n-UNAVAILABLE"));
+}
+
 TEST_F(WriteExpiryTest, RefusesNothingOfConsecutiveBatchesThatExceedTheInputBuffer) {
   constexpr size_t command_count = 40 * window_request_count;
   constexpr size_t batch_count = 5;

@@ -1,0 +1,40 @@
+# The arrival time of a backlog was wrong in both directions
+
+An independent test of the fix for [late pipeline writes](late-pipeline-writes.md) found three bugs.
+
+## Recent writes were refused
+
+A client that kept 10,000 adds with properties outstanding got only `UNAVAILABLE` from 4.8 s on, although
+no reply took over 0.6 s. So did consecutive batches of 60 MB. Their input exceeded what the node reads ahead,
+so the connection was never idle for long enough, and its arrival time stayed at the start of the load.
+
+A full socket looks the same for such a client as for an old queue. A larger buffer would only move the
+limit, and was not tried. After 500 ms of backpressure, a write now starts a **probe**: the node keeps executing
+but withholds the replies. A client that waits for replies falls silent, which proves that nothing is queued,
+and the arrival time advances. The probe also ends at that write's deadline, at 1 MiB of replies, or when
+their memory is needed.
+
+## A slowly draining queue got new timeouts
+
+A backlog of 6 MB in HAProxy applied a write 17 s late if it drained at 2.5 MB/s, or if the proxy paused for
+1.2 s. Any 1 s of waiting for input ended the backpressure.
+
+After at least 1 s of backpressure, only waits between commands now count, each up to 250 ms, and waits inside a
+command count against them: a queue is cut at arbitrary bytes. A stream that never pauses between commands
+recovers after 30 s of waiting. No rule can be complete, because a proxy that stops between two commands sends
+the same bytes at the same times as a client that was idle.
+
+## Administrative changes never expired
+
+`EDGE.CREATETYPE` and `ADMIN.DECOMMISSION` ran after 15 s behind a stalled pipeline, because only commands
+that load can refuse checked their deadline. Now every write does before it starts.
+
+## Tests and cost
+
+`WriteExpiryTest` has a test for each. A client with such a backlog gets its replies in bursts, and idles for
+about a twentieth of the time. A pipeline of administrative changes must start them all within 5 s.
+
+One case improved but still has refusals. With 5,000 outstanding adds on each of 16 connections to a saturated
+cluster on four CPUs, 3 to 8% got `UNAVAILABLE` in four runs. Before writes expired, none did, and the slowest
+reply took 2.2 s. Probably the connections that get the smallest windows cannot finish a probe in time; that was
+not confirmed. Starting probes after 500 ms instead of 1 s did not help.
