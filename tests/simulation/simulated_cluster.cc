@@ -70,6 +70,11 @@ Services* SimulatedCluster::draw_serving_reactor() {
   return nodes.empty() ? nullptr : &draw_element(*this, nodes)->draw_services();
 }
 
+void SimulatedCluster::resume_client(uint64_t request_number, Callback<> resume) {
+  released_clients_[{get_elapsed_time(), request_number}] = std::move(resume);
+  schedule_after(10us, [this] { released_clients_.extract(released_clients_.begin()).mapped()(); });
+}
+
 void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration start_time) {
   if (status.ok()) {
     ++success_count_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "runtime/task.h"
@@ -65,6 +66,8 @@ class SimulatedCluster : public Simulation {
 
  private:
   Services* draw_serving_reactor();
+  // A crash releases requests in the order of hash tables, which differs between processes.
+  void resume_client(uint64_t request_number, Callback<> resume);
   void record_data_outcome(const absl::Status& status, Duration start_time);
 
   Scenario scenario_;
@@ -72,6 +75,8 @@ class SimulatedCluster : public Simulation {
   std::optional<Duration> majority_loss_time_;
   bool has_short_timeouts_ = false;
   const SimulatedNode* entry_node_ = nullptr;
+  uint64_t request_count_ = 0;
+  std::map<std::pair<Duration, uint64_t>, Callback<>> released_clients_;  // By time and request.
   uint64_t success_count_ = 0;
   uint64_t failure_count_ = 0;
   absl::Status last_error_;
@@ -82,9 +87,10 @@ Task<Outcome<T>> SimulatedCluster::send_request(Request<T> request, Duration tim
   Outcome<T> outcome;
   co_await await_callback([&](auto resume) {
     // The client resumes when the node releases this pointer, by answering or by stopping.
-    auto on_released = [this, resume = std::move(resume)](Outcome<T>* released) mutable {
+    auto on_released = [this, request_number = ++request_count_,
+                        resume = std::move(resume)](Outcome<T>* released) mutable {
       released->end_time = get_elapsed_time();
-      schedule_after(10us, std::move(resume));
+      resume_client(request_number, std::move(resume));
     };
     std::unique_ptr<Outcome<T>, decltype(on_released)> pending(&outcome, std::move(on_released));
     Services* services = draw_serving_reactor();

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
 
 #include <atomic>
@@ -100,7 +100,8 @@ class Frontend {
   RequestPool request_pool_;
   std::vector<ClaimSet*> unblocked_requests_;
   std::vector<Connection*> flush_queue_;
-  absl::flat_hash_map<uint64_t, std::unique_ptr<Connection>> connections_;  // By session ID.
+  // By session ID. The order of a hash table would differ between replays of a simulation.
+  absl::btree_map<uint64_t, std::unique_ptr<Connection>> connections_;
   std::atomic<size_t> assigned_connection_count_ = 0;
   size_t recent_log_count_ = 0;
   DrainPhase drain_phase_ = DrainPhase::None;
