@@ -21,5 +21,6 @@ inline constexpr rpc::MessageType report_delays{60};
 inline constexpr rpc::MessageType survey_replicas{61};
 inline constexpr rpc::MessageType survey_retired_replicas{62};
 inline constexpr rpc::MessageType exchange_recovered_routes{63};
+inline constexpr rpc::MessageType read_detached_entries{70};
 
 }  // namespace hivegraph::cluster::message_types

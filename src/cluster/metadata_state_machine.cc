@@ -98,6 +98,10 @@ class MetadataStateMachine final : public kv::StateMachine {
     shard_.propose_command(request.payload, &request.responder);
   }
 
+  KeyRange get_dependent_range(const KeyRange& /*range*/) const override {
+    return kv::get_key_space_range(metadata_key_prefix);
+  }
+
   std::string choose_split_key(std::string_view /*key*/) override { return {}; }
 
   kv::Progress split(std::string_view /*key*/, kv::StateMachine& /*right*/) override {

@@ -72,8 +72,11 @@ class Store {
   // handed over, within 2 s.
   virtual void drain_leaders(Callback<> on_drained) = 0;
 
+  // Lists the damaged replicas whose history has not given way to another.
+  virtual std::vector<RetiredReplica> list_damaged_replicas() = 0;
   // Creates `recovery.shards` from the local replica, which they replace, or else from `retired`,
-  // which must outlive the call. Completes once they are durable. An error changes nothing.
+  // which must outlive the call. Completes once they are durable. An error changes nothing,
+  // except that a damaged replica becomes remnants, from which a later call can recover.
   virtual void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                                Callback<absl::Status> on_done) = 0;
   // Gives the router `routes`. The local replicas that they supersede never serve again, and the

@@ -44,7 +44,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors), recovered.has_copy_flag),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
-      collector_(reactor, router_, replicas_, replacer_),
+      collector_(reactor, router_, replicas_, replacer_, context_.get_node()),
       log_retainer_(context_, replicas_),
       transfer_sender_(context_, replicas_, scanner_, log_retainer_),
       transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
@@ -123,6 +123,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
   status.is_stalled = leader && leader->is_stalled();
+  status.source_epoch = replica.get_state().source_epoch;
   const ShardId shard = replica.get_name().shard;
   status.is_recovering =
       context_.is_replaying() || warmer_.is_cold(shard) || transfer_receiver_.is_catching_up(shard);
@@ -166,6 +167,17 @@ Task<> ReactorStore::wait_until_drained() {
     co_await sleep_for(context_.reactor, poll_interval);
   } while (get_time() < deadline &&
            std::ranges::any_of(replicas_.list_replicas(), is_handing_over));
+}
+
+std::vector<RetiredReplica> ReactorStore::list_damaged_replicas() {
+  std::vector<RetiredReplica> damaged_replicas;
+  for (Replica* replica : replicas_.list_replicas()) {
+    if (replica->is_initialized() && replica->is_damaged() && !replica->is_suspended() &&
+        !replica->is_divergent()) {
+      damaged_replicas.push_back(replacer_.export_replica(*replica));
+    }
+  }
+  return damaged_replicas;
 }
 
 void ReactorStore::recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,

@@ -33,6 +33,7 @@ class ReactorStore final : public Store, private ReplicaHost {
     context_.validate_members = std::move(validate);
   }
   void drain_leaders(Callback<> on_drained) override;
+  std::vector<RetiredReplica> list_damaged_replicas() override;
   void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                        Callback<absl::Status> on_done) override;
   void fence_replicas(const std::vector<Route>& routes) override;

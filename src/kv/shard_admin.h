@@ -30,7 +30,8 @@ struct ShardStatus {
   // See raft::HardState. Both are set likewise.
   bool is_quarantined = false;
   bool is_damaged = false;
-  bool is_stalled = false;  // See Leader::is_stalled(). Set by Store::list_replicas.
+  bool is_stalled = false;    // See Leader::is_stalled(). Set by Store::list_replicas.
+  uint64_t source_epoch = 0;  // See ShardState. Set by Store::list_replicas.
 };
 
 enum class AdminOperation : uint8_t {

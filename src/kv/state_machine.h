@@ -131,6 +131,10 @@ class StateMachine {
   // Returns the time after which `command` must not take effect. From then on, reads wait for it.
   virtual ClusterTime get_expiry(std::string_view /*command*/) const { return ClusterTime::max(); }
 
+  // Returns the keys that are unusable without those of `range`, and those themselves. Its bounds
+  // must be permitted split keys, and no command's effect outside it may depend on keys inside.
+  virtual KeyRange get_dependent_range(const KeyRange& range) const { return range; }
+
   // Split policy. Returns the permitted split key nearest to `key`, which halves the shard's size
   // or load. A result that is not strictly inside the range cancels the split. Commands already
   // proposed apply before the split, so split() must accept the key in any later state.

@@ -22,4 +22,17 @@ inline void subtract_range(std::vector<KeyRange>& ranges, const KeyRange& remove
   }
 }
 
+// The result is in key order if both lists are.
+inline std::vector<KeyRange> intersect_ranges(const std::vector<KeyRange>& ranges,
+                                              const std::vector<KeyRange>& other_ranges) {
+  std::vector<KeyRange> common_ranges;
+  for (const KeyRange& range : ranges) {
+    for (const KeyRange& other : other_ranges) {
+      if (!range.overlaps(other)) continue;
+      common_ranges.push_back({std::max(range.start, other.start), std::min(range.end, other.end)});
+    }
+  }
+  return common_ranges;
+}
+
 }  // namespace hivegraph::storage

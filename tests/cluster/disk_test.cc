@@ -280,6 +280,10 @@ TEST_P(SnapshotRestoreTest, ShardsThatSplitAndMovedBetweenTheSnapshotsAreRecover
   ASSERT_EQ(shards.status(), absl::OkStatus());
   ASSERT_FALSE(shards->empty());
   ASSERT_TRUE(wait_until_healthy(60s));
+  // The nodes keep the replicas that a recovery has superseded until an operator removes them.
+  for (TestNode& node : nodes_) {
+    ASSERT_EQ(node.machine.disk.remove_path("/data/superseded"), absl::OkStatus());
+  }
   expect_no_retired_store();
   for (size_t index = 0; index < nodes_.size(); ++index) expect_all_keys("old", index);
 }

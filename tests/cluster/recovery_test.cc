@@ -40,6 +40,31 @@ class RecoveryTest : public ClusterFixture {
     }
   }
 
+  void move_replica(const std::string& key, size_t source_index, size_t target_index) {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, find_shard(key).id,
+                                       get_address(source_index), get_address(target_index)),
+              absl::OkStatus());
+    simulation_.run_for(1s);
+  }
+
+  // The node retires its store at its next start.
+  void invalidate_store(size_t index) {
+    ASSERT_EQ(get_disk(index).write_file("/data/store/invalid", "damaged"), absl::OkStatus());
+  }
+
+  void overwrite_logged_value(size_t index, const std::string& value) {
+    size_t match_count = 0;
+    for (const std::string& name :
+         get_disk(index).list_directory("/data/store/log").value_or(std::vector<std::string>())) {
+      std::string& content = get_disk(index).open_inode("/data/store/log/" + name).value()->content;
+      if (const size_t offset = content.find(value); offset != std::string::npos) {
+        content.replace(offset, value.size(), value.size(), '?');
+        ++match_count;
+      }
+    }
+    ASSERT_EQ(match_count, 1);
+  }
+
   void create_loaded_cluster() {
     options_.is_balancing_enabled = false;
     create_cluster(3);
@@ -173,6 +198,155 @@ TEST_F(RecoveryTest, ClusterResumesAfterEveryNodeHasRetiredItsStore) {
   }
   for (const size_t index : {0, 1, 2}) start_node(index);
   ASSERT_GT(recover_shards(1), 0);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  expect_all_keys("old");
+}
+
+TEST_F(RecoveryTest, ClusterResumesFromRetiredStoresWithoutIdentityFiles) {
+  create_loaded_cluster();
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    for (const char* path : {"/data/store/identity", "/data/store/identity-2"}) {
+      ASSERT_EQ(get_disk(index).remove_path(path), absl::OkStatus());
+    }
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(1), 0);
+  expect_all_keys("old", 1);
+}
+
+TEST_F(RecoveryTest, DamagedLogsTogetherSupplyEveryWrite) {
+  create_loaded_cluster();
+  crash_node(2);
+  const std::vector<std::string> values = {"first-value", "second-value", "third-value"};
+  for (const std::string& value : values) {
+    ASSERT_EQ(put_value(0, fmt::format("key{}", value.front()), value), absl::OkStatus());
+    put_all_keys(value.substr(0, 3));
+  }
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    overwrite_logged_value(index, values[index]);
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  recover_shards(2);
+  expect_all_keys("thi", 2);
+  for (const std::string& value : values) {
+    EXPECT_EQ(get_value(2, fmt::format("key{}", value.front())).value_or("error"), value);
+  }
+}
+
+TEST_F(RecoveryTest, DamagedReplicasTogetherSupplyEveryKey) {
+  options_.store.checkpoint_interval = 200ms;
+  create_loaded_cluster();
+  const std::vector<KeyRange> damaged_ranges = {
+      {"k", "k\x08"}, {"k\x04", "k\x10"}, {"k\x0c", "k\x18"}};
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    get_disk(index).corrupt_rows("/data", damaged_ranges[index], /*is_known=*/true);
+  }
+  get_disk(0).corrupt_rows("/data", {"k\x14", "k\x1c"});
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(0), 0);
+  expect_all_keys("old");
+  ASSERT_TRUE(wait_until_healthy(30s));
+}
+
+TEST_F(RecoveryTest, ReturningNodesSupplyTheRangeThatTheSurvivorCouldNotRead) {
+  options_.store.checkpoint_interval = 200ms;
+  create_loaded_cluster();
+  for (const size_t index : {0, 1}) crash_node(index);
+  get_disk(2).corrupt_rows("/data", {"k", "k\x08"}, /*is_known=*/true);
+  simulation_.run_for(5s);
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      2, &Administration::recover_shards);
+  ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
+  ASSERT_EQ(put_value(2, "\x09", "new"), absl::OkStatus());
+  for (const size_t index : {0, 1}) start_node(index);
+  simulation_.run_for(5s);
+  EXPECT_FALSE(put_value(0, "\x01", "new").ok());
+  ASSERT_EQ(recover_shards(0), 1);
+  expect_all_keys("old");
+  EXPECT_EQ(get_value(0, "\x09").value_or("error"), "new");
+  ASSERT_TRUE(wait_until_healthy(30s));
+}
+
+TEST_F(RecoveryTest, SnapshotOfTheLeftHalfKeepsTheLastCopyOfTheRightHalf) {
+  options_.store.log_retention = 0s;
+  create_loaded_cluster();
+  add_nodes(2);
+  crash_node(2);
+  split_at("k\x10");
+  for (const size_t index : {1, 0}) move_replica("k", index, index + 3);
+  for (const size_t index : {0, 1}) crash_node(index);
+  start_node(2);
+  simulation_.run_for(10s);
+  crash_node(2);
+  start_node(2);
+  ASSERT_GT(recover_shards(3), 0);
+  expect_all_keys("old", 3);
+}
+
+TEST_F(RecoveryTest, RemovalFromTheLeftHalfKeepsTheLastCopyOfTheRightHalf) {
+  create_loaded_cluster();
+  add_nodes(2);
+  crash_node(2);
+  split_at("k\x10");
+  for (const size_t index : {2, 1}) move_replica("k", index, index + 2);
+  for (const size_t index : {0, 1}) crash_node(index);
+  start_node(2);
+  simulation_.run_for(20s);
+  ASSERT_GT(recover_shards(3), 0);
+  expect_all_keys("old", 3);
+}
+
+TEST_F(RecoveryTest, RetiredReplicaSuppliesTheHalfThatWasNotRebuilt) {
+  options_.store.snapshot_bytes_per_second = 16 * kibibyte;
+  options_.store.snapshot_chunk_size_bytes = kibibyte;
+  create_loaded_cluster();
+  for (int number = 0; number < 200; ++number) {
+    ASSERT_EQ(put_value(0, fmt::format("\x11{}", number), std::string(kibibyte, 'v')),
+              absl::OkStatus());
+  }
+  simulation_.run_for(1s);
+  crash_node(2);
+  split_at("k\x10");
+  invalidate_store(2);
+  start_node(2);
+  simulation_.run_for(8s);
+  ASSERT_THAT(list_voter_indexes(find_shard("k")), Contains(2));
+  ASSERT_THAT(list_voter_indexes(find_shard("k\x10")), testing::Not(Contains(2)));
+  for (const size_t index : {0, 1}) crash_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  expect_all_keys("old", 2);
+}
+
+TEST_F(RecoveryTest, OldMajorityKeepsTheWritesThatItAcknowledgedAfterTheRecovery) {
+  create_loaded_cluster();
+  isolate_node(2);
+  ASSERT_GT(recover_shards(2), 0);
+  ASSERT_EQ(put_value(0, "key", "acknowledged-value"), absl::OkStatus());
+  simulation_.get_network().heal_partitions();
+  simulation_.run_for(10s);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(std::ranges::any_of(get_disk(index).copy_image(), [](const auto& file) {
+      return file.first.starts_with("/data/superseded/") &&
+             file.second.content.find("acknowledged-value") != std::string::npos;
+    }));
+  }
+}
+
+TEST_F(RecoveryTest, ReplicaThatMissedASplitDoesNotBlockTheRightHalf) {
+  create_loaded_cluster();
+  add_nodes(1);
+  crash_node(2);
+  split_at("k\x10");
+  move_replica("k", 2, 3);
+  for (const size_t index : {1, 3}) crash_node(index);
+  start_node(2);
+  simulation_.run_for(15s);
+  EXPECT_EQ(put_value(0, "\x11", "value"), absl::OkStatus());
+  for (const size_t index : {1, 3}) start_node(index);
   ASSERT_TRUE(wait_until_healthy(30s));
   expect_all_keys("old");
 }

@@ -1,5 +1,7 @@
 #include "cluster/recovery/metadata_rebuild.h"
 
+#include <map>
+
 #include "base/logging.h"
 #include "cluster/metadata.h"
 #include "cluster/metadata_state_machine.h"
@@ -56,19 +58,29 @@ absl::StatusOr<Metadata> replay_replica(const kv::StoredReplica& replica,
 absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context,
                                                const NodeFiles& node_files) {
   ASSIGN_OR_RETURN(const auto paths, node_files.directory.list_retired_stores());
-  Metadata newest;
+  std::map<rpc::ClusterId, Metadata> newest_by_cluster;
   for (const std::string& path : paths) {
     const auto page = read_record_file<ChangePage>(node_files.file_system,
                                                    fmt::format("{}/{}", path, metadata_file_name));
     if (!page.ok()) continue;
     Metadata metadata;
     for (const auto& change : page->changes) metadata.apply_change(change);
-    if (metadata.get_version() > newest.get_version() &&
+    if (metadata.get_version() == 0) continue;
+    Metadata& newest = newest_by_cluster[metadata.create_view().cluster_id];
+    if (metadata.get_version() > newest.get_version()) newest = std::move(metadata);
+  }
+  // The predecessor is in no cluster if its identity was lost, or if it never joined one.
+  for (auto& [cluster_id, metadata] : newest_by_cluster) {
+    if (newest_by_cluster.size() == 1 ||
         metadata.create_view().find_node(context.self.predecessor)) {
-      newest = std::move(metadata);
+      return std::move(metadata);
     }
   }
-  if (newest.get_version() != 0) return newest;
+  if (!newest_by_cluster.empty()) {
+    return absl::FailedPreconditionError(fmt::format(
+        "node {} has retired stores of {} clusters; move all but one cluster's out of {}",
+        context.self.client_address, newest_by_cluster.size(), context.options.data_directory));
+  }
   return absl::FailedPreconditionError(
       fmt::format("node {} belongs to no cluster and has no retired store of one",
                   context.self.client_address));

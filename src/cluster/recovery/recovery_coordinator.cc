@@ -15,7 +15,8 @@ constexpr Duration poll_interval = 200ms;
 constexpr Duration election_timeout = 5s;
 constexpr Duration replay_timeout = 20s;
 constexpr Duration metadata_timeout = 20s;
-constexpr int max_attempt_count = 4;
+// Each damaged copy of a shard can take an attempt before its intact parts are usable.
+constexpr int max_attempt_count = 12;
 
 class RecoveryCoordinator {
  public:
@@ -43,6 +44,7 @@ class RecoveryCoordinator {
                         recovered_shards_.size(), plan.steps.front().recovery.source.id,
                         plan.steps.front().node));
       }
+      co_await fence_.add_routes(plan.placeholder_routes);
       CO_RETURN_IF_ERROR(co_await run_steps(plan.steps));
     }
     if (!recovered_shards_.empty()) co_await restore_metadata(cached_metadata);
@@ -56,7 +58,8 @@ class RecoveryCoordinator {
   }
 
  private:
-  using SurvivorName = std::tuple<NodeId, std::string /*retired_store*/, ShardId>;
+  using SurvivorName = std::tuple<NodeId, std::string /*retired_store*/, ShardId,
+                                  std::string /*start*/, std::string /*end*/>;
 
   StatusTask survey_nodes(std::vector<NodeId> nodes) {
     auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
@@ -169,7 +172,8 @@ class RecoveryCoordinator {
     std::vector<Survivor> survivors;
     for (const auto& [node, replicas] : survey_) {
       for (const kv::ShardStatus& replica : replicas) {
-        survivors.push_back({node, "", replica.route.descriptor, replica.last_position});
+        survivors.push_back({node, "", replica.route.descriptor, replica.last_position,
+                             /*has_detached_entries=*/false, replica.source_epoch});
       }
     }
     const auto responses = co_await run_concurrently<absl::StatusOr<std::vector<Survivor>>>(
@@ -178,8 +182,9 @@ class RecoveryCoordinator {
     for (const auto& response : responses) {
       CO_RETURN_IF_ERROR(response.status());
       std::ranges::copy_if(*response, std::back_inserter(survivors), [&](const Survivor& retired) {
-        return !used_survivors_.contains(
-            {retired.node, retired.retired_store, retired.descriptor.id});
+        return !used_survivors_.contains({retired.node, retired.retired_store,
+                                          retired.descriptor.id, retired.descriptor.range.start,
+                                          retired.descriptor.range.end});
       });
     }
     co_return survivors;
@@ -203,7 +208,9 @@ class RecoveryCoordinator {
     absl::btree_map<std::pair<NodeId, std::string>, std::vector<RecoveryStep>> steps_by_store;
     for (const RecoveryStep& step : steps) {
       steps_by_store[{step.node, step.retired_store}].push_back(step);
-      used_survivors_.emplace(step.node, step.retired_store, step.recovery.source.id);
+      const kv::ShardDescriptor& source = step.recovery.source;
+      used_survivors_.emplace(step.node, step.retired_store, source.id, source.range.start,
+                              source.range.end);
     }
     for (const auto& entry : steps_by_store) {
       CO_ASSIGN_OR_RETURN(const auto shards, co_await peer_client_.call_peer(
@@ -236,7 +243,7 @@ class RecoveryCoordinator {
   RecoveryFence& fence_;
   Executor& executor_;
   ReplicaSurvey survey_;
-  // A retired replica is tried once, so that one with a damaged table yields to an older one.
+  // A part of a retired replica is tried once. If that reveals damage, its intact parts follow.
   absl::btree_set<SurvivorName> used_survivors_;
   std::vector<kv::ShardDescriptor> recovered_shards_;
 };

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "base/containers.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
@@ -35,11 +36,6 @@ class IntervalMaximum {
   absl::btree_map<std::string, const Element*> intervals_ = {{"", nullptr}};
 };
 
-raft::Configuration make_single_voter_configuration(NodeId node) {
-  constexpr ReplicaId replica{1};
-  return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
-}
-
 using ReplicasByNode = absl::btree_map<NodeId, const kv::ShardStatus*>;
 
 // After a restore from snapshots, the leader may never reach the newest descriptor, so routers
@@ -61,6 +57,19 @@ bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas)
   }
   return has_current_replica && !has_outdated_leader &&
          has_majority(shard, [&](NodeId node) { return usable_nodes.contains(node); });
+}
+
+RecoveryStep create_step(const Survivor& source, const std::vector<Survivor>& survivors) {
+  RecoveryStep step{source.node,
+                    source.retired_store,
+                    {.source = source.descriptor, .last_position = source.last_position}};
+  for (const Survivor& other : survivors) {
+    if (other.has_detached_entries && other.descriptor.id == source.descriptor.id &&
+        !contains(step.detached_entry_nodes, other.node)) {
+      step.detached_entry_nodes.push_back(other.node);
+    }
+  }
+  return step;
 }
 
 }  // namespace
@@ -105,8 +114,8 @@ RecoveryPlan plan_recovery(const std::vector<LostRange>& lost_ranges,
     epoch = std::max(epoch, added.descriptor.epoch + recovery_epoch_increment);
     // Overlapping descriptors of one epoch are of one shard, so their positions are comparable.
     best_survivors.add_element(added.descriptor.range, added, [](const Survivor& survivor) {
-      return std::tuple(survivor.descriptor.epoch, survivor.last_position,
-                        survivor.retired_store.empty());
+      return std::tuple(std::max(survivor.descriptor.epoch, survivor.source_epoch),
+                        survivor.last_position, survivor.retired_store.empty());
     });
   }
 
@@ -114,21 +123,30 @@ RecoveryPlan plan_recovery(const std::vector<LostRange>& lost_ranges,
   absl::btree_map<const Survivor*, size_t> step_indexes;
   const auto assign_range = [&](const KeyRange& range, const Survivor& survivor) {
     const auto [entry, is_new] = step_indexes.emplace(&survivor, plan.steps.size());
-    if (is_new)
-      plan.steps.push_back({survivor.node, survivor.retired_store, {survivor.descriptor}});
+    if (is_new) plan.steps.push_back(create_step(survivor, survivors));
     std::vector<kv::ShardDescriptor>& shards = plan.steps[entry->second].recovery.shards;
     if (!is_new && shards.back().range.end == range.start) {
       shards.back().range.end = range.end;
     } else {
       shards.push_back({generate_shard_id(), range, epoch, survivor.descriptor.lane,
-                        make_single_voter_configuration(survivor.node)});
+                        kv::make_single_voter_configuration(survivor.node)});
     }
   };
   absl::btree_set<ShardId> shards_without_survivor;
+  absl::btree_map<ShardId, KeyRange> missing_starts;
   for (const LostRange& lost : lost_ranges) {
     best_survivors.visit_intervals(lost.range, [&](const KeyRange& range, const Survivor* best) {
-      if (best) return assign_range(range, *best);
-      shards_without_survivor.insert(lost.shard.id);
+      if (!best) {
+        shards_without_survivor.insert(lost.shard.id);
+        if (range.start == lost.shard.range.start) missing_starts[lost.shard.id] = range;
+        return;
+      }
+      assign_range(range, *best);
+      if (const auto missing = missing_starts.extract(lost.shard.id)) {
+        plan.placeholder_routes.push_back(
+            {{generate_shard_id(), missing.mapped(), epoch, lost.shard.lane,
+              kv::make_single_voter_configuration(best->node)}});
+      }
     });
   }
   plan.shards_without_survivor.assign(shards_without_survivor.begin(),

@@ -12,8 +12,7 @@
 
 namespace hivegraph::cluster {
 
-// Exceeds the number of range changes that a lost majority can have made without a survivor.
-inline constexpr uint64_t recovery_epoch_increment = uint64_t{1} << 24;
+using kv::recovery_epoch_increment;
 
 // The intact replicas in the current store of each node that answered.
 using ReplicaSurvey = absl::btree_map<NodeId, std::vector<kv::ShardStatus>>;
@@ -27,20 +26,26 @@ struct LostRange {
 
 struct Survivor {
   NodeId node{};
-  std::string retired_store;  // The path, or empty for the current store.
-  kv::ShardDescriptor descriptor;
+  std::string retired_store;       // The path, or empty for the current store.
+  kv::ShardDescriptor descriptor;  // Its range is one intact part of the replica's.
   raft::Position last_position;
+  bool has_detached_entries = false;  // See kv::RetiredReplica.
+  uint64_t source_epoch = 0;          // See kv::ShardState.
 };
 
 struct RecoveryStep {
   NodeId node{};
   std::string retired_store;
   kv::ForcedRecovery recovery;
+  std::vector<NodeId> detached_entry_nodes;  // Their entries can continue the log of the source.
 };
 
 struct RecoveryPlan {
   std::vector<RecoveryStep> steps;  // Ordered by their first recovered key.
   std::vector<ShardId> shards_without_survivor;
+  // Shards without a replica, for the first keys of the shards that are recovered only in part.
+  // Their routes fence the old replicas, which check only their start keys.
+  std::vector<kv::Route> placeholder_routes;
 };
 
 // Returns, in key order, the ranges whose newest shard has no majority of live voters, or no leader

@@ -1,6 +1,8 @@
 #include "cluster/recovery/recovery_service.h"
 
 #include "base/logging.h"
+#include "kv/persistence/replica_extractor.h"
+#include "storage/key_ranges.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -42,7 +44,8 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
       stores_(stores),
       cache_(cache),
       fence_(fence),
-      executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)) {
+      executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)),
+      detached_entries_(context.reactor, peer_client) {
   peer_client.set_handler(survey_method,
                           [this](NodeId, std::monostate) { return survey_replicas(); });
   peer_client.set_handler(retired_survey_method, [this](NodeId, std::monostate) {
@@ -88,8 +91,21 @@ ResultTask<std::vector<Survivor>> RecoveryService::survey_retired_replicas() {
       const std::vector<std::string> paths,
       co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));
   std::vector<Survivor> survivors;
-  if (paths.empty()) co_return survivors;
-  const std::vector<kv::ShardStatus> current_replicas = co_await list_all_replicas(stores_);
+  std::vector<KeyRange> usable_ranges = {{"", std::string(1, kv::local_key_prefix)}};
+  std::vector<kv::RetiredReplica> damaged_replicas;
+  co_await stores_.visit_stores([&](kv::Store& store) {
+    std::ranges::move(store.list_damaged_replicas(), std::back_inserter(damaged_replicas));
+  });
+  for (const kv::RetiredReplica& replica : damaged_replicas) {
+    const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store,
+                                         replica);
+    CO_RETURN_IF_ERROR(co_await extractor.find_damage());
+    add_intact_parts(replica, "", usable_ranges, survivors);
+  }
+  // The current store received these keys after the others were retired.
+  for (const kv::ShardStatus& current : co_await list_all_replicas(stores_)) {
+    storage::subtract_range(usable_ranges, current.route.descriptor.range);
+  }
   for (const std::string& path : paths) {
     auto replicas = co_await open_retired_store(path);
     if (!replicas.ok()) {
@@ -97,17 +113,27 @@ ResultTask<std::vector<Survivor>> RecoveryService::survey_retired_replicas() {
       continue;
     }
     for (const kv::RetiredReplica& replica : *replicas) {
-      // The current store received such a replica after this one was retired.
-      const bool has_successor = std::ranges::any_of(current_replicas, [&](const auto& current) {
-        return current.route.descriptor.range.overlaps(replica.descriptor.range);
-      });
-      if (has_successor || !is_replica_of_cluster(replica, *cache_.get_view())) continue;
-      survivors.push_back(
-          {context_.self.id, path, replica.descriptor, kv::get_last_position(replica.record)});
+      if (!is_replica_of_cluster(replica, *cache_.get_view())) continue;
+      detached_entries_.add_entries(replica);
+      add_intact_parts(replica, path, usable_ranges, survivors);
     }
     co_await close_retired_store(*std::move(replicas));
   }
   co_return survivors;
+}
+
+void RecoveryService::add_intact_parts(const kv::RetiredReplica& replica,
+                                       const std::string& retired_store,
+                                       const std::vector<KeyRange>& usable_ranges,
+                                       std::vector<Survivor>& survivors) {
+  const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store,
+                                       replica);
+  for (KeyRange& range : storage::intersect_ranges(extractor.list_intact_ranges(), usable_ranges)) {
+    survivors.push_back({context_.self.id, retired_store, replica.descriptor,
+                         kv::get_last_position(replica.record), !replica.detached_entries.empty(),
+                         replica.record.state.value_or(kv::ShardState{}).source_epoch});
+    survivors.back().descriptor.range = std::move(range);
+  }
 }
 
 ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
@@ -120,8 +146,8 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
   } else {
     CO_ASSIGN_OR_RETURN(auto replicas, co_await open_retired_store(steps.front().retired_store));
     for (const RecoveryStep& step : steps) {
-      const auto replica =
-          std::ranges::find(replicas, step.recovery.source, &kv::RetiredReplica::descriptor);
+      const auto replica = std::ranges::find(replicas, step.recovery.source.id,
+                                             [](const auto& other) { return other.descriptor.id; });
       statuses.push_back(absl::NotFoundError("the retired store has changed"));
       if (replica != replicas.end()) statuses.back() = co_await run_step(step, &*replica);
     }
@@ -131,7 +157,7 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
   std::vector<kv::ShardDescriptor> shards;
   std::vector<kv::Route> routes;
   for (size_t index = 0; index < steps.size(); ++index) {
-    const auto& [node, retired_store, recovery] = steps[index];
+    const auto& [node, retired_store, recovery, detached_entry_nodes] = steps[index];
     log_warning("recovery from the replica of shard {} in {}: {}", recovery.source.id,
                 retired_store.empty() ? "the current store" : retired_store,
                 statuses[index].ToString());
@@ -147,11 +173,15 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
 
 StatusTask RecoveryService::run_step(const RecoveryStep& step,
                                      const kv::RetiredReplica* retired_replica) {
+  kv::ForcedRecovery recovery = step.recovery;
+  CO_ASSIGN_OR_RETURN(recovery.later_entries,
+                      co_await detached_entries_.fetch_entries(
+                          recovery.source.id, recovery.last_position, step.detached_entry_nodes));
   const size_t index =
       get_reactor_index(step.recovery.source.lane, context_.runtime.get_reactor_count());
   co_await switch_to(context_.runtime.get_reactor(index));
   const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
-    stores_.node_store.get_store(index).recover_replica(step.recovery, retired_replica,
+    stores_.node_store.get_store(index).recover_replica(recovery, retired_replica,
                                                         std::move(on_done));
   });
   co_await switch_to(context_.reactor);

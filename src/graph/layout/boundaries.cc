@@ -54,4 +54,21 @@ bool remove_boundary(const ListStorage& left, const KeyRange& right_range) {
   return true;
 }
 
+KeyRange extend_to_whole_lists(const KeyRange& range) {
+  constexpr size_t prefix_size_bytes = section_key_size_bytes - sizeof(SectionKind);
+  const auto get_reverse_start = [](std::string_view key) {
+    return std::string(Section::from_key(key).get_sibling(SectionKind::Reverse).get_start_key());
+  };
+  KeyRange result{range.start.substr(0, prefix_size_bytes), range.end.substr(0, prefix_size_bytes)};
+  if (range.start >= get_reverse_start(range.start)) result.start = get_reverse_start(range.start);
+  if (result.end == range.end) return result;
+  if (range.end <= get_reverse_start(range.end)) {
+    result.end = get_reverse_start(range.end);
+  } else {
+    result.end.resize(result.end.find_last_not_of('\xff') + 1);
+    ++result.end.back();
+  }
+  return result;
+}
+
 }  // namespace hivegraph::graph

@@ -14,4 +14,8 @@ namespace hivegraph::graph {
 // Removes the boundary between `left` and the following shard, which has `right_range`.
 [[nodiscard]] bool remove_boundary(const ListStorage& left, const KeyRange& right_range);
 
+// Returns a range that encloses `range`, and whose bounds divide no list and separate none from its
+// index. Adding such a boundary reads no key.
+KeyRange extend_to_whole_lists(const KeyRange& range);
+
 }  // namespace hivegraph::graph

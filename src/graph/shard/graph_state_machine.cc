@@ -173,6 +173,10 @@ ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
   return load_value<WriteHeader>(command.data()).expiry;
 }
 
+KeyRange GraphStateMachine::get_dependent_range(const KeyRange& range) const {
+  return extend_to_whole_lists(range);
+}
+
 std::string GraphStateMachine::choose_split_key(std::string_view key) {
   return split_policy_.choose_split_key(key);
 }

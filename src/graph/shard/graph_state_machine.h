@@ -40,6 +40,7 @@ class GraphStateMachine final : public kv::StateMachine {
   void receive_write(const kv::Request& request) override;
   ClusterTime get_expiry(std::string_view command) const override;
 
+  KeyRange get_dependent_range(const KeyRange& range) const override;
   std::string choose_split_key(std::string_view key) override;
   size_t get_merge_limit_bytes(size_t default_limit_bytes) override;
 

@@ -36,38 +36,6 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
   return absl::InternalError("the engine holds an unknown local record");
 }
 
-absl::Status replay_write(LogRecord write, RecoveredState& state) {
-  if (state.tombstones.covers(write.name)) return absl::OkStatus();
-  ReplicaRecord& record = state.replicas[write.name.shard].record;
-  if (write.name.replica < record.name.replica || write.log_sequence <= record.log_sequence) {
-    return absl::OkStatus();
-  }
-  const auto make_gap_error = [&] {
-    return absl::DataLossError(fmt::format("the log of shard {} has a gap before record {}",
-                                           write.name.shard, write.log_sequence));
-  };
-  if (write.log_sequence != record.log_sequence + 1) return make_gap_error();
-  record.name = write.name;
-  record.log_sequence = write.log_sequence;
-
-  raft::PersistentState& raft = record.raft;
-  raft.hard_state = write.hard_state;
-  raft.commit_index = std::max(raft.commit_index, write.commit_index);
-  // A replica with entries and no checkpointed state comes from a split that will be replayed.
-  const raft::Index base_index = std::max(raft.base.index, raft::initial_position.index);
-  for (raft::Entry& entry : write.entries) {
-    if (entry.position.index <= base_index) {
-      raft.entries.clear();
-      continue;
-    }
-    const size_t offset = entry.position.index - base_index - 1;
-    if (offset > raft.entries.size()) return make_gap_error();
-    raft.entries.resize(offset);
-    raft.entries.push_back(std::move(entry));
-  }
-  return absl::OkStatus();
-}
-
 absl::Status replay_effects(std::string_view bytes, RecoveredState& state) {
   return EffectLog::visit_items(bytes, [&](const EffectLog::Item& item, std::string_view encoding) {
     const auto stored = state.replicas.find(item.shard);
@@ -165,6 +133,38 @@ absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine) {
                                                  }));
   RETURN_IF_ERROR(status);
   return state;
+}
+
+absl::Status replay_write(LogRecord write, RecoveredState& state) {
+  if (state.tombstones.covers(write.name)) return absl::OkStatus();
+  ReplicaRecord& record = state.replicas[write.name.shard].record;
+  if (write.name.replica < record.name.replica || write.log_sequence <= record.log_sequence) {
+    return absl::OkStatus();
+  }
+  const auto make_gap_error = [&] {
+    return absl::DataLossError(fmt::format("the log of shard {} has a gap before record {}",
+                                           write.name.shard, write.log_sequence));
+  };
+  if (write.log_sequence != record.log_sequence + 1) return make_gap_error();
+  record.name = write.name;
+  record.log_sequence = write.log_sequence;
+
+  raft::PersistentState& raft = record.raft;
+  raft.hard_state = write.hard_state;
+  raft.commit_index = std::max(raft.commit_index, write.commit_index);
+  // A replica with entries and no checkpointed state comes from a split that will be replayed.
+  const raft::Index base_index = std::max(raft.base.index, raft::initial_position.index);
+  for (raft::Entry& entry : write.entries) {
+    if (entry.position.index <= base_index) {
+      raft.entries.clear();
+      continue;
+    }
+    const size_t offset = entry.position.index - base_index - 1;
+    if (offset > raft.entries.size()) return make_gap_error();
+    raft.entries.resize(offset);
+    raft.entries.push_back(std::move(entry));
+  }
+  return absl::OkStatus();
 }
 
 absl::Status replay_log_record(std::string_view bytes, RecoveredState& state) {

@@ -24,6 +24,9 @@ absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
 // Call it after ingest_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);
 
+// Returns DataLoss if an earlier write of the replica is missing.
+absl::Status replay_write(LogRecord write, RecoveredState& state);
+
 // Adds the Raft writes or effects of one record of the shared log, except those that a checkpoint
 // includes.
 absl::Status replay_log_record(std::string_view bytes, RecoveredState& state);

@@ -1,6 +1,7 @@
 // Reads a store that its node no longer runs on, as a source for a forced recovery.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <string>
 #include <vector>
@@ -11,20 +12,19 @@
 
 namespace hivegraph::kv {
 
+// A replica that no longer applies entries.
 struct RetiredReplica {
   ShardDescriptor descriptor;
   ReplicaRecord record;  // Initialized, and without an unapplied split or merge.
   std::string machine_state;
   std::shared_ptr<storage::Engine> engine;  // Holds its keys.
+  // The intact entries that follow the first of its log records that is damaged.
+  std::map<raft::Index, raft::Entry> detached_entries;
 };
 
-// Returns the checkpointed replicas with the entries that precede the first damage in the log.
-// Blocks.
+// Returns the checkpointed replicas with their intact entries in the log. Blocks.
 absl::StatusOr<std::vector<RetiredReplica>> read_retired_replicas(
     Runtime& runtime, const std::shared_ptr<storage::Engine>& engine,
     const storage::LogOptions& log_options, const std::string& change_directory);
-
-// Adds the keys of `replica` to `batch`. Blocks.
-absl::Status copy_retired_keys(const RetiredReplica& replica, storage::BatchWriter& batch);
 
 }  // namespace hivegraph::kv

@@ -2,35 +2,22 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
-#include "storage/key_ranges.h"
+#include "kv/persistence/intact_rows.h"
 
 namespace hivegraph::kv {
 
 absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engine& engine,
                                      const StoreOptions& options) {
-  constexpr size_t file_size_bytes = mebibyte;
   const ReplicaRecord& record = replica.record;
   const std::string name = fmt::format("shard-{}-{}-{}", record.name.shard, record.raft.base.term,
                                        record.raft.base.index);
   log_error("shard {}: keeping a replica whose writes the shard may lack as superseded/{}",
             record.name.shard, name);
-  const auto snapshot = engine.create_snapshot();
-  std::vector<KeyRange> ranges = {record.state.value_or(ShardState{}).descriptor.range};
-  ByteBuffer rows;
-  for (size_t file_count = 0; !ranges.empty();) {
-    const absl::Status status = read_first_rows(*snapshot, file_size_bytes, ranges.back(), rows);
-    if (!status.ok()) {
-      const std::vector<KeyRange> previous_ranges = ranges;
-      for (const KeyRange& damaged : engine.get_damaged_ranges()) {
-        storage::subtract_range(ranges, damaged);
-      }
-      if (ranges == previous_ranges) return status;
-      continue;
-    }
-    RETURN_IF_ERROR(
-        options.write_superseded_file(name, fmt::format("rows-{}", file_count++), rows.view()));
-    if (ranges.back().start == ranges.back().end) ranges.pop_back();
-  }
+  size_t file_count = 0;
+  RETURN_IF_ERROR(visit_intact_rows(
+      engine, record.state.value_or(ShardState{}).descriptor.range, [&](std::string_view rows) {
+        return options.write_superseded_file(name, fmt::format("rows-{}", file_count++), rows);
+      }));
   return options.write_superseded_file(name, "replica", encode(replica));
 }
 

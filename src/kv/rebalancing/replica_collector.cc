@@ -6,6 +6,10 @@ namespace {
 constexpr Duration check_interval = 2s;
 constexpr Duration describe_timeout = 2s;
 
+bool can_change_range(Replica* replica) {
+  return replica != nullptr && !replica->is_damaged() && has_logged_range_change(*replica);
+}
+
 }  // namespace
 
 Task<> ReplicaCollector::check_periodically() {
@@ -32,13 +36,53 @@ void ReplicaCollector::check_replica(Replica& replica) {
   const ShardId shard = replica.get_name().shard;
   if (!checked_shards_.insert(shard).second) return;
   router_.update_route(replica.get_route());
-  spawn_task(destroy_if_obsolete(replica.get_name(), replica.get_descriptor()),
-             [this, shard] { checked_shards_.erase(shard); });
+  spawn_task(destroy_if_obsolete(replica.get_name(), replica.get_descriptor()), [this, shard] {
+    checked_shards_.erase(shard);
+    blocked_shards_.erase(shard);
+  });
+}
+
+void ReplicaCollector::check_blocking_replica(Replica& replica,
+                                              const ShardDescriptor& blocked_shard) {
+  blocked_shards_[replica.get_name().shard] = blocked_shard;
+  check_replica(replica);
+}
+
+// The newer shard proves a committed split or merge. A replica that has not logged it can never
+// lead again, and holds no entry that its group lacks. One that has logged it, or that its neighbor
+// has to absorb, may hold the only usable copy of that entry.
+void ReplicaCollector::unblock_snapshot(Replica& replica, const ShardDescriptor& blocked_shard) {
+  const ShardDescriptor& local = replica.get_descriptor();
+  Replica* preceding = replicas_.find_preceding_replica(local.range.start);
+  if (local.epoch == unassigned_epoch || local.epoch >= blocked_shard.epoch ||
+      !local.range.overlaps(blocked_shard.range)) {
+    return;
+  }
+  if (!replica.is_fenced() && (can_change_range(&replica) || can_change_range(preceding))) {
+    return;
+  }
+  if (replica.is_fenced() || blocked_shard.range.contains(local.range.start)) {
+    replacer_.destroy_replica(replica, merged_shard_tombstone, {local.range});
+  } else if (!replica.get_raft().get_hard_state().is_quarantined) {
+    spawn_task(replacer_.reset_replica(replica));
+  }
 }
 
 Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor descriptor) {
   const std::optional<ShardDescriptor> current = co_await read_descriptor(descriptor.range.start);
-  if (!current) co_return;
+  const auto find_unchanged_replica = [&] {
+    Replica* replica = replicas_.find_replica(name.shard);
+    const bool is_unchanged = replica && replica->get_name().replica == name.replica &&
+                              replica->is_initialized() &&
+                              replica->get_descriptor().epoch == descriptor.epoch;
+    return is_unchanged ? replica : nullptr;
+  };
+  if (!current) {
+    Replica* replica = find_unchanged_replica();
+    const auto blocked = blocked_shards_.extract(name.shard);
+    if (replica && blocked) unblock_snapshot(*replica, blocked.mapped());
+    co_return;
+  }
   const bool is_same_shard = current->id == name.shard;
   if (is_same_shard) {
     const raft::Configuration& configuration = current->configuration;
@@ -49,10 +93,26 @@ Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor d
              co_await is_needed_for_merge(descriptor.range.start)) {
     co_return;
   }
-  Replica* replica = replicas_.find_replica(name.shard);
-  if (replica && replica->get_name().replica == name.replica) {
-    replacer_.destroy_replica(*replica, is_same_shard ? name.replica : merged_shard_tombstone);
+  const KeyRange needed_range{co_await find_first_needed_key(descriptor, current),
+                              descriptor.range.end};
+  Replica* replica = find_unchanged_replica();
+  if (!replica || (descriptor.epoch == unassigned_epoch &&
+                   (!is_remnant(*replica) || needed_range == descriptor.range)))
+    co_return;
+  replacer_.destroy_replica(*replica, is_same_shard ? name.replica : merged_shard_tombstone,
+                            {needed_range});
+}
+
+Task<std::string> ReplicaCollector::find_first_needed_key(const ShardDescriptor& local,
+                                                          std::optional<ShardDescriptor> current) {
+  std::string key = local.range.start;
+  while (current && current->epoch >= local.epoch && current->range.contains(key) &&
+         !current->configuration.find_member(node_)) {
+    if (current->range.end >= local.range.end) co_return local.range.end;
+    key = current->range.end;
+    current = co_await read_descriptor(key);
   }
+  co_return key;
 }
 
 Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::string key) {

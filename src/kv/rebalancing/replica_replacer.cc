@@ -1,8 +1,44 @@
 #include "kv/rebalancing/replica_replacer.h"
 
 #include "base/logging.h"
+#include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
+namespace {
+
+// Such a replica has missed no split.
+bool has_logged_removal(Replica& replica) {
+  const raft::Raft& raft = replica.get_raft();
+  const raft::Member* member = raft.get_configuration().find_member(replica.get_name().replica);
+  return (!member || member->role == raft::MemberRole::OutgoingVoter) &&
+         !has_logged_range_change(replica);
+}
+
+StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor descriptor,
+                                  const RetiredReplica& source) {
+  ReplicaRecord record{
+      .name = {descriptor.id, descriptor.configuration.last_replica_id, descriptor.lane}};
+  part.state.descriptor = std::move(descriptor);
+  part.state.source_epoch =
+      std::max(source.descriptor.epoch, source.record.state.value_or(ShardState{}).source_epoch);
+  record.set_state(std::move(part.state), get_last_position(source.record));
+  return {std::move(record), std::move(part.machine_state)};
+}
+
+}  // namespace
+
+bool has_logged_range_change(Replica& replica) {
+  const raft::Raft& raft = replica.get_raft();
+  for (raft::Index index = replica.get_applying_index(); index <= raft.get_last_index(); ++index) {
+    if (is_range_change(raft.get_entry(index))) return true;
+  }
+  return false;
+}
+
+bool is_remnant(const Replica& replica) {
+  return replica.is_initialized() && replica.get_descriptor().epoch == unassigned_epoch &&
+         !replica.has_unapplied_commits();
+}
 
 absl::Status put_rows(std::string_view rows, storage::BatchWriter& batch) {
   for (ByteReader reader(rows); !reader.empty();) {
@@ -19,6 +55,68 @@ bool ReplicaReplacer::is_range_reserved(const KeyRange& range) const {
   });
 }
 
+RetiredReplica ReplicaReplacer::export_replica(Replica& replica) const {
+  // The engine outlives the result, which therefore shares no ownership.
+  RetiredReplica exported{replica.get_descriptor(),
+                          replica.export_record(),
+                          std::string(replica.get_state_machine().save_state()),
+                          {std::shared_ptr<void>(), &context_.engine}};
+  truncate_before_range_change(exported.record);
+  return exported;
+}
+
+void ReplicaReplacer::keep_ranges(Replica& replica, const std::vector<KeyRange>& ranges,
+                                  Replacement& replacement) {
+  if (!replica.is_initialized() || replica.is_divergent()) return;
+  auto kept_ranges = storage::intersect_ranges(ranges, {replica.get_descriptor().range});
+  if (kept_ranges.empty()) return;
+  replacement.remnant_source = export_replica(replica);
+  replacement.kept_ranges = std::move(kept_ranges);
+  replacement.may_have_dirty_keys |= replica.has_applied_entries();
+}
+
+Task<std::vector<StoredReplica>> ReplicaReplacer::extract_remnants(const RetiredReplica& source,
+                                                                   Replacement& replacement) {
+  const ReplicaExtractor extractor(context_.reactor, context_.load_executor, context_.options,
+                                   source);
+  absl::StatusOr<ExtractedParts> parts;
+  // Each DataLoss adds to the damaged ranges.
+  do {
+    parts = co_await extractor.extract_parts(
+        storage::intersect_ranges(replacement.kept_ranges, extractor.list_intact_ranges()));
+  } while (absl::IsDataLoss(parts.status()));
+  co_await context_.run_storage_job(context_.load_executor, [&] { return parts.status(); });
+  replacement.remnants = *std::move(parts);
+  if (!replacement.rows.batch) replacement.rows.batch = context_.engine.create_batch();
+
+  std::vector<StoredReplica> remnants;
+  for (const ExtractedParts::Part& part : replacement.remnants.parts) {
+    const KeyRange& range = part.state.descriptor.range;
+    remnants.push_back(create_part_replica(
+        part,
+        {make_shard_id(context_.reactor.generate_random()), range, unassigned_epoch,
+         source.descriptor.lane, make_single_voter_configuration(context_.get_node())},
+        source));
+    log_debug("shard {}: keeping keys as remnant {}", source.descriptor.id,
+              remnants.back().record.name.shard);
+    replacement.writes.put_replica(remnants.back().record,
+                                   absl::Cord(remnants.back().machine_state));
+    storage::subtract_range(replacement.deleted_ranges, range);
+  }
+  co_return remnants;
+}
+
+// The lost majority can have raised its epoch since, but by far less than a recovery does.
+bool ReplicaReplacer::is_superseded_by_recovery(const ShardDescriptor& descriptor) const {
+  const auto is_recovered = [&](const SharedRoute& route) {
+    return route && route->descriptor.id != descriptor.id &&
+           route->descriptor.epoch >= descriptor.epoch + (recovery_epoch_increment / 2);
+  };
+  return descriptor.epoch != unassigned_epoch &&
+         std::ranges::any_of(context_.router.get_routes().list_overlapping_routes(descriptor.range),
+                             is_recovered);
+}
+
 void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement) {
   replica.suspend();
   replacement.old_shards.push_back(replica.get_name().shard);
@@ -26,7 +124,9 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   if (lineage_.is_store_copy()) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
   replacement.may_have_dirty_keys |= replica.has_unsaved_state();
-  if (replica.is_divergent()) {
+  if (replica.is_divergent() || is_superseded_by_recovery(replica.get_descriptor())) {
+    // A checkpoint that has taken the replica's changes may not have committed yet.
+    replacement.may_have_dirty_keys |= replica.has_applied_entries();
     replacement.divergent_replicas.push_back(
         {replica.export_record(), std::string(replica.get_state_machine().save_state())});
   }
@@ -41,11 +141,34 @@ void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
 }
 
 void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
+  if (!replica.is_initialized() || has_logged_removal(replica))
+    return destroy_replica(replica, tombstone, {});
+  destroy_replica(replica, tombstone, {replica.get_descriptor().range});
+}
+
+Task<> ReplicaReplacer::reset_replica(Replica& replica) {
+  if (replica.is_suspended()) co_return;
+  Replacement replacement;
+  keep_ranges(replica, {replica.get_descriptor().range}, replacement);
+  retire_replica(replica, replacement);
+  ReplicaRecord record = replica.export_record();
+  record.state.reset();
+  record.raft = {.hard_state = replica.get_raft().get_hard_state_for_snapshot()};
+  raft::Position& vote_floor = record.raft.hard_state.vote_floor;
+  vote_floor = std::max(vote_floor, replica.get_raft().get_last_position());
+  replacement.writes.put_replica(record, {});
+  co_await commit_replacement(std::move(replacement));
+  add_replica(std::move(record));
+}
+
+void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone,
+                                      const std::vector<KeyRange>& kept_ranges) {
   if (replica.is_suspended() || replica.has_unapplied_split()) return;
   replica.mark_obsolete();
   // A checkpoint would make the whole replay urgent, and copy this replica's unapplied entries.
   if (context_.is_replaying() && replica.has_applied_entries()) return;
   Replacement replacement;
+  keep_ranges(replica, kept_ranges, replacement);
   remove_replica(replica, tombstone, replacement);
   spawn_task(commit_replacement(std::move(replacement)));
 }
@@ -59,10 +182,14 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
                                          ReplacementRows rows) {
   Replacement replacement{.deleted_ranges = {header.state.descriptor.range},
                           .rows = std::move(rows)};
-  for (Replica* merged : merged_replicas)
+  const KeyRange later_keys{header.state.descriptor.range.end, std::string(1, local_key_prefix)};
+  for (Replica* merged : merged_replicas) {
+    keep_ranges(*merged, {later_keys}, replacement);
     remove_replica(*merged, merged_shard_tombstone, replacement);
+  }
   const raft::TermHistory history{header.term_starts, header.position};
   if (replica.get_raft().conflicts_with_history(history)) replica.mark_divergent();
+  keep_ranges(replica, {later_keys}, replacement);
   retire_replica(replica, replacement);
   if (replica.get_raft().would_discard_unconfirmed_command(history)) {
     replacement.unconfirmed_record = replica.export_record();
@@ -117,18 +244,31 @@ Task<> ReplicaReplacer::install_initial_replicas(std::vector<ShardDescriptor> de
 }
 
 Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view machine_state) {
-  return replicas_.add_replica(std::make_unique<Replica>(
+  Replica& replica = replicas_.add_replica(std::make_unique<Replica>(
       context_, host_, std::move(record), machine_state, context_.cache.advance_generation()));
+  // An election would change the position by which a recovery ranks it.
+  if (is_remnant(replica)) replica.fence_if_superseded();
+  return replica;
 }
 
 Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recovery) {
   Replica* replica = replicas_.find_replica(recovery.source.id);
   if (!context_.is_started() || !replica || !replica->is_initialized() || replica->is_suspended() ||
-      replica->get_descriptor() != recovery.source || replica->has_unapplied_split()) {
+      (!replica->is_damaged() && replica->get_descriptor() != recovery.source) ||
+      replica->has_unapplied_split()) {
     co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
   Replacement replacement;
+  if (replica->is_damaged()) {
+    keep_ranges(*replica, {replica->get_descriptor().range}, replacement);
+    // Its damaged lists can have intact rows that no other replica holds.
+    replica->mark_divergent();
+    remove_replica(*replica, replica->get_name().replica, replacement);
+    co_await commit_replacement(std::move(replacement));
+    co_return absl::AbortedError("its intact ranges are now remnants, which the next attempt uses");
+  }
   remove_replica(*replica, replica->get_name().replica, replacement);
+  replacement.divergent_replicas.clear();
   replacement.deleted_ranges.clear();
   co_await install_recovered_replica(replica->export_record(),
                                      std::string(replica->get_state_machine().save_state()),
@@ -138,17 +278,36 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
 
 Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recovery,
                                                             const RetiredReplica& retired) {
-  const KeyRange& range = retired.descriptor.range;
-  Replacement replacement{.deleted_ranges = {range}, .rows = {context_.engine.create_batch()}};
+  Replacement replacement{.rows = {context_.engine.create_batch()}};
+  for (const ShardDescriptor& shard : recovery.shards)
+    replacement.deleted_ranges.push_back(shard.range);
+  RetiredReplica source = retired;
+  append_later_entries(recovery, source.record);
+  truncate_before_range_change(source.record);
+  const ReplicaExtractor extractor(context_.reactor, context_.scan_executor, context_.options,
+                                   source);
+  CO_RETURN_IF_ERROR(co_await extractor.find_damage());
+  CO_ASSIGN_OR_RETURN(const ExtractedParts extracted,
+                      co_await extractor.extract_parts(replacement.deleted_ranges));
   CO_RETURN_IF_ERROR(co_await run_job(context_.scan_executor, context_.reactor, [&] {
-    return copy_retired_keys(retired, *replacement.rows.batch);
+    return extracted.put_all_rows(*replacement.rows.batch);
   }));
-  if (!context_.is_started() || is_range_reserved(range) ||
-      !replicas_.list_overlapping_replicas(range).empty()) {
-    co_return absl::FailedPreconditionError("a replica of the current store overlaps it");
+  for (const KeyRange& range : replacement.deleted_ranges) {
+    if (!context_.is_started() || is_range_reserved(range) ||
+        !replicas_.list_overlapping_replicas(range).empty()) {
+      co_return absl::FailedPreconditionError("a replica of the current store overlaps it");
+    }
   }
-  co_await install_recovered_replica(retired.record, retired.machine_state, recovery,
-                                     std::move(replacement));
+  std::vector<StoredReplica> recovered;
+  for (const ExtractedParts::Part& part : extracted.parts) {
+    recovered.push_back(create_part_replica(part, recovery.shards[recovered.size()], source));
+    replacement.writes.put_replica(recovered.back().record,
+                                   absl::Cord(recovered.back().machine_state));
+  }
+  co_await commit_replacement(std::move(replacement));
+  for (const ShardDescriptor& shard : recovery.shards) context_.router.update_route({shard});
+  for (StoredReplica& replica : recovered)
+    add_replica(std::move(replica.record), replica.machine_state);
   co_return absl::OkStatus();
 }
 
@@ -175,6 +334,9 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
   if (replacement.unconfirmed_record) {
     co_await save_unconfirmed_entries(context_, *replacement.unconfirmed_record);
   }
+  std::vector<StoredReplica> remnants;
+  if (replacement.remnant_source)
+    remnants = co_await extract_remnants(*replacement.remnant_source, replacement);
   const std::vector<ShardId> old_shards = replacement.old_shards;
   co_await await_callback([&](auto on_committed) {
     replacement.on_committed = std::move(on_committed);
@@ -182,6 +344,8 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
     if (!is_committing_) spawn_task(commit_queued_replacements());
   });
   for (const ShardId shard : old_shards) replicas_.erase_replica(shard);
+  for (StoredReplica& remnant : remnants)
+    add_replica(std::move(remnant.record), remnant.machine_state);
   reserved_ranges_.erase(reservation);
 }
 
@@ -221,6 +385,9 @@ absl::Status ReplicaReplacer::write_replacements(std::span<Replacement> replacem
   std::ranges::sort(row_lists, {},
                     [](std::string_view rows) { return ByteReader(rows).read_string(); });
   for (const std::string_view rows : row_lists) RETURN_IF_ERROR(put_rows(rows, batch));
+  for (const Replacement& replacement : replacements) {
+    RETURN_IF_ERROR(replacement.remnants.put_changed_rows(batch));
+  }
   return writes.commit(batch);
 }
 

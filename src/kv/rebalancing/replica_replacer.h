@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "kv/persistence/checkpointer.h"
-#include "kv/persistence/retired_store.h"
+#include "kv/persistence/replica_extractor.h"
 #include "kv/persistence/superseded_replica.h"
 #include "kv/rebalancing/shard_lineage.h"
 #include "kv/replica/forced_recovery.h"
@@ -22,10 +22,19 @@ struct ReplacementRows {
 
 absl::Status put_rows(std::string_view rows, storage::BatchWriter& batch);
 
+// Whether a split or merge is among the unapplied entries, committed or not.
+bool has_logged_range_change(Replica& replica);
+
+// See unassigned_epoch.
+bool is_remnant(const Replica& replica);
+
 // Creates and destroys replicas, and replaces them by snapshots. These are the only changes of the
 // engine that bypass the cache. Each is atomic, and the old replicas stay suspended until it
 // commits. Concurrent changes without a staged batch share one, because a commit takes several
 // syncs.
+//
+// A replica that has missed a split holds keys of other shards, possibly their last copy. A change
+// therefore deletes only the keys for which it knows a newer copy, and keeps the rest as remnants.
 class ReplicaReplacer {
  public:
   ReplicaReplacer(StoreContext& context, ReplicaHost& host, ReplicaSet& replicas,
@@ -41,7 +50,14 @@ class ReplicaReplacer {
 
   // Does nothing if the replica is suspended or has an unapplied split, or if that needs a
   // checkpoint during the replay. The collector repeats it.
+  void destroy_replica(Replica& replica, ReplicaId tombstone,
+                       const std::vector<KeyRange>& kept_ranges);
+  // For one whose group has removed it. Keeps all keys unless the replica has logged that removal.
   void destroy_replica(Replica& replica, ReplicaId tombstone);
+  // Turns the keys into a remnant. The replica stays a voter, and awaits a snapshot.
+  Task<> reset_replica(Replica& replica);
+  // For an initialized replica. The engine has its keys only after a checkpoint.
+  RetiredReplica export_replica(Replica& replica) const;
   // Deletes keys that no replica owns.
   void discard_range(const KeyRange& range);
 
@@ -70,8 +86,16 @@ class ReplicaReplacer {
     Callback<> on_committed;
     std::vector<StoredReplica> divergent_replicas;    // Saved before any key is deleted.
     std::optional<ReplicaRecord> unconfirmed_record;  // Likewise.
+    std::optional<RetiredReplica> remnant_source;
+    std::vector<KeyRange> kept_ranges;  // Of `remnant_source`. They follow the keys of `rows`.
+    ExtractedParts remnants;
   };
 
+  // Call it before the replica is retired.
+  void keep_ranges(Replica& replica, const std::vector<KeyRange>& ranges, Replacement& replacement);
+  Task<std::vector<StoredReplica>> extract_remnants(const RetiredReplica& source,
+                                                    Replacement& replacement);
+  bool is_superseded_by_recovery(const ShardDescriptor& descriptor) const;
   void retire_replica(Replica& replica, Replacement& replacement);
   void remove_replica(Replica& replica, ReplicaId tombstone, Replacement& replacement);
   Task<> install_recovered_replica(ReplicaRecord source, std::string machine_state,

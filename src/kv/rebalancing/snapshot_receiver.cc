@@ -46,6 +46,18 @@ bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk) {
          size_bytes + (compute_disk_reserve_bytes(context.options, 0, space->capacity_bytes) / 2);
 }
 
+// Only one entry names a new shard, so that shard's snapshot proves the entry committed.
+void commit_creating_split(Replica& parent, ShardId right_shard) {
+  const raft::Raft& log = parent.get_raft();
+  for (raft::Index index = log.get_commit_index() + 1; index <= log.get_last_index(); ++index) {
+    const raft::Entry& entry = log.get_entry(index);
+    if (!is_control_entry(entry)) continue;
+    const auto command = decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body);
+    if (command.kind != ControlKind::Split || command.right_shard != right_shard) continue;
+    return parent.deliver_to_raft([&](raft::Raft& raft) { raft.advance_commit_index(index); });
+  }
+}
+
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
@@ -129,10 +141,19 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   std::erase(others, receiver);
   for (Replica* other : others) {
     const ShardDescriptor& overlapping = other->get_descriptor();
-    if (!other->is_suspended() && !other->has_unapplied_split() &&
-        is_superseded(overlapping, descriptor, replicas_))
+    const KeyRange& range = overlapping.range;
+    if (!is_remnant(*other)) {
+      commit_creating_split(*other, descriptor.id);
+      if (!other->is_suspended() && !other->has_unapplied_split() &&
+          is_superseded(overlapping, descriptor, replicas_))
+        continue;
+      collector_.check_blocking_replica(*other, descriptor);
+    } else if (const std::string& key = descriptor.range.start; range.start < key) {
+      replacer_.destroy_replica(*other, merged_shard_tombstone,
+                                {{range.start, key}, {key, range.end}});
+    } else if (!other->is_suspended()) {
       continue;
-    collector_.check_replica(*other);
+    }
     return absl::FailedPreconditionError(fmt::format("shard {} still overlaps it", overlapping.id));
   }
   return others;

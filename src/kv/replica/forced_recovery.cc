@@ -6,13 +6,6 @@
 namespace hivegraph::kv {
 namespace {
 
-bool is_range_change(const raft::Entry& entry) {
-  if (!is_control_entry(entry)) return false;
-  const ControlKind kind =
-      decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body).kind;
-  return kind == ControlKind::Split || kind == ControlKind::CommitMerge;
-}
-
 // Returns the recovered shards, with a shard of `unassigned_epoch` in each gap.
 std::vector<ShardDescriptor> cover_source_range(const ForcedRecovery& recovery, Reactor& reactor) {
   std::vector<ShardDescriptor> parts;
@@ -40,6 +33,23 @@ void append_committed_control(ReplicaRecord& record, const ControlCommand& comma
 
 }  // namespace
 
+bool is_range_change(const raft::Entry& entry) {
+  if (!is_control_entry(entry)) return false;
+  const ControlKind kind =
+      decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body).kind;
+  return kind == ControlKind::Split || kind == ControlKind::CommitMerge;
+}
+
+raft::Configuration make_single_voter_configuration(NodeId node) {
+  constexpr ReplicaId replica{1};
+  return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
+}
+
+void append_later_entries(const ForcedRecovery& recovery, ReplicaRecord& record) {
+  if (get_last_position(record) != recovery.last_position) return;
+  std::ranges::copy(recovery.later_entries, std::back_inserter(record.raft.entries));
+}
+
 void truncate_before_range_change(ReplicaRecord& record) {
   std::vector<raft::Entry>& entries = record.raft.entries;
   entries.erase(std::ranges::find_if(entries, is_range_change), entries.end());
@@ -50,6 +60,7 @@ ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery
   HIVEGRAPH_CHECK(source.state.has_value(), "shard {} is uninitialized", source.name.shard);
   const std::vector<ShardDescriptor> parts = cover_source_range(recovery, reactor);
   const raft::Configuration& configuration = recovery.shards.front().configuration;
+  append_later_entries(recovery, source);
   truncate_before_range_change(source);
   const raft::Term term = get_last_position(source).term + 1;
   ReplicaRecord record{
@@ -57,6 +68,7 @@ ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery
       .raft = {.hard_state = {.term = term}, .entries = std::move(source.raft.entries)}};
   ShardState state = *std::move(source.state);
   state.descriptor.id = record.name.shard;
+  state.source_epoch = std::max(state.source_epoch, state.descriptor.epoch);
   state.descriptor.epoch = unassigned_epoch;
   state.descriptor.configuration = configuration;
   state.merge_phase = MergePhase::None;

@@ -8,16 +8,28 @@
 
 namespace hivegraph::kv {
 
-// The epoch of a recovered replica until it has applied its log, and of the parts of it that are
-// not recovered. Every route supersedes it, so such a replica never serves.
+// The epoch of a recovered replica until it has applied its log, and of a remnant: a part of a
+// former replica that only a recovery can use. Every route supersedes it, so neither ever serves.
 inline constexpr uint64_t unassigned_epoch = 0;
+
+// Exceeds the number of range changes that a lost majority can have made without a survivor.
+inline constexpr uint64_t recovery_epoch_increment = uint64_t{1} << 24;
 
 struct ForcedRecovery {
   ShardDescriptor source;  // As the surviving replica has applied it.
   // New shards for disjoint parts of that range, in key order. They have the source's lane and one
   // configuration, whose only member is on the survivor's node.
   std::vector<ShardDescriptor> shards;
+  raft::Position last_position;            // Of the source's log.
+  std::vector<raft::Entry> later_entries;  // Those that follow it, from other logs.
 };
+
+raft::Configuration make_single_voter_configuration(NodeId node);
+
+bool is_range_change(const raft::Entry& entry);
+
+// Appends `recovery.later_entries` if they follow the last entry of `record`.
+void append_later_entries(const ForcedRecovery& recovery, ReplicaRecord& record);
 
 raft::Position get_last_position(const ReplicaRecord& record);
 

@@ -39,6 +39,7 @@ struct ShardState {
   int64_t size_bytes = 0;
   int64_t reserved = 0;  // Keeps the stored layout of version 1.
   bool is_size_measured = true;
+  uint64_t source_epoch = 0;  // For a remnant: that of the replica from which it was cut.
 };
 
 struct ReplicaName {

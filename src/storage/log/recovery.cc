@@ -41,6 +41,29 @@ class LogReader {
     return log_;
   }
 
+  absl::Status read_intact_batches() {
+    ASSIGN_OR_RETURN(const auto numbers, directory_.list_segments());
+    for (const uint32_t number : numbers) {
+      const absl::StatusOr<std::string_view> segment = read_segment({number}, segment_.size());
+      if (!segment.ok()) {
+        log_warning("skipping a log segment: {}", segment.status().ToString());
+        batch_.clear();
+        continue;
+      }
+      for (FrameLocation location{number}; location.offset < segment->size();) {
+        const DecodedFrame frame = decode_frame(location, *segment, frame_buffer_);
+        if (frame.state == FrameState::Complete) {
+          RETURN_IF_ERROR(replay_frame(frame));
+          location.offset += frame.size_bytes;
+        } else {
+          batch_.clear();
+          location.offset += File::alignment_bytes;
+        }
+      }
+    }
+    return absl::OkStatus();
+  }
+
  private:
   absl::Status make_missing_error(uint32_t segment_number) const {
     return absl::DataLossError(
@@ -163,6 +186,10 @@ class LogReader {
 
 absl::StatusOr<RecoveredLog> recover_log(const SegmentDirectory& directory, ReplayFunction replay) {
   return LogReader(directory, replay).read_log();
+}
+
+absl::Status salvage_log(const SegmentDirectory& directory, ReplayFunction replay) {
+  return LogReader(directory, replay).read_intact_batches();
 }
 
 }  // namespace hivegraph::storage

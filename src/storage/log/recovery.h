@@ -18,4 +18,8 @@ struct RecoveredLog {
 // Passes every record to `replay`, makes those records durable and erases a torn frame after them.
 absl::StatusOr<RecoveredLog> recover_log(const SegmentDirectory& directory, ReplayFunction replay);
 
+// Passes `replay` the records of every intact batch, also of those that follow a damaged frame or a
+// missing segment. Changes no file.
+absl::Status salvage_log(const SegmentDirectory& directory, ReplayFunction replay);
+
 }  // namespace hivegraph::storage

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "cluster/peer_client.h"
+#include "kv/persistence/retired_store.h"
+
+namespace hivegraph::cluster {
+
+// The entries that follow damage in the logs of retired stores. A recovery appends those of all
+// nodes to the longest gapless log, so it needs only one intact copy of each entry.
+class DetachedEntries {
+ public:
+  DetachedEntries(Reactor& reactor, PeerClient& peer_client);
+
+  // Offers the detached entries of `replica` to all nodes, for as long as a recovery can take.
+  void add_entries(const kv::RetiredReplica& replica);
+
+  // Returns the consecutive entries of `shard` after `last_position` that `nodes` offer together.
+  ResultTask<std::vector<raft::Entry>> fetch_entries(ShardId shard, raft::Position last_position,
+                                                     std::vector<NodeId> nodes);
+
+ private:
+  ResultTask<std::vector<raft::Entry>> read_entries(ShardId shard,
+                                                    raft::Position last_position) const;
+
+  PeerClient& peer_client_;
+  std::map<std::pair<ShardId, raft::Index>, raft::Entry> entries_;
+  std::unique_ptr<Timer> expiry_timer_;
+};
+
+}  // namespace hivegraph::cluster
