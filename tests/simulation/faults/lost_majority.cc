@@ -43,18 +43,16 @@ Task<> split_shards(SimulatedCluster& cluster) {
   }
 }
 
-// Returns false if some keys have no surviving replica.
-Task<bool> recover_shards(SimulatedCluster& cluster) {
+Task<Shards> recover_shards(SimulatedCluster& cluster) {
   const auto outcome =
       co_await cluster.send_request<Shards>([](Services& services, MonotonicTime, auto on_done) {
         services.administration.recover_shards(std::move(on_done));
       });
   log_info("the recovery ended with {}", outcome.result.status().ToString());
-  if (absl::IsDataLoss(outcome.result.status())) co_return false;
   HIVEGRAPH_CHECK(outcome.result.ok(), "the recovery failed: {}",
                   outcome.result.status().ToString());
   count_event<"recovered shards">(outcome.result->size());
-  co_return true;
+  co_return *outcome.result;
 }
 
 std::vector<graph::Link> copy_links(const graph::Page& page) {
@@ -121,15 +119,14 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload)
   survivor->start_process();
   co_await cluster.sleep_for({5s, 8s});
 
-  const auto restart_lost_nodes = [&] {
-    for (SimulatedNode* node : lost_nodes) node->start_process();
-  };
-  if (!co_await recover_shards(cluster)) {
-    // A snapshot of one half of a missed split deletes the survivor's keys of the other half.
-    HIVEGRAPH_CHECK(is_survivor_lagging, "the recovery overlooked a live replica");
-    restart_lost_nodes();
-  }
+  workload.get_resp().begin_forced_recovery();
+  const Shards recovered_shards = co_await recover_shards(cluster);
   co_await workload.wait_until_idle();
+  for (const std::string& key : workload.get_resp().get_reverted_keys()) {
+    const auto contains_key = [&](const auto& recovered) { return recovered.range.contains(key); };
+    HIVEGRAPH_CHECK(std::ranges::any_of(recovered_shards, contains_key),
+                    "a pipeline lost a write of key {:?}, whose shard was not recovered", key);
+  }
   co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
   for (const auto& [id, list] : workload.get_graph().get_lists()) {
     co_await repair_list(cluster, list);
@@ -138,7 +135,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload)
   co_await workload.generate_load(500ms);
   log_info("the old majority returns");
   count_event<"returns of an old majority">();
-  restart_lost_nodes();
+  for (SimulatedNode* node : lost_nodes) node->start_process();
   co_await workload.generate_load(2s);
 }
 

@@ -1,6 +1,8 @@
 #include "simulation/workloads/resp_pipeline.h"
 
 #include "client/resp.h"
+#include "graph/layout/keys.h"
+#include "kv/key_value_service.h"
 #include "simulation/coverage.h"
 #include "simulation/scenario.h"
 
@@ -9,12 +11,17 @@ namespace hivegraph::simulation {
 using client::Reply;
 using client::ReplyType;
 
+constexpr graph::EdgeType like_type{1};
+
 RespPipeline::RespPipeline(Scheduler& scheduler, uint64_t id, size_t command_count,
                            double echo_probability)
     : id_(id) {
   using enum Action;
-  keys_.fill({""});
-  edges_.fill({""});
+  for (size_t index = 0; index < register_count; ++index) {
+    keys_[index].storage_key = fmt::format("{}resp{}:{}", kv::user_key_prefix, id, index);
+    const graph::EdgeId edge{like_type, graph::VertexId{id}, graph::VertexId{index}};
+    edges_[index].storage_key = graph::get_properties_key(edge).view();
+  }
   for (size_t index = 0; index < command_count; ++index) {
     const Action action = scheduler.draw_boolean(echo_probability)
                               ? Echo
@@ -57,11 +64,11 @@ void RespPipeline::check_reply(const Reply& reply) {
   HIVEGRAPH_CHECK(!is_finished(), "pipeline {} has more replies than commands", id_);
   const Command command = std::move(commands_.front());
   commands_.pop_front();
-  Register& values = get_registers(command)[command.register_index];
+  Register& state = get_registers(command)[command.register_index];
   const bool is_write = command.action == Action::Write || command.action == Action::Delete;
   if (reply.type == ReplyType::Error) {
     if (is_write && reply.text.starts_with("INDETERMINATE")) {
-      values.insert(command.value);
+      state.values.insert(command.value);
     } else {
       HIVEGRAPH_CHECK(reply.text.starts_with("UNAVAILABLE") ||
                           reply.text.starts_with("OVERLOADED") ||
@@ -72,17 +79,20 @@ void RespPipeline::check_reply(const Reply& reply) {
   } else if (is_write) {
     if (reply.type == ReplyType::Integer) {
       const bool was_absent = (reply.integer == 1) == (command.action == Action::Write);
-      HIVEGRAPH_CHECK(was_absent ? values.contains("") : !values.rbegin()->empty(),
-                      "a write of pipeline {} returned {}", id_, reply.integer);
+      HIVEGRAPH_CHECK(
+          has_matching_value(state,
+                             [&](const std::string& value) { return value.empty() == was_absent; }),
+          "a write of pipeline {} returned {}", id_, reply.integer);
     }
-    values = {command.value};
+    state.earlier_values.merge(std::exchange(state.values, {command.value}));
     count_event<"RESP writes">();
   } else if (command.action == Action::List) {
     check_list(command, reply);
   } else if (command.action == Action::Echo) {
-    check_value({command.value}, reply.get_string());
+    Register echo{.values = {command.value}};
+    check_value(echo, reply.get_string());
   } else {
-    check_value(values, reply.type == ReplyType::Array ? reply.get_element(1).text : reply.text);
+    check_value(state, reply.type == ReplyType::Array ? reply.get_element(1).text : reply.text);
   }
 }
 
@@ -102,9 +112,22 @@ void RespPipeline::check_list(const Command& command, const Reply& reply) {
   }
 }
 
-void RespPipeline::check_value(const Register& values, const std::string& value) const {
-  HIVEGRAPH_CHECK(values.contains(value), "pipeline {} read '{:.8}', expected '{:.8}'", id_, value,
-                  *values.rbegin());
+bool RespPipeline::has_matching_value(Register& state,
+                                      absl::FunctionRef<bool(const std::string&)> matches) {
+  if (std::ranges::any_of(state.values, matches)) return true;
+  if (!reverted_keys_ || state.has_reverted || std::ranges::none_of(state.earlier_values, matches))
+    return false;
+  state.has_reverted = true;
+  state.values = state.earlier_values;
+  std::erase_if(state.values, std::not_fn(matches));
+  reverted_keys_->push_back(state.storage_key);
+  return true;
+}
+
+void RespPipeline::check_value(Register& state, const std::string& value) {
+  HIVEGRAPH_CHECK(
+      has_matching_value(state, [&](const std::string& other) { return other == value; }),
+      "pipeline {} read '{:.8}', expected '{:.8}'", id_, value, *state.values.rbegin());
   count_event<"RESP reads">();
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <array>
 #include <deque>
 #include <set>
@@ -20,6 +22,11 @@ class RespPipeline {
   bool is_finished() const { return commands_.empty(); }
   // Checks the reply to the oldest unanswered command.
   void check_reply(const client::Reply& reply);
+  // A forced recovery has begun. Each key and edge may from now on revert once to an earlier value;
+  // its storage key is then added to `reverted_keys`, which must outlive this object.
+  void allow_reversions(std::vector<std::string>& reverted_keys) {
+    reverted_keys_ = &reverted_keys;
+  }
 
  private:
   static constexpr size_t register_count = 3;
@@ -33,13 +40,20 @@ class RespPipeline {
     std::string value;
   };
 
-  // The values that a key, or the properties of an edge, can have. Empty stands for absent.
-  using Register = std::set<std::string>;
+  // A key, or the properties of an edge. The empty value stands for absent.
+  struct Register {
+    std::string storage_key;
+    std::set<std::string> values = {""};  // Those that it can have.
+    std::set<std::string> earlier_values;
+    bool has_reverted = false;
+  };
   using Registers = std::array<Register, register_count>;
 
   std::vector<std::string> format_arguments(const Command& command) const;
   void check_list(const Command& command, const client::Reply& reply);
-  void check_value(const Register& values, const std::string& value) const;
+  void check_value(Register& state, const std::string& value);
+  // Returns whether `matches` accepts a possible value, if necessary after an allowed reversion.
+  bool has_matching_value(Register& state, absl::FunctionRef<bool(const std::string&)> matches);
   Registers& get_registers(const Command& command) { return command.is_edge ? edges_ : keys_; }
 
   const uint64_t id_;
@@ -47,6 +61,7 @@ class RespPipeline {
   std::string encoded_commands_;
   Registers keys_;
   Registers edges_;
+  std::vector<std::string>* reverted_keys_ = nullptr;
 };
 
 }  // namespace hivegraph::simulation

@@ -1,7 +1,6 @@
 #include "simulation/workloads/resp_workload.h"
 
 #include "client/resp.h"
-#include "simulation/workloads/resp_pipeline.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -43,11 +42,16 @@ struct RespClient {
 
 }  // namespace
 
+void RespWorkload::begin_forced_recovery() {
+  for (RespPipeline* pipeline : open_pipelines_) pipeline->allow_reversions(reverted_keys_);
+}
+
 Task<> RespWorkload::run_connection(bool must_succeed) {
   const bool is_slow = !must_succeed && cluster_.draw_boolean(0.3);
   const size_t command_count = is_slow ? 60 : draw_choice<size_t>(cluster_, {1, 10, 30, 140});
   RespClient client{{cluster_, ++connection_count_, command_count, is_slow ? 0.7 : 0.05},
                     must_succeed};
+  open_pipelines_.push_back(&client.pipeline);
   runtime_.get_reactor(0).get_network().connect(
       cluster_.draw_node().get_client_address(), 1s, [&client](auto stream) {
         client.is_closed = !stream.ok();
@@ -65,6 +69,7 @@ Task<> RespWorkload::run_connection(bool must_succeed) {
          cluster_.get_elapsed_time() < end_time) {
     co_await cluster_.sleep_for({10ms, 50ms});
   }
+  open_pipelines_.remove(&client.pipeline);
   const bool is_finished = client.pipeline.is_finished();
   HIVEGRAPH_CHECK(is_finished || !must_succeed, "a pipeline did not finish on a repaired cluster");
   count_event<"RESP pipelines of slow readers">(is_finished && is_slow);

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <list>
+
 #include "simulation/simulated_cluster.h"
+#include "simulation/workloads/resp_pipeline.h"
 
 namespace hivegraph::simulation {
 
@@ -15,6 +18,10 @@ class RespWorkload {
   Task<> run_pipeline() { return run_connection(/*must_succeed=*/false); }
   // Checks that every command of a pipeline succeeds.
   Task<> check_pipeline_succeeds() { return run_connection(/*must_succeed=*/true); }
+  // Call it when a forced recovery begins. It can lose writes of the pipelines that are open then.
+  void begin_forced_recovery();
+  // The storage keys of those lost writes.
+  const std::vector<std::string>& get_reverted_keys() const { return reverted_keys_; }
 
  private:
   Task<> run_connection(bool must_succeed);
@@ -22,6 +29,8 @@ class RespWorkload {
   SimulatedCluster& cluster_;
   SimulatedRuntime runtime_;
   uint64_t connection_count_ = 0;
+  std::list<RespPipeline*> open_pipelines_;
+  std::vector<std::string> reverted_keys_;
 };
 
 }  // namespace hivegraph::simulation
