@@ -15,7 +15,8 @@ eight transfers for each reactor. The move before a merge checked nothing, and a
 ## Fix
 
 - The target adds up the replicas that it has granted, and refuses a reservation beyond its headroom.
-- Manual moves and merges reserve space too.
+- Manual moves and merges reserve space too. An independent test found that this at first failed them when
+  the link from the requesting node to the target was broken, so the shard's leader now relays the call then.
 - Sizes are estimates, and a lagging voter's snapshot has no reservation. So the receiver also checks the
   free space before each chunk, and discards the transfer at half of the reserve.
 

@@ -73,6 +73,25 @@ TEST_F(TransferSpaceTest, ManualMoveMustFitInTheHeadroom) {
   EXPECT_THAT(move_first_shard().ToString(), HasSubstr("disk space"));
 }
 
+TEST_F(TransferSpaceTest, ReservationBypassesABrokenLinkToTheTarget) {
+  fill_prefix('\x01');
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, find_shard("k").id,
+                                     get_address(0), get_address(3)),
+            absl::OkStatus());
+  add_nodes(1);
+  ASSERT_TRUE(wait_until_stable(30s));
+  simulation_.get_network().set_link_blocked("node0", "node4", true);
+  simulation_.get_network().set_link_blocked("node4", "node0", true);
+  const auto move_replica = [this] {
+    return administer<absl::Status>(0, &Administration::move_replica, find_shard("k").id,
+                                    get_address(3), get_address(4));
+  };
+  set_free_bytes(4, get_reserve_bytes() + mebibyte);
+  EXPECT_THAT(move_replica().ToString(), HasSubstr("disk space"));
+  set_free_bytes(4, simulation::SimulatedDisk::capacity_bytes);
+  EXPECT_EQ(move_replica(), absl::OkStatus());
+}
+
 TEST_F(TransferSpaceTest, MergeMovesNoReplicaToANodeWithoutHeadroom) {
   ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard("k").id, "k\x10"),
             absl::OkStatus());

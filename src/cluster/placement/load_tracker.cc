@@ -168,6 +168,9 @@ StatusTask LoadTracker::pace_leader_transfer(double requests_per_second) {
 }
 
 ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation reservation) {
+  if (const NodeId target = std::exchange(reservation.forward_to, {}); target != NodeId{}) {
+    co_return co_await peer_client_.call_peer(target, reserve_method, reservation);
+  }
   cancel_grant(reservation.shard);
   CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
   if (reservation.role.is_leader) {
@@ -200,6 +203,9 @@ void LoadTracker::cancel_grant(ShardId shard) {
 }
 
 ResultTask<std::monostate> LoadTracker::release_capacity(NodeId owner, ReservationRelease release) {
+  if (const NodeId target = std::exchange(release.forward_to, {}); target != NodeId{}) {
+    co_return co_await peer_client_.call_peer(target, release_method, release);
+  }
   const auto grant = grants_.find(release.shard);
   if (grant == grants_.end() || grant->second.owner != owner) co_return std::monostate();
   if (release.has_succeeded) {

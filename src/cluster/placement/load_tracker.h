@@ -27,11 +27,13 @@ struct Reservation {
   bool is_repair = false;
   // Reserves only disk space: it changes no load, and is not refused for concurrent transfers.
   bool is_space_only = false;
+  NodeId forward_to{};  // If nonzero, the receiver passes the request on, around a broken link.
 };
 
 struct ReservationRelease {
   ShardId shard{};
   bool has_succeeded = false;
+  NodeId forward_to{};  // See Reservation.
 };
 
 inline constexpr PeerMethod<uint64_t, LoadReport> report_load_method{message_types::report_load,

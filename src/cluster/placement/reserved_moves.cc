@@ -7,10 +7,21 @@
 namespace hivegraph::cluster {
 namespace {
 
-StatusTask reserve_disk_space(PeerClient& peer_client, std::vector<NodeId> targets,
+// Only the shard's `leader` must reach `target` for a move to succeed.
+template <typename Request, typename Response>
+ResultTask<Response> call_target(PeerClient& peer_client, NodeId target, NodeId leader,
+                                 PeerMethod<Request, Response> method, Request request) {
+  absl::StatusOr<Response> response = co_await peer_client.call_peer(target, method, request);
+  if (!absl::IsUnavailable(response.status())) co_return response;
+  request.forward_to = target;
+  co_return co_await peer_client.call_peer(leader, method, request);
+}
+
+StatusTask reserve_disk_space(PeerClient& peer_client, std::vector<NodeId> targets, NodeId leader,
                               Reservation reservation) {
   for (const NodeId target : targets) {
-    const auto response = co_await peer_client.call_peer(target, reserve_method, reservation);
+    const auto response =
+        co_await call_target(peer_client, target, leader, reserve_method, reservation);
     if (response.ok()) continue;
     co_return absl::FailedPreconditionError(fmt::format("node {} cannot receive shard {}: {}",
                                                         target, reservation.shard,
@@ -32,10 +43,12 @@ StatusTask change_voters_with_reservations(PeerClient& peer_client, ShardClient&
                                 .needs_snapshot = true,
                                 .size_bytes = current.size_bytes,
                                 .is_space_only = true};
-  absl::Status status = co_await reserve_disk_space(peer_client, targets, reservation);
+  absl::Status status =
+      co_await reserve_disk_space(peer_client, targets, current.route.leader, reservation);
   if (status.ok()) status = co_await shard_client.change_voters(shard, std::move(voters));
   for (const NodeId target : targets) {
-    spawn_and_ignore_result(peer_client.call_peer(target, release_method, {shard.id, status.ok()}));
+    spawn_and_ignore_result(call_target(peer_client, target, current.route.leader, release_method,
+                                        ReservationRelease{shard.id, status.ok()}));
   }
   co_return status;
 }
