@@ -1,27 +1,28 @@
-# One unreadable sector made a node exit after every start
+# One unreadable sector makes a node exit after every start
 
-Found by an independent test of suspected losses.
+Found by an independent test of suspected losses. **Open:** the fix was reverted.
 
 ## Symptom and cause
 
 One sector of a table returned `EIO`. The node exited about a second after each start, five times in six seconds.
-Every failed read counted as a failure of the system and stopped the node, and the next start read the sector again.
+Every failed read counts as a failure of the system and stops the node, and the next start reads the sector again.
+A later test showed the same for the log, the manifest, `CURRENT`, `ENGINE_SEQUENCE` and the metadata file.
 
-## Fix
+## The failed attempt
 
-A block now counts as damaged if its read fails with `EIO`, `EILSEQ`, `EBADMSG` or `ENODATA` ten times over a second,
-while another page of the same table is readable after each failure. A table of one page is compared with another table.
-The block then takes the path of a bad checksum, and a snapshot replaces the replica.
+Commit c46967c took a table block for damaged if its read failed ten times over a second, while another page of the
+table was readable after each failure. The node kept running, and a snapshot replaced the replica.
 
-Two failed reads, as for a checksum, would be too little evidence. An outage of shared storage fails the reads of all
-replicas at once, and a recorded block stays lost. Such an outage, and a read that succeeds later, still stop the node.
+An independent test then failed one page for 6 s. With one replica, or with that fault on all three, the shard stayed
+unavailable for good although every byte was intact, and `shard recover` found no replica. One unavailable object of a
+striped or network volume looks the same. Without the change, the nodes exit and serve every key after a restart.
+That loss is worse than a node that stays down, and a longer probe would only move the threshold.
 
-An unreadable sector in the log, a change file, the manifest or the page engine's file is outside this fix.
+A safe fix must keep unreadable blocks apart from damaged ones: compactions must not discard them, a later successful
+read must restore the replica, and only a finished snapshot may give them up. Today a replica's damage is permanent, and
+it stops applying its log.
 
 ## Tests
 
-`test_replica_with_bad_sector_is_replaced`, and `test_failure_of_all_reads_records_no_damage` as its control.
-
-## Cost
-
-Each read of a bad block takes a second, until a compaction has removed its table.
+`test_replica_with_bad_sector_is_replaced` is expected to fail. `test_temporary_read_failure_records_no_damage` fails
+with the reverted change, and any new attempt must preserve its data.

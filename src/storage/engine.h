@@ -58,7 +58,7 @@ class BatchWriter {
 // A node's sorted local store. Values are never empty: an empty value stands for an absent key.
 // Thread-safe. Calls block, so reactors must not make them.
 //
-// DataLoss means proven damage: required bytes are missing or unreadable, or failed two checksums.
+// DataLoss means proven damage: required bytes are missing, or failed their checksum on two reads.
 // A read returns it when it reaches one of get_damaged_ranges(), and the rows that it visited
 // before are right. Other reads and all batches keep working. Any other error, such as a failed
 // system call, proves nothing about the data: the caller must stop the node and change nothing.

@@ -1,4 +1,4 @@
-"""A bad sector costs one replica, and an outage of the disk damages nothing."""
+"""Failed reads of tables stop a node and damage nothing."""
 
 from collections.abc import Callable
 from pathlib import Path
@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 
 VALUES = {f"key{index:04}": f"value{index:04}".encode() * 100 for index in range(2000)}
 SELECTED_VALUE = VALUES["key1000"]
@@ -37,26 +38,34 @@ def stopped_node(create_cluster: Callable[..., Cluster]) -> Node:
     return node
 
 
+@expect_known_issue("a sector that stays unreadable stops its node after every start")
 def test_replica_with_bad_sector_is_replaced(stopped_node: Node) -> None:
     [table] = find_selected_tables(stopped_node)
     offset = table.read_bytes().index(SELECTED_VALUE)
-    FileFaults(stopped_node).set_rule("read", "fail", f"/{table.name}$", offset=offset)
-    stopped_node.start()
+    faults = FileFaults(stopped_node)
+    faults.set_rule("read", "fail", f"/{table.name}$", offset=offset)
+    faults.launch_node()
     wait_until(
         lambda: not stopped_node.is_running() or "awaits a snapshot" in stopped_node.read_log(),
         "the node has read the sector",
     )
-    assert stopped_node.is_running()
+    with detect_known_issue():
+        assert stopped_node.is_running()
     check_values(stopped_node.cluster)
     assert stopped_node.is_running()
     assert not list(stopped_node.data_directory.glob("retired-*"))
 
 
-def test_failure_of_all_reads_records_no_damage(stopped_node: Node) -> None:
+@pytest.mark.parametrize("fails_all_reads", [False, True])
+def test_temporary_read_failure_records_no_damage(
+    stopped_node: Node, fails_all_reads: bool
+) -> None:
+    [table] = find_selected_tables(stopped_node)
+    offset = -1 if fails_all_reads else table.read_bytes().index(SELECTED_VALUE)
     faults = FileFaults(stopped_node)
     stopped_node.start()
     stopped_node.cluster.wait_until_healthy()
-    faults.set_rule("read", "fail", ".sst$")
+    faults.set_rule("read", "fail", ".sst$", offset=offset)
     assert stopped_node.process.wait(timeout=60) == 1
     faults.clear_rule()
     assert not (stopped_node.data_directory / "store/engine/DAMAGED_RANGES").exists()

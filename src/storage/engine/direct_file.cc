@@ -36,6 +36,7 @@ bool requires_larger_alignment(int descriptor) {
 }  // namespace
 
 absl::StatusOr<std::unique_ptr<DirectFile>> DirectFile::open_path(std::string path) {
+  const DiskOperation operation;
   const int descriptor = TEMP_FAILURE_RETRY(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (descriptor < 0) return make_error("open", path);
   if (requires_larger_alignment(descriptor) || fcntl(descriptor, F_SETFL, O_DIRECT) != 0) {
@@ -83,12 +84,7 @@ absl::Status DirectFile::read_range(uint64_t offset, size_t size_bytes, FileWind
     const ssize_t read_bytes =
         TEMP_FAILURE_RETRY(pread(descriptor_, pages.data() + start, pages.size() - start,
                                  static_cast<off_t>(window.get_offset() + start)));
-    if (read_bytes < 0) {
-      const bool is_medium_error =
-          errno == EIO || errno == EILSEQ || errno == EBADMSG || errno == ENODATA;
-      return {is_medium_error ? absl::StatusCode::kUnavailable : absl::StatusCode::kInternal,
-              make_error("read", path_).message()};
-    }
+    if (read_bytes < 0) return absl::InternalError(make_error("read", path_).message());
     if (start + read_bytes <= total_bytes) break;
     total_bytes = start + read_bytes;
   }

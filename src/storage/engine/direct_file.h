@@ -24,8 +24,7 @@ class DirectFile {
   // Returns an error if a read by an AsyncReader could block. Call it before sharing the file.
   absl::Status enable_async_reads();
   bool supports_async_reads() const { return supports_async_reads_; }
-  // Afterwards `window` holds the range, unless the file ends earlier. Returns Unavailable for
-  // the errors with which a disk or a file system reports a bad sector.
+  // Afterwards `window` holds the range, unless the file ends earlier.
   absl::Status read_range(uint64_t offset, size_t size_bytes, FileWindow& window) const;
 
  private:

@@ -4,7 +4,6 @@
 #include <span>
 #include <utility>
 
-#include "storage/engine/bad_sector.h"
 #include "storage/engine/table_format.h"
 
 namespace hivegraph::storage {
@@ -59,24 +58,20 @@ class TableFile final : public rocksdb::FSRandomAccessFile {
     const uint64_t preceding_bytes = is_metadata && block.size() == table_footer_size_bytes
                                          ? std::min(offset, table_tail_size_bytes)
                                          : 0;
-    absl::Status read_status;
     for (int attempt = 0; attempt < 2; ++attempt) {
-      // The second attempt leaves out the pages of other blocks, which can be unreadable.
-      const uint64_t start_offset = attempt == 0 ? offset - preceding_bytes : offset;
-      const absl::Status status =
-          file_->read_range(start_offset, offset - start_offset + block.size(), window);
-      read_status.Update(status);
-      if (status.ok() && copy_valid_block(window, offset, block)) return IOStatus::OK();
+      if (const absl::Status status =
+              file_->read_range(offset - preceding_bytes, preceding_bytes + block.size(), window);
+          !status.ok()) {
+        error_latch_.set_error(status);
+        return IOStatus::IOError(std::string(status.message()));
+      }
+      if (copy_valid_block(window, offset, block)) return IOStatus::OK();
       // RocksDB requests the pages of all partitions at once. If it gets none, it reads each block.
       if (mode == ReadMode::Preload &&
           (offset | block.size()) % GetRequiredBufferAlignment() == 0) {
         block = {};
         return IOStatus::OK();
       }
-    }
-    if (!read_status.ok() && !has_bad_sector(*file_, options_.path, offset, block.size())) {
-      error_latch_.set_error(absl::InternalError(read_status.message()));
-      return IOStatus::IOError(std::string(read_status.message()));
     }
     if (!options_.on_damage(offset)) {
       return IOStatus::Corruption(fmt::format("{} is damaged at offset {}", options_.path, offset));

@@ -38,8 +38,8 @@ class ReadScope {
 
 struct TableFileOptions {
   std::string path;
-  // Receives the offset of a block or footer that was missing or invalid on two reads, or has a bad
-  // sector. If it returns true, RocksDB gets an empty block. Otherwise the read fails.
+  // Receives the offset of a block or footer that was missing or invalid on two reads. If it
+  // returns true, RocksDB gets an empty block. Otherwise the read fails.
   std::function<bool(uint64_t offset)> on_damage;
   // Counts as damaged without a read.
   std::optional<uint64_t> damaged_offset;
@@ -48,7 +48,7 @@ struct TableFileOptions {
   size_t readahead_bytes = 0;
 };
 
-// Returns DataLoss if the file is missing. Any other failure of a read sets `error_latch`.
+// Returns DataLoss if the file is missing. A failed system call of a read sets `error_latch`.
 absl::StatusOr<std::unique_ptr<rocksdb::FSRandomAccessFile>> open_table_file(
     TableFileOptions options, ErrorLatch& error_latch);
 
