@@ -95,6 +95,7 @@ void AioReader::submit_reads() {
     const int64_t accepted_count = syscall(SYS_io_submit, context_, count, addresses.data());
     for (int64_t index = 0; index < accepted_count; ++index) {
       queued_reads_.front()->operation.emplace();
+      queued_reads_.front()->request_wait.emplace(DiskOperation::Kind::RequestWait);
       submitted_reads_[free_slots_.back()] = std::move(queued_reads_.front());
       free_slots_.pop_back();
       queued_reads_.pop_front();
@@ -116,6 +117,7 @@ void AioReader::collect_completions(bool should_wait) {
   for (const io_event& event : std::span(events).first(std::max<int64_t>(count, 0))) {
     Read& read = *completed_reads_.emplace_back(std::move(submitted_reads_[event.data]));
     read.operation.reset();
+    read.request_wait.reset();
     read.window.set_size(std::max<int64_t>(event.res, 0));
     free_slots_.push_back(event.data);
   }

@@ -55,7 +55,9 @@ class AioReader final : public AsyncReader {
     uint64_t end_offset = 0;
     absl::InlinedVector<Request, 1> requests;
     FileWindow window;
-    std::optional<DiskOperation> operation;  // While the kernel has the read.
+    // Both exist while the kernel has the read.
+    std::optional<DiskOperation> operation;
+    std::optional<DiskOperation> request_wait;
   };
 
   // Returns the queued read that now covers the range.

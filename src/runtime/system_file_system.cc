@@ -31,6 +31,7 @@ absl::Status make_error(std::string_view operation, const std::string& path,
 class PosixFile final : public File {
  public:
   static absl::StatusOr<std::unique_ptr<PosixFile>> open_path(const std::string& path, int flags) {
+    const DiskOperation operation;
     const int descriptor =
         open(resolve_pinned_path(path).c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR);
     if (descriptor < 0) return make_error("open", path);
@@ -208,6 +209,7 @@ class SystemFileSystem final : public FileSystem {
   }
 
   absl::Status rename_path(const std::string& source, const std::string& target) override {
+    const DiskOperation operation;
     if (rename(resolve_pinned_path(source).c_str(), resolve_pinned_path(target).c_str()) != 0) {
       return make_error("rename", source);
     }
@@ -218,6 +220,7 @@ class SystemFileSystem final : public FileSystem {
   }
 
   absl::Status remove_path(const std::string& path) override {
+    const DiskOperation operation;
     std::error_code error;
     const auto removed_count = fs::remove_all(resolve_pinned_path(path), error);
     if (error) return make_error("remove", path, error.value());

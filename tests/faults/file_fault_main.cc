@@ -27,7 +27,7 @@ namespace fs = std::filesystem;
 using hivegraph::faults::call_original;
 
 struct Rule {
-  std::string call;    // "read" or "sync".
+  std::string call;    // "read", "sync" or "create".
   std::string action;  // "fail", "kill" or "block".
   int64_t skipped_call_count = 0;
   int64_t offset = 0;  // A read must cover it, unless it is negative.
@@ -89,6 +89,8 @@ extern "C" int open(const char* path, int flags, ...) {
   va_end(arguments);
   const bool creates_file = (flags & O_CREAT) != 0 && access(path, F_OK) != 0;
   const int result = call_original<open>("open", path, flags, mode);
+  // Only blocking or killing takes effect here.
+  if (creates_file && result >= 0) inject_fault("create", result);
   return creates_file ? record_creation(path, result) : result;
 }
 

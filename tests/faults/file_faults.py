@@ -27,7 +27,7 @@ class FileFaults:
 
     def set_rule(
         self,
-        call: Literal["read", "sync"],
+        call: Literal["read", "sync", "create"],
         action: Literal["fail", "kill", "block"],
         path_part: str,
         *,

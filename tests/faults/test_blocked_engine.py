@@ -1,5 +1,6 @@
 """A node whose engine blocks in the kernel gives up its shards, although its log still syncs."""
 
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -10,7 +11,8 @@ from harness import Cluster, execute_pipeline, wait_until
 
 
 @pytest.mark.parametrize(
-    ("call", "path_part"), [("read", ".sst$"), ("sync", ".sst$"), ("sync", "/MANIFEST-")]
+    ("call", "path_part"),
+    [("read", ".sst$"), ("sync", ".sst$"), ("sync", "/MANIFEST-"), ("create", ".sst$")],
 )
 def test_node_with_blocked_engine_loses_its_leaders_and_returns(
     create_cluster: Callable[..., Cluster], call: str, path_part: str
@@ -46,3 +48,19 @@ def test_node_with_blocked_engine_loses_its_leaders_and_returns(
     faults.clear_rule()
     cluster.wait_until_healthy()
     cluster.run("verify")
+
+
+def test_blocked_checkpoints_that_delay_no_request_stop_no_node(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = create_cluster(3, thread_count=1, server_arguments=["--checkpoint-interval-ms=500"])
+    all_faults = [FileFaults(node) for node in cluster.nodes[1:]]
+    cluster.start()
+    cluster.initialize()
+    client = cluster.connect()
+    for faults in all_faults:
+        faults.set_rule("sync", "block", ".sst$")
+    for source in range(1, 200):
+        client.execute_command("EDGE.ADD", "follow", source, 0)
+        time.sleep(0.1)
+    assert all(faults.count_faults() > 0 for faults in all_faults)

@@ -66,6 +66,11 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   if (logged_size_bytes_ == 0) first_logged_position_ = context_.log.get_end_position();
   logged_size_bytes_ += logged_size_bytes;
   context_.is_log_too_long = is_log_too_long();
+  if (!is_writing_ || !context_.must_await_checkpoint()) {
+    apply_wait_.reset();
+  } else if (!apply_wait_) {
+    apply_wait_.emplace(DiskOperation::Kind::RequestWait);
+  }
   if (context_.is_replaying()) return;
   if (logged_size_bytes_ > 0 && !log_poll_timer_->is_scheduled()) {
     log_poll_timer_->schedule_after(log_poll_interval);

@@ -1,9 +1,11 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "kv/replica/replica_set.h"
+#include "runtime/disk_operation.h"
 #include "runtime/task.h"
 
 namespace hivegraph::kv {
@@ -53,7 +55,8 @@ class Checkpointer {
   storage::LogPosition first_logged_position_ = 0;  // Of `logged_size_bytes_`, unless that is zero.
   size_t covered_size_bytes_ = 0;  // The log that the running checkpoint will release.
   std::vector<Callback<>> waiters_;
-  storage::ChangeFile change_file_;  // Only the commit executor uses it.
+  std::optional<DiskOperation> apply_wait_;  // While applying awaits the running checkpoint.
+  storage::ChangeFile change_file_;          // Only the commit executor uses it.
 };
 
 }  // namespace hivegraph::kv

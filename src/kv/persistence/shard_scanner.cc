@@ -3,6 +3,7 @@
 #include <xxhash.h>
 
 #include "base/codec.h"
+#include "runtime/disk_operation.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -215,6 +216,7 @@ Task<std::optional<ScanResult>> ShardScanner::run_admitted_scan(Replica& replica
     auto snapshot = co_await reader_.create_prefix_snapshot(
         shard_range, part, limits, options.key_filter ? storage::get_value_size : nullptr);
     status = co_await context_.run_read_job(context_.scan_executor, std::nullopt, [&] {
+      const DiskOperation wait(DiskOperation::Kind::RequestWait);
       return page.scan_part(*std::exchange(snapshot, nullptr), part);
     });
     limits.max_key_count *= 4;

@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "runtime/disk_operation.h"
+
 namespace hivegraph::storage {
 namespace {
 
@@ -98,6 +100,7 @@ absl::Status CacheLoader::read_rows(LoadBatch& batch) {
     ++batch.read_key_count;
     return (buffered_bytes_ += batch.rows.size() - previous_size_bytes) <= max_buffered_bytes_;
   };
+  const DiskOperation wait(DiskOperation::Kind::RequestWait);
   absl::Status status =
       engine_.get_values(std::span(keys).subspan(batch.read_key_count), append_row);
   if (!absl::IsDataLoss(status)) return status;

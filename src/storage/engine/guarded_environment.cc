@@ -77,6 +77,11 @@ class GuardedFile final : public rocksdb::FSWritableFileOwnerWrapper {
     return run_call([&] { return target()->Close(options, context); });
   }
 
+  IOStatus Truncate(uint64_t size_bytes, const rocksdb::IOOptions& options,
+                    rocksdb::IODebugContext* context) override {
+    return run_call([&] { return target()->Truncate(size_bytes, options, context); });
+  }
+
   using FSWritableFileOwnerWrapper::PositionedAppend;
   IOStatus PositionedAppend(const rocksdb::Slice& bytes, uint64_t offset,
                             const rocksdb::IOOptions& options,
@@ -134,6 +139,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            rocksdb::IODebugContext* context) override {
     if (error_latch_.has_error()) return get_latched_error(error_latch_);
+    const DiskOperation operation;
     create_private_file(path);
     rocksdb::FileOptions file_options = options;
     file_options.use_direct_writes = is_table_path(path) && supports_direct_io(path);
@@ -157,6 +163,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus ReopenWritableFile(const std::string& path, const rocksdb::FileOptions& options,
                               std::unique_ptr<rocksdb::FSWritableFile>* file,
                               rocksdb::IODebugContext* context) override {
+    const DiskOperation operation;
     IOStatus status = target()->ReopenWritableFile(path, options, file, context);
     if (status.ok())
       *file = std::make_unique<GuardedFile>(std::move(*file), /*error_latch=*/nullptr);
@@ -176,6 +183,7 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
   IOStatus RenameFile(const std::string& source, const std::string& destination,
                       const rocksdb::IOOptions& options,
                       rocksdb::IODebugContext* context) override {
+    const DiskOperation operation;
     const auto rename_file = [&] {
       return target()->RenameFile(source, destination, options, context);
     };
@@ -183,9 +191,16 @@ class GuardedFileSystem final : public rocksdb::FileSystemWrapper {
     return error_latch_.has_error() ? get_latched_error(error_latch_) : rename_file();
   }
 
+  IOStatus LinkFile(const std::string& source, const std::string& destination,
+                    const rocksdb::IOOptions& options, rocksdb::IODebugContext* context) override {
+    const DiskOperation operation;
+    return target()->LinkFile(source, destination, options, context);
+  }
+
   IOStatus DeleteFile(const std::string& path, const rocksdb::IOOptions& options,
                       rocksdb::IODebugContext* context) override {
     if (error_latch_.has_error()) return get_latched_error(error_latch_);
+    const DiskOperation operation;
     return target()->DeleteFile(path, options, context);
   }
 

@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "runtime/disk_operation.h"
 #include "storage/engine/rocksdb_adapter.h"
 
 namespace hivegraph::storage {
@@ -30,6 +31,7 @@ std::string make_close_predecessor(std::string key) {
 
 StagedTables::~StagedTables() {
   writers_.clear();
+  const DiskOperation operation;
   // An ingestion has moved the files. If this fails otherwise, the next start removes them.
   for (const std::string& path : paths_) unlink(path.c_str());
 }
