@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/frontend/frontend_fixture.h"
 
 namespace hivegraph::server {
@@ -34,6 +36,20 @@ class WriteExpiryTest : public FrontendTest {
       complete_requests("a");
     }
     return deadline;
+  }
+
+  // Serves a client that sends a write for each reply.
+  TestClient& serve_outstanding_writes(size_t outstanding_count, std::string_view format) {
+    TestClient& client = connect_client();
+    for (size_t sent_count = 0; simulation_.get_elapsed_time() < 12s;) {
+      const size_t count = client.count_replies('\n') + outstanding_count - sent_count;
+      if (count != 0 && !client.is_sending) {
+        client.send_bytes(repeat_command(format, count));
+        sent_count += count;
+      }
+      complete_requests("a");
+    }
+    return client;
   }
 
   // Takes the input memory of the frontend and the overdraft of the node.
@@ -142,18 +158,17 @@ TEST_F(WriteExpiryTest, RefusesNothingOfAClientThatKeepsManyWritesOutstanding) {
 }
 
 TEST_F(WriteExpiryTest, RefusesNothingOfAClientWhoseOutstandingWritesExceedTheInputBuffer) {
-  constexpr size_t outstanding_count = 12 * window_request_count;
-  TestClient& client = connect_client();
-  for (size_t sent_count = 0; simulation_.get_elapsed_time() < 12s;) {
-    const size_t count = client.count_replies('\n') + outstanding_count - sent_count;
-    if (count != 0 && !client.is_sending) {
-      client.send_bytes(repeat_command("WRITE {:300} a\n", count));
-      sent_count += count;
-    }
-    complete_requests("a");
-  }
+  const TestClient& client =
+      serve_outstanding_writes(12 * window_request_count, "WRITE {:300} a\n");
   EXPECT_GT(client.count_replies('+'), 150 * window_request_count);
   EXPECT_EQ(client.count_replies('-'), 0);
+}
+
+// Expected failure: the writes take 4.5 s, which leaves no time for a backlog probe.
+TEST_F(WriteExpiryTest, RefusesNothingOfAClientWhoseOutstandingWritesTakeAlmostTheTimeout) {
+  const TestClient& client = serve_outstanding_writes(90 * window_request_count, "WRITE {:20} a\n");
+  ASSERT_GE(client.count_replies('+'), 90 * window_request_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.count_replies('-'), 0), "count_replies");
 }
 
 TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatDrainsOverASlowLink) {
