@@ -68,7 +68,6 @@ further merge and does not delay its neighbor.
 ## Limits
 
 - An old majority that reaches no node which knows of the recovery cannot be told from a healthy one.
-- A survivor that missed a split loses its keys of one half when the other half, if that still has a
-  majority, sends it a snapshot or has removed it. Refusing that snapshot could deadlock, because the
-  first half may need this node for its own majority.
+- Later fixes changed [missed splits](missed-split-remnants.md), [damaged logs](damaged-log-recovery.md)
+  and [damaged tables](disjoint-damage.md).
 - A retired store whose engine does not open is kept but not read.

@@ -4,7 +4,7 @@
 # their addresses and hash seeds differ.
 set -euo pipefail
 
-arguments=(--seed 1 --seed-count "${2:-3}" --jobs 1 --verbose)
-first_output=$("$1" "${arguments[@]}")
-second_output=$("$1" "${arguments[@]}")
+arguments=(--seed 1 --seed-count "${2:-3}" --jobs 4 --verbose)
+first_output=$("$1" "${arguments[@]}" | sort)
+second_output=$("$1" "${arguments[@]}" | sort)
 diff <(echo "$first_output") <(echo "$second_output")

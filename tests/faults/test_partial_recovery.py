@@ -1,0 +1,177 @@
+"""`shard recover` with damaged tables, logs and change files."""
+
+import secrets
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import pytest
+import redis
+from harness import Cluster, execute_pipeline, wait_until
+from known_issues import detect_known_issue, expect_known_issue
+
+ClusterFactory = Callable[..., Cluster]
+EDGE_COUNT = 3000
+
+
+def start_cluster(create_cluster: ClusterFactory, node_count: int, *arguments: str) -> Cluster:
+    cluster = create_cluster(node_count, server_arguments=["--balancing=false", *arguments])
+    cluster.start()
+    cluster.initialize(node_count)
+    return cluster
+
+
+def overwrite_value(paths: Iterable[Path], value: str) -> None:
+    """Damages 16 bytes of `value` in each of `paths` that holds it."""
+    parts = [value[offset : offset + 16].encode() for offset in range(0, len(value) - 15, 16)]
+    damaged_count = 0
+    for path in paths:
+        content = path.read_bytes()
+        if part := next((part for part in parts if part in content), None):
+            with path.open("r+b") as file:
+                file.seek(content.index(part))
+                file.write(b"?" * len(part))
+            damaged_count += 1
+    assert damaged_count > 0
+
+
+def recover_shards(cluster: Cluster) -> int:
+    """Returns the exit status."""
+    return cluster.run("shard", "recover", "--accept-data-loss", check=False).returncode
+
+
+def get_key_shard(cluster: Cluster) -> int:
+    shards = cluster.run_json("shard", "list")
+    return next(shard["id"] for shard in shards if shard["start"] == b"k".hex())
+
+
+@pytest.mark.parametrize(
+    "source_count",
+    [
+        300,
+        pytest.param(1, marks=expect_known_issue("a list must be intact on one replica")),
+    ],
+)
+def test_replicas_with_disjoint_damage_supply_every_edge(
+    create_cluster: ClusterFactory, source_count: int
+) -> None:
+    cluster = start_cluster(
+        create_cluster, 3, "--checkpoint-interval-ms=500", "--scrub-interval-ms=1000"
+    )
+    edges = {
+        (target % source_count, target): secrets.token_urlsafe(600) for target in range(EDGE_COUNT)
+    }
+    client = cluster.connect(decode_responses=True)
+    execute_pipeline(
+        client, [("EDGE.ADD", "follow", *edge, "PROPS", value) for edge, value in edges.items()]
+    )
+    wait_until(
+        lambda: all(node.connect().info()["cache_dirty_bytes"] == 0 for node in cluster.nodes),
+        "the checkpoints have started",
+    )
+    shards = execute_pipeline(client, [("EDGE.LOCATE", "follow", "OUT", edge[0]) for edge in edges])
+    values = [
+        value
+        for value, shard in zip(edges.values(), shards, strict=True)
+        if shard[0][0] == shards[0][0][0]
+    ]
+    damaged_values = values[:: 1 if source_count > 1 else len(values) // 3]
+    for node, value in zip(cluster.nodes, damaged_values, strict=False):
+        directory = node.data_directory / "store/engine"
+        wait_until(
+            lambda directory=directory, value=value: any(
+                value[:16].encode() in path.read_bytes() for path in directory.glob("*.sst")
+            ),
+            "a table holds the value",
+        )
+    for node in cluster.nodes:
+        node.kill()
+    for node, value in zip(cluster.nodes, damaged_values, strict=False):
+        overwrite_value((node.data_directory / "store/engine").glob("*.sst"), value)
+    cluster.start()
+    wait_until(
+        lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
+        "every replica is damaged",
+    )
+
+    with detect_known_issue():
+        assert recover_shards(cluster) == 0
+    cluster.wait_until_healthy()
+    client = cluster.connect(decode_responses=True)
+    replies = execute_pipeline(client, [("EDGE.GET", "follow", *edge) for edge in edges])
+    assert [reply[1] for reply in replies] == list(edges.values())
+    cluster.run("verify")
+
+
+@expect_known_issue("damage to a log retires the node's whole store")
+def test_shards_serve_after_damage_to_two_logs(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 3)
+    values = [secrets.token_hex(32) for _ in range(2)]
+    client = cluster.connect()
+    client.execute_command("KV.PUT", "key", values[0])
+    client.execute_command("EDGE.ADD", "follow", 1, 2, "PROPS", values[1])
+    cluster.run("verify")  # Every replica has both writes afterwards.
+    for node in cluster.nodes:
+        node.kill()
+    for node, value in zip(cluster.nodes, values, strict=False):
+        overwrite_value((node.data_directory / "store/log").glob("*.segment"), value)
+    cluster.start()
+    with detect_known_issue(AssertionError, TimeoutError):
+        wait_until(lambda: is_key_readable(cluster), "the key is readable", 20)
+
+
+def is_key_readable(cluster: Cluster) -> bool:
+    try:
+        return cluster.nodes[-1].connect().execute_command("KV.GET", "key") is not None
+    except redis.ResponseError:
+        return False
+
+
+@expect_known_issue("a retired log is read only up to a split or merge")
+def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=3600000")
+    client = cluster.connect()
+    client.execute_command("ADMIN.SPLIT", get_key_shard(cluster), "km")
+    client.execute_command("KV.PUT", "z", "value")
+    node = cluster.nodes[0]
+    node.kill()
+    (node.data_directory / "store/invalid").write_text("damaged")
+    node.start()
+    assert recover_shards(cluster) == 0
+    with detect_known_issue():
+        assert node.connect().execute_command("KV.GET", "z") == b"value"
+
+
+@expect_known_issue("a damaged change file makes a whole store unreadable")
+def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    client = cluster.connect()
+    client.execute_command("KV.PUT", "key", "value")
+    for source in range(30):
+        properties = secrets.token_hex(500)
+        commands = [
+            ("EDGE.ADD", "follow", source, target, "PROPS", properties) for target in range(100)
+        ]
+        execute_pipeline(client, commands)
+    node = cluster.nodes[0]
+    node.kill()
+    for path in (node.data_directory / "store/changes").iterdir():
+        path.write_bytes(b"?" * path.stat().st_size)
+    node.start()
+    assert "checksum mismatch" in node.read_log()
+    recover_shards(cluster)
+    with detect_known_issue():
+        assert is_key_readable(cluster)
+
+
+@expect_known_issue("nodes that reach no recovered node cannot learn of the recovery")
+def test_superseded_majority_does_not_serve(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 3)
+    cluster.connect().execute_command("KV.PUT", "key", "value")
+    for node in cluster.nodes[1:]:
+        node.kill()
+    assert recover_shards(cluster) == 0
+    cluster.nodes[0].stop()
+    for node in cluster.nodes[1:]:
+        node.start()
+    with detect_known_issue(pytest.fail.Exception), pytest.raises(TimeoutError):
+        wait_until(lambda: is_key_readable(cluster), "the key is readable", 20)
