@@ -1,11 +1,13 @@
 #include "cluster/progress_files.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
+#include "cluster/record_file.h"
 #include "runtime/system_runtime.h"
 #include "runtime/temporary_directory.h"
 
@@ -93,6 +95,28 @@ TEST_F(ProgressFilesTest, DamagedNewestFileYieldsThePreviousRecordWithoutProof) 
   const ProgressFiles files = open_files();
   EXPECT_EQ(files.get_loaded_record().log_position, 1);
   EXPECT_FALSE(files.are_files_original());
+}
+
+// An expected failure: the change time is the only evidence that a store of version 1 has.
+TEST_F(ProgressFilesTest, KnownIssueVersion1StoreCountsAsACopyAfterAChangeOfMode) {
+  struct Version1Identity {
+    NodeId node{1};
+    NodeId predecessor{};
+    uint64_t start_count = 1;
+    FileIdentity marker;
+  };
+  const std::string marker_path = directory_.get_path("marker-1");
+  replace_file("marker-1", "");
+  const Version1Identity identity{.marker = file_system_.get_identity(marker_path).value()};
+  ASSERT_EQ(write_record_file(file_system_, directory_.get_path("identity"), encode(identity), 1),
+            absl::OkStatus());
+  ASSERT_EQ(directory_.open_store(NodeId{2}), absl::OkStatus());
+  ASSERT_TRUE(directory_.has_original_marker().value());
+
+  wait_for_next_file_time();
+  fs::permissions(marker_path, fs::perms::group_read, fs::perm_options::add);
+  const bool is_original = directory_.has_original_marker().value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_original), "is_original");
 }
 
 }  // namespace

@@ -306,6 +306,11 @@ void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope)
       replica->deliver_to_raft([](raft::Raft& raft) { raft.end_quarantine(); });
     }
     replica->receive_envelope(source, envelope);
+  } else if (local_replica < name.replica && replica->is_initialized() &&
+             !replica->get_raft().get_hard_state().is_quarantined &&
+             envelope.message.kind == raft::MessageKind::Append) {
+    collector_.check_replica(
+        *replica);  // It first compares the replica with that leader's history.
   } else if (local_replica < name.replica) {
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);

@@ -8,6 +8,7 @@
 
 #include "kv/descriptor.h"
 #include "kv/routing/router.h"
+#include "raft/term_history.h"
 
 namespace hivegraph::kv {
 
@@ -32,6 +33,7 @@ struct ShardStatus {
   bool is_damaged = false;
   bool is_stalled = false;    // See Leader::is_stalled(). Set by Store::list_replicas.
   uint64_t source_epoch = 0;  // See ShardState. Set by Store::list_replicas.
+  raft::TermHistory history;  // Of the committed entries. Set only in the reply to Describe.
 };
 
 enum class AdminOperation : uint8_t {

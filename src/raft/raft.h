@@ -128,6 +128,7 @@ class Raft {
   bool needs_snapshot(Position position) const {
     return hard_state_.is_damaged || !contains_position(position);
   }
+  TermHistory get_committed_history() const { return log_.get_history_through(commit_index_); }
   // Whether the log of `history` lacks an entry that this replica knows to be committed.
   bool conflicts_with_history(const TermHistory& history) const;
   // Whether accepting `request` or a snapshot with `history` would discard a command that can be

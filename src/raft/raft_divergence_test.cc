@@ -26,11 +26,9 @@ class DivergenceTest : public testing::TestWithParam<uint64_t> {
     ASSERT_TRUE(group_.wait_for_new_leader(0, 2s));
     ASSERT_TRUE(group_.commit_entry(1));
     group_.run_for(100ms);
-    majority_entry_ = group_.get_raft(1).get_entry(group_.get_raft(1).get_commit_index());
   }
 
   TestGroup group_{3, 3, GetParam()};
-  Entry majority_entry_;
 };
 
 TEST_P(DivergenceTest, ReplicaThatRepeatsAnElectionGetsAnotherTerm) {
@@ -40,27 +38,39 @@ TEST_P(DivergenceTest, ReplicaThatRepeatsAnElectionGetsAnotherTerm) {
       group_.run_until(5s, [&] { return group_.get_raft(0).get_hard_state().is_divergent; }));
 }
 
-TEST_P(DivergenceTest, VotersElectNoLogThatLacksTheirCommittedEntries) {
-  group_.heal_links();
-  // Only node 0 reaches a majority.
-  group_.set_link_blocked(1, 2, true);
-  group_.set_link_blocked(2, 1, true);
-  group_.broadcast_liveness(1, /*is_down=*/true);
-  EXPECT_FALSE(group_.run_until(5s, [&] { return group_.get_raft(0).is_leader(); }));
+INSTANTIATE_TEST_SUITE_P(Seeds, DivergenceTest, testing::Range<uint64_t>(1, 9));
 
-  group_.heal_links();
-  for (const bool is_down : {true, false}) {
-    for (const int node : {0, 1, 2}) group_.broadcast_liveness(node, is_down);
+TEST(ForkTest, VotersElectNoLogThatLacksTheirCommittedEntries) {
+  TestGroup group(3, 3);
+  group.allow_divergence();
+  for (int count = 0; count < 4; ++count) {
+    for (const int node : {0, 1, 2}) group.restart_node(node);
+    ASSERT_TRUE(group.wait_for_new_leader(-1, 2s));
+    group.run_for(100ms);
   }
-  group_.run_for(5s);
-  ASSERT_TRUE(group_.wait_for_new_leader(-1, 1s));
+  // Only node 0 keeps those terms.
+  group.crash_node(0);
+  for (const int node : {1, 2}) group.roll_back_disk(node);
+  ASSERT_TRUE(group.wait_for_new_leader(-1, 2s));
+  ASSERT_TRUE(group.commit_entry(group.find_leader()));
+  group.run_for(100ms);
+  const Position position = group.get_raft(1).get_last_position();
+
+  // Only node 0 reaches a majority.
+  group.set_link_blocked(1, 2, true);
+  group.set_link_blocked(2, 1, true);
+  group.restart_node(0);
+  group.broadcast_liveness(group.find_leader(), /*is_down=*/true);
+  for (const bool is_down : {true, false}) group.broadcast_liveness(0, is_down);
+  ASSERT_FALSE(group.run_until(5s, [&] { return group.get_raft(0).is_leader(); }));
+
+  group.heal_links();
+  for (const int node : {1, 2}) group.broadcast_liveness(node, /*is_down=*/false);
+  ASSERT_TRUE(group.wait_for_new_leader(0, 5s));
   for (const int node : {1, 2}) {
-    const Entry& entry = group_.get_raft(node).get_entry(majority_entry_.position.index);
-    EXPECT_EQ(entry.payload, majority_entry_.payload);
+    EXPECT_EQ(group.get_raft(node).get_entry(position.index).position, position);
   }
 }
-
-INSTANTIATE_TEST_SUITE_P(Seeds, DivergenceTest, testing::Range<uint64_t>(1, 9));
 
 TEST(TermHistoryTest, FindsTheRelationOfCompactedAndLaterPositions) {
   using enum LogRelation;

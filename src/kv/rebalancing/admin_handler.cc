@@ -28,10 +28,13 @@ Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest req
   const auto position = pending_requests_.insert(pending_requests_.end(), pending);
   // A refusal must not claim that an earlier attempt had no effect.
   const bool may_have_applied = pending.is_retry && is_shard_change(request.operation);
+  const bool is_description = request.operation == AdminOperation::Describe;
   const absl::Status status = co_await execute_request(std::move(request));
   pending_requests_.erase(position);
   if (status.ok()) {
-    runner_.get_replica().send_reply(pending.responder, encode(get_status()));
+    ShardStatus reply = get_status();
+    if (is_description) reply.history = runner_.get_replica().get_raft().get_committed_history();
+    runner_.get_replica().send_reply(pending.responder, encode(reply));
   } else {
     runner_.get_replica().send_error(
         pending.responder, may_have_applied ? absl::UnknownError(status.message()) : status);

@@ -120,7 +120,16 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
     send_admin_request(router_, key, {}, reactor_.get_time() + describe_timeout,
                        std::move(on_done));
   });
-  co_return status.ok() ? std::optional(status->route.descriptor) : std::nullopt;
+  if (!status.ok()) co_return std::nullopt;
+  // A removed replica receives no Append that could reveal a conflict.
+  const ShardDescriptor& descriptor = status->route.descriptor;
+  Replica* replica = replicas_.find_replica(descriptor.id);
+  if (replica && !descriptor.configuration.find_member(replica->get_name().replica) &&
+      (replica->get_raft().conflicts_with_history(status->history) ||
+       replica->get_raft().would_discard_unconfirmed_command(status->history))) {
+    replica->mark_divergent();
+  }
+  co_return descriptor;
 }
 
 // The preceding local replica may still have to apply the merge, unless its range is current.
