@@ -13,7 +13,7 @@ their own committed entries for damage. Neither generations nor terms order two 
 
 | Layer | Rule |
 |---|---|
-| Handshake | A store records its last 64 starts. A peer's record of a process that is not among them comes from another copy. Hellos carry each side's verdict, and whether a majority has accepted the sender. A node without a majority is refused if both sides lack what the other remembers, or if it remembers an unknown process of a node that has one. An outvoted store moves to `superseded/`. |
+| Handshake | A store records its last 64 starts. A peer's record of a process that is not among them comes from another copy. Hellos carry each side's verdict, and whether a majority has accepted the sender. A node without a majority is refused if both sides lack what the other remembers, or if it is a new copy and remembers an unknown process of a node that has one. An outvoted store moves to `superseded/`. |
 | Raft | A log keeps the first position of its last 64 terms. A vote names the voter's committed position, and a candidate that lacks it does not count the vote. A quarantine takes no vote floor from another history. |
 | Replacement | A replica whose committed entries conflict with a leader's log or snapshot is saved first. |
 
@@ -24,7 +24,15 @@ also spread by gossip. Comparing generations was rejected: a test on block-level
 identification replaced the fork's record of a peer before that peer had judged it. A record now changes
 only in an accepted session.
 
-**Tests.** `ForkedStoreTest` (nine variants), `DivergenceTest`, and the simulator's forked disks.
+An independent test of the fix then found three more cases.
+
+| Case | Cause | Fix |
+|---|---|---|
+| The test had copies of only some nodes and ran `shard recover`; or a node joined after the copy. | The fork had no record of those nodes, so they accepted it. | A store that lacks what such a peer remembers lets its known peers decide first. A new copy of a store that has written in a generation which a majority never saw is a fork by itself. |
+| Two nodes were restored, and the intact third discarded its store. | It looked like a fork whose node had been down since the copy. | One-sided evidence counts only against a new copy. A fork that is attached as a volume in that state is left to the Raft layer. |
+| All nodes were restored in turn, and the last copy was taken for a fork. | It remembers processes that the earlier copies lack, exactly like a fork. | None. Nothing is lost: the node is rebuilt. |
+
+**Tests.** `ForkedStoreTest` (14 variants), `DivergenceTest`, and the simulator's forked disks.
 
 **Cost.** A restored node needs one more handshake, about 100 ms. A replica's record grows by 20 bytes for
 each of up to 64 terms. The verdict takes the last four bytes of the hello's address, which is now limited to

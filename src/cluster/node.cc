@@ -134,6 +134,7 @@ class ClusterNode final : public Node {
         .earlier_starts = store_.progress.get_loaded_record().starts,
         .shard_peers = store_.stores->get_recovered_peers(),
         .generation = store_.progress.get_generation(),
+        .is_store_copy = store_.is_copy,
         .is_removed =
             [this](NodeId node) {
               const NodeRecord* record = get_view(0).find_node(node);

@@ -65,7 +65,8 @@ struct HistoryReport {
   HistoryVerdict verdict = HistoryVerdict::Consistent;
   uint8_t is_sender_unconfirmed : 1 = 0;  // No majority has accepted the sender's process yet.
   uint8_t has_receiver_moved : 1 = 0;     // The receiver is registered at another address.
-  uint8_t reserved : 6 = 0;
+  uint8_t is_sender_copy : 1 = 0;         // Its store has got a new generation at this start.
+  uint8_t reserved : 5 = 0;
   uint16_t incarnation_tag = 0;  // Of the receiver's process that `verdict` is for.
 };
 

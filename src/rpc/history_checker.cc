@@ -16,11 +16,14 @@ uint16_t make_incarnation_tag(uint64_t incarnation) {
 struct Party {
   HistoryVerdict verdict;  // On the other party's record of it.
   bool is_confirmed;
+  bool is_copy;
 };
 
 bool is_refused_as_fork(Party suspect, Party judge) {
   if (suspect.is_confirmed || judge.verdict < UnknownEarlierProcess) return false;
-  return suspect.verdict != Consistent || (judge.verdict == UnknownProcess && judge.is_confirmed);
+  if (suspect.verdict != Consistent) return true;
+  // An intact node remembers unknown processes too, if a majority of its peers has been restored.
+  return judge.verdict == UnknownProcess && judge.is_confirmed && suspect.is_copy && !judge.is_copy;
 }
 
 }  // namespace
@@ -50,6 +53,7 @@ HistoryReport HistoryChecker::create_report(NodeId peer) const {
   return {.verdict = assessment.verdict,
           .is_sender_unconfirmed = !is_confirmed(),
           .has_receiver_moved = assessment.has_peer_moved,
+          .is_sender_copy = local_.get_options().is_store_copy,
           .incarnation_tag = make_incarnation_tag(assessment.incarnation)};
 }
 
@@ -84,6 +88,43 @@ HistoryVerdict HistoryChecker::get_remote_verdict(const Hello& remote) const {
   return is_about_this_process ? remote.history.verdict : Pending;
 }
 
+// Whether this store is a new copy of one that had written in a generation after the remembered
+// one.
+bool HistoryChecker::is_copy_of_unseen_run(const PeerRecord& remembered) const {
+  const TransportOptions& options = local_.get_options();
+  const auto has_written_unseen = [&](const PeerRecord& start) {
+    return start.generation > remembered.generation &&
+           start.log_position < local_.get_start_position();
+  };
+  return std::ranges::any_of(options.earlier_starts, has_written_unseen) &&
+         local_.get_options().is_store_copy;
+}
+
+HistoryDecision HistoryChecker::count_refusal(const Hello& remote) {
+  refusing_peers_.insert(remote.node);
+  return !remote.history.is_sender_unconfirmed && is_outvoted() ? HistoryDecision::LocalStoreIsFork
+                                                                : HistoryDecision::Refuse;
+}
+
+// A fork has no record of a node that its test lacked or replaced, or that joined after the copy.
+std::optional<HistoryDecision> HistoryChecker::check_one_sided_evidence(const Hello& remote) {
+  const TransportOptions& options = local_.get_options();
+  if (is_confirmed() || remote.receiver.node != options.node ||
+      judge_record(remote.receiver) == Consistent) {
+    return std::nullopt;
+  }
+  if (is_copy_of_unseen_run(remote.receiver)) {
+    if (!remote.history.is_sender_unconfirmed) return count_refusal(remote);
+    if (is_starting()) return HistoryDecision::AwaitVerdict;
+  }
+  // The known peers decide first.
+  if (known_peers_.contains(remote.node)) return std::nullopt;
+  if (is_starting()) return HistoryDecision::AwaitVerdict;
+  if (options.is_removed(remote.node)) return HistoryDecision::Refuse;
+  if (!refusing_peers_.empty()) return count_refusal(remote);
+  return std::nullopt;
+}
+
 HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_moved) {
   using enum HistoryDecision;
   const TransportOptions& options = local_.get_options();
@@ -94,7 +135,7 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
   assessment.has_peer_moved = has_peer_moved;
   if (options.is_removed(remote.node)) {
     assessment.verdict = Consistent;
-    return Accept;
+    return check_one_sided_evidence(remote).value_or(Accept);
   }
   if (remote.receiver.node == options.node) {
     // The peer can replace its record before it has received this verdict.
@@ -102,22 +143,22 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
     if (assessment.verdict == Pending || verdict > assessment.verdict) assessment.verdict = verdict;
   }
 
-  const Party self{assessment.verdict, is_confirmed()};
-  const Party peer{get_remote_verdict(remote), !remote.history.is_sender_unconfirmed};
+  const Party self{assessment.verdict, is_confirmed(), local_.get_options().is_store_copy};
+  const Party peer{get_remote_verdict(remote), !remote.history.is_sender_unconfirmed,
+                   remote.history.is_sender_copy != 0};
   if (peer.verdict == DuplicateProcess) {
     return peer.is_confirmed && !self.is_confirmed ? LocalProcessIsDuplicate : AwaitVerdict;
   }
   if (self.verdict == Pending) return Accept;  // An identification carries no record.
   if (self.verdict == LostPosition) return LocalStoreIsOld;
+  if (const auto decision = check_one_sided_evidence(remote)) return *decision;
   if (peer.verdict == Pending) return self.verdict == Consistent ? Accept : AwaitVerdict;
-  if (is_refused_as_fork(self, peer)) {
-    if (known_peers_.contains(remote.node)) refusing_peers_.insert(remote.node);
-    return peer.is_confirmed && is_outvoted() ? LocalStoreIsFork : Refuse;
-  }
+  if (is_refused_as_fork(self, peer)) return count_refusal(remote);
   refusing_peers_.erase(remote.node);
   if (is_refused_as_fork(peer, self)) return Refuse;
   if (self.verdict == UnknownProcess) {
-    return is_starting() && !peer.is_confirmed ? AwaitVerdict : LocalStoreIsOld;
+    return is_starting() && peer.is_copy && !self.is_copy && !peer.is_confirmed ? AwaitVerdict
+                                                                                : LocalStoreIsOld;
   }
   assessment.verdict = Consistent;
   return Accept;

@@ -1,5 +1,5 @@
 // Compares what two nodes remember of each other with what their stores have been. If only one
-// store lacks what the other node remembers, it is old. If both do, or if a node remembers
+// store lacks what the other node remembers, it is old. If both do, or if a new copy remembers
 // processes that a working majority never ran, that node's store is a fork: it has run with copies
 // of its peers. Invariant: a node that no majority accepts changes nothing on the nodes of one. See
 // journal/restored-forks.md.
@@ -50,12 +50,16 @@ class HistoryChecker {
   bool is_confirmed() const { return is_majority(agreeing_peers_.size() + 1); }
   bool is_starting() const;
   bool is_outvoted() const;
+  bool is_copy_of_unseen_run(const PeerRecord& remembered) const;
+  // Decides for a peer whose verdict cannot reveal a fork. Returns nullopt if nothing suggests one.
+  std::optional<HistoryDecision> check_one_sided_evidence(const Hello& remote);
+  HistoryDecision count_refusal(const Hello& remote);
 
   const LocalNode& local_;
   const MonotonicTime confirmation_deadline_;
   absl::btree_map<NodeId, Assessment> assessments_;
-  absl::btree_set<NodeId> known_peers_;  // The next two are subsets.
-  absl::btree_set<NodeId> agreeing_peers_;
+  absl::btree_set<NodeId> known_peers_;
+  absl::btree_set<NodeId> agreeing_peers_;  // A subset of them.
   absl::btree_set<NodeId> refusing_peers_;
 };
 

@@ -74,6 +74,7 @@ struct TransportOptions {
   // Rises whenever the store's replicas are quarantined, which voids the log positions that peers
   // remember of earlier generations.
   uint64_t generation = 0;
+  bool is_store_copy = false;  // The generation has risen at this start.
 
   // Runs on reactor 0. A removed node's records of its peers prove nothing.
   std::function<bool(NodeId)> is_removed = [](NodeId /*node*/) { return false; };

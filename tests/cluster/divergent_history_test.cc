@@ -32,6 +32,16 @@ class DivergentHistoryTest : public ClusterFixture {
              file.second.content.find(value) != std::string::npos;
     });
   }
+
+  void expect_saved_write_after_repair() {
+    for (const size_t index : {1, 2}) start_node(index);
+    add_nodes(1);
+    simulation_.run_for(100s);
+    ASSERT_EQ(get_status(1).nodes[0].replica_count, 0);
+    start_node(0);
+    simulation_.run_for(30s);
+    EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+  }
 };
 
 TEST_F(DivergentHistoryTest, ReplicaThatGivesWayStaysOnDiskAndIsReported) {
@@ -81,6 +91,16 @@ TEST_F(DivergentHistoryTest, SnapshotReplacesNoHistoryWithoutSavingIt) {
   EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
 }
 
+TEST_F(DivergentHistoryTest, ReplicaThatWasRebuiltElsewhereIsSavedBeforeItsRemoval) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
+  expect_saved_write_after_repair();
+}
+
+TEST_F(DivergentHistoryTest, UnconfirmedEntriesAreSavedBeforeTheirReplicaIsRemoved) {
+  roll_back_one_of_two_holders(/*crash_delay=*/0s);
+  expect_saved_write_after_repair();
+}
+
 TEST_F(DivergentHistoryTest, NodesThatStartTogetherKeepAWriteThatOnlyOneOfThemHolds) {
   roll_back_one_of_two_holders(/*crash_delay=*/0s);
   for (const size_t index : {1, 2}) start_node(index);
@@ -89,6 +109,28 @@ TEST_F(DivergentHistoryTest, NodesThatStartTogetherKeepAWriteThatOnlyOneOfThemHo
   start_node(0);
   simulation_.run_for(10s);
   EXPECT_EQ(get_value(2, "key").value(), "acknowledged");
+}
+
+TEST_F(DivergentHistoryTest, IntactNodeKeepsItsStoreBesideARestoredMajority) {
+  create_cluster(3);
+  for (const RestoreLevel level : {RestoreLevel::File, RestoreLevel::Block}) {
+    put_all_keys("old");
+    const std::array images = {get_disk(0).copy_image(), get_disk(1).copy_image()};
+    for (size_t count = 0; count < 8; ++count) {
+      const size_t index = count % images.size();
+      crash_node(index);
+      get_disk(index).restore_image(get_disk(index).copy_image(), level);
+      start_node(index);
+      simulation_.run_for(3s);
+    }
+    put_all_keys("new");
+    simulation_.run_for(2s);
+    for (const size_t index : {0, 1, 2}) crash_node(index);
+    for (const size_t index : {0, 1}) get_disk(index).restore_image(images[index], level);
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(10s);
+    ASSERT_NO_FATAL_FAILURE(expect_all_keys("new"));
+  }
 }
 
 TEST_F(DivergentHistoryTest, RolledBackNodeThatIsMarkedOutdatedWaitsForTheOtherHolder) {

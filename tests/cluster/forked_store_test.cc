@@ -15,6 +15,10 @@ struct ForkScenario {
   int test_round_count = 1;
   bool is_original_lost_early = false;  // Node 0 never runs again after the copies are made.
   bool are_all_nodes_restarted = false;
+  // The test lacks the copies of this many nodes, and runs `shard recover` instead.
+  size_t missing_copy_count = 0;
+  bool starts_empty_nodes = true;      // For those copies.
+  bool is_last_disk_replaced = false;  // After the test.
 };
 
 class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
@@ -34,6 +38,21 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     }
   }
 
+  void recover_from_remaining_copies() {
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      const bool has_copy = index + GetParam().missing_copy_count < nodes_.size();
+      if (!has_copy) nodes_[index].machine.disk.wipe_files();
+      if (has_copy || GetParam().starts_empty_nodes) start_node(index);
+    }
+    simulation_.run_for(8s);
+    EXPECT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+                    0, &Administration::recover_shards)
+                    .ok());
+    simulation_.run_for(20s);
+    put_all_keys("from the restore test");
+    crash_all_nodes();
+  }
+
   // Leaves the nodes stopped and their disks unchanged. Returns the test's disk of node 0.
   DiskImage run_restore_test() {
     crash_all_nodes();
@@ -41,6 +60,7 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     std::ranges::transform(nodes_, images.begin(),
                            [](const TestNode& node) { return node.machine.disk.copy_image(); });
     restore_disks(images, GetParam().test_level);
+    if (GetParam().missing_copy_count > 0) recover_from_remaining_copies();
     for (int round = 0; round < GetParam().test_round_count; ++round) {
       start_nodes_from(0);
       put_all_keys("from the restore test");
@@ -60,6 +80,7 @@ TEST_P(ForkedStoreTest, IntactMajorityKeepsItsHistory) {
   create_cluster(GetParam().node_count);
   put_all_keys("old");
   const DiskImage fork = run_restore_test();
+  if (GetParam().is_last_disk_replaced) nodes_.back().machine.disk.wipe_files();
   start_nodes_from(GetParam().is_original_lost_early ? 1 : 0);
   put_all_keys("new", 1);
   simulation_.run_for(2s);
@@ -90,6 +111,11 @@ INSTANTIATE_TEST_SUITE_P(
          .test_round_count = 4},
         {.node_count = 5, .test_round_count = 4},
         {.is_original_lost_early = true},
+        {.is_last_disk_replaced = true},
+        {.test_level = RestoreLevel::Block, .is_last_disk_replaced = true},
+        {.test_round_count = 0, .missing_copy_count = 1},
+        {.test_round_count = 0, .missing_copy_count = 2},
+        {.test_round_count = 0, .missing_copy_count = 2, .starts_empty_nodes = false},
         {.test_level = RestoreLevel::Block, .is_original_lost_early = true},
         {.test_round_count = 4, .are_all_nodes_restarted = true},
         {.test_round_count = 4, .is_original_lost_early = true, .are_all_nodes_restarted = true}}));

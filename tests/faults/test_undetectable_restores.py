@@ -54,13 +54,16 @@ def take_block_snapshot(node, link_directory):
 
 
 @pytest.fixture
-def rolled_back_cluster(start_cluster, tmp_path):
+def rolled_back_cluster(start_cluster, tmp_path, request):
     """A stopped cluster in which only node 0 has the last writes, and node 1 has lost them."""
     cluster = start_cluster()
     cluster.connect().execute_command("KV.PUT", "key", "old")
     cluster.nodes[2].kill()
     wait_until(lambda: read_key(cluster), "two nodes serve")
     restore_snapshot = take_block_snapshot(cluster.nodes[1], tmp_path)
+    if getattr(request, "param", None) == "split":
+        shard_id, _ = list_placements(cluster)[b"k".hex()]
+        cluster.run("shard", "split", shard_id, "--key", b"ka".hex())
     commands = [("EDGE.ADD", "follow", source, 7, "TIME", 5, "PROPS", "p") for source in FOLLOWERS]
     execute_pipeline(cluster.connect(), commands)
     time.sleep(0.5)  # Node 0 logs that the edges are committed, but not that the key is.
@@ -118,6 +121,19 @@ def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
 
     wait_until(are_all_writes_saved, "node 0 has saved every lost write")
     cluster.wait_until_healthy()
+
+
+@expect_known_issue("the routes of a split that a block rollback has lost hide the serving shard")
+@pytest.mark.parametrize("rolled_back_cluster", ["split"], indirect=True)
+def test_shard_serves_after_the_holder_of_a_lost_split_returns(rolled_back_cluster):
+    cluster = rolled_back_cluster
+    for node in cluster.nodes[1:]:
+        node.start()
+    wait_until(lambda: read_key(cluster), "two nodes serve")
+    cluster.start()
+    time.sleep(10)
+    with detect_known_issue(TimeoutError):
+        wait_until(lambda: read_key(cluster), "all nodes serve", 20)
 
 
 def switch_directories(nodes, *, hidden_suffix, visible_suffix):
