@@ -43,10 +43,12 @@ def has_dropped_packet(table: str) -> bool:
 
 
 @contextmanager
-def drop_packets(links: Iterable[tuple], loss_percent: int = 100) -> Iterator[None]:
+def drop_packets(
+    links: Iterable[tuple], loss_percent: int = 100, min_size_bytes: int = 0
+) -> Iterator[None]:
     """Drops a share of the packets of each (sender, receiver) pair of nodes during the block."""
     condition = "" if loss_percent == 100 else f"numgen random mod 100 < {loss_percent}"
-    action = f"{condition} counter drop"
+    action = f"ip length >= {min_size_bytes} {condition} counter drop"
     rules = "".join(
         f"ct mark {sender.group_id} tcp dport {receiver.peer_port} {action}\n"
         f"ct mark {receiver.group_id} tcp sport {sender.peer_port} {action}\n"

@@ -1,0 +1,26 @@
+"""A link that passes heartbeats but drops large packets, as after an MTU mismatch."""
+
+from contextlib import closing
+
+import redis
+from faulty_cluster import FaultyCluster
+from known_issues import detect_known_issue, expect_known_issue
+from network import drop_packets, get_links_between
+
+
+@expect_known_issue("requests do not bypass a link that drops only large packets")
+def test_reads_bypass_a_link_that_drops_large_packets(tmp_path):
+    value = bytes(20_000)
+    with closing(FaultyCluster(tmp_path, 3, {"balancing": "false"})) as cluster:
+        cluster.start()
+        cluster.initialize()
+        cluster.connect().execute_command("EDGE.ADD", "follow", 0, 1, "TIME", 5, "PROPS", value)
+        cluster.wait_until_healthy()
+        leader_address = cluster.run_json("shard", "list")[0]["leader"]  # Vertex 0 has the hash 0.
+        leader, node, _ = sorted(cluster.nodes, key=lambda node: node.address != leader_address)
+        execute = node.connect().execute_command
+        assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
+        with drop_packets(get_links_between([leader], [node]), min_size_bytes=1501):
+            for _ in range(5):
+                with detect_known_issue(redis.ResponseError):
+                    assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
