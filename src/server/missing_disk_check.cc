@@ -46,8 +46,9 @@ absl::Status check_for_missing_disk(const std::string& directory, bool requires_
   }
   const std::string path = normalize_directory(directory);
   const std::vector<std::string> mounted_paths = list_mount_points(tables.mounted_path);
-  for (const std::string& mount_point : list_mount_points(tables.configured_path)) {
-    if (mount_point != "/" && path.starts_with(mount_point) &&
+  for (const std::string& configured_path : list_mount_points(tables.configured_path)) {
+    const std::string mount_point = normalize_directory(configured_path);
+    if (mount_point.size() > 1 && path.starts_with(mount_point) &&
         !contains(mounted_paths, mount_point)) {
       return absl::FailedPreconditionError(
           fmt::format("--data-dir {} holds no store, and {}, which {} lists, is not mounted",

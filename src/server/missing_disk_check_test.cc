@@ -38,6 +38,12 @@ TEST_F(MissingDiskTest, RefusesANewStoreUntilTheConfiguredDiskIsMounted) {
   EXPECT_EQ(check_directory("/disk/data"), absl::OkStatus());
 }
 
+TEST_F(MissingDiskTest, FollowsALinkInTheConfiguredMountPoint) {
+  std::filesystem::rename(root_ + "/disk", root_ + "/target");
+  std::filesystem::create_directory_symlink(root_ + "/target", root_ + "/disk");
+  EXPECT_THAT(check_directory("/disk/data").ToString(), HasSubstr("is not mounted"));
+}
+
 TEST_F(MissingDiskTest, AcceptsAnExistingStoreAndADirectoryOnAnotherDisk) {
   EXPECT_EQ(check_directory("/disk2"), absl::OkStatus());
   std::filesystem::create_directories(root_ + "/disk/store");
