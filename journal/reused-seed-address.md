@@ -12,6 +12,10 @@ seed node could return. A new cluster's seed is identical.
 invites empty nodes. A cluster name was rejected, because it protects only those who set it. Refusing the
 invitation once other new nodes have appeared was rejected too: the seed can start first.
 
+**Why a wiped seed cannot also rejoin by itself.** In both cases an empty node starts at the member's address
+with the same command line, and the same members contact it. Until someone runs `init`, which can be any time
+later, no node has an input that differs. That contact is evidence of an earlier cluster, so the node waits.
+
 **Test.** `RegistrationTest.NewClusterCanReuseTheOnlyJoinAddressOfAnotherCluster`.
 
 **Cost.** A wiped node whose `--join` lists no running member now waits, and logs that it needs one.

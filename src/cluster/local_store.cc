@@ -24,9 +24,13 @@ absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, Local
   ASSIGN_OR_RETURN(const std::optional<uint64_t> peer_generation, directory.read_outdated_mark());
   store.is_copy = peer_generation || !(is_new || store.progress.are_files_original());
   if (store.is_copy) {
-    // The random step gives two copies of one store different generations.
-    store.progress.set_generation(std::max(record.generation, peer_generation.value_or(0)) + 1 +
-                                  generate_random_bits(runtime, 32));
+    // The time usually exceeds every generation that the node has had since the copy was made, and
+    // the random step gives two copies of one store different generations.
+    const auto seconds = static_cast<uint64_t>(std::clamp<int64_t>(
+        runtime.get_reactor(0).get_wall_time().time_since_epoch() / 1s, 0, int64_t{15} << 28));
+    store.progress.set_generation(
+        std::max({record.generation, peer_generation.value_or(0), seconds << 32}) + 1 +
+        generate_random_bits(runtime, 32));
   } else if (position < record.log_position) {
     // That proves nothing for a copy, whose files can be from different moments.
     return absl::DataLossError(fmt::format("the log ends at position {}, but {} was durable",

@@ -142,11 +142,7 @@ class ClusterNode final : public Node {
             },
         .on_store_old = std::bind_front(&ClusterNode::restart_in_quarantine, this),
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
-        .on_store_forked =
-            [this] {
-              restart_with_mark([this] { return directory_.mark_forked(); },
-                                "a majority of the peers has another history");
-            },
+        .on_store_forked = [this] { discard_forked_store(); },
         .on_process_duplicated =
             [this](NodeId peer) {
               stop_as_duplicate(
@@ -185,6 +181,18 @@ class ClusterNode final : public Node {
     return get_view(0).replication_factor == 1 ||
            (evidence.has_node_moved &&
             record->peer_address == transport_->get_advertised_address());
+  }
+
+  void discard_forked_store() {
+    const std::string reason = "a majority of the peers has another history";
+    if (get_view(0).replication_factor > 1) {
+      return restart_with_mark([this] { return directory_.mark_forked(); }, reason);
+    }
+    // No other replica could rebuild the node.
+    runtime_.request_stop(absl::FailedPreconditionError(
+        fmt::format("{} than {}. Unless it has run in a restore test, delete store/progress and "
+                    "store/progress-2 in it",
+                    reason, options_.data_directory)));
   }
 
   void restart_with_mark(absl::FunctionRef<absl::Status()> write_mark, const std::string& reason) {

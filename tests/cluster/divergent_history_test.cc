@@ -33,6 +33,19 @@ class DivergentHistoryTest : public ClusterFixture {
     });
   }
 
+  void restart_with_image(size_t index, const DiskImage& image, RestoreLevel level) {
+    crash_node(index);
+    get_disk(index).restore_image(image, level);
+    start_node(index);
+    simulation_.run_for(3s);
+  }
+
+  void move_first_two_nodes_to_new_disks(RestoreLevel level) {
+    for (size_t count = 0; count < 8; ++count) {
+      restart_with_image(count % 2, get_disk(count % 2).copy_image(), level);
+    }
+  }
+
   void expect_saved_write_after_repair() {
     for (const size_t index : {1, 2}) start_node(index);
     add_nodes(1);
@@ -116,13 +129,7 @@ TEST_F(DivergentHistoryTest, IntactNodeKeepsItsStoreBesideARestoredMajority) {
   for (const RestoreLevel level : {RestoreLevel::File, RestoreLevel::Block}) {
     put_all_keys("old");
     const std::array images = {get_disk(0).copy_image(), get_disk(1).copy_image()};
-    for (size_t count = 0; count < 8; ++count) {
-      const size_t index = count % images.size();
-      crash_node(index);
-      get_disk(index).restore_image(get_disk(index).copy_image(), level);
-      start_node(index);
-      simulation_.run_for(3s);
-    }
+    move_first_two_nodes_to_new_disks(level);
     put_all_keys("new");
     simulation_.run_for(2s);
     for (const size_t index : {0, 1, 2}) crash_node(index);
@@ -131,6 +138,53 @@ TEST_F(DivergentHistoryTest, IntactNodeKeepsItsStoreBesideARestoredMajority) {
     simulation_.run_for(10s);
     ASSERT_NO_FATAL_FAILURE(expect_all_keys("new"));
   }
+}
+
+TEST_F(DivergentHistoryTest, NewestSnapshotCanStartAfterTheOthersHaveRestarted) {
+  create_cluster(3);
+  std::vector images = {get_disk(0).copy_image(), get_disk(1).copy_image()};
+  move_first_two_nodes_to_new_disks(RestoreLevel::File);
+  put_all_keys("new");
+  simulation_.run_for(2s);
+  images.push_back(get_disk(2).copy_image());
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    get_disk(index).restore_image(images[index], RestoreLevel::File);
+  }
+  for (const size_t index : {0, 1, 0, 1, 2}) {
+    crash_node(index);
+    start_node(index);
+    simulation_.run_for(5s);
+  }
+  expect_all_keys("new");
+}
+
+TEST_F(DivergentHistoryTest, OnlyReplicaIsNotDiscardedAsAFork) {
+  add_nodes(3);
+  simulation_.run_for(2s);
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, 1), absl::OkStatus());
+  put_all_keys("old");
+  std::array<DiskImage, 3> images;
+  for (const size_t index : {0, 1, 2}) {
+    images[index] = get_disk(index).copy_image();
+    restart_with_image(index, images[index], RestoreLevel::Block);
+  }
+  for (const size_t index : {0, 1}) restart_with_image(index, images[index], RestoreLevel::File);
+  crash_node(2);
+  get_disk(2).restore_image(images[2], RestoreLevel::File);
+  start_node(2);
+  absl::Status reason;
+  nodes_[2].runtime->set_stop_handler([&](const absl::Status& status) { reason = status; });
+  simulation_.run_for(10s);
+  crash_node(2);
+  ASSERT_THAT(reason.ToString(), testing::HasSubstr("delete store/progress"));
+
+  for (const char* path : {"/data/store/progress", "/data/store/progress-2"}) {
+    ASSERT_EQ(get_disk(2).remove_path(path), absl::OkStatus());
+  }
+  start_node(2);
+  simulation_.run_for(10s);
+  expect_all_keys("old");
 }
 
 TEST_F(DivergentHistoryTest, RolledBackNodeThatIsMarkedOutdatedWaitsForTheOtherHolder) {
