@@ -59,7 +59,8 @@ Reply create_error_reply(std::string_view prefix, std::string_view message) {
 // A refused retry does not prove that an earlier attempt with an unknown outcome was not applied.
 void record_attempt(Reply attempt, Reply& reply) {
   if (has_error(reply, ErrorCode::Indeterminate) &&
-      (is_refusal(attempt) || has_error(attempt, ErrorCode::Full))) {
+      (is_refusal(attempt) || has_error(attempt, ErrorCode::Full) ||
+       has_error(attempt, ErrorCode::AccessDenied))) {
     reply = create_error_reply("INDETERMINATE retry failed:", attempt.text);
   } else {
     reply = std::move(attempt);
@@ -143,7 +144,10 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
     }
   } catch (const Error& error) {
     select_next_address();
-    if (error.get_code() != ErrorCode::Unreachable || !has_connected_) throw;
+    const bool has_unknown_outcome = std::ranges::any_of(
+        indexes, [&](size_t index) { return has_error(replies[index], ErrorCode::Indeterminate); });
+    const bool is_transient = error.get_code() == ErrorCode::Unreachable && has_connected_;
+    if (!is_transient && !has_unknown_outcome) throw;
     if (was_sent) settlement_time_ = Clock::now() + settlement_timeout;
     const Reply failure =
         create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());

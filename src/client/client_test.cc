@@ -142,6 +142,21 @@ TEST(ClientTest, KeepsOutcomeIndeterminateWhenRetriesGetFull) {
   EXPECT_EQ(get_failure_code(Client(options), Retry::Always), ErrorCode::Indeterminate);
 }
 
+TEST(ClientTest, KeepsOutcomeIndeterminateWhenRetriesAreDenied) {
+  for (const std::string denied_command : {"AUTH", "WRITE"}) {
+    bool has_received_write = false;
+    const FakeNode node([&](const Reply& command) {
+      const std::string& name = command.get_element(0).text;
+      if (has_received_write && name == denied_command) return "-NOPERM denied\r\n";
+      has_received_write |= name == "WRITE";
+      return name == "AUTH" ? "+OK\r\n" : "-INDETERMINATE timeout\r\n";
+    });
+    const ClientOptions options{
+        .addresses = {node.get_address()}, .user = "writer", .retry_timeout = 100ms};
+    EXPECT_EQ(get_failure_code(Client(options), Retry::Always), ErrorCode::Indeterminate);
+  }
+}
+
 TEST(ClientTest, LeavesUnavailableNodeWithoutRetrying) {
   const FakeNode isolated_node(reply_with("-UNAVAILABLE no majority\r\n"));
   const FakeNode live_node(reply_with(":1\r\n"));
