@@ -18,7 +18,9 @@ eight transfers for each reactor. The move before a merge checked nothing, and a
 - Manual moves and merges reserve space too. An independent test found that this at first failed them when
   the link from the requesting node to the target was broken, so the shard's leader now relays the call then.
 - Sizes are estimates, and a lagging voter's snapshot has no reservation. So the receiver also checks the
-  free space before each chunk, and discards the transfer at half of the reserve.
+  free space before each chunk, and discards the transfer at half of the reserve. The same test found
+  that this refused the snapshot that would have freed the disk after a mass delete, so one that shrinks a
+  replica may go down to a sixteenth.
 
 ## Test and cost
 

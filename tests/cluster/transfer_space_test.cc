@@ -119,5 +119,24 @@ TEST_F(TransferSpaceTest, SnapshotStopsWhileHalfOfTheReserveIsUsed) {
   EXPECT_TRUE(simulation_.run_until(has_replica, 20s));
 }
 
+TEST_F(TransferSpaceTest, FullNodeTakesASnapshotThatFreesSpace) {
+  decommission_node(3);  // It would take the full node's replicas.
+  fill_prefix('\x01');
+  ASSERT_TRUE(wait_until_healthy(10s));
+  nodes_[2].machine.disk.set_free_bytes(get_reserve_bytes() / 4);
+  nodes_[2].machine.disk.corrupt_rows("/data", find_shard("k").range, /*is_known=*/true);
+  simulation_.run_for(10s);
+  ASSERT_EQ(get_status().under_replicated_shard_count, 1);
+  for (int index = 0; index < 48; ++index) {
+    const std::string key = '\x01' + std::to_string(index);
+    const auto result = await_result<absl::StatusOr<bool>>([&](auto on_done) {
+      nodes_[0].service->write_value({.operation = kv::KeyValueOperation::Delete, .key = key},
+                                     nodes_[0].runtime->get_reactor(0).get_time() + 5s, on_done);
+    });
+    ASSERT_EQ(result.status(), absl::OkStatus());
+  }
+  EXPECT_TRUE(wait_until_healthy(30s));
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -1,6 +1,7 @@
 #include "kv/rebalancing/snapshot_receiver.h"
 
 #include "base/codec.h"
+#include "base/logging.h"
 #include "kv/disk_reserve.h"
 #include "kv/transfer_weight.h"
 
@@ -9,6 +10,7 @@ namespace {
 
 constexpr size_t max_transfer_count = max_incoming_transfer_weight / max_transfer_weight;
 constexpr Duration expiry_interval = 5s;
+constexpr Duration warning_interval = 1min;
 
 // A shard keeps its start key for life, so another, newer shard covers that key only after a merge.
 bool is_superseded(const ShardDescriptor& local, const ShardDescriptor& received,
@@ -35,15 +37,19 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
 }
 
 // A failed write stops the node, so snapshots leave half of the reserve to the log and checkpoints.
+// One that shrinks `replaced_bytes` of replicas may be all that can free the disk, and leaves less.
 // The first chunk needs space for the whole shard. Blocks.
-bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk) {
+bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk,
+                    const SnapshotHeader& header, int64_t replaced_bytes) {
   const auto space = context.runtime.get_file_system().get_space(context.change_directory);
   // Some file systems report no size.
   if (!space.ok() || space->capacity_bytes == 0) return true;
   const uint64_t size_bytes =
       std::max(chunk.header ? chunk.header->state.size_bytes : 0, std::ssize(chunk.rows));
+  const uint64_t reserve_divisor = header.state.size_bytes < replaced_bytes / 8 * 7 ? 16 : 2;
   return space->free_bytes >=
-         size_bytes + (compute_disk_reserve_bytes(context.options, 0, space->capacity_bytes) / 2);
+         size_bytes + (compute_disk_reserve_bytes(context.options, 0, space->capacity_bytes) /
+                       reserve_divisor);
 }
 
 // Only one entry names a new shard, so that shard's snapshot proves the entry committed.
@@ -101,14 +107,23 @@ Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   } else if (!chunk.rows.empty()) {
     if (!transfer.rows.batch) transfer.rows.batch = context_.engine.create_batch();
     transfer.is_writing = true;
+    const ShardDescriptor& shard = transfer.header.state.descriptor;
+    int64_t replaced_bytes = 0;
+    for (const Replica* replica : replicas_.list_overlapping_replicas(shard.range)) {
+      replaced_bytes += replica->get_state().size_bytes;
+    }
     bool has_space = false;
     co_await context_.run_background_job(write_executor_, WorkClass::Transfer, [&] {
-      has_space = has_disk_space(context_, chunk);
+      has_space = has_disk_space(context_, chunk, transfer.header, replaced_bytes);
       return has_space ? put_rows(chunk.rows, *transfer.rows.batch) : absl::OkStatus();
     });
     transfer.is_writing = false;
     if (!has_space) {
-      discard_transfers(transfer.header.state.descriptor.id);
+      if (context_.reactor.get_time() >= next_warning_time_) {
+        next_warning_time_ = context_.reactor.get_time() + warning_interval;
+        log_warning("shard {}: the disk has no space for its snapshot", shard.id);
+      }
+      discard_transfers(shard.id);
       co_return absl::ResourceExhaustedError("the receiver is short of disk space");
     }
   }

@@ -44,6 +44,7 @@ class SnapshotReceiver {
   Executor& write_executor_;
   std::map<uint64_t, Transfer> transfers_;
   std::unique_ptr<Timer> expiry_timer_;
+  MonotonicTime next_warning_time_;
 };
 
 }  // namespace hivegraph::kv
