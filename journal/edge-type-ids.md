@@ -42,7 +42,11 @@ node makes that comparison after its start and after every change of its names.
 If a type is lost and a new name has the same hash, the new type gets its edges: 1 in 64,512 pairs. Nothing
 that runs knows the lost name then, so only the scan or the wider ID could exclude it. Two types that are
 both created below cluster version 4 can still share an index, because older replicas must compute the
-same list.
+same list. For the same reason, a lost type from below that version does not get its edges back if it is
+created again above it: nothing records which index it had.
+
+Sending the cached names with every creation was tried first. An independent test drove a 128 MiB node to
+291 MiB with it, so a creation now only waits for the comparison.
 
 ## Tests and cost
 

@@ -278,8 +278,8 @@ ResultTask<ReplicaComparison> Administrator::compare_shard(ShardId shard) {
 
 // The cached names go first, so that a shard which has lost one cannot give its ID to `name`.
 StatusTask Administrator::create_name(std::string name) {
-  co_return co_await client_.send_update(
-      {.settings = cache_.get_metadata().get_settings(), .name = std::move(name)});
+  if (client_.has_unconfirmed_names()) CO_RETURN_IF_ERROR(co_await client_.refresh_cache());
+  co_return co_await client_.send_update({.name = std::move(name)});
 }
 
 StatusTask Administrator::refresh_view() { return client_.refresh_cache(); }

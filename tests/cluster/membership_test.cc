@@ -153,6 +153,20 @@ TEST_F(MembershipTest, ShardsDependOnANodeOnlyWhileAnotherIsDown) {
   EXPECT_EQ(list_dependent_shards(1).size(), status.shards.size());
 }
 
+TEST_F(MembershipTest, RepeatedCreationOfANameDoesNotSendTheOtherNames) {
+  create_cluster(3);
+  const auto create_name = [this](int index) {
+    ASSERT_EQ(
+        administer<absl::Status>(0, &Administration::create_name, fmt::format("{:064}", index)),
+        absl::OkStatus());
+  };
+  for (int index = 0; index < 200; ++index) create_name(index);
+  simulation_.run_for(3s);
+  const uint64_t sent_bytes = nodes_[0].node->get_transport_statistics().sent_size_bytes;
+  create_name(0);
+  EXPECT_LT(nodes_[0].node->get_transport_statistics().sent_size_bytes - sent_bytes, 200 * 64);
+}
+
 TEST_F(MembershipTest, RepeatedDecommissionOfARemovedNodeSucceeds) {
   create_cluster(4);
   decommission_node(3);
