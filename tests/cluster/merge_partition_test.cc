@@ -52,6 +52,14 @@ TEST_P(MergePartitionTest, BothRangesServeOnEveryNode) {
   }
 }
 
+// The left shard cannot log its decision without the disks of a majority.
+TEST_P(MergePartitionTest, StatusCountsAShardThatStaysFrozen) {
+  start_merge();
+  for (const size_t index : {0, 2}) nodes_[index].machine.disk.set_stalled(true);
+  const bool is_readable = get_value(1, right_key_).ok();
+  EXPECT_TRUE(is_readable || get_status(1).unavailable_shard_count > 0);
+}
+
 INSTANTIATE_TEST_SUITE_P(EachStep, MergePartitionTest, testing::Range(0, 80, 4));
 
 using FrozenShardTest = ClusterFixture;
