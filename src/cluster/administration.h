@@ -24,6 +24,7 @@ struct NodeStatus {
   uint64_t superseded_history_count = 0;  // See DataDirectory.
   bool is_starting = false;
   bool is_stopping = false;
+  std::vector<NodeId> unreachable_peers;  // Of the nodes with which it shares a shard.
   // Its process started on an empty data directory, and has replaced a member.
   bool has_replaced_missing_store = false;
 };

@@ -1,5 +1,6 @@
 #include "cluster/member_validator.h"
 
+#include "cluster/placement/load_tracker.h"
 #include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
@@ -22,15 +23,24 @@ StatusTask MemberValidator::validate_for_leader(Reactor& leader_reactor, kv::Sha
                                                 std::vector<NodeId> new_nodes) {
   co_await switch_to(context_.reactor);
   co_await update_cache(std::move(shard), new_nodes);
-  absl::Status status;
-  for (const NodeId node : new_nodes) {
-    const NodeRecord* record = cache_.get_view()->find_node(node);
-    if (!record || record->state == NodeState::Active) continue;
-    status = absl::FailedPreconditionError(fmt::format(
-        "target node {} is being decommissioned or was removed", record->client_address));
-  }
+  const absl::Status status = co_await validate_nodes(std::move(new_nodes));
   co_await switch_to(leader_reactor);
   co_return status;
+}
+
+StatusTask MemberValidator::validate_nodes(std::vector<NodeId> nodes) {
+  for (const NodeId node : nodes) {
+    const NodeRecord* record = cache_.get_view()->find_node(node);
+    if (record && record->state != NodeState::Active) {
+      co_return absl::FailedPreconditionError(fmt::format(
+          "target node {} is being decommissioned or was removed", record->client_address));
+    }
+    const auto report = co_await peer_client_.call_peer(node, report_load_method, 0);
+    if (report.ok() ? report->is_stopping : absl::IsFailedPrecondition(report.status())) {
+      co_return absl::FailedPreconditionError(fmt::format("target node {} is stopping", node));
+    }
+  }
+  co_return absl::OkStatus();
 }
 
 // Repair must continue without the metadata shard. No decommission starts or ends meanwhile, and

@@ -5,7 +5,7 @@
 
 namespace hivegraph::cluster {
 
-// Lets the local leaders give replicas only to active nodes.
+// Lets the local leaders give replicas only to active nodes that are not stopping.
 //
 // A leader asks after it has committed a learner and before it promotes it. A decommission marks
 // its node in the metadata shard before it counts the node's replicas, learners included. So either
@@ -19,6 +19,7 @@ class MemberValidator {
   // Starts and ends on `leader_reactor`.
   StatusTask validate_for_leader(Reactor& leader_reactor, kv::ShardDescriptor shard,
                                  std::vector<NodeId> new_nodes);
+  StatusTask validate_nodes(std::vector<NodeId> nodes);
   Task<> update_cache(kv::ShardDescriptor shard, std::vector<NodeId> peers);
 
   NodeContext& context_;

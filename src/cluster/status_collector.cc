@@ -113,6 +113,27 @@ std::vector<NodeStatus> summarize_nodes(const ClusterView& view,
   return nodes;
 }
 
+using RemainingNodes = absl::btree_map<NodeId, const NodeStatus*>;
+
+// Whether some up-to-date voter on `nodes` reaches a majority of such voters.
+bool keeps_majority(const ShardReport& shard, const RemainingNodes& nodes,
+                    size_t stopped_learner_count) {
+  const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
+  std::vector<NodeId> voters = list_voters(descriptor);
+  std::erase_if(voters, [&](NodeId voter) {
+    return !nodes.contains(voter) || contains(shard.status.lagging_nodes, voter);
+  });
+  // Each of those learners can replace one of them before it stops.
+  voters.resize(voters.size() - std::min(voters.size(), stopped_learner_count));
+  return shard.is_available && std::ranges::any_of(voters, [&](NodeId candidate) {
+           return has_majority(descriptor, [&](NodeId voter) {
+             return contains(voters, voter) &&
+                    !contains(nodes.at(candidate)->unreachable_peers, voter) &&
+                    !contains(nodes.at(voter)->unreachable_peers, candidate);
+           });
+         });
+}
+
 }  // namespace
 
 ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
@@ -185,6 +206,7 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
     node.replaying_replica_count = replaying_replica_counts[node.record.id];
     if (!node.is_live) continue;
     node.is_starting = reports.at(node.record.id).is_starting;
+    node.unreachable_peers = reports.at(node.record.id).unreachable_peers;
     node.is_stopping = reports.at(node.record.id).is_stopping;
     node.slowness = reports.at(node.record.id).slowness;
     node.superseded_history_count = reports.at(node.record.id).superseded_history_count;
@@ -199,18 +221,20 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
 std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
                                            const std::vector<NodeId>& nodes) {
   const auto is_stopped = [&](NodeId node) { return contains(nodes, node); };
-  absl::btree_set<NodeId> remaining_nodes;
+  RemainingNodes remaining_nodes;
   for (const NodeStatus& other : status.nodes) {
-    if (other.is_live && !is_stopped(other.record.id)) remaining_nodes.insert(other.record.id);
+    if (other.is_live && !is_stopped(other.record.id)) remaining_nodes[other.record.id] = &other;
   }
   std::vector<ShardId> dependent_shards;
   for (const ShardReport& shard : status.shards) {
     const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
-    const auto is_healthy = [&](NodeId voter) {
-      return remaining_nodes.contains(voter) && !contains(shard.status.lagging_nodes, voter);
-    };
-    if (std::ranges::any_of(list_voters(descriptor), is_stopped) &&
-        !(shard.is_available && has_majority(descriptor, is_healthy))) {
+    size_t stopped_count = 0;
+    size_t stopped_learner_count = 0;
+    for (const auto& [peer, role] : descriptor.configuration.members) {
+      stopped_count += is_stopped(peer.node);
+      stopped_learner_count += is_stopped(peer.node) && role == raft::MemberRole::Learner;
+    }
+    if (stopped_count > 0 && !keeps_majority(shard, remaining_nodes, stopped_learner_count)) {
       dependent_shards.push_back(descriptor.id);
     }
   }
@@ -238,10 +262,17 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
   std::vector<kv::ShardStatus> replicas = co_await stores_.list_local_replicas();
   ByteBuffer output;
   ByteBuffer shard_ids;
+  std::vector<NodeId> unreachable_peers;
   for (; !replicas.empty(); replicas.pop_back()) {
     if (replicas.size() % replicas_per_step == 0) co_await sleep_for(context_.reactor, 0s);
     const kv::ShardStatus& replica = replicas.back();
     shard_ids.append_value(replica.route.descriptor.id);
+    for (const auto& [peer, role] : replica.route.descriptor.configuration.members) {
+      if (peer_client_.endpoint.is_peer_down(peer.node) &&
+          !contains(unreachable_peers, peer.node)) {
+        unreachable_peers.push_back(peer.node);
+      }
+    }
     const NodeId leader = replica.route.leader;
     if (leader == NodeId{} || leader == context_.self.id || has_long_replay(replica) ||
         replica.is_damaged || replica.is_quarantined ||
@@ -257,6 +288,7 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
                           is_starting,
                           context_.is_stopping,
                           std::string(shard_ids.view()),
+                          std::move(unreachable_peers),
                           context_.was_data_directory_empty};
 }
 

@@ -25,6 +25,7 @@ struct ReplicaReport {
   bool is_stopping = false;
   // The packed ShardIds of all of its replicas. Nodes below cluster version 4 omit it.
   std::optional<std::string> packed_shard_ids;
+  std::vector<NodeId> unreachable_peers;  // See NodeStatus.
   bool was_data_directory_empty = false;
 };
 
@@ -34,7 +35,8 @@ using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes 
 ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
                                 const ReplicaReports& reports);
 
-// Returns the shards with a voter on `nodes` that have no live, up-to-date majority without them.
+// Returns the shards with a replica on `nodes` that have no live, up-to-date and connected majority
+// without them, now or after a move in progress.
 std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
                                            const std::vector<NodeId>& nodes);
 inline std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {

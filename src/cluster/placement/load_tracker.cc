@@ -101,10 +101,13 @@ uint64_t LoadTracker::get_fingerprint() {
 }
 
 ResultTask<LoadReport> LoadTracker::report_load(uint64_t known_fingerprint) {
-  if (context_.phase != NodePhase::Running || !has_measured_) {
-    co_return absl::UnavailableError("the node is starting or stopping");
+  if (context_.phase == NodePhase::Draining) {
+    co_return absl::FailedPreconditionError("the node is stopping");
   }
-  LoadReport report{.fingerprint = get_fingerprint()};
+  if (!has_measured_ || context_.phase == NodePhase::Starting) {
+    co_return absl::UnavailableError("the node is starting");
+  }
+  LoadReport report{.fingerprint = get_fingerprint(), .is_stopping = context_.is_stopping};
   if (report.fingerprint != known_fingerprint) report.load = load_;
   co_return report;
 }

@@ -14,6 +14,7 @@ namespace hivegraph::cluster {
 struct LoadReport {
   uint64_t fingerprint = 0;
   std::optional<NodeLoad> load;  // Omitted if the request carried the same fingerprint.
+  bool is_stopping = false;
 };
 
 // Announces the role that the receiver will have in a shard once an action has completed.
