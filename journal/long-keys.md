@@ -16,7 +16,7 @@ The first three rows fixed that case. Larger values and ten times as many keys t
 | The catalog kept all partition lists, whatever its budget. | Lists above 4 KiB that exceed it are dropped. Iterators read those tables, one lookup at a time. |
 | RocksDB pinned each open table's top-level index, and kept 32 sampled keys. | Pinning stops at an eighth of the engine's memory, and samples at 4 KiB. |
 | Lookups through iterators made writes ten times slower. | Partition lists store a shared prefix once, and partitions have 32 KiB once long index entries have occurred. |
-| Level 0 grew to hundreds of tables, which one compaction opened together. | Commits wait at 24 such tables, or four for each partition. |
+| Level 0 grew to hundreds of tables, which one compaction opened together. | Commits wait at 24 such tables, or four for each partition. From half of that on, they raise the compactions' CPU share. |
 | The first and last key of each table have many copies. | Long keys reduce the number of partitions, down to four. |
 | A shard's median search kept 256 more keys at each doubling of its spacing. | It keeps at most 512. |
 

@@ -41,6 +41,11 @@ CompactionJob make_job(const RunStack& stack, size_t run_count) {
   return job;
 }
 
+// Their merge reads all tables of level 0 at once. A batch can add one for each stack.
+size_t get_max_level_zero_count(const TableLayout& layout) {
+  return std::max(merge_trigger_run_count, 4 * layout.stacks.size());
+}
+
 double compute_excess_ratio(uint64_t value, uint64_t start, uint64_t end) {
   return value <= start ? 0 : static_cast<double>(value - start) / static_cast<double>(end - start);
 }
@@ -81,19 +86,20 @@ size_t CompactionPolicy::count_runs(const RunStack& stack) const {
 }
 
 double CompactionPolicy::compute_backlog() const {
+  const size_t max_level_zero_count = get_max_level_zero_count(layout_);
   return std::max(
-      compute_excess_ratio(max_stack_run_count_, merge_trigger_run_count, max_run_count - 4),
-      compute_excess_ratio(garbage_bytes_, garbage_limit_bytes_,
-                           garbage_limit_bytes_ / 100 * full_backlog_percent));
+      {compute_excess_ratio(layout_.level_zero_tables.size(), max_level_zero_count / 2,
+                            max_level_zero_count),
+       compute_excess_ratio(max_stack_run_count_, merge_trigger_run_count, max_run_count - 4),
+       compute_excess_ratio(garbage_bytes_, garbage_limit_bytes_,
+                            garbage_limit_bytes_ / 100 * full_backlog_percent)});
 }
 
 bool CompactionPolicy::should_delay_commits() const {
   const uint64_t allowance_bytes =
       std::min(2 * garbage_allowance_bytes, context_.free_disk_bytes / 8);
-  // Their merge reads all of them at once. A batch can add one for each stack.
-  const size_t max_level_zero_count = std::max(merge_trigger_run_count, 4 * layout_.stacks.size());
   return max_stack_run_count_ >= max_run_count ||
-         layout_.level_zero_tables.size() >= max_level_zero_count ||
+         layout_.level_zero_tables.size() >= get_max_level_zero_count(layout_) ||
          garbage_bytes_ > (garbage_limit_bytes_ / 100 * full_backlog_percent) + allowance_bytes;
 }
 

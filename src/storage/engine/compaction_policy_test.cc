@@ -57,6 +57,7 @@ TEST_F(CompactionPolicyTest, DelaysCommitsWhileLevelZeroHasManyTables) {
     add_table(fmt::format("a{}", index), 0, 1);
   }
   EXPECT_TRUE(make_policy().should_delay_commits());
+  EXPECT_GE(make_policy().compute_backlog(), 1);
 }
 
 TEST_F(CompactionPolicyTest, CompactsNewRowsWithoutDelayingCommits) {
