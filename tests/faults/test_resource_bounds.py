@@ -10,7 +10,7 @@ from contextlib import suppress
 import pytest
 import redis
 from file_faults import FileFaults
-from harness import Cluster, Node, execute_pipeline
+from harness import Cluster, Node, execute_pipeline, wait_until
 from test_memory import MEMORY_MIB, read_memory_mib
 
 LARGE_VALUE = bytes(100_000)
@@ -146,3 +146,31 @@ def test_long_keys_with_common_prefix_are_evicted(
         execute_pipeline(node.connect(), [("KV.GET", key) for key in keys[::300]]) == [value] * 100
     )
     assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
+
+
+def test_vertex_page_ends_after_large_properties(create_cluster: Callable[..., Cluster]) -> None:
+    cluster = create_cluster(1, thread_count=1, server_arguments=["--checkpoint-interval-ms=200"])
+    client = start_only_node(cluster).connect()
+    sources = list(range(8))
+    for source in sources:  # Each has 6 MB of properties.
+        execute_pipeline(
+            client,
+            [
+                ("EDGE.ADD", "follow", source, 100 + index, "PROPS", bytes(30_000))
+                for index in range(200)
+            ],
+        )
+    wait_until(
+        lambda: (
+            client.info()["cache_dirty_bytes"] == 0 and client.info()["engine_disk_bytes"] > 48e6
+        ),
+        "the properties are in tables",
+    )
+    cursor, vertices = b"0", []
+    while True:
+        cursor, page = client.execute_command("EDGE.VERTICES", "follow", "OUT", cursor)
+        assert len(page) <= struct.calcsize("<Q")
+        vertices += [vertex for (vertex,) in struct.iter_unpack("<Q", page)]
+        if int(cursor) == 0:
+            break
+    assert sorted(vertices) == sources

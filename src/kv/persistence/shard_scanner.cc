@@ -10,6 +10,7 @@ namespace {
 
 // Bounds the duration of a scan whose filter accepts few keys.
 constexpr size_t max_visited_key_count = 100'000;
+constexpr size_t max_visited_bytes = 4 * mebibyte;
 constexpr size_t median_sample_count = 256;
 constexpr size_t max_measurement_batch_size = 512;
 // Bounds the reactor's step that copies the unsaved changes for one part of a scan.
@@ -29,7 +30,8 @@ class PageBuilder {
 
   bool is_complete() const {
     return result.rows.size() >= options_.max_row_count || size_bytes_ >= options_.max_size_bytes ||
-           visited_key_count_ >= max_visited_key_count || result.next_key >= options_.range.end;
+           visited_key_count_ >= max_visited_key_count || visited_bytes_ >= max_visited_bytes ||
+           result.next_key >= options_.range.end;
   }
 
   void skip_range(const storage::DeletedRange& deleted) {
@@ -71,6 +73,8 @@ class PageBuilder {
     close_gap(key);
     gap_start_.assign(key).push_back('\0');
     ++visited_key_count_;
+    // With a filter, the snapshot yields the size of each value.
+    if (options_.key_filter) visited_bytes_ += load_value<uint64_t>(value.data());
     if (options_.key_filter && !options_.key_filter(key)) return;
     result.rows.emplace_back(key, options_.key_filter ? "" : value);
     size_bytes_ += key.size() + result.rows.back().second.size();
@@ -79,6 +83,7 @@ class PageBuilder {
   const ScanOptions& options_;
   size_t size_bytes_ = 0;
   size_t visited_key_count_ = 0;
+  size_t visited_bytes_ = 0;  // Of the values that the result omits.
   std::string gap_start_;
   uint64_t gap_key_count_ = 0;  // Of deleted keys.
 };
