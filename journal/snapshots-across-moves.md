@@ -6,7 +6,7 @@
 
 | Moves | Symptom | State |
 |---|---|---|
-| Two | The old and the new configuration both elected a leader in one term. Their shared node aborted repeatedly. | [Terms are unique](repeated-terms.md), so the check no longer fails. The routes select the newer group, the older is collected, and the shared replica [saves what it gives up](undetected-rollbacks.md). |
+| Two | The old and the new configuration both elected a leader in one term. Their shared node aborted repeatedly. | [Terms are unique](repeated-terms.md), so the check no longer fails. By reading, the routes select the newer group, the older is collected, and the shared replica [saves what it gives up](undetected-rollbacks.md). |
 | Three | No snapshot held the shard. | Open. |
 
 No code can restore bytes that are in no snapshot, and a node does not learn that its disk is being
