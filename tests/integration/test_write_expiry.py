@@ -53,6 +53,21 @@ def test_writes_of_a_client_that_stops_reading_settle(cluster: Cluster) -> None:
         assert read_degree(cluster.nodes[1]) == settled_degree
 
 
+def test_expired_writes_are_refused_and_leave_the_connection_open(cluster: Cluster) -> None:
+    write_count = 200_000
+    commands = b"".join(b"KV.PUT key %d\n" % index for index in range(write_count))
+    with RawClient(cluster.nodes[0]) as client:
+        sender = Thread(target=client.socket.sendall, args=[commands])
+        sender.start()
+        outcomes = [client.read_reply().split()[0] for _ in range(write_count)]
+        sender.join()
+        assert client.execute_command("PING") == b"+PONG\r\n"
+    assert set(outcomes) - {b"-INDETERMINATE"} == {b"+OK", b"-UNAVAILABLE"}
+    stored_index = int(cluster.nodes[1].connect().execute_command("KV.GET", "key"))
+    assert outcomes[stored_index] != b"-UNAVAILABLE"
+    assert b"+OK" not in outcomes[stored_index + 1 :]
+
+
 def test_paused_node_closes_a_slowed_pipeline_without_running_it(cluster: Cluster) -> None:
     node = cluster.nodes[0]
     with start_dependent_pipeline(node) as client:

@@ -190,15 +190,22 @@ TEST_F(FrontendTest, RefusesOnlyTheExpiredWritesOfDependentPipelines) {
   constexpr size_t pair_count = 4 * window_request_count;
   for (int index = 0; index < 5; ++index) {
     send_commands(connect_client(),
-                  repeat_command("WRITE 1000000 a\nREAD 1000000 a\n", pair_count));
+                  repeat_command("WRITE 1000000 w\nREAD 1000000 r\n", pair_count));
   }
-  while (simulation_.get_elapsed_time() < 4500ms) complete_requests("a");
-  for (const TestClient& client : clients_) EXPECT_EQ(client.count_replies('-'), 0);
-  while (!started_requests.empty()) complete_requests("a");
+  while (!started_requests.empty()) {
+    const std::string label = started_requests.front().label;
+    if (simulation_.get_elapsed_time() > 5s) ASSERT_THAT(get_started_labels(), testing::Each("r"));
+    complete_requests(label);
+  }
+  simulation_.run_for(1s);
+  const std::string applied = "+w\r\n+r\r\n";
+  const std::string refused =
+      "-UNAVAILABLE the deadline passed before the command could start\r\n+r\r\n";
   for (const TestClient& client : clients_) {
-    EXPECT_EQ(client.count_replies('\n'), 2 * pair_count);
-    EXPECT_GT(client.count_replies('+'), pair_count + 40);
-    EXPECT_EQ(client.received.find("OVERLOADED"), std::string::npos);
+    const size_t applied_count = client.received.find('-') / applied.size();
+    ASSERT_THAT(applied_count, testing::AllOf(testing::Ge(45), testing::Le(50)));  // 100 ms each.
+    EXPECT_TRUE(client.received == repeat_command(applied, applied_count) +
+                                       repeat_command(refused, pair_count - applied_count));
     EXPECT_FALSE(client.is_closed);
   }
   EXPECT_EQ(frontend_.get_budget().running_request_count, 0);
