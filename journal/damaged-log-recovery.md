@@ -16,7 +16,8 @@ A retired log was read by the code of a restart, which ends at the first damaged
 - `salvage_log` continues at the next intact frame. A gap in one replica's records ends only that replica's log.
 - Under load one frame holds records of most shards, so that alone saves little. The entries after a gap are
   kept as detached entries. The node with the longest gapless log fetches those of all nodes, so each entry
-  needs one intact copy.
+  needs one intact copy. An entry of a later term replaces its uncommitted ones; an independent test found that
+  the first version only appended.
 
 ## Tests and cost
 
@@ -25,7 +26,10 @@ has reported detached entries. That node holds them in memory for two hours, out
 
 ## Still open
 
-Each has an expected failure in `tests/faults/test_partial_recovery.py`.
+Only detached entries are shared. An entry that is intact only on a replica with a damaged table does not bridge the gap for
+the keys of that table's range.
+
+Each of the following has an expected failure in `tests/faults/test_partial_recovery.py`.
 
 | Case | What a fix needs |
 |---|---|

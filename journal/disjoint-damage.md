@@ -24,6 +24,18 @@ damaged lists read as absent. The replica's own applier would block on them.
 A shard can now be recovered only in part. An old replica checks only its start key for a newer shard, so a
 missing first range gets a route without a replica, which fences a majority that returns.
 
+An independent test of this fix found four faults in it:
+
+| Fault | Correction |
+|---|---|
+| The unused part of a lagging replica had a new term, and outranked a damaged replica's intact range. | Every remnant records its source's log position, and is ranked by it. |
+| A survivor with damage that nothing had read displaced an intact, older one. | A selected replica is read completely first, so a recovery takes time for each byte. |
+| A damaged replica ignored the detached entries of other logs. | They are appended before it becomes remnants. |
+| Intents are numbered for the whole shard. A write of an absent list shifted the numbers, confirmations missed their intents, and the next write of such an edge was dropped as busy. | Once a damaged key has been read, a write confirms the earlier intent of its edge. |
+
+That replay is still not exact, by reading. Overlapping writes of one edge can end in another order, and an aborted write
+can stay in the `OUT` list. An exact replay needs the outcomes of the lost list's writes, which only its keys determine.
+
 ## Tests and cost
 
 `RecoveryTest.DamagedReplicasTogetherSupplyEveryKey`, `ReturningNodesSupplyTheRangeThatTheSurvivorCouldNotRead`
@@ -31,6 +43,9 @@ and `test_replicas_with_disjoint_damage_supply_every_edge`. The rows that a repl
 outside `--memory-mib` during the extraction. Each key access has one more branch; that is unmeasured.
 
 ## Still open
+
+If the damage stops every replay before a split or merge, the writes after that entry are lost. The cause and the
+expected failure are those of [a retired log](damaged-log-recovery.md#still-open).
 
 One list that is damaged on every replica is lost, even if the blocks differ; the last test has that case as an
 expected failure. Replicas stop applying at different entries, so their blocks do not fit together. A fix has to

@@ -25,5 +25,6 @@ cluster can distinguish the cases. `test_superseded_majority_does_not_serve` is 
 ## Test and cost
 
 `RecoveryTest.OldMajorityKeepsTheWritesThatItAcknowledgedAfterTheRecovery`. A returning node needs space for a
-second copy of its superseded replicas. It saves them even if the recovery had all their writes, because a route
+second copy of its superseded replicas. An independent test found that the copy could fill the disk for good, so it now
+waits for space (`ReturningNodeSavesSupersededReplicasOnlyOnceTheyFit`), and the shard stays under-replicated. It saves them even if the recovery had all their writes, because a route
 does not say from which log position it was recovered.

@@ -123,6 +123,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
   status.is_stalled = leader && leader->is_stalled();
+  if (is_remnant(replica)) status.last_position = replica.get_state().source_position;
   status.source_epoch = replica.get_state().source_epoch;
   const ShardId shard = replica.get_name().shard;
   status.is_recovering =

@@ -48,6 +48,10 @@ class Shard {
   // During apply_command, the index of the command's entry.
   virtual raft::Index get_applying_index() const = 0;
 
+  // True in a recovery once a damaged key has read as absent. Commands can then have other outcomes
+  // than they had on the leader.
+  virtual bool lacks_keys() const { return false; }
+
   // The remaining calls are valid between start_serving() and stop_serving().
 
   // Adds a command to the next entry, which is stamped with the cluster time.
@@ -132,7 +136,7 @@ class StateMachine {
   virtual ClusterTime get_expiry(std::string_view /*command*/) const { return ClusterTime::max(); }
 
   // Returns the keys that are unusable without those of `range`, and those themselves. Its bounds
-  // must be permitted split keys, and no command's effect outside it may depend on keys inside.
+  // must be permitted split keys.
   virtual KeyRange get_dependent_range(const KeyRange& range) const { return range; }
 
   // Split policy. Returns the permitted split key nearest to `key`, which halves the shard's size

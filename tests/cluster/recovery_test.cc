@@ -251,6 +251,77 @@ TEST_F(RecoveryTest, DamagedReplicasTogetherSupplyEveryKey) {
   ASSERT_TRUE(wait_until_healthy(30s));
 }
 
+TEST_F(RecoveryTest, DamagedReplicaOutranksALaggingOneOutsideItsDamage) {
+  options_.store.checkpoint_interval = 200ms;
+  create_loaded_cluster();
+  crash_node(2);
+  for (const char* key : {"\x01", "\x11"}) ASSERT_EQ(put_value(0, key, "new"), absl::OkStatus());
+  simulation_.run_for(1s);
+  for (const size_t index : {0, 1}) crash_node(index);
+  get_disk(0).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  for (const size_t index : {0, 2}) start_node(index);
+  ASSERT_GT(recover_shards(0), 0);
+  for (const char* key : {"\x01", "\x11"}) EXPECT_EQ(get_value(0, key).value_or("error"), "new");
+}
+
+TEST_F(RecoveryTest, DetachedEntriesReplaceTheUncommittedEndOfALog) {
+  create_loaded_cluster();
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::transfer_leader, find_shard("kkey").id,
+                                     get_address(2)),
+            absl::OkStatus());
+  ASSERT_EQ(put_value(2, "key", "damaged-value"), absl::OkStatus());
+  simulation_.run_for(1s);
+  isolate_node(2);
+  for (int count = 0; count < 4; ++count) {
+    nodes_[2].service->write_value({kv::KeyValueOperation::Put, "key", "uncommitted"},
+                                   nodes_[2].runtime->get_reactor(0).get_time() + 5s,
+                                   [](const auto&) {});
+    simulation_.run_for(50ms);
+  }
+  crash_node(2);
+  simulation_.get_network().heal_partitions();
+  ASSERT_EQ(put_value(0, "key", "acknowledged"), absl::OkStatus());
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    overwrite_logged_value(index, "damaged-value");
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  EXPECT_EQ(get_value(2, "key").value_or("error"), "acknowledged");
+}
+
+TEST_F(RecoveryTest, SurvivorWithUnknownDamageYieldsThatRangeToAnother) {
+  options_.store.checkpoint_interval = 200ms;
+  create_loaded_cluster();
+  crash_node(1);
+  ASSERT_EQ(put_value(0, "\x01", "new"), absl::OkStatus());
+  simulation_.run_for(1s);
+  crash_node(0);
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"});
+  invalidate_store(1);
+  start_node(1);
+  ASSERT_GT(recover_shards(2), 0);
+  simulation_.run_for(10s);
+  expect_all_keys("old", 2);
+}
+
+TEST_F(RecoveryTest, DetachedEntriesContinueTheLogOfADamagedReplica) {
+  create_loaded_cluster();
+  const std::vector<std::string> values = {"first-value", "second-value"};
+  for (const std::string& value : values) ASSERT_EQ(put_value(0, "\x01", value), absl::OkStatus());
+  simulation_.run_for(1s);
+  crash_node(2);
+  put_all_keys("new");
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    overwrite_logged_value(index, values[index]);
+  }
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  expect_all_keys("new", 2);
+}
+
 TEST_F(RecoveryTest, ReturningNodesSupplyTheRangeThatTheSurvivorCouldNotRead) {
   options_.store.checkpoint_interval = 200ms;
   create_loaded_cluster();
@@ -334,6 +405,20 @@ TEST_F(RecoveryTest, OldMajorityKeepsTheWritesThatItAcknowledgedAfterTheRecovery
              file.second.content.find("acknowledged-value") != std::string::npos;
     }));
   }
+}
+
+TEST_F(RecoveryTest, ReturningNodeSavesSupersededReplicasOnlyOnceTheyFit) {
+  create_loaded_cluster();
+  for (const size_t index : {0, 1}) crash_node(index);
+  ASSERT_GT(recover_shards(2), 0);
+  get_disk(0).set_free_bytes(mebibyte);
+  for (const size_t index : {0, 1}) start_node(index);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(absl::IsNotFound(get_disk(0).list_directory("/data/superseded").status()));
+  get_disk(0).set_free_bytes(simulation::SimulatedDisk::capacity_bytes);
+  simulation_.run_for(20s);
+  EXPECT_TRUE(get_disk(0).list_directory("/data/superseded").ok());
+  EXPECT_TRUE(wait_until_healthy(30s));
 }
 
 TEST_F(RecoveryTest, ReplicaThatMissedASplitDoesNotBlockTheRightHalf) {

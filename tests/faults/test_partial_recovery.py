@@ -83,6 +83,17 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
             ),
             "a table holds the value",
         )
+    cluster.server_arguments.remove("--checkpoint-interval-ms=500")
+    for node in cluster.nodes:
+        node.restart()
+    cluster.wait_until_healthy()
+    # Only the logs hold these writes. A repeated add changes nothing, unless its list is lost.
+    removed_edges = [(source, target + EDGE_COUNT) for source, target in edges]
+    repeated_edges = [edge for edge, value in edges.items() if value in damaged_values[:3]]
+    for start in range(0, EDGE_COUNT, 300):
+        batch = removed_edges[start : start + 300]
+        execute_pipeline(client, [("EDGE.ADD", "follow", *edge) for edge in repeated_edges + batch])
+        execute_pipeline(client, [("EDGE.REMOVE", "follow", *edge) for edge in batch])
     for node in cluster.nodes:
         node.kill()
     for node, value in zip(cluster.nodes, damaged_values, strict=False):
@@ -99,6 +110,9 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     client = cluster.connect(decode_responses=True)
     replies = execute_pipeline(client, [("EDGE.GET", "follow", *edge) for edge in edges])
     assert [reply[1] for reply in replies] == list(edges.values())
+    assert not any(
+        execute_pipeline(client, [("EDGE.GET", "follow", *edge) for edge in removed_edges])
+    )
     cluster.run("verify")
 
 

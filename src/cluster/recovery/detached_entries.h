@@ -18,13 +18,11 @@ class DetachedEntries {
   // Offers the detached entries of `replica` to all nodes, for as long as a recovery can take.
   void add_entries(const kv::RetiredReplica& replica);
 
-  // Returns the consecutive entries of `shard` after `last_position` that `nodes` offer together.
-  ResultTask<std::vector<raft::Entry>> fetch_entries(ShardId shard, raft::Position last_position,
-                                                     std::vector<NodeId> nodes);
+  // Returns, for each index in order, the entry of `shard` with the latest term among `nodes`.
+  ResultTask<std::vector<raft::Entry>> fetch_entries(ShardId shard, std::vector<NodeId> nodes);
 
  private:
-  ResultTask<std::vector<raft::Entry>> read_entries(ShardId shard,
-                                                    raft::Position last_position) const;
+  ResultTask<std::vector<raft::Entry>> read_entries(ShardId shard, raft::Index first_index) const;
 
   PeerClient& peer_client_;
   std::map<std::pair<ShardId, raft::Index>, raft::Entry> entries_;

@@ -60,9 +60,7 @@ bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas)
 }
 
 RecoveryStep create_step(const Survivor& source, const std::vector<Survivor>& survivors) {
-  RecoveryStep step{source.node,
-                    source.retired_store,
-                    {.source = source.descriptor, .last_position = source.last_position}};
+  RecoveryStep step{source.node, source.retired_store, {source.descriptor}};
   for (const Survivor& other : survivors) {
     if (other.has_detached_entries && other.descriptor.id == source.descriptor.id &&
         !contains(step.detached_entry_nodes, other.node)) {

@@ -174,9 +174,8 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
 StatusTask RecoveryService::run_step(const RecoveryStep& step,
                                      const kv::RetiredReplica* retired_replica) {
   kv::ForcedRecovery recovery = step.recovery;
-  CO_ASSIGN_OR_RETURN(recovery.later_entries,
-                      co_await detached_entries_.fetch_entries(
-                          recovery.source.id, recovery.last_position, step.detached_entry_nodes));
+  CO_ASSIGN_OR_RETURN(recovery.later_entries, co_await detached_entries_.fetch_entries(
+                                                  recovery.source.id, step.detached_entry_nodes));
   const size_t index =
       get_reactor_index(step.recovery.source.lane, context_.runtime.get_reactor_count());
   co_await switch_to(context_.runtime.get_reactor(index));

@@ -113,7 +113,11 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
   // This check comes first because the recorded outcome of a write with an intent is provisional.
   const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
-  if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
+  if (Intent* earlier = state_.intents.find_intent(edge, is_on_index)) {
+    if (!state_.shard.lacks_keys()) return Outcome::Busy;
+    // Writes of the lost lists have shifted the IDs, so its confirmation can have missed it.
+    finalize_intent(*earlier, Outcome::Applied);
+  }
   const OutcomeKey request = get_outcome_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
   if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;

@@ -26,4 +26,9 @@ absl::Status visit_intact_rows(storage::Engine& engine, const KeyRange& range,
   return absl::OkStatus();
 }
 
+absl::Status find_damage(storage::Engine& engine, const KeyRange& range) {
+  return visit_intact_rows(engine, range,
+                           [](std::string_view /*rows*/) { return absl::OkStatus(); });
+}
+
 }  // namespace hivegraph::kv

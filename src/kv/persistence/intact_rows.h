@@ -9,4 +9,7 @@ namespace hivegraph::kv {
 absl::Status visit_intact_rows(storage::Engine& engine, const KeyRange& range,
                                absl::FunctionRef<absl::Status(std::string_view rows)> visit);
 
+// The same without a visitor.
+absl::Status find_damage(storage::Engine& engine, const KeyRange& range);
+
 }  // namespace hivegraph::kv

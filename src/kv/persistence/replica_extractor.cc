@@ -11,11 +11,13 @@ namespace {
 
 // The rows that the state machines of one extraction have read or written.
 struct WorkingSet {
-  // Blocks. A key outside `intact_ranges` reads as absent, and no extracted part depends on it.
+  // Blocks. A key outside `intact_ranges` reads as absent.
   absl::Status load_missing_keys() {
     for (const std::string& key : std::exchange(missing_keys, {})) {
       const auto [row, is_new] = rows.try_emplace(key);
-      if (!is_new || !storage::contains_key(intact_ranges, key)) continue;
+      const bool is_intact = storage::contains_key(intact_ranges, key);
+      lacks_keys |= !is_intact;
+      if (!is_new || !is_intact) continue;
       RETURN_IF_ERROR(snapshot->scan({key, key + '\0'}, [&](auto /*key*/, std::string_view value) {
         row->second = value;
         return false;
@@ -37,6 +39,7 @@ struct WorkingSet {
   std::shared_ptr<const storage::EngineSnapshot> snapshot;
   DetachedRows rows;
   std::set<std::string> missing_keys;
+  bool lacks_keys = false;
 };
 
 // A shard that applies commands to a WorkingSet, and never serves.
@@ -46,6 +49,7 @@ class DetachedShard final : public Shard {
                 ShardState initial_state)
       : state(std::move(initial_state)),
         reactor_(reactor),
+        working_set_(working_set),
         data_(working_set.rows,
               [&working_set](std::string_view key) { working_set.missing_keys.emplace(key); }),
         machine_(options.key_spaces.at(state.descriptor.range.start.front())(*this)) {}
@@ -57,6 +61,7 @@ class DetachedShard final : public Shard {
   ShardData& get_data() override { return data_; }
   ClusterTime get_shard_time() const override { return state.shard_time; }
   raft::Index get_applying_index() const override { return applying_index; }
+  bool lacks_keys() const override { return working_set_.lacks_keys; }
   void propose_command(std::string_view /*command*/, const Responder* /*responder*/) override {
     fail_serving_call();
   }
@@ -81,6 +86,7 @@ class DetachedShard final : public Shard {
   }
 
   Reactor& reactor_;
+  const WorkingSet& working_set_;
   ShardData data_;
   std::unique_ptr<StateMachine> machine_;
 };
@@ -157,10 +163,8 @@ std::vector<KeyRange> ReplicaExtractor::list_intact_ranges() const {
 }
 
 Task<absl::Status> ReplicaExtractor::find_damage() const {
-  return run_job(executor_, reactor_, [this] {
-    return visit_intact_rows(*source_.engine, source_.descriptor.range,
-                             [](std::string_view /*rows*/) { return absl::OkStatus(); });
-  });
+  return run_job(executor_, reactor_,
+                 [this] { return kv::find_damage(*source_.engine, source_.descriptor.range); });
 }
 
 Task<absl::StatusOr<ExtractedParts>> ReplicaExtractor::extract_parts(

@@ -1,6 +1,8 @@
 #include "kv/rebalancing/replica_replacer.h"
 
 #include "base/logging.h"
+#include "kv/persistence/intact_rows.h"
+#include "kv/rebalancing/free_space.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
@@ -19,10 +21,33 @@ StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor des
   ReplicaRecord record{
       .name = {descriptor.id, descriptor.configuration.last_replica_id, descriptor.lane}};
   part.state.descriptor = std::move(descriptor);
-  part.state.source_epoch =
-      std::max(source.descriptor.epoch, source.record.state.value_or(ShardState{}).source_epoch);
+  record_source(source.record, part.state);
   record.set_state(std::move(part.state), get_last_position(source.record));
   return {std::move(record), std::move(part.machine_state)};
+}
+
+// A failed write would stop the node, and leave its disk too full for a start.
+Task<> save_when_space_allows(StoreContext& context, const StoredReplica& replica) {
+  constexpr Duration retry_interval = 10s;
+  // Each thread of the executor can be saving a replica.
+  const uint64_t size_bytes =
+      std::max<int64_t>(replica.record.state.value_or(ShardState{}).size_bytes, 0) *
+      context.runtime.get_reactor_count();
+  for (bool has_warned = false;; has_warned = true) {
+    bool has_space = false;
+    co_await context.run_storage_job(context.scan_executor, [&] {
+      has_space = has_free_space(context, size_bytes, /*reserve_divisor=*/1);
+      return has_space ? save_superseded_replica(replica, context.engine, context.options)
+                       : absl::OkStatus();
+    });
+    if (has_space) co_return;
+    if (!has_warned) {
+      log_error(
+          "shard {}: saving its superseded replica needs {} free bytes beside the disk reserve",
+          replica.record.name.shard, size_bytes);
+    }
+    co_await sleep_for(context.reactor, retry_interval);
+  }
 }
 
 }  // namespace
@@ -252,6 +277,10 @@ Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view mac
 }
 
 Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recovery) {
+  // The other survivors are removed once this one serves, so its damage must be known before.
+  const KeyRange& range = recovery.source.range;
+  CO_RETURN_IF_ERROR(co_await run_job(context_.bulk_executor, context_.reactor,
+                                      [&] { return find_damage(context_.engine, range); }));
   Replica* replica = replicas_.find_replica(recovery.source.id);
   if (!context_.is_started() || !replica || !replica->is_initialized() || replica->is_suspended() ||
       (!replica->is_damaged() && replica->get_descriptor() != recovery.source) ||
@@ -259,8 +288,11 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
     co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
   Replacement replacement;
-  if (replica->is_damaged()) {
+  if (replica->is_damaged() ||
+      !storage::intersect_ranges({range}, context_.engine.get_damaged_ranges()).empty()) {
     keep_ranges(*replica, {replica->get_descriptor().range}, replacement);
+    if (replacement.remnant_source)
+      append_later_entries(recovery, replacement.remnant_source->record);
     // Its damaged lists can have intact rows that no other replica holds.
     replica->mark_divergent();
     remove_replica(*replica, replica->get_name().replica, replacement);
@@ -283,7 +315,6 @@ Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recov
     replacement.deleted_ranges.push_back(shard.range);
   RetiredReplica source = retired;
   append_later_entries(recovery, source.record);
-  truncate_before_range_change(source.record);
   const ReplicaExtractor extractor(context_.reactor, context_.scan_executor, context_.options,
                                    source);
   CO_RETURN_IF_ERROR(co_await extractor.find_damage());
@@ -327,9 +358,7 @@ Task<> ReplicaReplacer::commit_replacement(Replacement replacement) {
   // A later checkpoint must write neither the old replicas' keys nor their records.
   if (replacement.may_have_dirty_keys) co_await checkpointer_.wait_for_checkpoint(0s);
   for (const StoredReplica& replica : replacement.divergent_replicas) {
-    co_await context_.run_storage_job(context_.scan_executor, [&] {
-      return save_superseded_replica(replica, context_.engine, context_.options);
-    });
+    co_await save_when_space_allows(context_, replica);
   }
   if (replacement.unconfirmed_record) {
     co_await save_unconfirmed_entries(context_, *replacement.unconfirmed_record);

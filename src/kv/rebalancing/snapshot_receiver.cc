@@ -2,7 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
-#include "kv/disk_reserve.h"
+#include "kv/rebalancing/free_space.h"
 #include "kv/transfer_weight.h"
 
 namespace hivegraph::kv {
@@ -41,15 +41,10 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
 // The first chunk needs space for the whole shard. Blocks.
 bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk,
                     const SnapshotHeader& header, int64_t replaced_bytes) {
-  const auto space = context.runtime.get_file_system().get_space(context.change_directory);
-  // Some file systems report no size.
-  if (!space.ok() || space->capacity_bytes == 0) return true;
   const uint64_t size_bytes =
       std::max(chunk.header ? chunk.header->state.size_bytes : 0, std::ssize(chunk.rows));
   const uint64_t reserve_divisor = header.state.size_bytes < replaced_bytes / 8 * 7 ? 16 : 2;
-  return space->free_bytes >=
-         size_bytes + (compute_disk_reserve_bytes(context.options, 0, space->capacity_bytes) /
-                       reserve_divisor);
+  return has_free_space(context, size_bytes, reserve_divisor);
 }
 
 // Only one entry names a new shard, so that shard's snapshot proves the entry committed.

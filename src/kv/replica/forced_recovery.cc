@@ -45,9 +45,24 @@ raft::Configuration make_single_voter_configuration(NodeId node) {
   return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
 }
 
+void record_source(const ReplicaRecord& source, ShardState& state) {
+  const ShardState origin = source.state.value_or(ShardState{});
+  const bool is_remnant = origin.descriptor.epoch == unassigned_epoch;
+  state.source_epoch = is_remnant ? origin.source_epoch : origin.descriptor.epoch;
+  state.source_position = is_remnant ? origin.source_position : get_last_position(source);
+}
+
 void append_later_entries(const ForcedRecovery& recovery, ReplicaRecord& record) {
-  if (get_last_position(record) != recovery.last_position) return;
-  std::ranges::copy(recovery.later_entries, std::back_inserter(record.raft.entries));
+  std::vector<raft::Entry>& entries = record.raft.entries;
+  for (const raft::Entry& entry : recovery.later_entries) {
+    if (entry.position.index <= record.raft.commit_index) continue;
+    const size_t offset = entry.position.index - record.raft.base.index - 1;
+    if (offset < entries.size() && entry.position > entries[offset].position)
+      entries.resize(offset);
+    if (offset == entries.size() && entry.position > get_last_position(record))
+      entries.push_back(entry);
+  }
+  truncate_before_range_change(record);
 }
 
 void truncate_before_range_change(ReplicaRecord& record) {
@@ -61,14 +76,13 @@ ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery
   const std::vector<ShardDescriptor> parts = cover_source_range(recovery, reactor);
   const raft::Configuration& configuration = recovery.shards.front().configuration;
   append_later_entries(recovery, source);
-  truncate_before_range_change(source);
+  ShardState state = *source.state;
+  record_source(source, state);
   const raft::Term term = get_last_position(source).term + 1;
   ReplicaRecord record{
       .name = {parts.front().id, configuration.members.front().peer.replica, source.name.lane},
       .raft = {.hard_state = {.term = term}, .entries = std::move(source.raft.entries)}};
-  ShardState state = *std::move(source.state);
   state.descriptor.id = record.name.shard;
-  state.source_epoch = std::max(state.source_epoch, state.descriptor.epoch);
   state.descriptor.epoch = unassigned_epoch;
   state.descriptor.configuration = configuration;
   state.merge_phase = MergePhase::None;

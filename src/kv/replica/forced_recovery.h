@@ -20,15 +20,19 @@ struct ForcedRecovery {
   // New shards for disjoint parts of that range, in key order. They have the source's lane and one
   // configuration, whose only member is on the survivor's node.
   std::vector<ShardDescriptor> shards;
-  raft::Position last_position;            // Of the source's log.
-  std::vector<raft::Entry> later_entries;  // Those that follow it, from other logs.
+  std::vector<raft::Entry> later_entries;  // From other logs, by index. They can have gaps.
 };
 
 raft::Configuration make_single_voter_configuration(NodeId node);
 
 bool is_range_change(const raft::Entry& entry);
 
-// Appends `recovery.later_entries` if they follow the last entry of `record`.
+// Sets the source epoch and position in `state`, for a part of the initialized replica `source`.
+void record_source(const ReplicaRecord& source, ShardState& state);
+
+// Adds `recovery.later_entries` up to their first gap after the log of `record`. One of a later
+// term replaces the uncommitted entries from its index on. Then calls
+// truncate_before_range_change().
 void append_later_entries(const ForcedRecovery& recovery, ReplicaRecord& record);
 
 raft::Position get_last_position(const ReplicaRecord& record);

@@ -39,7 +39,9 @@ struct ShardState {
   int64_t size_bytes = 0;
   int64_t reserved = 0;  // Keeps the stored layout of version 1.
   bool is_size_measured = true;
-  uint64_t source_epoch = 0;  // For a remnant: that of the replica from which it was cut.
+  // For a remnant: the epoch and the last log position of the replica from which it was cut.
+  uint64_t source_epoch = 0;
+  raft::Position source_position;
 };
 
 struct ReplicaName {
