@@ -93,19 +93,18 @@ client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
 
 ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
     : control_client_(extend_retry_timeout(std::move(options))) {
-  const std::vector<std::string> given_addresses = control_client_.get_options().addresses;
+  // These replace the given addresses, of which one can belong to another cluster by now.
   std::vector<std::string> addresses = discover_addresses(control_client_);
   node_count_ = addresses.size();
   // The current address comes first, because the ones before it have just failed.
-  control_client_ =
-      clone_client(control_client_, {{control_client_.get_address()}, addresses, given_addresses});
+  control_client_ = clone_client(control_client_, {{control_client_.get_address()}, addresses});
   if (connection_count == 0) {
     const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
     connection_count = std::clamp(node_count_ * reactor_count * connections_per_reactor, size_t{1},
                                   max_default_connection_count);
   }
   while (clients_.size() < connection_count) {
-    clients_.push_back(clone_client(control_client_, {addresses, given_addresses}));
+    clients_.push_back(clone_client(control_client_, {addresses}));
     std::ranges::rotate(addresses, addresses.begin() + 1);
   }
 }

@@ -17,6 +17,7 @@ from harness import (
     run_hivegraph,
     start_program,
 )
+from known_issues import detect_known_issue, expect_known_issue
 from test_backup import UNFINISHED_RESTORE_KEY
 
 # Enough bytes that the loader asks the cluster for its memory, and far more than a pipe holds.
@@ -167,3 +168,38 @@ def test_subcommand_skips_a_node_whose_certificate_is_untrusted(start_cluster, t
     addresses = f"{untrusted.get_addresses()},{trusted.get_addresses()}"
     result = run_hivegraph("shard", "list", "--address", addresses, *trusted.client_arguments)
     assert trusted.get_addresses() in result.stdout
+
+
+def test_import_does_not_fail_over_to_another_cluster(start_cluster):
+    cluster, other_cluster = (start_cluster(1, replica_count=1) for _ in range(2))
+    edges = dict(list(LARGE_EDGES.items())[:200])
+    addresses = f"{cluster.get_addresses()},{other_cluster.get_addresses()}"
+    arguments = ("import", "-", "--type=follow", "--address", addresses)
+    with start_program(BINARY_PATH, *arguments) as process:
+        text = format_edges(edges)
+        process.stdin.write(text[: 3 << 20])  # Returns only after the import has connected.
+        cluster.nodes[0].kill()
+        process.stdin.write(text[3 << 20 :])
+        process.stdin.close()
+        time.sleep(2)
+        cluster.nodes[0].start()
+        assert process.wait(timeout=180) == 0
+    assert len(export_edges(other_cluster, "follow")) == 0
+    assert export_edges(cluster, "follow") == edges
+
+
+def is_importable(text: str) -> bool:
+    arguments = ("import", "-", "--type=follow", "--dry-run")
+    return run_hivegraph(*arguments, input=text, check=False).returncode == 0
+
+
+@pytest.mark.parametrize("annotation", ["北京时间", "seconds since epoch", "localtime"])
+def test_import_refuses_a_time_annotation_that_it_does_not_apply(annotation):
+    assert is_importable("src,dst,time (UTC)\n1,2,1705314600\n")
+    assert not is_importable(f"src,dst,time ({annotation})\n1,2,1705314600\n")
+
+
+@expect_known_issue("values such as POST are taken for time zones")
+def test_import_accepts_a_column_of_capitalized_words():
+    with detect_known_issue():
+        assert is_importable("src,dst,created_at,content\n1,2,2024-01-15 10:30:00,POST\n")

@@ -75,6 +75,11 @@ bool has_unknown_time_annotation(std::string_view name) {
       "double|number|(u|big)?int(eger|32|64)?|(local)?(date|time|datetime|timestamp(tz)?)");
   const size_t index = name.find_first_of("(:");
   if (index == std::string_view::npos) return false;
+  // Free text can state a zone or a unit in any language, so only applied ones are accepted.
+  if (name[index] == '(' && !find_unit_in_column_name(name)) {
+    const std::string text = normalize_column_name(name.substr(index + 1));
+    return text != "utc" && text != "gmt";
+  }
   const std::string annotation =
       absl::AsciiStrToLower(std::string(name.substr(index, max_name_size)));
   return std::any_of(std::sregex_iterator(annotation.begin(), annotation.end(), word),
