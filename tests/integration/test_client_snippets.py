@@ -73,3 +73,17 @@ def test_go_snippet_sends_each_write_once_and_detects_a_frozen_node(start_cluste
         node.pause()
         node.wait_until_paused()
         assert "timeout" in run_program(program, "PING", check=False).stderr
+
+
+def test_node_snippets_do_not_resend_a_write_whose_reply_is_lost(start_cluster):
+    [node] = start_cluster(1, replica_count=1).nodes
+    # A resent write would get 0.
+    with start_proxy(node.port, filter_reply=lambda data: data != b":1\r\n") as port:
+        for target, library in enumerate(("ioredis", "node-redis")):
+            program = f"""
+                const connection = createConnection({{ host: '{HOST}', port: {port} }});
+                const reply = connection.sendCommand('EDGE.ADD', 'follow', '1', '{target}');
+                console.log(await reply.catch(() => 'failed'));
+                process.exit();"""
+            assert run_program(*build_node_command(library, program)).stdout == "failed\n"
+            assert node.connect().execute_command("EDGE.EXISTS", "follow", "OUT", 1, target) == [1]
