@@ -11,15 +11,15 @@ so the connection was never idle for long enough, and its arrival time stayed at
 A full socket looks the same for such a client as for an old queue. A larger buffer would only move the
 limit, and was not tried. After 500 ms of backpressure, a write now starts a **probe**: the node keeps executing
 but withholds the replies. A client that waits for replies falls silent, which proves that nothing is queued,
-and the arrival time advances. The probe also ends at that write's deadline, at 1 MiB of replies, or when
-their memory is needed.
+and the arrival time advances. The probe also ends at that write's deadline, at 64 MiB of replies, when the
+backpressure ends, or when their memory is needed.
 
 ## A slowly draining queue got new timeouts
 
 A backlog of 6 MB in HAProxy applied a write 17 s late if it drained at 2.5 MB/s, or if the proxy paused for
 1.2 s. Any 1 s of waiting for input ended the backpressure.
 
-After at least 1 s of backpressure, only waits between commands now count, each up to 250 ms, and waits inside a
+After long backpressure, only waits between commands now count, each up to 250 ms, and waits inside a
 command count against them: a queue is cut at arbitrary bytes. A stream that never pauses between commands
 recovers after 30 s of waiting. No rule can be complete, because a proxy that stops between two commands sends
 the same bytes at the same times as a client that was idle.
@@ -28,6 +28,25 @@ the same bytes at the same times as a client that was idle.
 
 `EDGE.CREATETYPE` and `ADMIN.DECOMMISSION` ran after 15 s behind a stalled pipeline, because only commands
 that load can refuse checked their deadline. Now every write does before it starts.
+
+## Regressions of these fixes
+
+A second independent test found three. Each has a `WriteExpiryTest` that failed before its fix.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| A bounded pipeline of reads and writes lost all writes after 5 s. | Every probe ended at 1 MiB of replies, before the client stopped sending. | The limit is the reply memory, up to 64 MiB. |
+| After a pause of 0.6 s, a client with a constant rate got no reply for 4.3 s. | The probe continued after the backpressure had ended. | It ends with the backpressure. |
+| After a pause of 1.3 s, a block-buffered stream was refused for 26 s. | All its waits were inside commands, so only the 30 s limit applied. | Backpressure below 2 s ends after an equal total wait. |
+
+The third fix has a cost: a slowly draining queue can get new timeouts after up to 2 s of backpressure, instead of 1 s.
+A drain limit proportional to any backpressure was rejected, because it would do so for an expired queue too.
+
+Three limits remain, and the first two have expected-failure tests:
+
+- A pipeline whose outstanding replies exceed the reply memory still has its writes refused after 5 s.
+- After 2 s or more of backpressure, a block-buffered stream is still refused for up to 30 s.
+- A client that sends regardless of replies still gets none until the backpressure ends, up to 2 s after a stall.
 
 ## Tests and cost
 

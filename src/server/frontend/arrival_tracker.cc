@@ -17,6 +17,9 @@ constexpr Duration max_idle_duration = 250ms;
 constexpr int backpressure_to_idle_ratio = 20;
 // The same for a stream whose pauses are not between commands.
 constexpr Duration max_queue_drain_duration = 30s;
+// Shorter backpressure ends after an equal total wait, even inside commands. It has delayed no
+// input by more than this, which is well below the timeout of a write.
+constexpr Duration min_long_backpressure_duration = 2s;
 
 }  // namespace
 
@@ -76,8 +79,11 @@ void ArrivalTracker::record_wait(Duration duration, Activity activity) {
   } else {
     catch_up_duration_ += std::min(duration, max_idle_duration);
   }
+  const Duration drain_duration = backpressure_duration_ < min_long_backpressure_duration
+                                      ? backpressure_duration_
+                                      : max_queue_drain_duration;
   if (catch_up_duration_ >= std::min(backpressure_duration_, max_catch_up_duration) ||
-      total_wait_duration_ >= max_queue_drain_duration ||
+      total_wait_duration_ >= drain_duration ||
       (activity == Activity::Idle && duration >= get_min_idle_duration())) {
     backpressure_duration_ = catch_up_duration_ = total_wait_duration_ = {};
   }

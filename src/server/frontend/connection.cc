@@ -23,6 +23,7 @@ constexpr Duration min_probed_backpressure_duration = 500ms;
 constexpr Duration min_probe_duration = 1s;
 constexpr Duration min_probe_interval = 250ms;
 constexpr Duration probe_poll_interval = 10ms;
+constexpr size_t max_withheld_bytes = 64 * mebibyte;
 constexpr size_t max_scarce_withheld_bytes = 32 * kibibyte;
 
 constexpr size_t max_read_size_bytes = 64 * kibibyte;
@@ -442,8 +443,9 @@ void Connection::start_backlog_probe(MonotonicTime write_deadline) {
 }
 
 bool Connection::should_withhold_replies() {
+  if (arrivals_.get_backpressure_duration() < min_probed_backpressure_duration) return false;
   const size_t max_bytes =
-      admission_.holds_scarce_memory() ? max_scarce_withheld_bytes : max_unsent_bytes;
+      admission_.holds_scarce_memory() ? max_scarce_withheld_bytes : max_withheld_bytes;
   if (get_time() >= probe_end_time_ || replies_.get_output_size_bytes() > max_bytes ||
       frontend_.get_drain_phase() != DrainPhase::None ||
       (state_ != State::Reading && state_ != State::Stalled)) {

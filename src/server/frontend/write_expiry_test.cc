@@ -52,6 +52,73 @@ class WriteExpiryTest : public FrontendTest {
     return client;
   }
 
+  // Serves a client that keeps 48 batches outstanding, each of 256 writes and a read of
+  // `value_size_kib`. Returns the number of refused commands.
+  size_t serve_mixed_pipeline(size_t value_size_kib) {
+    constexpr size_t outstanding_batch_count = 48;
+    constexpr size_t write_count = 256;
+    TestClient& client = connect_client();
+    size_t line_count = 0;
+    size_t refused_count = 0;
+    for (size_t batch_count = 0; simulation_.get_elapsed_time() < 7s;) {
+      line_count += client.count_replies('\n');
+      refused_count += client.count_replies('-');
+      client.received.clear();
+      const size_t batch_limit = line_count / (write_count + 2) + outstanding_batch_count;
+      std::string commands;
+      for (; !client.is_sending && batch_count < batch_limit; ++batch_count) {
+        for (size_t index = 0; index < write_count; ++index) {
+          commands += fmt::format("WRITE {:300} a\n", batch_count * write_count + index);
+        }
+        commands += fmt::format("GET {}\n", value_size_kib);
+      }
+      if (!commands.empty()) client.send_bytes(std::move(commands));
+      complete_requests("a");
+    }
+    EXPECT_GT(line_count, 4 * outstanding_batch_count * write_count);
+    return refused_count;
+  }
+
+  struct StreamResult {
+    size_t refused_count = 0;
+    Duration max_reply_interval{};
+  };
+
+  // Serves a client that sends `block_size_bytes` of 100-byte writes every 10 ms regardless of
+  // replies. The server is paused once, for `pause_duration`.
+  StreamResult serve_constant_rate(size_t block_size_bytes, Duration pause_duration) {
+    const std::string commands = repeat_command("WRITE {:91} a\n", 40'000);
+    TestClient& client = connect_client();
+    StreamResult result;
+    Duration reply_interval{};
+    size_t sent_bytes = 0;
+    size_t produced_bytes = 0;
+    for (Duration elapsed{}; elapsed < 8s; elapsed += 10ms) {
+      if (elapsed == 1s) server_.pause();
+      if (elapsed == 1s + pause_duration) server_.resume();
+      produced_bytes += block_size_bytes;
+      if (!client.is_sending) {
+        client.send_bytes(commands.substr(sent_bytes, produced_bytes - sent_bytes));
+        sent_bytes = produced_bytes;
+      }
+      if (elapsed < 1s || elapsed >= 1s + pause_duration) {
+        // The newest request stays in progress, so the connection is never idle.
+        for (; started_requests.size() > 1; started_requests.pop_front()) {
+          started_requests.front().request->complete(
+              [](ReplyWriter& writer) { writer.write_simple_string("a"); });
+        }
+      }
+      const size_t received_bytes = client.received.size();
+      simulation_.run_for(10ms);
+      reply_interval = client.received.size() == received_bytes ? reply_interval + 10ms : 0ns;
+      result.max_reply_interval = std::max(result.max_reply_interval, reply_interval);
+    }
+    serve_requests(2s);  // Refusals queue behind the request in progress.
+    EXPECT_EQ(client.count_replies('\n'), sent_bytes / 100);
+    result.refused_count = client.count_replies('-');
+    return result;
+  }
+
   // Takes the input memory of the frontend and the overdraft of the node.
   std::unique_ptr<MemoryPool::Account> exhaust_input_memory() {
     auto account = std::make_unique<MemoryPool::Account>(frontend_.get_budget().input_memory);
@@ -169,6 +236,34 @@ TEST_F(WriteExpiryTest, RefusesNothingOfAClientWhoseOutstandingWritesTakeAlmostT
   const TestClient& client = serve_outstanding_writes(90 * window_request_count, "WRITE {:20} a\n");
   ASSERT_GE(client.count_replies('+'), 90 * window_request_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.count_replies('-'), 0), "count_replies");
+}
+
+TEST_F(WriteExpiryTest, RefusesNothingOfABoundedPipelineWithLargeReplies) {
+  EXPECT_EQ(serve_mixed_pipeline(64), 0);
+}
+
+// Expected failure: the backlog probe ends when the replies exhaust their memory pool.
+TEST_F(WriteExpiryTest, RefusesNothingOfABoundedPipelineWhoseRepliesExceedTheReplyMemory) {
+  const size_t refused_count = serve_mixed_pipeline(512);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
+}
+
+TEST_F(WriteExpiryTest, StopsWithholdingRepliesWhenTheBackpressureEnds) {
+  const StreamResult result = serve_constant_rate(2000, 600ms);
+  EXPECT_EQ(result.refused_count, 0);
+  EXPECT_LE(result.max_reply_interval, 1300ms);
+}
+
+TEST_F(WriteExpiryTest, RefusesNothingOfABlockBufferedStreamAfterAShortPause) {
+  const StreamResult result = serve_constant_rate(4096, 1300ms);
+  EXPECT_EQ(result.refused_count, 0);
+  EXPECT_LE(result.max_reply_interval, 2700ms);
+}
+
+// Expected failure: after 2 s of backpressure, the stream is treated as a slowly draining queue.
+TEST_F(WriteExpiryTest, RefusesNothingOfABlockBufferedStreamAfterALongPause) {
+  const StreamResult result = serve_constant_rate(4096, 2500ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.refused_count, 0), "refused_count");
 }
 
 TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatDrainsOverASlowLink) {
