@@ -25,5 +25,6 @@ Independent tests left these. Each comes from reading unless it gives an observa
 | | `export /dev/fd/6` succeeded without that descriptor. A restore that pauses before it writes its marker can continue after another has completed. |
 | Clients | `RoutingClient` refreshes routes only through its configured addresses. `notify_followers.py` keys its checkpoint by post alone. |
 
-One confirmed fault has no test yet. While some shards were unavailable, the ioredis snippet timed out a running node, and
+Two confirmed faults have no test yet. One untrusted certificate stops the C++ client's retries of its other addresses.
+While some shards were unavailable, the ioredis snippet timed out a running node, and
 19% of the writes to an available shard failed.
