@@ -9,6 +9,10 @@ Independent tests of the data tools collected 15 small files that were misread, 
 | `202401151030` | It was read as milliseconds of 1976. | A date, unless most of the sample is Unix times. `240115103000` needs an option. |
 | `--time-format` with `%G` or `%V` | Abseil accepts and ignores them. Its `%Y` also takes the digits of `%m%d`. | Refused, as are `%g`, `%C` and a format without a year. `%Y` has four digits. |
 | A KONECT removal | Weights were ignored. | -1 is refused unless the banner says that weights are signed. |
+| An `hour` column beside dates at midnight, or a column of AM and PM | Any time of day counted as complete. | Refused. |
+| `202401151030.0` | The fraction made it a Unix time. | A date. |
+| A KONECT removal after 1,000 weights of 1 | Only the sample was checked. | Every row is checked, so such a file is read twice. |
+| Milliseconds of 12 digits | Without other evidence they counted as possible dates, so an unnamed column of them was ignored. | From 1989 on they are times, unless the sample has such a date. |
 | A line of counts | It looks like an edge. | The first row is withheld until the rest is counted, which also works on a pipe. |
 | Headerless `id,user_id` | It looks like an edge list. | Refused if column 1 counts the rows beside unordered, mostly distinct, larger IDs. |
 | Rounded IDs beside exact ones | One exact ID cleared the file. | Refused if chance gives that many round IDs in under one of a million files, or if a small file has one ID in both forms. |

@@ -18,7 +18,8 @@ struct ColumnLayout {
   std::optional<size_t> time;
   std::optional<size_t> base64_properties;
   std::optional<size_t> text_properties;
-  std::optional<size_t> edge_type;  // Rows that name another type in it are invalid.
+  std::optional<size_t> edge_type;        // Rows that name another type in it are invalid.
+  std::optional<size_t> unsigned_weight;  // The value -1 in it removes an edge.
   // Type and state columns. A second value in one means that not all rows are edges of one type.
   std::vector<size_t> constant_columns;
 };

@@ -72,7 +72,8 @@ bool has_unknown_time_annotation(std::string_view name) {
   static const std::regex word("[a-z0-9]+");
   static const std::regex known_word(
       "utc|gmt|z|unix|posix|epoch|in|since|1970|iso|8601|timezone|single|string|text|long|float|"
-      "double|number|(u|big)?int(eger|32|64)?|(local)?(date|time|datetime|timestamp(tz)?)");
+      "double|number|numeric|decimal|str|n?varchar|object|(u|big)?int(eger|32|64)?|float(32|64)|"
+      "with|without|zone|0+|(local|zoned|unix)?(date|time|datetime(2|64)?|timestamp(tz)?)");
   const size_t index = name.find_first_of("(:");
   if (index == std::string_view::npos) return false;
   // Free text can state a zone or a unit in any language, so only applied ones are accepted.

@@ -161,7 +161,7 @@ bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
 
 absl::Status EdgeListFile::verify_content() {
   if (pipe_reader_ || sample_.is_complete) return absl::OkStatus();
-  if (requires_all_rows()) {
+  if (requires_all_rows() || layout_.unsigned_weight) {
     DiscardingHandler handler;
     return read_edges(handler);
   }
@@ -210,6 +210,7 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
     } else if (status.ok()) {
       if (!layout_.constant_columns.empty()) RETURN_IF_ERROR(check_constant_columns(reader, row));
+      RETURN_IF_ERROR(check_absence_of_removal(reader, row));
       RETURN_IF_ERROR(handler.handle_edge(record));
     } else if (is_dump && is_copy_terminator(row.fields)) {
       return check_absence_of_second_table(reader);
@@ -234,6 +235,18 @@ absl::Status EdgeListFile::check_constant_columns(const RowReader& reader, const
                     quote_field(value), format_columns_option(layout_)));
   }
   return absl::OkStatus();
+}
+
+absl::Status EdgeListFile::check_absence_of_removal(const RowReader& reader, const Row& row) const {
+  if (!layout_.unsigned_weight || get_field(row.fields, *layout_.unsigned_weight) != "-1") {
+    return absl::OkStatus();
+  }
+  return reader.create_error(
+      row.line_number,
+      fmt::format("-1 in {} could mark a removed edge; filter the rows, or pass {} to import all "
+                  "of them",
+                  describe_column(sample_, *layout_.unsigned_weight),
+                  format_columns_option(layout_)));
 }
 
 absl::Status EdgeListFile::report_invalid_row(const RowReader& reader, const Row& row,

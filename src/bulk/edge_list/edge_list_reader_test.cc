@@ -292,6 +292,10 @@ TEST_F(EdgeListReaderTest, RefusesTimeWhosePartIsElsewhere) {
        "mixes 'UTC' and 'PST'"},
       {"date,time_of_day\n1,2,20240115,10:30:00", "could be the time of day"},
       {"date,hour\n1,2,2024-01-15,10", "could be the time of day"},
+      {"date,hour\n1,2,2024-01-15 00:00:00,10", "could be the time of day"},
+      {"date,hour\n1,2,2024-01-15T00:00:00.000Z,10", "could be the time of day"},
+      {"date,ampm\n1,2,2024-01-15 02:30,PM", "could be the time of day"},
+      {"date\n1,2,240115103000.0", "could be a date or milliseconds"},
       {"date\n1,2,240115103000", "could be a date or milliseconds"},
       {"time,properties\n1,2,202401151030,", "could be dates"},
   };
@@ -315,6 +319,15 @@ TEST_F(EdgeListReaderTest, ReadsCompleteTimeBesideOtherColumns) {
            "date,timezone\n1,2,1705314600,PST",
            "date,offset\n1,2,2024-01-15 10:30,918273",
            "date,country,hour\n1,2,2024-01-15 10:30,USA,10",
+           "created_at\n1,2,202401151030.0",
+           "created_at:timestamp with time zone\n1,2,2024-01-15 10:30:00+00",
+           "created_at:datetime64[ns]\n1,2,2024-01-15 10:30:00",
+           "created_at:varchar\n1,2,2024-01-15 10:30:00",
+           "created_at:datetime{timezone:+00:00}\n1,2,2024-01-15T10:30:00",
+           "timestamp (unixtime ms)\n1,2,1705314600000",
+           "date,content,api,coin,country\n1,2,2024-01-15 10:30,POST,REST,USDT,PT",
+           "date,feed_offset\n1,2,2024-01-15 10:30,3",
+           "date,ampm\n1,2,2024-01-15 10:30 AM,AM",
            "date,duration\n1,2,20240115103000,3:25",
        }) {
     EXPECT_THAT(read_edges(fmt::format("src,dst,{}", text)),
@@ -322,6 +335,20 @@ TEST_F(EdgeListReaderTest, ReadsCompleteTimeBesideOtherColumns) {
   }
   EXPECT_THAT(read_edges("src,dst,ts\n1,2,202401151030\n3,4,999999999999\n5,6,1705314600000"),
               testing::Contains(TimedEdge{1, 2, 202'401'151'030}));
+}
+
+TEST_F(EdgeListReaderTest, ReadsDateBesideADuration) {
+  EXPECT_THAT(read_edges("src,dst,date,watch_time\n1,2,1970-01-02,35"),
+              ElementsAre(TimedEdge{1, 2, 86'400'000}));
+}
+
+TEST_F(EdgeListReaderTest, ReadsMillisecondsOf12DigitsIfNoValueIsADate) {
+  for (const std::string& prefix : {"src,dst,ts\n" + repeat_row("{},2,0\n", 2000), std::string()}) {
+    EXPECT_THAT(read_edges(prefix + "7,8,999999999999\n"),
+                testing::Contains(TimedEdge{7, 8, 999'999'999'999}));
+  }
+  EXPECT_THAT(read_text("src,dst,x\n7,8,999999999999\n").errors,
+              ElementsAre(HasSubstr("could be the creation time")));
 }
 
 TEST_F(EdgeListReaderTest, AppliesOrRefusesEachTimeFormat) {
@@ -342,11 +369,14 @@ TEST_F(EdgeListReaderTest, AppliesOrRefusesEachTimeFormat) {
 
 TEST_F(EdgeListReaderTest, RefusesRemovalsOfDynamicKonectNetwork) {
   for (const std::string& text : {std::string("% asym positive\n1 2 +1\n1 2 -1\n"),
+                                  "% asym positive\n" + repeat_row("{} 2 1\n", 2000) + "1 2 -1\n",
                                   "% sym dynamic\n" + repeat_row("{} 2 1\n", 2000) + "1 2 -1\n"}) {
     const ReadResult result = read_text(text);
     EXPECT_THAT(result.errors, ElementsAre(HasSubstr("column 3")));
     EXPECT_THAT(result.edges, IsEmpty());
   }
+  EXPECT_EQ(read_edges("% asym positive\n" + repeat_row("{} 2 1\n", 2000) + "1 3 2\n").size(),
+            2001);
   EXPECT_EQ(read_edges("% asym signed\n1 2 +1\n3 4 -1\n").size(), 2);
 }
 

@@ -270,13 +270,15 @@ class LayoutDetector {
     if (!has_match_ratio(time.values, 0.5, is_date)) return;
     const bool lacks_time_of_day = !has_match_ratio(time.values, 0.5, has_time_of_day);
     const bool lacks_zone = !std::ranges::all_of(time.values, has_zone);
+    const bool lacks_meridiem = std::ranges::none_of(time.values, has_meridiem);
     for (const size_t index : find_unassigned([](const Column&) { return true; })) {
       const Column& column = columns_[index];
       const std::string_view name = get_field(sample_.header, index);
       // A spreadsheet adds 00:00 to a date, so a text that has a time of day can lack the real one.
       if ((column.has_times_of_day() && (lacks_time_of_day || !time.could_hold_ids)) ||
           (lacks_time_of_day && names_time_of_day(name) && column.could_hold_ids &&
-           !column.could_hold_times)) {
+           !column.could_hold_times) ||
+          (lacks_meridiem && could_hold_meridiems(name, column.values))) {
         add_problem({index},
                     "could be the time of day, which is imported only from the column of its date");
       }
@@ -352,6 +354,8 @@ class LayoutDetector {
       add_problem({weight_index}, "could mark removed edges, which --columns would import too");
     } else if (sample_.weight_kind == "dynamic" || contains(weights, "+1")) {
       add_constant_column(weight_index);
+    } else {
+      layout_.unsigned_weight = weight_index;
     }
   }
 

@@ -123,8 +123,15 @@ std::optional<TimeUnit> infer_unit(uint64_t number) {
   return TimeUnit::Nanoseconds;
 }
 
+// A data frame appends ".0" to the integers of a column that has a null.
+std::string_view remove_zero_fraction(std::string_view text) {
+  const size_t index = text.find_last_not_of('0');
+  return index != std::string_view::npos && text[index] == '.' ? text.substr(0, index) : text;
+}
+
 // Only those of 12 digits are also plausible Unix times, as milliseconds of 1976.
 std::optional<int64_t> parse_compact_date(std::string_view text) {
+  text = remove_zero_fraction(text);
   if (!text.starts_with("19") && !text.starts_with("20")) return std::nullopt;
   if (text.size() == 8) return parse_with_format("%E4Y%m%d", text);
   if (text.size() == 12) return parse_with_format("%E4Y%m%d%H%M", text);
@@ -137,20 +144,26 @@ bool is_zero(std::string_view text) {
 }
 
 bool has_12_digits(std::string_view text) {
+  text = remove_zero_fraction(text);
   return text.size() == 12 && std::ranges::all_of(text, absl::ascii_isdigit);
 }
+
+// `text` has 12 digits, and is read as milliseconds.
+bool is_since_1989(std::string_view text) { return text[0] >= '6'; }
 
 // True for YYYYMMDDhhmm, and for YYMMDDhhmmss unless it also gives milliseconds from 1989 on.
 bool is_12_digit_date(std::string_view text) {
   return has_12_digits(text) &&
-         (is_compact_date(text) || (text[0] < '6' && is_compact_date(fmt::format("20{}", text))));
+         (is_compact_date(text) ||
+          (!is_since_1989(text) && is_compact_date(fmt::format("20{}", text))));
 }
 
 bool could_hold_12_digit_dates(std::span<const std::string_view> values) {
   const auto is_unix_time = [](std::string_view text) {
     return is_numeric(text) && !is_zero(text) && !is_compact_date(text) && !is_12_digit_date(text);
   };
-  return 2 * std::ranges::count_if(values, is_unix_time) <= std::ssize(values);
+  return 2 * std::ranges::count_if(values, is_unix_time) <=
+         std::ssize(values) - std::ranges::count_if(values, is_zero);
 }
 
 // Saturates far beyond the greatest valid time.
@@ -209,7 +222,8 @@ TimeParser::TimeParser(TimeOptions options, std::span<const std::string_view> sa
                                        : expand_zone_name(limit_year_digits(options_.format))),
       max_time_ms_(options_.allow_future_times ? static_cast<int64_t>(graph::max_time_ms)
                                                : absl::ToUnixMillis(absl::Now() + absl::Hours(24))),
-      has_12_digit_dates_(could_hold_12_digit_dates(sample_values)) {}
+      has_12_digit_dates_(could_hold_12_digit_dates(sample_values)),
+      has_sampled_date_(std::ranges::any_of(sample_values, is_12_digit_date)) {}
 
 absl::StatusOr<uint64_t> TimeParser::parse_time(std::string_view text) {
   const std::optional<Decimal> number =
@@ -250,7 +264,7 @@ absl::StatusOr<int64_t> TimeParser::convert_number(const Decimal& number,
   if (is_zero(text)) return 0;
   if (has_12_digit_dates_ || !has_12_digits(text)) {
     if (const auto time_ms = parse_compact_date(text)) return *time_ms;
-    if (has_12_digits(text)) {
+    if (has_12_digits(text) && (has_sampled_date_ || !is_since_1989(text))) {
       return create_time_error(
           text, "could be a date or milliseconds; pass --time-format or --time-unit ms");
     }

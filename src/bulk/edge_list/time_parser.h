@@ -56,6 +56,7 @@ class TimeParser {
   std::vector<std::string> formats_;  // The one that matched last is first.
   int64_t max_time_ms_;
   bool has_12_digit_dates_;
+  bool has_sampled_date_;  // False if only the lack of Unix times suggests such dates.
 };
 
 }  // namespace hivegraph::bulk
