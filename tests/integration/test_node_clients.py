@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -92,6 +93,21 @@ def test_idle_client_has_no_error_after_a_restart(cluster):
         cluster.wait_until_healthy()
         for process in processes:
             assert process.communicate("\n", timeout=120)[0] == "passed\n"
+
+
+def test_consecutive_slow_replies_cause_no_timeout(shared_cluster):
+    def delay_reply(data: bytes) -> bool:
+        if b"delayed" in data:
+            time.sleep(4)
+        return True
+
+    with ExitStack() as cleanup:
+        node_port = shared_cluster.nodes[0].port
+        port = cleanup.enter_context(start_proxy(node_port, filter_reply=delay_reply))
+        processes = start_clients(cleanup, "slow-replies", port)
+        processes += start_clients(cleanup, "slow-replies-with-renewal", port)
+        for process in processes:
+            assert process.communicate(timeout=120)[0] == "passed\n"
 
 
 def test_replies_match_their_commands_after_an_outage(shared_cluster):

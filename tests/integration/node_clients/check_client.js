@@ -17,7 +17,10 @@ async function sendTransaction(...command) {
   const isIoredis = libraryName === "ioredis";
   const client = isIoredis ? new Redis(url) : await createClient({ url, ...protocol }).connect();
   const transaction = isIoredis ? client.multi().call(...command) : client.multi().addCommand(command);
-  return transaction.exec().finally(() => client.quit());
+  return transaction.exec().finally(async () => {
+    assert.equal(await client.echo("after the transaction"), "after the transaction");
+    await client.quit();
+  });
 }
 
 async function addFollowers() {
@@ -163,7 +166,18 @@ async function checkIdleRestart() {
   assert.equal(await sendCommand("EDGE.ADD", edgeType, 1, 2), 1);
 }
 
+// The test delays each reply to ECHO by 4 s. The second command waits in the client for the first.
+async function checkSlowReplies(runBetweenCommands) {
+  const firstReply = sendCommand("ECHO", "delayed 1");
+  await sleep(100);
+  await runBetweenCommands();
+  const replies = await Promise.all([firstReply, sendCommand("ECHO", "delayed 2")]);
+  assert.deepEqual(replies, ["delayed 1", "delayed 2"]);
+}
+
 const scenarios = {
+  "slow-replies": () => checkSlowReplies(() => {}),
+  "slow-replies-with-renewal": () => checkSlowReplies(connection.renew),
   commands: checkCommands,
   failover: checkFailover,
   pause: checkPause,
