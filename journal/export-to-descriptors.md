@@ -5,4 +5,7 @@ to a regular file, so the export renamed a new file over it.
 
 **Fix.** `/dev/stdout`, `/dev/stderr`, `/dev/fd/N` and `/proc/self/fd/N` are written through their descriptors.
 
-**Test.** `test_export_to_a_descriptor_appends_to_its_file`. The fix has no cost.
+A later test found that a descriptor that was not inherited could be one of the tool's own connections, so the file is now
+opened first.
+
+**Tests.** `test_export_to_a_descriptor_appends_to_its_file` and `test_export_refuses_descriptors_that_it_has_not_inherited`. The fix has no cost.

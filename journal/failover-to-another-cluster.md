@@ -7,4 +7,7 @@ The pool appended the given addresses to the discovered ones, but checks the clu
 only those. The test is `test_import_does_not_fail_over_to_another_cluster`. A node that is down when a tool starts is
 not used later.
 
-By reading, the ID is still unchecked if discovery finds no address, and when a connection is opened again.
+The ID was also unchecked when a connection was opened again, or if discovery found no address. Every connection of a
+data tool now compares it, which costs one `INFO` request. The test is
+`test_import_waits_while_its_address_belongs_to_another_cluster`. Other programs choose with `ClientOptions::cluster_id`:
+no default is safe for them, because an application may be meant to follow its DNS name to a restored cluster.

@@ -21,10 +21,3 @@ Independent tests left these. Each comes from reading unless it gives an observa
 | Requests | A forward jump of cluster time expires writes in flight. Latency metrics may omit the time in the input buffer. |
 | | A split `OUT` list might repeat a neighbor in one page. In `EDGE.ADDMANY`, a repeated edge's later time might win after an abort. |
 | Tools | `verify` counts its 60 s of retries from the first failure, and can wait 1,000 s for a replica that reports no checksum. |
-| | `import` stored wrong times for a separate `hour` or `ampm` column and for `202401151030.0`, and kept a KONECT edge that was removed after row 1,000. Each was seen once. |
-| | `export /dev/fd/6` succeeded without that descriptor. A restore that pauses before it writes its marker can continue after another has completed. |
-| Clients | `RoutingClient` refreshes routes only through its configured addresses. `notify_followers.py` keys its checkpoint by post alone. |
-
-Two confirmed faults have no test yet. One untrusted certificate stops the C++ client's retries of its other addresses.
-While some shards were unavailable, the ioredis snippet timed out a running node, and
-19% of the writes to an available shard failed.

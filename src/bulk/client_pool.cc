@@ -29,14 +29,21 @@ std::string get_info_field(client::Client& client, std::string_view name) {
   return info.substr(value_index, info.find_first_of("\r\n", value_index) - value_index);
 }
 
+std::string read_cluster_id(client::Client& client) {
+  std::string cluster_id = get_info_field(client, "cluster_id");
+  while (cluster_id == "0") {
+    client::get_edge_types(client);  // Fails over from a node that has not joined, or throws.
+    cluster_id = get_info_field(client, "cluster_id");
+  }
+  return cluster_id;
+}
+
 // Behind a tunnel or NAT, an advertised address can be unreachable or belong to another cluster.
-bool reaches_cluster(client::ClientOptions options, const std::string& address,
-                     const std::string& cluster_id) {
+bool reaches_cluster(client::ClientOptions options, const std::string& address) {
   options.addresses = {address};
-  options.retry_timeout = {};
   try {
-    client::Client client(std::move(options));
-    return get_info_field(client, "cluster_id") == cluster_id;
+    client::Client(std::move(options)).execute({"PING"}, client::Retry::Never);
+    return true;
   } catch (const client::Error&) {
     return false;
   }
@@ -48,14 +55,13 @@ std::vector<std::string> discover_addresses(client::Client& client) {
   const client::Reply reply = client.execute_pipeline({&command, 1}).front();
   if (reply.type == client::ReplyType::Error) return client.get_options().addresses;
 
-  const std::string cluster_id = get_info_field(client, "cluster_id");
   const auto status = nlohmann::json::parse(reply.get_string());
   std::vector<std::pair<std::string, std::future<bool>>> probes;
   for (const auto& node : status.at("nodes")) {
     if (!node.at("live") || probes.size() == max_default_connection_count) continue;
     const std::string address = node.at("address");
-    probes.emplace_back(address, std::async(std::launch::async, reaches_cluster,
-                                            client.get_options(), address, cluster_id));
+    probes.emplace_back(
+        address, std::async(std::launch::async, reaches_cluster, client.get_options(), address));
   }
   std::vector<std::string> addresses;
   for (auto& [address, is_reachable] : probes) {
@@ -93,6 +99,12 @@ client::ClientOptions extend_retry_timeout(client::ClientOptions options) {
 
 ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
     : control_client_(extend_retry_timeout(std::move(options))) {
+  // Every later connection checks the ID, because an address can pass to another cluster.
+  client::ClientOptions cluster_options = control_client_.get_options();
+  cluster_options.cluster_id = read_cluster_id(control_client_);
+  std::ranges::rotate(cluster_options.addresses,
+                      std::ranges::find(cluster_options.addresses, control_client_.get_address()));
+  control_client_ = control_client_.clone_with_options(std::move(cluster_options));
   // These replace the given addresses, of which one can belong to another cluster by now.
   std::vector<std::string> addresses = discover_addresses(control_client_);
   node_count_ = addresses.size();

@@ -20,7 +20,7 @@ class ClientPool {
   using Worker = std::function<absl::Status(client::Client& client, size_t worker_index)>;
 
   // Spreads the connections over the live nodes. A `connection_count` of zero selects one that
-  // suits the number of reactors. Every client fails over to all given and discovered addresses.
+  // suits the number of reactors. Every client fails over to the other nodes of the same cluster.
   ClientPool(client::ClientOptions options, size_t connection_count);
 
   size_t size() const { return clients_.size(); }

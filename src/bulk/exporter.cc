@@ -26,22 +26,21 @@ std::string format_rows(const ScanBatch& batch) {
 }  // namespace
 
 absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_type,
-                                      const std::string& path) {
+                                      OutputFile& file) {
   RETURN_IF_ERROR(check_edge_type_exists(pool.get_control_client(), edge_type));
-  ASSIGN_OR_RETURN(const std::unique_ptr<OutputFile> file, OutputFile::create(path));
-  RETURN_IF_ERROR(file->write("source,target,time,properties\n"));
+  RETURN_IF_ERROR(file.write("source,target,time,properties\n"));
   ProgressReporter progress("export", "edges");
   std::mutex file_mutex;
   const auto write_batch = [&](const ScanBatch& batch) {
     const std::string rows = format_rows(batch);
     progress.add_count(batch.link_count);
     const std::lock_guard lock(file_mutex);
-    return file->write(rows);
+    return file.write(rows);
   };
   RETURN_IF_ERROR(scan_all_lists(
       pool, {.edge_type = edge_type, .with_properties = true, .skips_repeated_edges = true},
       write_batch));
-  RETURN_IF_ERROR(file->commit());
+  RETURN_IF_ERROR(file.commit());
   return progress.get_count();
 }
 

@@ -3,12 +3,13 @@
 #include <string>
 
 #include "bulk/client_pool.h"
+#include "bulk/file.h"
 
 namespace hivegraph::bulk {
 
-// Writes the edges of `edge_type` to `path` as CSV, in no particular order, and returns their
-// count.
+// Writes the edges of `edge_type` to `file` as CSV, in no particular order, commits it, and
+// returns their count.
 absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_type,
-                                      const std::string& path);
+                                      OutputFile& file);
 
 }  // namespace hivegraph::bulk

@@ -91,8 +91,10 @@ absl::StatusOr<Report> run_import(const DataOptions& options) {
 }
 
 absl::StatusOr<Report> run_export(const DataOptions& options) {
+  // This precedes the connections, because /dev/fd/N could name one of their descriptors.
+  ASSIGN_OR_RETURN(const auto file, bulk::OutputFile::create(options.path));
   bulk::ClientPool pool = open_pool(options);
-  ASSIGN_OR_RETURN(const uint64_t count, bulk::export_edges(pool, options.edge_type, options.path));
+  ASSIGN_OR_RETURN(const uint64_t count, bulk::export_edges(pool, options.edge_type, *file));
   return Report{fmt::format("Exported {} edges", count), {{"edge_count", count}}};
 }
 

@@ -77,6 +77,20 @@ void authenticate(Connection& connection, const ClientOptions& options) {
   connection.receive_reply(options.connect_timeout).throw_if_error();
 }
 
+void check_cluster_id(Connection& connection, const std::string& address,
+                      const ClientOptions& options) {
+  if (options.cluster_id.empty()) return;
+  std::string request;
+  append_command(Command{"INFO"}, request);
+  connection.send_requests(std::move(request));
+  const Reply info = connection.receive_reply(options.connect_timeout);
+  info.throw_if_error();
+  if (info.text.find(fmt::format("\ncluster_id:{}\r", options.cluster_id)) == std::string::npos) {
+    throw Error(ErrorCode::Unreachable,
+                fmt::format("{}: the node is not in cluster {}", address, options.cluster_id));
+  }
+}
+
 }  // namespace
 
 Client::Client(ClientOptions options) : options_(std::move(options)) {
@@ -166,19 +180,20 @@ Reply Client::receive_reply() {
 
 void Client::connect() {
   std::vector<std::string> failures;
-  ErrorCode failure_code = ErrorCode::Unreachable;
+  size_t untrusted_count = 0;
   connection_.reset();
   while (failures.size() < options_.addresses.size()) {
     try {
       connection_ = open_connection(options_.addresses[address_index_], options_);
       authenticate(*connection_, options_);
+      check_cluster_id(*connection_, get_address(), options_);
       has_connected_ = true;
       return;
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
       // Unlike the password, a certificate belongs to one node.
       if (code == ErrorCode::AccessDenied && !connection_) {
-        failure_code = code;
+        ++untrusted_count;
       } else if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) {
         throw;
       }
@@ -186,7 +201,10 @@ void Client::connect() {
       select_next_address();
     }
   }
-  throw Error(failure_code, fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
+  // The node that was trusted before can return.
+  const bool is_denied = has_connected_ ? untrusted_count == failures.size() : untrusted_count > 0;
+  throw Error(is_denied ? ErrorCode::AccessDenied : ErrorCode::Unreachable,
+              fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
 }
 
 void Client::select_next_address() {

@@ -1,8 +1,17 @@
 """The installed binary, the installed C++ client and the Debian package."""
 
+import time
+
 import pytest
 from edge_files import HUB_ID, import_edges
-from harness import BINARY_PATH, REPOSITORY_ROOT, run_hivegraph, run_program
+from harness import (
+    BINARY_PATH,
+    REPOSITORY_ROOT,
+    create_tls_options,
+    run_hivegraph,
+    run_program,
+    start_program,
+)
 
 pytestmark = pytest.mark.release_only
 
@@ -60,6 +69,24 @@ def test_moderation_scan_example_finds_blocked_followers(shared_cluster, prefix)
 def test_typed_client_calls(shared_cluster, edge_type, prefix):
     program = build_client_project(REPOSITORY_ROOT / "tests/integration/typed_client_test", prefix)
     assert "[  PASSED  ]" in run_program(program, shared_cluster.nodes[0].address, edge_type).stdout
+
+
+def test_client_retries_beside_an_untrusted_certificate(start_cluster, prefix, tmp_path_factory):
+    program = build_client_project(REPOSITORY_ROOT / "tests/integration/tls_client", prefix)
+    untrusted, trusted = (
+        start_cluster(1, replica_count=1, **create_tls_options(tmp_path_factory.mktemp("tls")))
+        for _ in range(2)
+    )
+    [node] = trusted.nodes
+    ca_file = trusted.redis_options["ssl_ca_certs"]
+    with start_program(program, ca_file, untrusted.get_addresses(), node.address) as process:
+        print("before", file=process.stdin, flush=True)
+        assert process.stdout.readline() == "before\n"
+        node.kill()
+        print("during", file=process.stdin, flush=True)
+        time.sleep(1)
+        node.start()
+        assert process.stdout.readline() == "during\n"
 
 
 def test_package_holds_binary_service_and_valid_configuration(start_cluster, tmp_path):

@@ -5,6 +5,8 @@ import itertools
 import json
 import subprocess
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 
 import pytest
 from client_proxy import hide_nodes, start_proxy
@@ -12,12 +14,12 @@ from edge_files import export_edges, format_edges
 from harness import (
     BINARY_PATH,
     HOST,
+    Cluster,
     create_tls_options,
     execute_pipeline,
     run_hivegraph,
     start_program,
 )
-from known_issues import detect_known_issue, expect_known_issue
 from test_backup import UNFINISHED_RESTORE_KEY
 
 # Enough bytes that the loader asks the cluster for its memory, and far more than a pipe holds.
@@ -150,6 +152,31 @@ def test_only_one_of_two_concurrent_restores_starts(start_cluster, tmp_path):
     assert "another restore" in result.stderr
 
 
+def test_restore_does_not_start_after_another_has_finished(start_cluster, tmp_path):
+    cluster = start_cluster(1, replica_count=1)
+    client = cluster.connect()
+    client.execute_command("KV.PUT", "key", "old")
+    cluster.run("backup", tmp_path)
+    client.execute_command("KV.DELETE", "key")
+
+    def finish_other_restore(data: bytes) -> bool:
+        if b"KV.PUT" in data and b"NX" in data:
+            cluster.run("restore", tmp_path)
+            client.execute_command("KV.PUT", "key", "new")
+        return True
+
+    with start_proxy(cluster.nodes[0].port, finish_other_restore) as port:
+        result = run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}", check=False)
+    assert client.execute_command("KV.GET", "key") == b"new"
+    assert "the cluster is not empty" in result.stderr
+
+
+def test_export_refuses_descriptors_that_it_has_not_inherited(shared_cluster, edge_type):
+    for descriptor in range(3, 12):
+        arguments = ("export", f"/dev/fd/{descriptor}", "--type", edge_type)
+        assert "Bad file descriptor" in shared_cluster.run(*arguments, check=False).stderr
+
+
 @pytest.mark.parametrize("name", ["/dev/stdout", "/dev/fd/1"])
 def test_export_to_a_descriptor_appends_to_its_file(shared_cluster, edge_type, tmp_path, name):
     path = tmp_path / "all.csv"
@@ -170,10 +197,10 @@ def test_subcommand_skips_a_node_whose_certificate_is_untrusted(start_cluster, t
     assert trusted.get_addresses() in result.stdout
 
 
-def test_import_does_not_fail_over_to_another_cluster(start_cluster):
-    cluster, other_cluster = (start_cluster(1, replica_count=1) for _ in range(2))
+@contextmanager
+def interrupt_import(cluster: Cluster, addresses: str) -> Iterator[None]:
+    """Keeps the only node down during an import and the block. The import must then complete."""
     edges = dict(list(LARGE_EDGES.items())[:200])
-    addresses = f"{cluster.get_addresses()},{other_cluster.get_addresses()}"
     arguments = ("import", "-", "--type=follow", "--address", addresses)
     with start_program(BINARY_PATH, *arguments) as process:
         text = format_edges(edges)
@@ -182,10 +209,31 @@ def test_import_does_not_fail_over_to_another_cluster(start_cluster):
         process.stdin.write(text[3 << 20 :])
         process.stdin.close()
         time.sleep(2)
+        yield
         cluster.nodes[0].start()
         assert process.wait(timeout=180) == 0
-    assert len(export_edges(other_cluster, "follow")) == 0
     assert export_edges(cluster, "follow") == edges
+
+
+def test_import_does_not_fail_over_to_another_cluster(start_cluster):
+    cluster, other_cluster = (start_cluster(1, replica_count=1) for _ in range(2))
+    with interrupt_import(cluster, f"{cluster.get_addresses()},{other_cluster.get_addresses()}"):
+        pass
+    assert len(export_edges(other_cluster, "follow")) == 0
+
+
+def test_import_waits_while_its_address_belongs_to_another_cluster(start_cluster):
+    cluster = start_cluster(1, replica_count=1)
+    [node] = cluster.nodes
+    with interrupt_import(cluster, node.address):
+        data_directory = node.data_directory
+        node.data_directory = cluster.directory / "other-cluster"
+        node.start()
+        cluster.initialize(replica_count=1)
+        time.sleep(2)
+        assert len(export_edges(cluster, "follow")) == 0
+        node.delete_data()
+        node.data_directory = data_directory
 
 
 def is_importable(text: str) -> bool:
@@ -199,7 +247,5 @@ def test_import_refuses_a_time_annotation_that_it_does_not_apply(annotation):
     assert not is_importable(f"src,dst,time ({annotation})\n1,2,1705314600\n")
 
 
-@expect_known_issue("values such as POST are taken for time zones")
 def test_import_accepts_a_column_of_capitalized_words():
-    with detect_known_issue():
-        assert is_importable("src,dst,created_at,content\n1,2,2024-01-15 10:30:00,POST\n")
+    assert is_importable("src,dst,created_at,content\n1,2,2024-01-15 10:30:00,POST\n")

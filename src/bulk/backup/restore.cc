@@ -28,8 +28,10 @@ absl::Status check_cluster_is_empty(ClientPool& pool) {
       return create_not_empty_error(fmt::format("edges of type '{}'", request.edge_type));
     }));
   }
-  return find_first_key(client, "", "") ? create_not_empty_error("key-value data")
-                                        : absl::OkStatus();
+  const std::string record_key(unfinished_restore_key);
+  const bool has_keys =
+      find_first_key(client, "", record_key) || find_first_key(client, record_key + '\0', "");
+  return has_keys ? create_not_empty_error("key-value data") : absl::OkStatus();
 }
 
 std::optional<std::string> read_recorded_checksum(client::Client& client) {
@@ -71,7 +73,12 @@ absl::Status record_restore_start(ClientPool& pool, const std::string& checksum)
   if (reply.type == client::ReplyType::Null && client.get_retry_count() == retry_count) {
     return create_not_empty_error("another restore, which has just started");
   }
-  return absl::OkStatus();
+  // Another restore can have started and finished since the first check.
+  const absl::Status status = check_cluster_is_empty(pool);
+  if (absl::IsFailedPrecondition(status) && reply.type != client::ReplyType::Null) {
+    write_restore_record(client, {"KV.DELETE", std::string(unfinished_restore_key)});
+  }
+  return status;
 }
 
 absl::Status restore_edges(ClientPool& pool, const fs::path& directory,

@@ -39,6 +39,8 @@ struct ClientOptions {
   // For commands without a time limit. If set, it receives the node's address after each
   // `reply_timeout` without a reply, and the connection fails only once it returns false.
   std::function<bool(const std::string& address)> should_keep_waiting;
+  // If not empty, a node whose INFO has another `cluster_id` counts as unreachable.
+  std::string cluster_id;
 };
 
 // A command's name and arguments.
