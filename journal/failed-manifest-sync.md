@@ -34,7 +34,8 @@ afterwards and name the lost pages. A failed sync of its file now fails all late
 
 `FailedManifestUpdateTest` fails each such call of an open, a compaction and a commit in turn, with `EIO` and
 `ENOSPC`, and with a rollover at every record. `test_failed_sync_of_checkpoint_loses_nothing` fails the syncs of
-a real node with either engine.
+a real node with either engine. `KeepsCommittedRowsAfterCrashAtAnyStepOfRollover` opens a copy of the files from before
+each of those calls, and found no further loss.
 
 ## Cost
 

@@ -75,7 +75,14 @@ need neither, at the price of requiring `/proc`.
 - A checkpoint's table spans the replicas' own records, so the loss of that whole table, or of the
   blocks with those records, still costs the store. So does a damaged change file.
 - A damaged block counts even if newer tables have overwritten all of its rows.
-- A sector that always fails with `EIO` proves nothing, so the node stops whenever it reads it.
+- A sector that fails with `EIO` proves nothing, so it [costs the store](bad-sectors.md) or stops the node.
+
+## Two suspicions that tests did not confirm
+
+| Suspicion | Attempt |
+|---|---|
+| A range that is never repaired stops compaction, because every commit then goes to level 0. | `KeepsCompactingBesideRangeThatIsNeverRepaired` and `ReclaimsDeletedRowsBesideMissingTable` pass without a change. |
+| Debian's RocksDB has assertions, and one `EIO` was once seen to give SIGABRT. | Table reads failed from a random call on, in 537 starts under writes, with and without scrubs. Each process exited with status 1, and `verify` found nothing. An abort would act like a kill. |
 
 ## A deadlock in ingestion
 

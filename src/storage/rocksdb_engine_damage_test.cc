@@ -1,6 +1,7 @@
 // How RocksDbEngine handles damaged files and failed reads.
 #include <fcntl.h>
 #include <fstream>
+#include "storage/engine/compaction_policy.h"
 #include "storage/key_ranges.h"
 #include "storage/patch.h"
 #include "storage/testing/engine_fixture.h"
@@ -215,6 +216,35 @@ TEST_F(EngineDamageTest, CompactsDamagedAndMissingTablesUnderPatches) {
   EXPECT_EQ(count_damaged_keys(), damaged_count);
   replace_damaged_ranges();
   EXPECT_EQ(count_damaged_keys(), 0);
+}
+
+TEST_F(EngineDamageTest, KeepsCompactingBesideRangeThatIsNeverRepaired) {
+  ASSERT_NO_FATAL_FAILURE(write_compacted_run());
+  const std::vector<std::string> tables = list_files(".sst");
+  flip_bit(tables.at(1), 100, 0);
+  fs::remove(tables.at(2));
+  options_.idle_interval = 5ms;
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  const size_t damaged_count = count_damaged_keys();
+  // Each commit goes to level 0, and its merge takes a level.
+  for (int commit_count = 0; commit_count < 2 * level_count; ++commit_count) {
+    write_model_rows(1000, 1000);
+    ASSERT_LT(engine_->get_statistics().sorted_run_count, 2 * max_run_count) << commit_count;
+  }
+  ASSERT_NO_FATAL_FAILURE(compact_tables());
+  EXPECT_LT(engine_->get_statistics().disk_size_bytes, 2 * mebibyte);
+  EXPECT_EQ(count_damaged_keys(), damaged_count);
+}
+
+TEST_F(EngineDamageTest, ReclaimsDeletedRowsBesideMissingTable) {
+  for (const size_t value_size : {1001, 1000}) write_model_rows(8000, value_size);
+  ASSERT_NO_FATAL_FAILURE(compact_tables());
+  engine_.reset();
+  fs::remove(list_files(".sst").at(0));
+  options_.idle_interval = 5ms;
+  ASSERT_EQ(open_engine(), absl::OkStatus());
+  write_rows(2000, 8000, /*value_size=*/0);
+  EXPECT_TRUE(wait_for_disk_size_below(4 * mebibyte));
 }
 
 TEST_F(EngineDamageTest, ReadsNoWrongRowAfterBitFlipInAnyPartOfTable) {

@@ -15,12 +15,14 @@ using rocksdb::IOStatus;
 // Fails one call among those that update the manifest or CURRENT.
 struct WriteFault {
   IOStatus run_call(absl::FunctionRef<IOStatus()> call) {
+    before_call();
     if (remaining_call_count-- != 0) return call();
     if (takes_effect) call().PermitUncheckedError();
     return is_disk_full ? IOStatus::NoSpace("injected") : IOStatus::IOError("injected");
   }
   bool has_failed() const { return remaining_call_count < 0; }
 
+  std::function<void()> before_call = [] {};
   bool takes_effect = false;
   bool is_disk_full = false;
   std::atomic<int> remaining_call_count = 0;
@@ -135,6 +137,14 @@ class EngineWriteFailureTest : public RocksDbEngineTest {
     fs::copy(source, target, fs::copy_options::recursive);
   }
 
+  void wait_for_compaction_or_fault() {
+    for (int attempt = 0; !fault_.has_failed() && engine_->get_statistics().compacted_bytes == 0;
+         ++attempt) {
+      ASSERT_LT(attempt, 30'000);
+      std::this_thread::sleep_for(2ms);
+    }
+  }
+
   void expect_initial_rows() {
     ASSERT_EQ(open_engine(options_), absl::OkStatus());
     const Rows rows = scan_rows(*engine_->create_snapshot(), {"k", "l"});
@@ -175,11 +185,7 @@ TEST_P(FailedManifestUpdateTest, KeepsCommittedRowsWhicheverCallFails) {
     fault_.remaining_call_count = call_index++;
     bool is_committed = false;
     if (open_engine(failing_options).ok()) {
-      for (int attempt = 0; !fault_.has_failed() && engine_->get_statistics().compacted_bytes == 0;
-           ++attempt) {
-        ASSERT_LT(attempt, 30'000);
-        std::this_thread::sleep_for(2ms);
-      }
+      ASSERT_NO_FATAL_FAILURE(wait_for_compaction_or_fault());
       is_committed = !fault_.has_failed() && commit_row("new").ok();
     }
     ASSERT_NO_FATAL_FAILURE(expect_initial_rows());
@@ -190,6 +196,42 @@ TEST_P(FailedManifestUpdateTest, KeepsCommittedRowsWhicheverCallFails) {
 
 INSTANTIATE_TEST_SUITE_P(RolloversAndErrors, FailedManifestUpdateTest,
                          testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_F(EngineWriteFailureTest, KeepsCommittedRowsAfterCrashAtAnyStepOfRollover) {
+  write_rows(0, row_count, value_size_bytes + 1);
+  write_rows(0, row_count, value_size_bytes);
+  std::atomic<int> state_count = 0;
+  fault_.remaining_call_count = std::numeric_limits<int>::max();
+  fault_.before_call = [&] {
+    const fs::path target = fmt::format("{}-{}", saved_directory_, state_count++);
+    fs::create_directory(target);
+    for (const fs::path& path : fs::directory_iterator(directory_)) {
+      std::error_code ignored_error;  // Another thread deletes the obsolete files.
+      fs::copy_file(path, target / path.filename(), ignored_error);
+    }
+  };
+  RocksDbOptions options = options_;
+  options.idle_interval = 5ms;
+  options.maintenance_delay = 0s;
+  options.option_overrides = "max_manifest_file_size=1";
+  options.file_system = std::make_shared<FailingFileSystem>(fault_);
+  ASSERT_EQ(open_engine(options), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(wait_for_compaction_or_fault());
+  ASSERT_EQ(commit_row("new"), absl::OkStatus());
+  const int uncommitted_state_count = state_count;
+  ASSERT_EQ(commit_row("newer"), absl::OkStatus());
+  engine_.reset();
+
+  ASSERT_GT(state_count, uncommitted_state_count + 5);
+  for (int index = 0; index < state_count; ++index) {
+    SCOPED_TRACE(fmt::format("crash before call {}", index));
+    copy_files(fmt::format("{}-{}", saved_directory_, index), directory_);
+    ASSERT_NO_FATAL_FAILURE(expect_initial_rows());
+    if (index >= uncommitted_state_count) {
+      EXPECT_EQ(read_values(*engine_, {"new"}).value().front(), "value");
+    }
+  }
+}
 
 TEST_F(EngineWriteFailureTest, DiscardsUnacknowledgedRecordThatLacksAnyBlock) {
   write_rows(0, row_count, value_size_bytes);
