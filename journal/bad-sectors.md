@@ -1,6 +1,6 @@
 # One unreadable sector makes a node exit after every start
 
-Found by an independent test of suspected losses. **Open:** the fix was reverted.
+Found by an independent test of suspected losses.
 
 ## Symptom and cause
 
@@ -18,11 +18,27 @@ unavailable for good although every byte was intact, and `shard recover` found n
 striped or network volume looks the same. Without the change, the nodes exit and serve every key after a restart.
 That loss is worse than a node that stays down, and a longer probe would only move the threshold.
 
-A safe fix must keep unreadable blocks apart from damaged ones: compactions must not discard them, a later successful
-read must restore the replica, and only a finished snapshot may give them up. Today a replica's damage is permanent, and
-it stops applying its log.
+## Fix
+
+No duration proves that a sector is lost, so the decision now rests on the other replicas, and discards nothing. A failed
+read is recorded, and still stops the node. The next start repeats it until the dead-node timeout, after which the cluster
+would rebuild the node's replicas anyway. Meanwhile it asks a member whether every shard has an up-to-date majority without
+this node. If so, it retires the store, whose files stay until all replicas have been rebuilt.
+
+The node asks before it opens its store, so two nodes that ask together cannot count on each other. It uses a temporary ID.
+One mechanism serves every file and both engines. An unreadable `identity` is simply rewritten from its second copy.
+
+Replacing only the affected replica would be cheaper, but a compaction discards a damaged block before the snapshot
+has arrived, and a replica cannot return from the damaged state.
 
 ## Tests
 
-`test_replica_with_bad_sector_is_replaced` is expected to fail. `test_temporary_read_failure_records_no_damage` fails
-with the reverted change, and any new attempt must preserve its data.
+`test_bad_sectors.py` covers ten kinds of file, a sector that recovers, a disk that is too small, and the fault on a
+majority. It replaces the expected failure `test_replica_with_bad_sector_is_replaced`, which required the reverted
+behavior. `test_temporary_read_failure_records_no_damage` is unchanged.
+
+## Cost and limits
+
+One sector costs an exit, a minute's wait and the transfer of the whole store, and needs space for both stores. Without
+that space or without a majority, the node still exits whenever it reads the sector. Earlier releases ignore the new
+file, and refuse the new peer call, which keeps the store.

@@ -18,6 +18,9 @@ constexpr std::string_view duplicate_file_name = "duplicate";
 constexpr std::string_view fork_file_name = "forked";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
+// A retired store moves here, into the current one, before its first file is deleted. Otherwise
+// `shard recover` could read what a crash leaves of it, such as tables without DAMAGED_RANGES.
+constexpr std::string_view removed_store_name = "removed.tmp";
 constexpr std::string_view retired_store_prefix = "retired-";
 
 std::string join_path(std::string_view directory, std::string_view name) {
@@ -51,6 +54,9 @@ absl::Status DataDirectory::open_store(NodeId new_id) {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   has_retired_stores_ = !retired_stores.empty();
   ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path_));
+  if (contains(file_names, removed_store_name)) {
+    RETURN_IF_ERROR(file_system_.remove_path(get_path(removed_store_name)));
+  }
   ASSIGN_OR_RETURN(const bool is_empty, is_store_empty(file_names));
   RETURN_IF_ERROR(is_empty ? create_store(new_id) : load_store(file_names));
   return write_identity();
@@ -96,14 +102,25 @@ absl::Status DataDirectory::load_store(const std::vector<std::string>& file_name
 
 absl::StatusOr<DataDirectory::Identity> DataDirectory::read_identity(
     const std::string& store_path) const {
+  absl::Status read_error;
   for (const std::string_view name : identity_file_names) {
     auto identity = read_record_file<Identity>(file_system_, join_path(store_path, name));
+    if (absl::IsInternal(identity.status())) {
+      read_error = identity.status();
+      continue;
+    }
     const bool is_lost =
         identity.ok() ? identity->node == NodeId{} : absl::IsDataLoss(identity.status());
     if (!is_lost) return identity;
   }
+  RETURN_IF_ERROR(read_error);
   return absl::DataLossError(
       fmt::format("both identity files in {} are missing or damaged", store_path));
+}
+
+absl::StatusOr<NodeId> DataDirectory::read_node_id() const {
+  ASSIGN_OR_RETURN(const Identity identity, read_identity(store_path_));
+  return identity.node;
 }
 
 absl::Status DataDirectory::write_identity() const {
@@ -234,7 +251,8 @@ absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) co
       continue;
     }
     log_info("removing {}, whose replicas have been rebuilt", path);
-    RETURN_IF_ERROR(file_system_.remove_path(path));
+    RETURN_IF_ERROR(file_system_.rename_path(path, get_path(removed_store_name)));
+    RETURN_IF_ERROR(file_system_.remove_path(get_path(removed_store_name)));
   }
   return absl::OkStatus();
 }

@@ -36,6 +36,8 @@ class DataDirectory {
   // Reads the store's identity and raises its format version, or prepares an empty store with the
   // identity `new_id`. Returns DataLoss if the store must be retired.
   absl::Status open_store(NodeId new_id);
+  // Needs no open store, and changes nothing.
+  absl::StatusOr<NodeId> read_node_id() const;
 
   // Format version 1 detected copies by a marker file, which ProgressFiles supersedes.
   bool was_created_in_version_1() const { return identity_.start_count > 0; }

@@ -22,5 +22,6 @@ inline constexpr rpc::MessageType survey_replicas{61};
 inline constexpr rpc::MessageType survey_retired_replicas{62};
 inline constexpr rpc::MessageType exchange_recovered_routes{63};
 inline constexpr rpc::MessageType read_detached_entries{70};
+inline constexpr rpc::MessageType query_redundancy{80};
 
 }  // namespace hivegraph::cluster::message_types

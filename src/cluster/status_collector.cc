@@ -9,6 +9,7 @@
 #include "base/mix_bits.h"
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
+#include "cluster/redundancy_query.h"
 #include "cluster/shard_operations.h"
 #include "runtime/core_scheduler.h"
 #include "runtime/thread_scheduling.h"
@@ -254,6 +255,8 @@ StatusCollector::StatusCollector(NodeContext& context, PeerClient& peer_client,
   peer_client.set_handler(delegation_method, [this](NodeId, std::vector<NodeId> nodes) {
     return serve_delegation(std::move(nodes));
   });
+  peer_client.set_handler(redundancy_method,
+                          [this](NodeId, NodeId node) { return assess_redundancy(*this, node); });
 }
 
 ResultTask<ReplicaReport> StatusCollector::create_report() {

@@ -9,6 +9,7 @@
 
 #include "runtime/disk_operation.h"
 #include "runtime/pinned_directory.h"
+#include "runtime/read_failure.h"
 #include "runtime/system_runtime.h"
 
 namespace hivegraph {
@@ -61,7 +62,10 @@ class PosixFile final : public File {
     while (total < buffer.size() && offset + total < file_size_bytes) {
       const ssize_t size_bytes = TEMP_FAILURE_RETRY(
           pread(descriptor_, buffer.data() + total, buffer.size() - total, offset + total));
-      if (size_bytes < 0) return make_error("read", path_);
+      if (size_bytes < 0) {
+        report_read_failure({path_, offset + total, buffer.size() - total});
+        return make_error("read", path_);
+      }
       if (size_bytes == 0) break;
       total += size_bytes;
     }

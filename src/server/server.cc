@@ -12,6 +12,7 @@
 #include "runtime/task.h"
 #include "runtime/termination_signal.h"
 #include "server/allocator.h"
+#include "server/bad_sector_check.h"
 #include "server/commands/commands.h"
 #include "server/data_directory_setup.h"
 #include "server/frontend/frontend.h"
@@ -258,6 +259,8 @@ absl::Status run_server(ServerOptions options) {
   SystemRuntimeOptions runtime_options{.reactor_count = options.reactor_count};
   if (options.uses_tls()) runtime_options.tls = options.tls;
   RETURN_IF_ERROR(check_peers_before_upgrade(options.node, runtime_options));
+  RETURN_IF_ERROR(check_bad_sector(options.node, runtime_options));
+  if (has_termination_signal()) return absl::OkStatus();
   while (true) {
     ASSIGN_OR_RETURN(const auto runtime, create_system_runtime(runtime_options));
     const absl::Status status = Server(*runtime, options).run();

@@ -27,7 +27,7 @@ namespace fs = std::filesystem;
 using hivegraph::faults::call_original;
 
 struct Rule {
-  std::string call;    // "read", "sync" or "create".
+  std::string call;    // "read", "sync", "create" or "remove".
   std::string action;  // "fail", "kill" or "block".
   int64_t skipped_call_count = 0;
   int64_t offset = 0;  // A read must cover it, unless it is negative.
@@ -41,6 +41,13 @@ std::string get_control_path(const char* name) {
 std::string get_descriptor_path(int descriptor) {
   std::error_code ignored_error;
   return fs::read_symlink("/proc/self/fd/" + std::to_string(descriptor), ignored_error);
+}
+
+// A rule selects the files whose label, PATH$INODE$, contains its `path_part`.
+std::string format_file_label(int descriptor) {
+  struct stat attributes{};
+  fstat(descriptor, &attributes);
+  return get_descriptor_path(descriptor) + '$' + std::to_string(attributes.st_ino) + '$';
 }
 
 std::string resolve_path(const char* path) { return fs::weakly_canonical(fs::absolute(path)); }
@@ -57,7 +64,7 @@ std::optional<Rule> find_rule(std::string_view call, int descriptor, int64_t off
   const bool is_match =
       file && rule.call == call &&
       (rule.offset < 0 || (offset <= rule.offset && rule.offset < offset + size_bytes)) &&
-      (get_descriptor_path(descriptor) + '$').find(rule.path_part) != std::string::npos;
+      format_file_label(descriptor).find(rule.path_part) != std::string::npos;
   return is_match ? std::optional(rule) : std::nullopt;
 }
 
@@ -109,6 +116,13 @@ extern "C" int rename(const char* source, const char* target) noexcept {
     append_to_journal("rename\t" + resolve_path(target) + '\t' + resolve_path(source));
   }
   return result;
+}
+
+extern "C" int unlinkat(int directory, const char* path, int flags) noexcept {
+  const int descriptor = openat(directory, path, O_PATH | O_CLOEXEC);
+  const bool fails = inject_fault("remove", descriptor);
+  close(descriptor);
+  return fails ? -1 : call_original<unlinkat>("unlinkat", directory, path, flags);
 }
 
 extern "C" int fsync(int descriptor) {

@@ -27,7 +27,7 @@ class FileFaults:
 
     def set_rule(
         self,
-        call: Literal["read", "sync", "create"],
+        call: Literal["read", "sync", "create", "remove"],
         action: Literal["fail", "kill", "block"],
         path_part: str,
         *,
@@ -38,6 +38,12 @@ class FileFaults:
         path = self._directory / "next_rule"
         path.write_text(f"{call} {action} {skipped_call_count} {offset} {path_part}\n")
         path.rename(self._directory / "rule")
+
+    def fail_sector(self, path: Path, offset: int) -> None:
+        """Fails reads of this file, also after a rename, but not those of its replacement."""
+        # The link keeps the file system from reusing the inode.
+        self._node.data_directory.with_suffix(".bad_file").hardlink_to(path)
+        self.set_rule("read", "fail", f"${path.stat().st_ino}$", offset=offset)
 
     def clear_rule(self) -> None:
         (self._directory / "rule").unlink()

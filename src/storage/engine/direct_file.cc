@@ -15,6 +15,7 @@
 #include "runtime/disk_operation.h"
 #include "runtime/file_system.h"
 #include "runtime/pinned_directory.h"
+#include "runtime/read_failure.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -84,7 +85,10 @@ absl::Status DirectFile::read_range(uint64_t offset, size_t size_bytes, FileWind
     const ssize_t read_bytes =
         TEMP_FAILURE_RETRY(pread(descriptor_, pages.data() + start, pages.size() - start,
                                  static_cast<off_t>(window.get_offset() + start)));
-    if (read_bytes < 0) return absl::InternalError(make_error("read", path_).message());
+    if (read_bytes < 0) {
+      report_read_failure({path_, window.get_offset() + start, pages.size() - start});
+      return absl::InternalError(make_error("read", path_).message());
+    }
     if (start + read_bytes <= total_bytes) break;
     total_bytes = start + read_bytes;
   }

@@ -87,6 +87,10 @@ absl::StatusOr<DatabaseFiles> read_database_files(const std::string& directory) 
     if (std::ranges::none_of(files.names, is_table_path)) return files;
     return absl::DataLossError(fmt::format("{}/CURRENT is missing", directory));
   }
+  // RocksDB's own read of this file would not reach report_read_failure().
+  if (std::ranges::binary_search(files.names, "IDENTITY", std::less())) {
+    RETURN_IF_ERROR(file_system.read_file(directory + "/IDENTITY").status());
+  }
   ASSIGN_OR_RETURN(const std::string pointer, file_system.read_file(directory + "/CURRENT"));
   files.manifest_name = pointer.substr(0, pointer.find('\n'));
   if (!std::ranges::binary_search(files.names, files.manifest_name)) {
