@@ -52,6 +52,11 @@ class Shard {
   // than they had on the leader.
   virtual bool lacks_keys() const { return false; }
 
+  // Whether a recovery or a restore can have lost acknowledged writes of this shard since a command
+  // last called record_loss(). Only a leader is sure to know, so it must not affect apply_command.
+  virtual bool has_unrecorded_loss() const { return false; }
+  virtual void record_loss() {}
+
   // The remaining calls are valid between start_serving() and stop_serving().
 
   // Adds a command to the next entry, which is stamped with the cluster time.

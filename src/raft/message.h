@@ -22,7 +22,7 @@ enum class MessageKind : uint8_t {
   // the sender has committed nothing since its restart.
   PreVoteGranted,
   Vote,           // `position` is the last one.
-  VoteGranted,    // `position` is the last committed one.
+  VoteGranted,    // `position` is the last committed one, and `sequence` the loss term.
   ConfirmRead,    // `sequence` is the read round.
   ReadConfirmed,  // Echoes `sequence`.
   TimeoutNow,     // The target of a leader transfer must campaign. `commit_index` is the leader's.

@@ -27,6 +27,9 @@ void Quarantine::add_report(const Message& report) {
   if (const Reporter* known = find_reporter(report.from); known && !known->is_quarantined) return;
   std::erase_if(reporters_, [&](const Reporter& reporter) { return reporter.peer == report.from; });
   reporters_.push_back({report.from, report.is_quarantined, report.relation});
+  if (report.is_quarantined) {
+    last_quarantined_term_ = std::max(last_quarantined_term_, report.position.term);
+  }
   // However recent another history is, it holds nothing that this one has forgotten.
   if (report.relation == LogRelation::Conflicts && !report.is_quarantined) {
     conflicting_vote_floor_ = std::max(conflicting_vote_floor_, report.position);
@@ -85,10 +88,21 @@ bool Quarantine::has_enough_reports(VoterSet set) const {
   const bool is_complete = std::ranges::none_of(configuration.members, [&](const Member& member) {
     return is_in_voter_set(member, set) && is_report_missing(member);
   });
-  return is_complete || !has_majority(configuration, set, [&](size_t index) {
-           const Reporter* reporter = find_reporter(configuration.members[index].peer);
-           return reporter == nullptr || reporter->is_quarantined;
-         });
+  return is_complete || !can_majority_have_forgotten(set);
+}
+
+Term Quarantine::get_loss_term() const {
+  return can_majority_have_forgotten(VoterSet::Old) || can_majority_have_forgotten(VoterSet::New)
+             ? last_quarantined_term_
+             : 0;
+}
+
+bool Quarantine::can_majority_have_forgotten(VoterSet set) const {
+  const Configuration& configuration = get_configuration();
+  return has_majority(configuration, set, [&](size_t index) {
+    const Reporter* reporter = find_reporter(configuration.members[index].peer);
+    return reporter == nullptr || reporter->is_quarantined;
+  });
 }
 
 }  // namespace hivegraph::raft

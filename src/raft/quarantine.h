@@ -31,6 +31,9 @@ class Quarantine {
   // Whether an intact voter has committed another history, and neither an intact voter nor a
   // quorum shares this one.
   bool is_history_refuted() const;
+  // Returns HardState::loss_term if the voters that can have forgotten entries are a majority, or
+  // else zero.
+  Term get_loss_term() const;
 
  private:
   struct Reporter {
@@ -43,6 +46,7 @@ class Quarantine {
   const Reporter* find_reporter(Peer peer) const;
   bool is_report_missing(const Member& member) const;
   bool has_enough_reports(VoterSet set) const;
+  bool can_majority_have_forgotten(VoterSet set) const;
 
   const Log& log_;
   Peer self_;
@@ -51,6 +55,7 @@ class Quarantine {
   MonotonicTime deadline_;
   std::vector<Reporter> reporters_;
   Position vote_floor_;
+  Term last_quarantined_term_ = log_.get_last_position().term;  // Of the quarantined voters' logs.
   Position conflicting_vote_floor_;  // Of the intact voters of another history.
   Position reported_last_position_;
   Configuration reported_configuration_;  // As of `reported_last_position_`.

@@ -303,6 +303,7 @@ class Raft {
   void answer_report_request(const Message& request);
   void observe_report_token(const Message& message);
   void continue_quarantine();
+  void raise_loss_term(Term term);
   void send_due_damage_notices();
 
   Environment& environment_;

@@ -187,8 +187,9 @@ void Raft::handle_vote(const Message& request) {
     election_.pre_votes.clear();
   }
   if (hard_state_.vote == request.from.replica) {
-    send_when_durable(request.from,
-                      {.kind = MessageKind::VoteGranted, .position = get_committed_position()});
+    send_when_durable(request.from, {.kind = MessageKind::VoteGranted,
+                                     .position = get_committed_position(),
+                                     .sequence = hard_state_.loss_term});
   }
 }
 

@@ -88,6 +88,7 @@ void Raft::continue_quarantine() {
   }
   if (quarantine_->is_history_refuted()) mark_divergent();
   hard_state_.vote_floor = std::max(hard_state_.vote_floor, *vote_floor);
+  raise_loss_term(quarantine_->get_loss_term());
   // The term is at least that of every report, and the replica may have voted in it.
   hard_state_.vote = self_.replica;
   end_quarantine();
@@ -101,6 +102,12 @@ void Raft::end_quarantine() {
   if (leader_ == Peer{}) {
     election_.backoff_start = environment_.get_time();  // on_persisted() schedules the election.
   }
+}
+
+void Raft::raise_loss_term(Term term) {
+  if (term <= hard_state_.loss_term) return;
+  hard_state_.loss_term = term;
+  mark_hard_state_changed();
 }
 
 void Raft::mark_damaged() {

@@ -91,6 +91,9 @@ struct HardState {
   // The replica is damaged because it has committed entries that its group's history lacks. The
   // caller must keep a copy of it.
   bool is_divergent = false;
+  // If nonzero, the group has resumed from logs of at most this term that can lack committed
+  // entries. Votes pass it on, so every later leader has it, and a greater term. Never decreases.
+  Term loss_term = 0;
 
   bool operator==(const HardState&) const = default;
 };

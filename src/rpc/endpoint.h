@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/status.h"
 #include "base/types.h"
+#include "rpc/cluster_version.h"
 #include "rpc/message_type.h"
 #include "rpc/uptime.h"
 
@@ -91,6 +92,9 @@ class Endpoint : public UptimeClock {
   // Never decreases on this node. Every batch carries it, and raises that of its receiver.
   virtual ClusterTime get_cluster_time() const = 0;
   virtual void observe_cluster_time(ClusterTime time) = 0;
+
+  // As this node knows it, so it can be lower than the cluster's. Zero before the node is a member.
+  virtual ClusterVersion get_cluster_version() const = 0;
 };
 
 }  // namespace hivegraph::rpc

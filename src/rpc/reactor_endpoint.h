@@ -34,6 +34,7 @@ class ReactorEndpoint final : public Endpoint {
   void unwatch_peer(NodeId node) override;
   void add_peer_listener(Callback<NodeId, PeerEvent> listener) override;
   Uptime get_uptime() const override { return local_.get_uptime(reactor_); }
+  ClusterVersion get_cluster_version() const override { return local_.get_cluster_version(); }
   ClusterTime get_cluster_time() const override { return local_.get_cluster_time(reactor_); }
   void observe_cluster_time(ClusterTime time) override {
     local_.observe_cluster_time(reactor_, time);

@@ -75,6 +75,9 @@ class TestEndpoint final : public rpc::Endpoint {
   rpc::Uptime get_uptime() const override {
     return rpc::Uptime(get_cluster_time().time_since_epoch());
   }
+  rpc::ClusterVersion get_cluster_version() const override {
+    return rpc::VersionRange().max_version;
+  }
   ClusterTime get_cluster_time() const override {
     return ClusterTime(network_.scheduler.get_elapsed_time() + network_.cluster_time_offset);
   }

@@ -81,7 +81,8 @@ ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery
   const raft::Term term = get_last_position(source).term + 1;
   ReplicaRecord record{
       .name = {parts.front().id, configuration.members.front().peer.replica, source.name.lane},
-      .raft = {.hard_state = {.term = term}, .entries = std::move(source.raft.entries)}};
+      .raft = {.hard_state = {.term = term, .loss_term = term},
+               .entries = std::move(source.raft.entries)}};
   state.descriptor.id = record.name.shard;
   state.descriptor.epoch = unassigned_epoch;
   state.descriptor.configuration = configuration;

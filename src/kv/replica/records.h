@@ -42,6 +42,7 @@ struct ShardState {
   // For a remnant: the epoch and the last log position of the replica from which it was cut.
   uint64_t source_epoch = 0;
   raft::Position source_position;
+  raft::Term loss_record_term = 0;  // Of the last entry that called Shard::record_loss().
 };
 
 struct ReplicaName {

@@ -390,6 +390,15 @@ ShardServer& Replica::get_server() {
   return *server;
 }
 
+bool Replica::has_unrecorded_loss() const {
+  const raft::Term loss_term = raft_.get_hard_state().loss_term;
+  return loss_term != 0 && loss_term >= get_state().loss_record_term;
+}
+
+void Replica::record_loss() {
+  applier_.get_state().loss_record_term = raft_.get_entry(get_applying_index()).position.term;
+}
+
 void Replica::propose_command(std::string_view command, const Responder* responder) {
   ShardServer& server = get_server();
   server.propose_command(command, responder);

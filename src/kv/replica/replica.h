@@ -169,6 +169,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   ShardData& get_data() override { return applier_.get_data(); }
   ClusterTime get_shard_time() const override { return get_state().shard_time; }
   raft::Index get_applying_index() const override { return get_applied_index() + 1; }
+  bool has_unrecorded_loss() const override;
+  void record_loss() override;
   void propose_command(std::string_view command, const Responder* responder) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;

@@ -81,6 +81,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   right_state.descriptor.id = command.right_shard;
   if (is_forced_recovery) right_state.descriptor.epoch = command.assigned_epoch;
   right_state.recent_split_positions.clear();
+  right_state.loss_record_term = 0;  // Its terms start again.
   std::vector<raft::Position>& positions = left_state.recent_split_positions;
   if (positions.size() == max_recent_split_count) positions.erase(positions.begin());
   positions.push_back(raft_.get_entry(get_applying_index()).position);
@@ -88,6 +89,9 @@ Progress Replica::apply_split(const ControlCommand& command) {
   ReplicaRecord record =
       host_.get_uninitialized_record({command.right_shard, name_.replica, name_.lane});
   record.set_state(std::move(right_state), raft::initial_position);
+  if (raft::Term& loss_term = record.raft.hard_state.loss_term; has_unrecorded_loss()) {
+    loss_term = std::max(loss_term, raft::initial_position.term);
+  }
   // A replica that may have applied this split before, and forgotten it, may also have forgotten
   // what its right half acknowledged. Otherwise the right half is newer than the restored disk,
   // even if a message created it in quarantine before this entry applied.
