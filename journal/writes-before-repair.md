@@ -1,20 +1,50 @@
-# Open: requests between `shard recover` and `verify --repair`
+# Requests between a loss of writes and `verify --repair`
 
-An independent test of the data tools recovered the shard of a source from a stale replica, which left reverse
-links without index entries. Until the repair reaches such an edge:
+An independent test of the data tools found this by recovering shards from stale replicas.
 
-- A removal does not find the reverse link, whose key contains the lost time, and leaves no record. The repair then
-  restores the edge, although the removal was acknowledged after the recovery.
-- `backup` and `export` read only forward lists, so they omit the edge and exit with status 0.
+## Symptoms and cause
 
-Neither is fixed. These options were examined, but none was built.
+| Symptom | Cause |
+|---|---|
+| The repair restored 40 of 40 edges that clients had removed after the recovery. | A removal cannot find a reverse link, whose key contains the lost time, and left no record. |
+| It restored 429 removed edges although their source's shard had lost nothing. | It did not know which side was stale. |
+| `backup` and `export` omitted edges and exited with status 0. | They read only forward lists. |
+
+## Options
+
+These were compared by argument.
 
 | Option | Obstacle |
 |---|---|
-| The repair deletes a reverse link without an index entry. | It destroys the last copy of an acknowledged add. |
-| `verify` decides. | The stored state is the same with and without the removal. |
-| A removal scans the target's list. | That takes minutes for a hub. |
-| A recovered shard records removals, and refuses enumerations, until a repair has completed. | This would fix both. It needs a new kind of key and logged commands, and must survive splits and merges. After a restore from snapshots, a shard that resumes by itself would need the mark too. |
+| Always delete a reverse link without an index entry | It destroys the last copy of an acknowledged add. |
+| A removal scans the target's list | That takes minutes for a hub. |
+| Refuse removals until the repair | A repair of a large graph takes hours. |
+| `shard recover` marks its shards | After a restore from snapshots, most shards resume without it. |
+| Refuse backups until the repair | Moving a single node's data directory would stop its backups. |
 
-The documented procedure now keeps writers and backups away until the repair has ended. The expected failures
-are in `tests/faults/test_unrepaired_edges.py`.
+## Fix
+
+1. A replica sets `HardState::loss_term` if `shard recover` created it, or if a majority of the voters was
+   quarantined with it. The last replica to leave its quarantine sees no such majority, so votes carry the term.
+2. A leader with a loss term that no entry has recorded logs a loss for its key range before any write.
+   Splits and merges keep the range, so that an intact index stays authoritative.
+3. In that range, each removal writes a tombstone beside the index entry. `EDGE.REPAIR` removes the links of an
+   edge with a tombstone, and of one whose reverse link alone is in such a range.
+4. `verify --repair` reads the IDs of the losses first. After repairing every edge it ends those losses, and the
+   shards delete their tombstones. It lists an edge as lacking properties only after a pass that removes links,
+   because an operator would add the listed edges again.
+5. `backup` and `export` verify the edges while a loss is unrepaired, and compare the IDs at their end.
+
+`verify` also dropped a stale link as "changing" while a client added and removed its edge with other times.
+A repair would then have ended the loss too early, so probes now compare only the copies with the link's time.
+
+A voter that has yet to apply the record can make a leader record a loss twice, which only asks for another repair.
+Below cluster version 5 nothing can be logged, so the record follows the upgrade.
+
+## Tests and cost
+
+`tests/integration/test_writes_before_repair.py`, `tests/faults/test_unrepaired_edges.py` and `src/graph/loss_test.cc`.
+
+The store and cluster versions rise to 5. Until the repair, a removal stores 28 more bytes, and a backup also does
+the scans of `verify`. A backup or export always asks each shard twice. The repair scans the keys of each affected
+shard once more. None of these times was measured.

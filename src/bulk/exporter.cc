@@ -8,6 +8,7 @@
 #include "base/progress.h"
 #include "bulk/file.h"
 #include "bulk/scanner.h"
+#include "bulk/verify/scan_validator.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -23,11 +24,8 @@ std::string format_rows(const ScanBatch& batch) {
   return rows;
 }
 
-}  // namespace
-
-absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_type,
-                                      OutputFile& file) {
-  RETURN_IF_ERROR(check_edge_type_exists(pool.get_control_client(), edge_type));
+absl::StatusOr<uint64_t> write_edges(ClientPool& pool, const std::string& edge_type,
+                                     OutputFile& file) {
   RETURN_IF_ERROR(file.write("source,target,time,properties\n"));
   ProgressReporter progress("export", "edges");
   std::mutex file_mutex;
@@ -40,8 +38,20 @@ absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_
   RETURN_IF_ERROR(scan_all_lists(
       pool, {.edge_type = edge_type, .with_properties = true, .skips_repeated_edges = true},
       write_batch));
-  RETURN_IF_ERROR(file.commit());
   return progress.get_count();
+}
+
+}  // namespace
+
+absl::StatusOr<uint64_t> export_edges(ClientPool& pool, const std::string& edge_type,
+                                      OutputFile& file) {
+  RETURN_IF_ERROR(check_edge_type_exists(pool.get_control_client(), edge_type));
+  ScanValidator validator(pool, {edge_type});
+  RETURN_IF_ERROR(validator.validate_start());
+  ASSIGN_OR_RETURN(const uint64_t edge_count, write_edges(pool, edge_type, file));
+  RETURN_IF_ERROR(validator.validate_end());
+  RETURN_IF_ERROR(file.commit());
+  return edge_count;
 }
 
 }  // namespace hivegraph::bulk

@@ -24,7 +24,7 @@ class ReplicaPrinter {
     if (key.front() == kv::user_key_prefix) {
       print_key("key", key, value.substr(kv::value_marker_size_bytes));
     }
-    if (key.front() != graph::key_space_prefix) return;
+    if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key)) return;
     const auto section = graph::Section::from_key(key);
     const graph::VertexId vertex = graph::invert_vertex_hash(section.get_vertex_hash());
     if (key.size() == graph::properties_key_size_bytes) {

@@ -9,6 +9,7 @@
 
 #include "base/status.h"
 #include "base/types.h"
+#include "graph/loss.h"
 #include "graph/types.h"
 #include "kv/reply_credit.h"
 #include "kv/write_deadline.h"
@@ -213,10 +214,24 @@ class GraphService {
                           ResultCallback<Page> on_done) = 0;
 
   // Makes the index entry of `edge` and its two links with `time_ms` agree. They are restored if
-  // the index has that time, or has no entry while the reverse link exists. Otherwise the links are
-  // removed. For use after a shard has lost data; it never undoes a concurrent write.
+  // the index has that time, or can have lost its entry while the reverse link exists. Otherwise
+  // the links are removed. For use after a shard has lost data; it undoes no write that follows the
+  // loss.
   virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
                            Callback<const absl::Status&> on_done) = 0;
+
+  // Like repair_edge(), but changes nothing where that would restore an index entry.
+  virtual void repair_links(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
+                            Callback<const absl::Status&> on_done) = 0;
+
+  // These two address the shard of `key`, which must be in the graph's key space. They and
+  // repair_links() return FailedPrecondition below `loss_record_version`.
+  virtual void read_losses(std::string_view key, MonotonicTime deadline,
+                           ResultCallback<LossPage> on_done) = 0;
+  // Declares that every edge has been repaired since the loss was read. Each call does a bounded
+  // part of the work, so repeat it until the loss is Repaired.
+  virtual void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
+                          Callback<const absl::Status&> on_done) = 0;
 
   // Returns the lists that this reactor's callers read most, hottest first.
   virtual std::vector<HotList> get_hot_lists(size_t max_list_count) = 0;

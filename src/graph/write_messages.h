@@ -32,9 +32,12 @@ enum class WriteStep : uint8_t {
   // stays, because an earlier leader can have acknowledged it, but a waiting sender must repeat the
   // repair.
   ExpireRepair,
+  UpdateLoss,  // Changes the LossSet. The header has no edges, and is followed by a LossUpdate.
+  // Not logged: asks for the next UpdateLoss of the loss whose ID is `version`. The reply is empty.
+  EndRepair,
 };
 
-inline constexpr WriteStep last_write_step = WriteStep::ExpireRepair;
+inline constexpr WriteStep last_write_step = WriteStep::EndRepair;
 
 // Returns the section whose shard executes `step` when it is sent as a request.
 constexpr SectionKind get_step_section(WriteStep step) {
@@ -63,7 +66,10 @@ struct WriteHeader {
   uint8_t has_properties : 1 = 0;
   uint8_t is_retry : 1 = 0;    // Set by the leader from kv::Request.
   uint8_t is_restore : 1 = 0;  // See IntentRecord.
-  uint8_t reserved : 3 = 0;
+  // These two are for the Begin of a repair.
+  uint8_t is_reverse_unrepaired : 1 = 0;  // The LossPhase of the reverse link.
+  uint8_t skips_restore : 1 = 0;
+  uint8_t reserved : 1 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.

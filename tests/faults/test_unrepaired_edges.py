@@ -3,7 +3,6 @@
 import pytest
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline, wait_until
-from known_issues import detect_known_issue, expect_known_issue
 
 EDGES = {(source, source + 1000): (5, b"") for source in range(1000)}
 
@@ -40,22 +39,18 @@ def one_sided_edge(create_cluster) -> tuple[Cluster, tuple[int, int]]:
     )
 
 
-@expect_known_issue("verify --repair restores an edge that was removed after the recovery")
 def test_repair_keeps_a_removal_that_follows_the_recovery(one_sided_edge):
     cluster, edge = one_sided_edge
     execute = cluster.connect().execute_command
     assert execute("EDGE.ADD", "follow", *edge) == 1
     assert execute("EDGE.REMOVE", "follow", *edge) == 1
     assert cluster.run_json("verify", "--repair", check=False)["repaired_count"] > 0
-    with detect_known_issue():
-        assert execute("EDGE.GET", "follow", *edge) is None
+    assert execute("EDGE.GET", "follow", *edge) is None
 
 
-@expect_known_issue("backup and export silently omit the edges that verify --repair restores")
 def test_export_before_the_repair_fails_or_holds_every_edge(one_sided_edge):
     cluster, (source, target) = one_sided_edge
     result = cluster.run("export", "-", "--type=follow", check=False)
     cluster.run("verify", "--repair", check=False)
     assert (source, target) in export_edges(cluster, "follow")
-    with detect_known_issue():
-        assert result.returncode != 0 or f"\n{source},{target}," in result.stdout
+    assert result.returncode != 0 or f"\n{source},{target}," in result.stdout

@@ -48,6 +48,8 @@ class FakeGraph:
             case ["ADMIN.CHECKSUM"]:
                 result = {"shard_count": 1, "divergent_shards": self.divergent_shards}
                 return json.dumps(result).encode()
+            case ["EDGE.LOSSES", 0]:
+                return [b"0", []]
             case ["EDGE.TYPES"]:
                 return [b"follow"]
             case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:

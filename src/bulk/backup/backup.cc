@@ -11,6 +11,7 @@
 #include "bulk/key_scanner.h"
 #include "bulk/scanner.h"
 #include "bulk/type_enumerator.h"
+#include "bulk/verify/scan_validator.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -95,6 +96,8 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
   const std::vector<std::string> edge_types = client::get_edge_types(pool.get_control_client());
   RETURN_IF_ERROR(claim_empty_directory(directory));
   const absl::Cleanup release = [&] { release_directory(directory); };
+  ScanValidator validator(pool, edge_types);
+  RETURN_IF_ERROR(validator.validate_start());
   ProgressReporter progress("backup", "records");
   ASSIGN_OR_RETURN(const VerticesByType sources,
                    enumerate_small_types(pool, edge_types.size(), client::Direction::Out));
@@ -105,6 +108,7 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
     ASSIGN_OR_RETURN(manifest.edge_types.emplace_back(),
                      back_up_edges(pool, request, path_prefix, progress));
   }
+  RETURN_IF_ERROR(validator.validate_end());
   ASSIGN_OR_RETURN(manifest.key_value_file,
                    back_up_keys(pool.get_control_client(), directory / "keys.gz", progress));
   RETURN_IF_ERROR(write_manifest(directory, manifest));

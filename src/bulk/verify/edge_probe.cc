@@ -46,7 +46,7 @@ std::vector<EdgeState> find_inconsistent_edges(client::Client& client, const std
     const std::vector<EdgeState> new_states = probe_edges(client, edge_type, states);
     const std::vector<EdgeState> old_states = std::exchange(states, {});
     for (size_t index = 0; index < new_states.size(); ++index) {
-      const bool is_unchanged = round == 0 || new_states[index] == old_states[index];
+      const bool is_unchanged = round == 0 || new_states[index].has_same_copies(old_states[index]);
       if (is_unchanged && !new_states[index].is_consistent()) states.push_back(new_states[index]);
     }
   }

@@ -18,11 +18,15 @@ struct EdgeState {
   bool has_reverse_link = false;
   std::optional<uint64_t> indexed_time_ms;
 
+  bool is_indexed() const { return indexed_time_ms == edge.time_ms; }
   bool is_consistent() const {
-    return has_forward_link == has_reverse_link &&
-           has_forward_link == (indexed_time_ms == edge.time_ms);
+    return has_forward_link == has_reverse_link && has_forward_link == is_indexed();
   }
-  bool operator==(const EdgeState&) const = default;
+  // Writes of the edge with other times neither cause nor repair an inconsistency of this one.
+  bool has_same_copies(const EdgeState& other) const {
+    return has_forward_link == other.has_forward_link &&
+           has_reverse_link == other.has_reverse_link && is_indexed() == other.is_indexed();
+  }
 };
 
 // Returns those of `edges` that show the same inconsistent state in many consecutive probes.

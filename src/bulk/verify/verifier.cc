@@ -7,12 +7,14 @@
 #include <mutex>
 #include <nlohmann/json.hpp>
 
+#include "base/containers.h"
 #include "base/progress.h"
 #include "bulk/scanner.h"
 #include "bulk/type_enumerator.h"
 #include "bulk/verify/degree_probe.h"
 #include "bulk/verify/edge_probe.h"
 #include "bulk/verify/failure_probe.h"
+#include "bulk/verify/losses.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -21,6 +23,12 @@ using client::Direction;
 
 constexpr size_t max_listed_finding_count = 100;
 constexpr size_t max_suspect_list_count = 4096;  // For each worker.
+
+enum class RepairMode : uint8_t {
+  None,
+  WithoutLosses,  // No shard knows whether an edge without an index entry was removed.
+  WithLosses,
+};
 
 enum class EdgeCopy : uint8_t { ForwardLink, ReverseLink, IndexEntry };
 
@@ -78,7 +86,7 @@ class TypeVerifier {
   using Vertices = decltype(ScanRequest::vertices);
 
   TypeVerifier(ClientPool& pool, std::string edge_type, Vertices sources, Vertices targets,
-               bool repair, VerifySummary& summary)
+               RepairMode repair, VerifySummary& summary)
       : pool_(pool),
         edge_type_(std::move(edge_type)),
         sources_(sources),
@@ -159,27 +167,43 @@ class TypeVerifier {
     for (const EdgeState& state : states) {
       const std::lock_guard lock(summary_mutex_);
       add_finding(describe_edge_state(edge_type_, state), summary_);
+      ++summary_.inconsistent_edge_count;
     }
-    if (repair_) repair_edges(client, states);
+    if (repair_ != RepairMode::None) repair_edges(client, std::move(states));
   }
 
-  void repair_edges(client::Client& client, std::span<const EdgeState> states) {
+  // Returns the edges that remain inconsistent.
+  std::vector<EdgeState> send_repairs(client::Client& client, std::span<const EdgeState> states,
+                                      bool restores_index_entries) const {
     std::vector<client::Command> repairs;
     std::vector<TimedEdge> edges;
     for (const EdgeState& state : states) {
       const auto [source, target, time_ms] = edges.emplace_back(state.edge);
       repairs.push_back({"EDGE.REPAIR", edge_type_, std::to_string(source), std::to_string(target),
                          std::to_string(time_ms)});
+      if (!restores_index_entries) repairs.back().emplace_back("NORESTORE");
+    }
+    execute_all(client, repairs);
+    return find_inconsistent_edges(client, edge_type_, edges);
+  }
+
+  void repair_edges(client::Client& client, std::vector<EdgeState> states) {
+    const size_t edge_count = states.size();
+    // The removed edges go first, because writing their properties again would add them.
+    if (repair_ == RepairMode::WithLosses) {
+      states = send_repairs(client, states, /*restores_index_entries=*/false);
+    }
+    for (const EdgeState& state : states) {
       // Printed first, because no later run can tell a repaired edge from one without properties.
       if (has_lost_properties(state)) {
         print_message(fmt::format("restoring without properties: {} {} -> {} at time {}",
-                                  edge_type_, source, target, time_ms));
+                                  edge_type_, state.edge.source, state.edge.target,
+                                  state.edge.time_ms));
       }
     }
-    execute_all(client, repairs);
-    const std::vector<EdgeState> unrepaired = find_inconsistent_edges(client, edge_type_, edges);
+    const auto unrepaired = send_repairs(client, states, /*restores_index_entries=*/true);
     const std::lock_guard lock(summary_mutex_);
-    summary_.repaired_count += states.size() - unrepaired.size();
+    summary_.repaired_count += edge_count - unrepaired.size();
     summary_.restored_without_properties_count +=
         std::ranges::count_if(states, has_lost_properties) -
         std::ranges::count_if(unrepaired, has_lost_properties);
@@ -224,7 +248,7 @@ class TypeVerifier {
   std::string edge_type_;
   Vertices sources_;
   Vertices targets_;
-  bool repair_;
+  RepairMode repair_;
   BalanceTable balances_{choose_bucket_bit_count()};
   std::mutex summary_mutex_;
   VerifySummary& summary_;
@@ -252,19 +276,41 @@ void compare_replica_checksums(const client::Client& control_client, VerifySumma
   }
 }
 
-}  // namespace
-
-absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
-  VerifySummary summary;
-  compare_replica_checksums(pool.get_control_client(), summary);
+absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& selected_types,
+                          RepairMode repair, VerifySummary& summary) {
   const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
   ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out));
   ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
   for (size_t index = 0; index < types.size(); ++index) {
+    if (!contains(selected_types, types[index])) continue;
     TypeVerifier verifier(pool, types[index], sources[index], targets[index], repair, summary);
     RETURN_IF_ERROR(verifier.verify_edges());
   }
+  return absl::OkStatus();
+}
+
+}  // namespace
+
+absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
+  client::Client& client = pool.get_control_client();
+  VerifySummary summary;
+  compare_replica_checksums(client, summary);
+  const std::optional<LossSummary> losses = repair ? read_losses(client) : std::nullopt;
+  RepairMode mode = repair ? RepairMode::WithoutLosses : RepairMode::None;
+  if (losses && losses->needs_repair) mode = RepairMode::WithLosses;
+  RETURN_IF_ERROR(verify_types(pool, client::get_edge_types(client), mode, summary));
+  if (losses && summary.repaired_count == summary.inconsistent_edge_count) {
+    RETURN_IF_ERROR(check_no_loss_since(client, *losses));
+    end_repair(client, *losses);
+  }
   return summary;
+}
+
+absl::StatusOr<uint64_t> count_inconsistent_edges(ClientPool& pool,
+                                                  const std::vector<std::string>& edge_types) {
+  VerifySummary summary;
+  RETURN_IF_ERROR(verify_types(pool, edge_types, RepairMode::None, summary));
+  return summary.inconsistent_edge_count;
 }
 
 }  // namespace hivegraph::bulk

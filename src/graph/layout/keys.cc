@@ -3,6 +3,17 @@
 #include <absl/numeric/int128.h>
 
 namespace hivegraph::graph {
+namespace {
+
+constexpr std::string_view tombstone_suffix = "t";
+
+Key extend_index_key(const EdgeId& edge, std::string_view suffix) {
+  Key key = get_edge_key(edge, /*time_ms=*/0, SectionKind::Index);
+  key.append(suffix);
+  return key;
+}
+
+}  // namespace
 
 VertexId invert_vertex_hash(uint64_t hash) {
   // The factors are the inverses, modulo 2^64, of those in mix_bits().
@@ -21,10 +32,12 @@ Section Section::from_key(std::string_view key) {
   return section;
 }
 
-Key get_properties_key(const EdgeId& edge) {
-  Key key = get_edge_key(edge, /*time_ms=*/0, SectionKind::Index);
-  key.append("p");
-  return key;
+Key get_properties_key(const EdgeId& edge) { return extend_index_key(edge, "p"); }
+
+Key get_tombstone_key(const EdgeId& edge) { return extend_index_key(edge, tombstone_suffix); }
+
+bool is_tombstone_key(std::string_view key) {
+  return key.size() > position_key_size_bytes && key.ends_with(tombstone_suffix);
 }
 
 }  // namespace hivegraph::graph

@@ -3,6 +3,7 @@
 //   section start   'g', hash of the vertex (8), type (2), section kind (1)
 //   position        section start, complement of the time (6), complement of the neighbor (8)
 //   properties      position in the edge index, 'p'
+//   tombstone       position in the edge index, 't'
 //
 // Keys ascend from the newest link to the oldest. The edge index is ordered by neighbor alone, so
 // its positions have time zero. A shard boundary is a position, or no longer than a section start.
@@ -138,5 +139,9 @@ inline Key get_edge_key(const EdgeId& edge, uint64_t time_ms, SectionKind kind) 
 }
 
 Key get_properties_key(const EdgeId& edge);
+
+// A tombstone records that a client has removed the edge since its shard lost writes.
+Key get_tombstone_key(const EdgeId& edge);
+bool is_tombstone_key(std::string_view key);
 
 }  // namespace hivegraph::graph

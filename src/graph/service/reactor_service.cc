@@ -27,6 +27,13 @@ auto map_result(ResultCallback<T> on_done, Convert convert) {
   };
 }
 
+template <typename T>
+ResultCallback<T> discard_value(Callback<const absl::Status&> on_done) {
+  return [on_done = std::move(on_done)](const absl::StatusOr<T>& result) mutable {
+    on_done(result.status());
+  };
+}
+
 // Validates the arguments of each operation and passes it to its component.
 class ReactorService final : public GraphService {
  public:
@@ -59,18 +66,33 @@ class ReactorService final : public GraphService {
 
   void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
                    Callback<const absl::Status&> on_done) override {
-    ResultCallback<bool> on_written = [on_done = std::move(on_done)](const auto& result) mutable {
-      on_done(result.status());
-    };
-    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
-    const Link link{time_ms, edge.source};
-    pages_.read_page({edge.get_reverse_list(), {link, link}, 1},
-                     deadline.get_time(context_.reactor.get_time(), context_.endpoint),
-                     [=, this, on_written = std::move(on_written)](const auto& page) mutable {
-                       if (!page.ok()) return on_written(page.status());
-                       write_edge({.is_add = static_cast<uint8_t>(page->size()), .is_repair = 1},
-                                  edge, time_ms, {}, deadline, std::move(on_written));
-                     });
+    start_repair({.is_repair = 1}, edge, time_ms, deadline,
+                 discard_value<bool>(std::move(on_done)));
+  }
+
+  void repair_links(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
+                    Callback<const absl::Status&> on_done) override {
+    ResultCallback<bool> on_written = discard_value<bool>(std::move(on_done));
+    if (!require_loss_records(on_written)) return;
+    start_repair({.is_repair = 1, .skips_restore = 1}, edge, time_ms, deadline,
+                 std::move(on_written));
+  }
+
+  void read_losses(std::string_view key, MonotonicTime deadline,
+                   ResultCallback<LossPage> on_done) override {
+    if (!require_loss_records(on_done)) return;
+    context_.router.send_request(key, view_bytes(ReadKind::Losses),
+                                 {kv::RequestKind::Read, kv::Priority::Interactive, deadline},
+                                 map_result(std::move(on_done), decode<LossPage>));
+  }
+
+  void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
+                  Callback<const absl::Status&> on_done) override {
+    auto on_reply = discard_value<std::string_view>(std::move(on_done));
+    if (!require_loss_records(on_reply)) return;
+    context_.router.send_request(
+        key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
+        {kv::RequestKind::Write, kv::Priority::Bulk, deadline}, std::move(on_reply));
   }
 
   void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,
@@ -234,6 +256,44 @@ class ReactorService final : public GraphService {
   GraphStatistics get_statistics() const override { return context_.statistics; }
 
  private:
+  // Adds the state of the reverse link to `header`, and sends it to the index entry.
+  void start_repair(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
+                    kv::WriteDeadline deadline, ResultCallback<bool> on_done) {
+    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done)) return;
+    const MonotonicTime read_deadline =
+        deadline.get_time(context_.reactor.get_time(), context_.endpoint);
+    auto on_page = [=, this,
+                    on_done = std::move(on_done)](const absl::StatusOr<Page>& page) mutable {
+      if (!page.ok()) return on_done(page.status());
+      header.is_add = page->size();
+      if (header.is_add == 0 || context_.endpoint.get_cluster_version() < loss_record_version) {
+        return write_edge(header, edge, time_ms, {}, deadline, std::move(on_done));
+      }
+      const Key key = get_edge_key(edge, time_ms, SectionKind::Reverse);
+      read_losses(
+          key.view(), read_deadline,
+          [=, this, on_done = std::move(on_done)](const absl::StatusOr<LossPage>& reply) mutable {
+            if (!reply.ok()) return on_done(reply.status());
+            header.is_reverse_unrepaired = static_cast<uint8_t>(
+                find_loss_phase(reply->losses, key.view()) == LossPhase::Unrepaired);
+            write_edge(header, edge, time_ms, {}, deadline, std::move(on_done));
+          });
+    };
+    const Link link{time_ms, edge.source};
+    pages_.read_page({edge.get_reverse_list(), {link, link}, 1}, read_deadline, std::move(on_page));
+  }
+
+  // Consumes `on_done` and returns false if a member may not know the messages about losses.
+  template <typename T>
+  bool require_loss_records(ResultCallback<T>& on_done) {
+    const rpc::ClusterVersion version = context_.endpoint.get_cluster_version();
+    if (version >= loss_record_version) return true;
+    complete_later<T>(on_done, absl::FailedPreconditionError(
+                                   fmt::format("the cluster version must be at least {}, but is {}",
+                                               loss_record_version, version)));
+    return false;
+  }
+
   void sample_write(const EdgeId& edge) {
     const uint64_t period = context_.options.read_sampling_period;
     writes_until_sample_ = compute_sampling_interval(period, mix_bits(++write_sample_count_));

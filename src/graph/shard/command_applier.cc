@@ -1,5 +1,7 @@
 #include "graph/shard/command_applier.h"
 
+#include "base/codec.h"
+
 namespace hivegraph::graph {
 namespace {
 
@@ -45,6 +47,9 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     state_.seals.holder_keys.emplace(bytes.substr(sizeof(WriteHeader)));
   } else if (step == WriteStep::Unseal) {
     state_.seals.holder_keys.clear();
+  } else if (step == WriteStep::UpdateLoss) {
+    update_loss(decode_trusted<LossUpdate>(bytes.substr(sizeof(WriteHeader))));
+    if (responder != nullptr) state_.shard.send_reply(*responder, "");
   } else {
     const WriteCommand command(bytes);
     if (!apply_records(command)) return kv::Progress::Blocked;
@@ -72,6 +77,36 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
       if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
     }
   }
+}
+
+void CommandApplier::update_loss(const LossUpdate& update) {
+  if (update.loss.phase == LossPhase::Unrepaired) {
+    // A recovery can apply the command to a part of the range that it was proposed for.
+    state_.loss_set = LossSet{{update.loss}}.select_losses(storage_.range);
+    state_.shard.record_loss();
+    return;
+  }
+  for (const std::string& key : update.tombstone_keys) {
+    if (find_loss_phase(state_.loss_set.losses, key) == LossPhase::Cleaning) put_value(key, {});
+  }
+  state_.loss_set.advance_phase(update.loss);
+}
+
+bool CommandApplier::is_index_entry_unrepaired(const EdgeId& edge) const {
+  const std::vector<Loss>& losses = state_.loss_set.losses;
+  return !losses.empty() &&
+         find_loss_phase(losses, get_tombstone_key(edge).view()) == LossPhase::Unrepaired;
+}
+
+std::optional<bool> CommandApplier::is_known_removed(const WriteHeader& header,
+                                                     const EdgeId& edge) const {
+  // If neither shard has recorded a loss, the reverse link can be the last copy of an add.
+  if (!is_index_entry_unrepaired(edge)) return header.is_reverse_unrepaired != 0;
+  const auto tombstone_size_bytes = storage_.data.read_keys([&] {
+    const auto value = storage_.data.find(get_tombstone_key(edge).view());
+    return value ? std::optional<uint8_t>(value->size()) : std::nullopt;
+  });
+  return tombstone_size_bytes ? std::optional(*tombstone_size_bytes > 0) : std::nullopt;
 }
 
 bool CommandApplier::apply_records(const WriteCommand& command) {
@@ -129,9 +164,13 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
                             .is_add = header.is_add != 0,
                             .is_repair = header.is_repair != 0};
   const std::optional<Outcome> outcome = decide_write(command, intent, list);
-  if (outcome) {
-    state_.outcomes.record_command_outcome(
-        header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
+  if (!outcome) return std::nullopt;
+  state_.outcomes.record_command_outcome(
+      header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
+  if (!intent.is_add && !intent.is_repair && is_index_entry_unrepaired(intent.edge)) {
+    // The removal cannot find links whose times the index has lost. If it aborts, the index entry
+    // returns and takes precedence.
+    put_value(get_tombstone_key(intent.edge).view(), "1");
   }
   return outcome;
 }
@@ -146,6 +185,11 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
   if (intent.is_repair && exists) {
     intent.is_add = stored->time_ms == intent.time_ms;
   } else if (intent.is_repair) {
+    const auto is_removed =
+        intent.is_add ? is_known_removed(command.get_header(), intent.edge) : true;
+    if (!is_removed) return std::nullopt;
+    intent.is_add = !*is_removed;
+    if (intent.is_add && command.get_header().skips_restore != 0) return Outcome::Unchanged;
     // A client can have removed the edge since its reverse link was seen.
     intent.is_restore = intent.is_add;
     intent.is_repair = !intent.is_add;
@@ -193,6 +237,13 @@ void CommandApplier::store_properties(const EdgeId& edge, std::string_view prope
   storage_.data.write_keys([&] {
     if (!properties.empty()) list.mark_properties();
     if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
+    return true;
+  });
+}
+
+void CommandApplier::put_value(std::string_view key, std::string_view value) const {
+  storage_.data.write_keys([&] {
+    storage_.data.put(key, value);
     return true;
   });
 }
@@ -299,12 +350,7 @@ bool CommandApplier::undo_change(const Intent& intent) {
 
 void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
   const bool is_present = intent.is_add == (outcome == Outcome::Applied);
-  if (intent.has_properties && !is_present) {
-    storage_.data.write_keys([&] {
-      storage_.data.put(get_properties_key(intent.edge).view(), {});
-      return true;
-    });
-  }
+  if (intent.has_properties && !is_present) put_value(get_properties_key(intent.edge).view(), {});
   if (coordinator_ != nullptr) coordinator_->report_outcome(intent, outcome);
   state_.intents.erase_intent(intent);
 }

@@ -24,6 +24,8 @@ class CommandApplier {
 
  private:
   void confirm_intents(std::string_view id_bytes);
+  void update_loss(const LossUpdate& update);
+  bool is_index_entry_unrepaired(const EdgeId& edge) const;
   // Returns false if an edge must wait for a load. The next call resumes at that edge.
   [[nodiscard]] bool apply_records(const WriteCommand& command);
 
@@ -32,6 +34,8 @@ class CommandApplier {
   std::optional<Outcome> begin_write(const WriteCommand& command, const EdgeRecord& record);
   std::optional<Outcome> decide_write(const WriteCommand& command, IntentRecord intent,
                                       ForwardList& list);
+  // Whether `edge`, which has a reverse link and no index entry, is known to have been removed.
+  std::optional<bool> is_known_removed(const WriteHeader& header, const EdgeId& edge) const;
   std::optional<Outcome> prepare_link(const WriteHeader& header, const EdgeRecord& record);
   std::optional<Outcome> commit_link(const WriteHeader& header, const EdgeRecord& record);
   std::optional<Outcome> finalize_version(const WriteHeader& header, const EdgeRecord& record);
@@ -39,6 +43,7 @@ class CommandApplier {
   // Makes the change of `record` and stores it. Returns null if a key is not cached.
   Intent* log_intent(const IntentRecord& record, ForwardList& list);
   void store_properties(const EdgeId& edge, std::string_view properties, ForwardList& list) const;
+  void put_value(std::string_view key, std::string_view value) const;
   [[nodiscard]] bool undo_change(const Intent& intent);
   void finalize_intent(Intent& intent, Outcome outcome);
 

@@ -14,6 +14,7 @@ struct SavedState {
   IntentTable::Snapshot intents;
   CommandProgress command_progress;
   SealSet seals;
+  LossSet loss_set;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -62,8 +63,9 @@ kv::Progress GraphStateMachine::apply_command(std::string_view command,
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record = encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
-                                               state_.command_progress, state_.seals});
+  const std::string record =
+      encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
+                        state_.command_progress, state_.seals, state_.loss_set});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -77,6 +79,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   state_.last_version = saved.last_version;
   state_.command_progress = saved.command_progress;
   state_.seals = std::move(saved.seals);
+  state_.loss_set = std::move(saved.loss_set);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
@@ -99,6 +102,8 @@ kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& ri
   other.state_.last_version = state_.last_version;
   other.state_.seals = state_.seals.select_seals(right_range);
   state_.seals = state_.seals.select_seals(left_range);
+  other.state_.loss_set = state_.loss_set.select_losses(right_range);
+  state_.loss_set = state_.loss_set.select_losses(left_range);
   other.split_policy_.add_candidates(split_policy_, right_range);
   return kv::Progress::Done;
 }
@@ -114,6 +119,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   state_.last_version = std::max(state_.last_version, other.state_.last_version);
   const auto& holder_keys = other.state_.seals.holder_keys;
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
+  for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());
   split_policy_.add_candidates(other.split_policy_, right_range);
@@ -123,6 +129,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
 void GraphStateMachine::start_serving() {
   HIVEGRAPH_CHECK(context_ != nullptr, "a graph shard serves before GraphNode::create_service()");
   local_node_ = context_->common.endpoint.get_local_address().node;
+  loss_recorder_ = std::make_unique<LossRecorder>(state_, context_->common);
   coordinator_ = std::make_shared<Coordinator>(state_, *context_);
   coordinator_->resume_intents();
   sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
@@ -137,11 +144,14 @@ void GraphStateMachine::stop_serving() {
   coordinator_->discard_replies();
   coordinator_.reset();
   vertex_scanner_.reset();
+  loss_recorder_.reset();
   split_policy_.stop_serving();
 }
 
 kv::Progress GraphStateMachine::execute_read(const kv::Request& request) {
-  if (load_value<ReadKind>(request.payload.data()) == ReadKind::Vertices) {
+  const auto kind = load_value<ReadKind>(request.payload.data());
+  if (kind == ReadKind::Losses) return loss_recorder_->read_losses(request);
+  if (kind == ReadKind::Vertices) {
     vertex_scanner_->start_scan(request);
     return kv::Progress::Done;
   }
@@ -163,6 +173,10 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 }
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
+  loss_recorder_->record_pending_loss();
+  if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
+    return loss_recorder_->end_repair(request);
+  }
   if (!state_.seals.holder_keys.empty() && sealer_->hold_write(request)) return;
   coordinator_->receive_write(request);
 }

@@ -6,6 +6,7 @@
 #include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
+#include "graph/shard/loss_recorder.h"
 #include "graph/shard/sealer.h"
 #include "graph/shard/split_policy.h"
 #include "graph/shard/vertex_scanner.h"
@@ -55,6 +56,7 @@ class GraphStateMachine final : public kv::StateMachine {
   // Set while the replica serves.
   NodeId local_node_{};
   std::shared_ptr<Coordinator> coordinator_;
+  std::unique_ptr<LossRecorder> loss_recorder_;
   std::unique_ptr<Sealer> sealer_;
   std::unique_ptr<GapTracker> gap_tracker_;
   std::unique_ptr<VertexScanner> vertex_scanner_;

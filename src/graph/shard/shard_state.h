@@ -6,6 +6,7 @@
 
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
+#include "graph/shard/loss_set.h"
 #include "graph/shard/outcome_table.h"
 #include "graph/shard/seal_set.h"
 #include "graph/shard/undecided_links.h"
@@ -39,6 +40,7 @@ struct ShardState {
   uint64_t last_version = 0;  // The greatest that the shard has assigned or prepared.
   CommandProgress command_progress;
   SealSet seals;
+  LossSet loss_set;
 
   // The results so far of the command in progress, for the leader.
   Outcomes command_outcomes;

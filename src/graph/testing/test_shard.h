@@ -41,6 +41,8 @@ class TestShard final : public kv::Shard {
   kv::ShardData& get_data() override { return storage_.data; }
   ClusterTime get_shard_time() const override { return shard_time; }
   raft::Index get_applying_index() const override { return applied_index_ + 1; }
+  bool has_unrecorded_loss() const override { return has_lost_writes; }
+  void record_loss() override { has_lost_writes = false; }
 
   void propose_command(std::string_view command, const kv::Responder* responder) override {
     log_.push_back({std::string(command), endpoint_.get_cluster_time()});
@@ -65,7 +67,8 @@ class TestShard final : public kv::Shard {
   kv::Route route;
   ClusterTime shard_time;
   std::unique_ptr<kv::StateMachine> machine;
-  bool is_paused = false;  // Call wake_reads() after clearing it.
+  bool is_paused = false;        // Call wake_reads() after clearing it.
+  bool has_lost_writes = false;  // Takes effect when serving starts.
   std::string requested_split_key;
 
  private:

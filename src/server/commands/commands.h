@@ -17,6 +17,8 @@ HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge, create_type;
 // edge_read_commands.cc
 HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
     list_vertices, enumerate_lists, read_index, list_types, list_routes;
+// loss_commands.cc
+HandlerFunction list_losses, end_repair;
 // multi_list_commands.cc
 HandlerFunction merge_lists, intersect_lists;
 // key_value_commands.cc

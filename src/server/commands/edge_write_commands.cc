@@ -122,10 +122,13 @@ void add_many_edges(Request& request, ArgumentReader& arguments) {
 void repair_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
+  const auto repair = arguments.consume_keyword("NORESTORE") ? &graph::GraphService::repair_links
+                                                             : &graph::GraphService::repair_edge;
+  if (!arguments.empty()) arguments.reject_option();
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
-  request.get_services().graph.repair_edge(*edge, time_ms, request.get_write_deadline(),
-                                           request.make_status_completion());
+  (request.get_services().graph.*repair)(*edge, time_ms, request.get_write_deadline(),
+                                         request.make_status_completion());
 }
 
 void create_type(Request& request, ArgumentReader& arguments) {

@@ -1,0 +1,28 @@
+// The records that shards keep of a recovery or restore. See journal/writes-before-repair.md.
+#pragma once
+
+#include <absl/container/btree_set.h>
+
+#include <optional>
+#include <string>
+
+#include "base/status.h"
+#include "hivegraph/client.h"
+
+namespace hivegraph::bulk {
+
+struct LossSummary {
+  absl::btree_set<std::string> ids;  // Includes the repaired losses.
+  bool needs_repair = false;
+};
+
+// Asks every shard of the graph. Returns nullopt if the cluster's version is too low to record
+// losses.
+std::optional<LossSummary> read_losses(client::Client& client);
+
+absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier);
+
+// Declares that every edge has been repaired since `losses` was read.
+void end_repair(client::Client& client, const LossSummary& losses);
+
+}  // namespace hivegraph::bulk

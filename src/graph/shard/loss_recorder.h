@@ -1,0 +1,34 @@
+#pragma once
+
+#include "graph/reactor_context.h"
+#include "graph/shard/shard_state.h"
+
+namespace hivegraph::graph {
+
+// Proposes the changes of a serving shard's LossSet.
+class LossRecorder {
+ public:
+  LossRecorder(ShardState& state, ReactorContext& context);
+
+  // Must precede each write, so that no removal applies before the record of an earlier loss.
+  void record_pending_loss() {
+    if (has_pending_loss_ && context_.endpoint.get_cluster_version() >= loss_record_version) {
+      propose_loss();
+    }
+  }
+
+  kv::Progress read_losses(const kv::Request& request);
+  // Takes one step of WriteStep::EndRepair.
+  void end_repair(const kv::Request& request);
+
+ private:
+  void propose_loss();
+  void delete_tombstones(const Loss& loss, const kv::Request& request);
+  void propose_update(const LossUpdate& update, const kv::Responder* responder);
+
+  ShardState& state_;
+  ReactorContext& context_;
+  bool has_pending_loss_;  // The shard has an unrecorded loss, which this object has not proposed.
+};
+
+}  // namespace hivegraph::graph

@@ -1,0 +1,122 @@
+"""Requests between a restore from snapshots of different moments and `verify --repair`."""
+
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+import redis
+from edge_files import export_edges, import_edges
+from harness import Cluster, execute_pipeline
+
+Edge = tuple[int, int]
+
+EDGES = {(source, source + 1000): (5, b"") for source in range(300)}
+
+
+@pytest.fixture
+def two_nodes(start_cluster: Callable[..., Cluster]) -> Cluster:
+    """A cluster in which each node has the only replicas of some shards."""
+    cluster = start_cluster(2, replica_count=1, server_arguments=["--balancing=false"])
+    cluster.wait_until_healthy()
+    return cluster
+
+
+def lose_writes_of_first_node(
+    cluster: Cluster, snapshot: Path, write: Callable[[], object]
+) -> None:
+    node = cluster.nodes[0]
+    node.stop()
+    shutil.copytree(node.data_directory, snapshot)
+    node.start()
+    cluster.wait_until_healthy()
+    write()
+    node.delete_data()
+    shutil.copytree(snapshot, node.data_directory)
+    node.start()
+    cluster.wait_until_healthy()
+
+
+def remove_edges(cluster: Cluster, edges: list[Edge]) -> set[int]:
+    commands = [("EDGE.REMOVE", "follow", *edge) for edge in edges]
+    return set(execute_pipeline(cluster.connect(), commands))
+
+
+def list_reverse_only_edges(cluster: Cluster) -> list[Edge]:
+    execute = cluster.connect().execute_command
+    return [
+        (source, target)
+        for source, target in EDGES
+        if execute("EDGE.GET", "follow", source, target) is None
+        and execute("EDGE.HASLINK", "follow", "IN", target, source, 5)
+    ]
+
+
+def list_loss_phases(cluster: Cluster) -> set[bytes]:
+    client, phases, cursor = cluster.connect(), set(), b"0"
+    while True:
+        cursor, losses = client.execute_command("EDGE.LOSSES", cursor)
+        phases |= {phase for _, phase in losses}
+        if cursor == b"0":
+            return phases
+
+
+def test_repair_restores_only_edges_that_no_client_has_removed(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    assert list_loss_phases(cluster) == set()
+    lose_writes_of_first_node(
+        cluster, tmp_path / "snapshot", lambda: import_edges(cluster, "follow", EDGES)
+    )
+    kept_edge, *removed_edges = list_reverse_only_edges(cluster)
+    assert cluster.connect().execute_command("EDGE.ADD", "follow", *removed_edges[0]) == 1
+    assert remove_edges(cluster, removed_edges) == {0, 1}
+    cluster.nodes[0].restart()
+    cluster.wait_until_healthy()
+
+    for command in [("export", "-", "--type=follow"), ("backup", tmp_path / "backup")]:
+        result = cluster.run(*command, check=False)
+        assert result.returncode == 1
+        assert "run `hivegraph verify --repair` first" in result.stderr
+    assert list_loss_phases(cluster) == {b"unrepaired"}
+
+    messages = cluster.run("verify", "--repair").stderr.splitlines()
+    assert [message for message in messages if "without properties" in message] == [
+        "restoring without properties: follow {} -> {} at time 5".format(*kept_edge)
+    ]
+    assert list_loss_phases(cluster) == {b"repaired"}
+    assert export_edges(cluster, "follow").keys() & {kept_edge, *removed_edges} == {kept_edge}
+    assert cluster.run_json("verify")["findings"] == []
+    cluster.nodes[0].restart()
+    cluster.wait_until_healthy()
+    assert "verifying" not in cluster.run("backup", tmp_path / "backup").stderr
+
+
+def test_repair_keeps_removals_that_only_the_target_has_lost(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", EDGES)
+    lose_writes_of_first_node(
+        cluster, tmp_path / "snapshot", lambda: remove_edges(cluster, list(EDGES))
+    )
+    removed_edges = list_reverse_only_edges(cluster)
+    assert removed_edges
+    cluster.run("verify", "--repair")
+    assert export_edges(cluster, "follow").keys().isdisjoint(removed_edges)
+    assert cluster.run_json("verify")["findings"] == []
+
+
+def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    import_edges(two_nodes, "follow", EDGES)
+    lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
+    assert export_edges(two_nodes, "follow") == EDGES
+
+
+@pytest.mark.parametrize("cursor", ["", "1", "zz", "00" * 40])
+def test_invalid_loss_cursor_is_refused(shared_cluster: Cluster, cursor: str) -> None:
+    with pytest.raises(redis.ResponseError, match="cursor must be 0 or a result"):
+        shared_cluster.connect().execute_command("EDGE.LOSSES", cursor)
