@@ -119,15 +119,30 @@ absl::Status run_status(const AdminOptions& options) {
       fmt::format("the cluster is not healthy after --timeout {} s", options.timeout_seconds));
 }
 
+// Returns nothing unless exactly one member has the address or ID `node`.
+std::optional<std::string> find_member_id(client::Client& client, const std::string& node) {
+  const Json status = fetch_report(client, {"ADMIN.STATUS"});
+  std::vector<std::string> ids;
+  for (const Json& member : status.at("nodes")) {
+    if (member.at("id") == node || member.at("address") == node ||
+        member.at("peer_address") == node) {
+      ids.push_back(member.at("id"));
+    }
+  }
+  return ids.size() == 1 ? std::optional(ids.front()) : std::nullopt;
+}
+
 absl::Status run_decommission(const AdminOptions& options) {
   client::Client client(options.get_change_connection());
+  // An address can pass to another node between two requests.
+  const std::optional<std::string> id = find_member_id(client, options.node);
+  const client::Command command = {"ADMIN.DECOMMISSION", id.value_or(options.node)};
   int64_t last_count = 0;
-  while (const int64_t count =
-             client.execute({"ADMIN.DECOMMISSION", options.node}, client::Retry::Always)
-                 .get_integer()) {
+  while (const int64_t count = client.execute(command, client::Retry::Always).get_integer()) {
     if (std::exchange(last_count, count) != count) fmt::print(stderr, "{} replicas left\n", count);
     std::this_thread::sleep_for(poll_interval);
   }
+  if (!id) fmt::print(stderr, "No current member has the address or ID {}.\n", options.node);
   fmt::print("Node {} is decommissioned and can be stopped.\n", options.node);
   return absl::OkStatus();
 }

@@ -19,6 +19,7 @@ from harness import (
     execute_pipeline,
     run_hivegraph,
     start_program,
+    wait_until,
 )
 from test_backup import UNFINISHED_RESTORE_KEY
 
@@ -234,6 +235,35 @@ def test_import_waits_while_its_address_belongs_to_another_cluster(start_cluster
         assert len(export_edges(cluster, "follow")) == 0
         node.delete_data()
         node.data_directory = data_directory
+
+
+def test_decommission_keeps_its_node_when_addresses_are_swapped(start_cluster):
+    cluster = start_cluster(3, replica_count=1)
+    cluster.wait_until_healthy()
+    entry_node, removed_node, other_node = cluster.nodes
+    request_numbers = itertools.count()
+
+    def list_members() -> dict[str, str]:
+        nodes = cluster.run_json("status")["nodes"]
+        return {node["failure_domain"]: node["address"] for node in nodes}
+
+    def swap_addresses(data: bytes) -> bool:
+        if b"ADMIN.DECOMMISSION" in data and next(request_numbers) == 1:
+            removed_node.stop()
+            other_node.stop()
+            removed_node.port, other_node.port = other_node.port, removed_node.port
+            removed_node.address, other_node.address = other_node.address, removed_node.address
+            cluster.start()
+            wait_until(
+                lambda: list_members()[other_node.name] == other_node.address,
+                "the new address is registered",
+            )
+        return True
+
+    with start_proxy(entry_node.port, swap_addresses) as port:
+        run_hivegraph("node", "decommission", removed_node.address, "--address", f"{HOST}:{port}")
+    assert next(request_numbers) > 1
+    assert set(list_members()) == {entry_node.name, other_node.name}
 
 
 def is_importable(text: str) -> bool:
