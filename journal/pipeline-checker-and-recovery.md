@@ -6,6 +6,6 @@ The checker was wrong. A slow client's pipeline stays open for up to 15 s, and t
 after the loss of a majority. By the timing, the pipeline wrote before the loss and read after the
 recovery, which may lose that write.
 
-A key or edge of a pipeline that is open when the recovery starts may now revert once, to a value that it had before.
+A key or edge of a pipeline that is open from the loss until the recovery starts may now revert once, to a value that it had before.
 The seed then requires that a recovered shard holds it. With only this change, the reported seeds passed in three
 runs each; six of the seven had failed in at least one of three runs before it.

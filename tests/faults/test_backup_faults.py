@@ -178,7 +178,7 @@ def take_exports(constant_edges: dict, run, stop_event: threading.Event) -> dict
             run.totals["failed_exports"] += 1
             run.log_event(f"export failed: {result.stderr}")
             assert result.returncode == 1
-        assert list(path.parent.glob(f"{path.name}*")) == []
+        assert list(path.parent.glob(f"*{path.name}*")) == []
     return states_by_time
 
 

@@ -122,6 +122,17 @@ TEST_F(WitnessTest, ConfirmsNoReadAfterVotingForAnotherLeader) {
   EXPECT_EQ(read_on_first_node("key"), "new");
 }
 
+TEST_F(WitnessTest, ConfirmsNoReadOnceItsNewEpochIsKnown) {
+  const Route recovered{{ShardId{2}, get_key_space_range(user_key_prefix), /*epoch=*/2}};
+  for (const size_t index : {1, 2}) nodes_[index]->get_store().fence_replicas({recovered});
+  // This read predicts the old epoch, and its probe returns the new one.
+  const MonotonicTime deadline = nodes_[0]->runtime.get_reactor(0).get_time() + 5s;
+  nodes_[0]->service->get_value("key", deadline,
+                                [](const auto& value) { EXPECT_FALSE(value.ok()); });
+  simulation_.run_for(20ms);
+  EXPECT_EQ(read_on_first_node("key"), "error");
+}
+
 TEST_F(WitnessTest, ReadTakesOneRoundTripFromEveryNode) {
   constexpr Duration one_way_delay = 2ms;
   for (size_t source = 0; source < node_count; ++source) {

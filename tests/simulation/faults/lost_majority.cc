@@ -116,6 +116,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload)
   co_await workload.generate_burst(cluster.draw_below(20));
   log_info("shard {} loses all of its nodes but {}", shard.id, survivor->get_host());
   for (SimulatedNode* node : lost_nodes) node->crash_process();
+  workload.get_resp().record_lost_majority();
   survivor->start_process();
   co_await cluster.sleep_for({5s, 8s});
 

@@ -43,7 +43,7 @@ struct RespClient {
 }  // namespace
 
 void RespWorkload::begin_forced_recovery() {
-  for (RespPipeline* pipeline : open_pipelines_) pipeline->allow_reversions(reverted_keys_);
+  for (RespPipeline* pipeline : pipelines_at_loss_) pipeline->allow_reversions(reverted_keys_);
 }
 
 Task<> RespWorkload::run_connection(bool must_succeed) {
@@ -70,6 +70,7 @@ Task<> RespWorkload::run_connection(bool must_succeed) {
     co_await cluster_.sleep_for({10ms, 50ms});
   }
   open_pipelines_.remove(&client.pipeline);
+  pipelines_at_loss_.remove(&client.pipeline);
   const bool is_finished = client.pipeline.is_finished();
   HIVEGRAPH_CHECK(is_finished || !must_succeed, "a pipeline did not finish on a repaired cluster");
   count_event<"RESP pipelines of slow readers">(is_finished && is_slow);

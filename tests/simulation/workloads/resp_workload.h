@@ -18,7 +18,9 @@ class RespWorkload {
   Task<> run_pipeline() { return run_connection(/*must_succeed=*/false); }
   // Checks that every command of a pipeline succeeds.
   Task<> check_pipeline_succeeds() { return run_connection(/*must_succeed=*/true); }
-  // Call it when a forced recovery begins. It can lose writes of the pipelines that are open then.
+  // A forced recovery can lose writes only of the pipelines that were open when the majority was
+  // lost. Their other writes expire before it begins.
+  void record_lost_majority() { pipelines_at_loss_ = open_pipelines_; }
   void begin_forced_recovery();
   // The storage keys of those lost writes.
   const std::vector<std::string>& get_reverted_keys() const { return reverted_keys_; }
@@ -30,6 +32,7 @@ class RespWorkload {
   SimulatedRuntime runtime_;
   uint64_t connection_count_ = 0;
   std::list<RespPipeline*> open_pipelines_;
+  std::list<RespPipeline*> pipelines_at_loss_;
   std::vector<std::string> reverted_keys_;
 };
 
