@@ -18,6 +18,7 @@
 #include "cluster/recovering_runtime.h"
 #include "cluster/recovery/metadata_rebuild.h"
 #include "cluster/recovery/recovery_service.h"
+#include "cluster/recovery/sole_voter_check.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -43,6 +44,7 @@ struct Components {
   DiskMonitor disk_monitor{context, node_files, stores, [this] { membership.publish_record(); }};
   RecoveryFence fence{context, peer_client, node_files, stores, cache, client};
   RecoveryService recovery{context, peer_client, node_files, stores, cache, fence};
+  SoleVoterCheck sole_voter_check{context, peer_client, stores, cache};
   Administrator administrator{context, peer_client, node_files, stores,    shard_client,
                               cache,   client,      discovery,  collector, fence};
   ProgressRecorder recorder{context, peer_client, node_files, stores, progress_files};
@@ -282,6 +284,7 @@ class ClusterNode final : public Node {
     spawn_task(components_->recorder.save_periodically());
     spawn_task(count_superseded_histories_periodically());
     spawn_task(components_->membership.maintain_membership());
+    spawn_task(components_->sole_voter_check.check_periodically());
     spawn_task(components_->delay_prober.probe_periodically());
     spawn_task(components_->placement.run_rounds());
   }

@@ -80,8 +80,12 @@ class Store {
   virtual void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                                Callback<absl::Status> on_done) = 0;
   // Gives the router `routes`. The local replicas that they supersede never serve again, and the
-  // other leaders drop their leader-only state.
-  virtual void fence_replicas(const std::vector<Route>& routes) = 0;
+  // other leaders drop their leader-only state. Returns whether any replica is superseded.
+  virtual bool fence_replicas(const std::vector<Route>& routes) = 0;
+  // Lists the quarantined replicas that are their shard's only voter, with the logged
+  // configurations. They stay quarantined until they are passed to confirm_shards().
+  virtual std::vector<ShardDescriptor> list_unconfirmed_shards() = 0;
+  virtual void confirm_shards(const std::vector<ShardDescriptor>& shards) = 0;
 
   virtual StoreStatistics get_statistics() const = 0;
   // Takes constant time.

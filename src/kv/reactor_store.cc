@@ -122,6 +122,10 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
+  status.vote_threshold = replica.get_raft().get_vote_threshold();
+  if (replica.get_raft().get_configuration() != replica.get_descriptor().configuration) {
+    status.logged_configuration = replica.get_raft().get_configuration();
+  }
   status.is_stalled = leader && leader->is_stalled();
   if (is_remnant(replica)) status.last_position = replica.get_state().source_position;
   status.source_epoch = replica.get_state().source_epoch;
@@ -188,17 +192,39 @@ void ReactorStore::recover_replica(const ForcedRecovery& recovery, const Retired
              std::move(on_done));
 }
 
-void ReactorStore::fence_replicas(const std::vector<Route>& routes) {
+std::vector<ShardDescriptor> ReactorStore::list_unconfirmed_shards() {
+  std::vector<ShardDescriptor> shards;
+  for (Replica* replica : replicas_.list_replicas()) {
+    if (!replica->is_initialized() || replica->is_fenced() ||
+        !replica->get_raft().needs_confirmation())
+      continue;
+    shards.push_back(replica->get_descriptor());
+    shards.back().configuration = replica->get_raft().get_configuration();
+  }
+  return shards;
+}
+
+void ReactorStore::confirm_shards(const std::vector<ShardDescriptor>& shards) {
+  for (const ShardDescriptor& shard : shards) {
+    Replica* replica = find_replica(shard.id);
+    if (!replica || !replica->get_raft().needs_confirmation()) continue;
+    replica->deliver_to_raft([](raft::Raft& raft) { raft.confirm_configuration(); });
+  }
+}
+
+bool ReactorStore::fence_replicas(const std::vector<Route>& routes) {
+  bool has_superseded_replica = false;
   for (const Route& route : routes) {
     router_.update_route(route);
     for (Replica* replica : replicas_.list_overlapping_replicas(route.descriptor.range)) {
-      replica->fence_if_superseded();
+      has_superseded_replica |= replica->fence_if_superseded();
     }
   }
   // A leader can rely on an entry of another shard, such as a seal, that the recovery has lost.
   for (Replica* replica : replicas_.list_replicas()) {
     if (Leader* leader = replica->get_leader()) leader->restart_serving();
   }
+  return has_superseded_replica;
 }
 
 StoreStatistics ReactorStore::get_statistics() const {

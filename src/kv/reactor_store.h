@@ -36,7 +36,9 @@ class ReactorStore final : public Store, private ReplicaHost {
   std::vector<RetiredReplica> list_damaged_replicas() override;
   void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
                        Callback<absl::Status> on_done) override;
-  void fence_replicas(const std::vector<Route>& routes) override;
+  bool fence_replicas(const std::vector<Route>& routes) override;
+  std::vector<ShardDescriptor> list_unconfirmed_shards() override;
+  void confirm_shards(const std::vector<ShardDescriptor>& shards) override;
   StoreStatistics get_statistics() const override;
   uint64_t get_lookup_count() const override { return cache_.get_statistics().hit_count; }
 

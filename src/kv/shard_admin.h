@@ -34,6 +34,9 @@ struct ShardStatus {
   bool is_stalled = false;    // See Leader::is_stalled(). Set by Store::list_replicas.
   uint64_t source_epoch = 0;  // See ShardState. Set by Store::list_replicas.
   raft::TermHistory history;  // Of the committed entries. Set only in the reply to Describe.
+  // Both are set by Store::list_replicas, the second only if it is not that of the route.
+  raft::Position vote_threshold;
+  std::optional<raft::Configuration> logged_configuration;
 };
 
 enum class AdminOperation : uint8_t {

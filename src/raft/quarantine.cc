@@ -46,7 +46,15 @@ void Quarantine::add_report(const Message& report) {
   }
 }
 
+bool Quarantine::needs_confirmation() const {
+  return !is_configuration_confirmed_ &&
+         std::ranges::all_of(get_configuration().members, [this](const Member& member) {
+           return member.peer == self_ || member.role == MemberRole::Learner;
+         });
+}
+
 std::optional<Position> Quarantine::get_vote_floor() const {
+  if (needs_confirmation()) return std::nullopt;
   if (!has_enough_reports(VoterSet::Old) || !has_enough_reports(VoterSet::New)) return std::nullopt;
   return is_history_refuted() ? std::max(vote_floor_, conflicting_vote_floor_) : vote_floor_;
 }

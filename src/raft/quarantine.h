@@ -26,6 +26,10 @@ class Quarantine {
   // Returns the voters to which a ReportRequest is due.
   std::vector<Peer> take_due_requests(MonotonicTime now);
   void add_report(const Message& report);
+  // Whether no other voter exists that could report. The quarantine then lasts until
+  // confirm_configuration().
+  bool needs_confirmation() const;
+  void confirm_configuration() { is_configuration_confirmed_ = true; }
   // Returns the most recent reported position once enough voters have reported.
   std::optional<Position> get_vote_floor() const;
   // Whether an intact voter has committed another history, and neither an intact voter nor a
@@ -54,6 +58,7 @@ class Quarantine {
   MonotonicTime start_time_;
   MonotonicTime deadline_;
   std::vector<Reporter> reporters_;
+  bool is_configuration_confirmed_ = false;
   Position vote_floor_;
   Term last_quarantined_term_ = log_.get_last_position().term;  // Of the quarantined voters' logs.
   Position conflicting_vote_floor_;  // Of the intact voters of another history.

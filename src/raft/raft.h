@@ -84,6 +84,11 @@ class Raft {
   void mark_restarted();
   // The caller knows that this quarantined replica has forgotten nothing.
   void end_quarantine();
+  // See Quarantine. The caller of the second knows that the configuration is current.
+  bool needs_confirmation() const { return quarantine_ && quarantine_->needs_confirmation(); }
+  void confirm_configuration() { quarantine_->confirm_configuration(); }
+  // This replica votes only for a log that ends at or after the result.
+  Position get_vote_threshold() const;
   // Sets HardState::is_damaged.
   void mark_damaged();
   // Also sets HardState::is_divergent, as does an Append that conflicts with a committed entry.
@@ -240,7 +245,6 @@ class Raft {
   // raft_election.cc
   bool can_campaign() const;
   bool can_vote_for(Position last_position) const;
-  Position get_vote_threshold() const;
   bool is_quorum(const std::vector<Peer>& peers) const;
   Duration draw_duration(Duration limit);
   void schedule_election(Duration min_delay);

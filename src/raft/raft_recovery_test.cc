@@ -43,6 +43,8 @@ TEST(RecoveryTest, MostRecentLogWinsWhenAllDisksAreCopies) {
     ASSERT_TRUE(group.commit_entry(0));
     group.copy_disk(0);
     for (int node = 0; node < voter_count; ++node) group.restore_disk(node);
+    ASSERT_EQ(group.get_raft(0).needs_confirmation(), voter_count == 1);
+    if (voter_count == 1) group.get_raft(0).confirm_configuration();
     EXPECT_TRUE(group.run_until(1s, [&] { return group.is_idle(); }));
     EXPECT_EQ(group.find_leader(), 0);
   }

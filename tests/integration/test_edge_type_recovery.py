@@ -117,7 +117,12 @@ def test_type_that_only_a_cache_has_keeps_its_edges(
 ) -> None:
     cluster = roll_back_edge_type(start_cluster, tmp_path / "snapshot", "block")
     metadata_node, graph_node = cluster.nodes
-    metadata_node.start()
+    # The restored shard serves only once the other node has answered, here without its cache.
+    cache_path = graph_node.data_directory / "store/metadata"
+    cache_content = cache_path.read_bytes()
+    start_without_cached_types(cluster).stop()
+    cache_path.write_bytes(cache_content)
+    assert b"block" not in execute_when_available(metadata_node, "EDGE.TYPES")
     execute_when_available(metadata_node, "EDGE.CREATETYPE", "subscribe")
     graph_node.start()
     cluster.wait_until_healthy()

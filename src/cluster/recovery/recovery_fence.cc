@@ -25,6 +25,11 @@ constexpr Duration exchange_poll_interval = 2ms;
 constexpr Duration reconciliation_retry_interval = 100ms;
 constexpr size_t max_join_address_count = 8;
 
+absl::Status mark_store_as_kept(FileSystem& file_system, const std::string& marker_path) {
+  return file_system.write_file(
+      marker_path, "This store can hold writes that `hivegraph shard recover` has lost.\n");
+}
+
 }  // namespace
 
 RecoveryFence::RecoveryFence(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
@@ -134,16 +139,27 @@ Task<> RecoveryFence::keep_stores_retired_before(Routes routes) {
 
 Task<> RecoveryFence::apply_routes(Routes routes) {
   if (routes.empty()) co_return;
+  bool has_superseded_replica = false;
   // The descending order ends on the calling reactor.
   for (size_t index = context_.runtime.get_reactor_count(); index-- > 0;) {
     co_await switch_to(context_.runtime.get_reactor(index));
-    stores_.node_store.get_store(index).fence_replicas(routes);
+    has_superseded_replica |= stores_.node_store.get_store(index).fence_replicas(routes);
   }
+  has_superseded_replica_ |= has_superseded_replica;
 }
 
 Task<> RecoveryFence::save_record() {
   const Record record{routes_.list_routes(), needs_reconciliation_ || is_reconciling_};
-  const absl::Status status = co_await node_files_.save_record(record_file_name, record);
+  absl::Status status;
+  // The store can be retired before it has saved those replicas. Its record would then show that it
+  // knew of the recovery, so keep_stores_retired_before() would skip it.
+  if (has_superseded_replica_) {
+    status = co_await run_job(node_files_.executor, context_.reactor, [this] {
+      return mark_store_as_kept(node_files_.file_system,
+                                node_files_.directory.get_path(kept_store_file_name));
+    });
+  }
+  if (status.ok()) status = co_await node_files_.save_record(record_file_name, record);
   if (!status.ok()) log_warning("cannot save the recovered routes: {}", status.ToString());
 }
 
@@ -169,9 +185,8 @@ ResultTask<std::vector<std::string>> keep_retired_stores(
     ASSIGN_OR_RETURN(auto paths, node_files.directory.list_retired_stores());
     std::erase_if(paths, std::not_fn(is_selected));
     for (const std::string& path : paths) {
-      RETURN_IF_ERROR(node_files.file_system.write_file(
-          fmt::format("{}/{}", path, kept_store_file_name),
-          "This store can hold writes that `hivegraph shard recover` has lost.\n"));
+      RETURN_IF_ERROR(mark_store_as_kept(node_files.file_system,
+                                         fmt::format("{}/{}", path, kept_store_file_name)));
     }
     return paths;
   };

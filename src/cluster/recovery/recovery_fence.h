@@ -59,6 +59,7 @@ class RecoveryFence {
   kv::RouteTable routes_;
   size_t pending_exchange_count_ = 0;
   MonotonicTime last_exchange_start_time_;
+  bool has_superseded_replica_ = false;
   bool needs_reconciliation_ = false;
   bool is_reconciling_ = false;
 };

@@ -4,6 +4,7 @@
 
 #include "base/containers.h"
 #include "cluster/shard_operations.h"
+#include "raft/quorum.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -38,6 +39,24 @@ class IntervalMaximum {
 
 using ReplicasByNode = absl::btree_map<NodeId, const kv::ShardStatus*>;
 
+// An election uses the candidate's logged configuration, which can have more voters than the
+// applied one. A voter that has forgotten entries can require a log that no live replica has.
+bool can_win_election(NodeId candidate_node, const ReplicasByNode& replicas) {
+  const kv::ShardStatus& candidate = *replicas.at(candidate_node);
+  const raft::Configuration configuration =
+      candidate.logged_configuration.value_or(candidate.route.descriptor.configuration);
+  const auto grants_vote = [&](NodeId node) {
+    const auto voter = replicas.find(node);
+    return voter != replicas.end() && !voter->second->is_quarantined &&
+           voter->second->vote_threshold <= candidate.last_position;
+  };
+  const raft::Member* member = configuration.find_member(candidate_node);
+  return member && member->role != raft::MemberRole::Learner && grants_vote(candidate_node) &&
+         raft::has_quorum(configuration, [&](size_t index) {
+           return grants_vote(configuration.members[index].peer.node);
+         });
+}
+
 // After a restore from snapshots, the leader may never reach the newest descriptor, so routers
 // reject its route. A voter's node can also hold an earlier replica, which cannot vote.
 bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas) {
@@ -55,7 +74,11 @@ bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas)
       usable_nodes.insert(node);
     }
   }
+  const auto is_electable = [&](const auto& entry) {
+    return can_win_election(entry.first, replicas);
+  };
   return has_current_replica && !has_outdated_leader &&
+         std::ranges::any_of(replicas, is_electable) &&
          has_majority(shard, [&](NodeId node) { return usable_nodes.contains(node); });
 }
 

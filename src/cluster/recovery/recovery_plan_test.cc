@@ -47,6 +47,27 @@ TEST(RecoveryPlanTest, RangeIsLostOnlyWithoutAUsableMajority) {
   EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
 }
 
+TEST(RecoveryPlanTest, RangeIsLostIfTheLoggedConfigurationHasNoQuorum) {
+  const kv::Route route{make_shard(1, {"a", "d"}, 1)};
+  raft::Configuration joint = route.descriptor.configuration;
+  joint.members[1].role = raft::MemberRole::OutgoingVoter;
+  joint.members.push_back({{ReplicaId{4}, NodeId{4}}, raft::MemberRole::IncomingVoter});
+  const kv::ShardStatus replica{.route = route, .logged_configuration = joint};
+  ReplicaSurvey survey = {{NodeId{1}, {replica}}, {NodeId{2}, {replica}}};
+  EXPECT_EQ(find_lost_ranges({route}, survey).size(), 1);
+  survey[NodeId{4}] = {replica};
+  EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
+}
+
+TEST(RecoveryPlanTest, RangeIsLostIfNoLogReachesTheVoteThresholdOfANeededVoter) {
+  const kv::Route route{make_shard(1, {"a", "d"}, 1)};
+  ReplicaSurvey survey = {{NodeId{1}, {{.route = route, .vote_threshold = {2, 9}}}},
+                          {NodeId{2}, {{.route = route, .last_position = {2, 8}}}}};
+  EXPECT_EQ(find_lost_ranges({route}, survey).size(), 1);
+  survey[NodeId{2}].front().last_position = {2, 9};
+  EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
+}
+
 TEST(RecoveryPlanTest, RangeIsLostIfItsReplicasWereRestoredToAnEarlierConfiguration) {
   const kv::Route restored{make_shard(1, {"a", "d"}, 1), NodeId{1}};
   kv::Route newest{restored.descriptor};

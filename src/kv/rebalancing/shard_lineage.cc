@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "kv/replica/forced_recovery.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -40,8 +42,9 @@ bool ShardLineage::is_newer_than_restore(const ShardDescriptor& descriptor) {
   }
   return std::ranges::any_of(ancestors_, [&](const auto& entry) {
     const ShardDescriptor& ancestor = entry.second;
-    return ancestor.id != descriptor.id && ancestor.epoch < descriptor.epoch &&
-           ancestor.range.contains(descriptor.range.start);
+    // A remnant belongs to no group, so it has caught up with nothing. Stores can have saved one.
+    return ancestor.epoch != unassigned_epoch && ancestor.id != descriptor.id &&
+           ancestor.epoch < descriptor.epoch && ancestor.range.contains(descriptor.range.start);
   });
 }
 

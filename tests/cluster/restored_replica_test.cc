@@ -1,0 +1,114 @@
+// Restored replicas whose shards have changed their members since the copy was made.
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using simulation::DiskImage;
+
+class RestoredReplicaTest : public ClusterFixture {
+ protected:
+  void create_cluster_with_key(size_t node_count, uint32_t replication_factor) {
+    options_.is_balancing_enabled = false;
+    add_nodes(node_count);
+    simulation_.run_for(2s);
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, replication_factor),
+              absl::OkStatus());
+    ASSERT_TRUE(wait_until_healthy(30s));
+    ASSERT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+    simulation_.run_for(2s);
+  }
+
+  kv::ShardDescriptor get_shard() { return find_shard(kv::user_key_prefix + std::string("key")); }
+
+  void move_replica(size_t source_index, size_t target_index) {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, get_shard().id,
+                                       get_address(source_index), get_address(target_index)),
+              absl::OkStatus());
+    simulation_.run_for(3s);
+  }
+
+  void restore_node(size_t index, const DiskImage& image) {
+    crash_node(index);
+    nodes_[index].machine.disk.restore_image(image, simulation::RestoreLevel::File);
+    start_node(index);
+    ASSERT_TRUE(simulation_.run_until([&] { return nodes_[index].node->is_serving(); }, 20s));
+  }
+};
+
+TEST_F(RestoredReplicaTest, FormerSoleVoterServesNoOldValue) {
+  create_cluster_with_key(2, /*replication_factor=*/1);
+  const size_t source = list_voter_indexes(get_shard()).at(0);
+  const size_t target = 1 - source;
+  const DiskImage image = nodes_[source].machine.disk.copy_image();
+  move_replica(source, target);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+
+  crash_node(target);
+  restore_node(source, image);
+  simulation_.run_for(10s);
+  EXPECT_FALSE(get_value(source, "key").ok());
+  start_node(target);
+  simulation_.run_for(10s);
+  EXPECT_EQ(get_value(source, "key").value_or("error"), "new");
+}
+
+TEST_F(RestoredReplicaTest, CurrentSoleVoterServesOnceEveryMemberHasAnswered) {
+  create_cluster_with_key(2, /*replication_factor=*/1);
+  const size_t index = list_voter_indexes(get_shard()).at(0);
+  restore_node(index, nodes_[index].machine.disk.copy_image());
+  EXPECT_EQ(get_value(index, "key").value_or("error"), "old");
+}
+
+TEST_F(RestoredReplicaTest, RemnantOfAnEarlierReplicaEndsNoQuarantine) {
+  create_cluster_with_key(3, /*replication_factor=*/3);
+  add_nodes(1);
+  simulation_.run_for(5s);
+  const DiskImage image = nodes_[2].machine.disk.copy_image();
+  move_replica(2, 3);
+  move_replica(3, 2);
+  crash_node(1);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+
+  for (const size_t index : {0, 3}) crash_node(index);
+  restore_node(2, image);
+  start_node(1);
+  simulation_.run_for(15s);
+  EXPECT_FALSE(get_value(1, "key").ok());
+  for (const size_t index : {0, 3}) start_node(index);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  EXPECT_EQ(get_value(1, "key").value_or("error"), "new");
+}
+
+TEST_F(RestoredReplicaTest, ReplacedDiskKeepsTheWritesThatARecoveryHasLost) {
+  create_cluster_with_key(3, /*replication_factor=*/3);
+  crash_node(2);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  simulation::SimulatedDisk& disk = nodes_[0].machine.disk;
+  const DiskImage image = disk.copy_image();
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    nodes_[index].machine.disk.wipe_files();
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  ASSERT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+                  2, &Administration::recover_shards)
+                  .ok());
+  ASSERT_TRUE(wait_until_healthy(90s, 2));
+
+  crash_node(0);
+  disk.restore_image(image, simulation::RestoreLevel::Block);
+  start_node(0);
+  bool has_stopped = false;
+  nodes_[0].runtime->set_stop_handler([&](const absl::Status&) { has_stopped = true; });
+  ASSERT_TRUE(simulation_.run_until([&] { return has_stopped; }, 30s));
+  crash_node(0);
+  start_node(0);
+  ASSERT_TRUE(wait_until_healthy(120s, 2));
+  simulation_.run_for(30s);
+  EXPECT_TRUE(disk.list_directory("/data/retired-1").ok());
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
