@@ -37,20 +37,25 @@ A cache keeps a name that a received list lacks. Each reply of the metadata shar
 names. A node whose names differ sends them, with their IDs, and has the shard renumber its changes. Each
 node makes that comparison after its start and after every change of its names.
 
-## What remains
+## Collisions
 
-If a type is lost and a new name has the same hash, the new type gets its edges: 1 in 64,512 pairs. Nothing
-that runs knows the lost name then, so only the scan or the wider ID could exclude it. Two types that are
-both created below cluster version 4 can still share an index, because older replicas must compute the
-same list. For the same reason, a lost type from below that version does not get its edges back if it is
-created again above it: nothing records which index it had.
+With only the hash, a new name got a lost type's edges for 1 in 64,512 pairs. From cluster version 5 on, a
+creation first logs the ID with a 64-bit hash of the name in every graph shard, and tries the next ID if a shard
+has another name for it. A shard with an edge therefore has the record. All shards are compared before any
+records it: one that had lost its record would otherwise take the new name, and later refuse the old one.
+
+No fix is possible for a type that an earlier release created, because its name is stored only in the lost metadata.
+Giving its index to the next new name, as that release did, is the original bug. `EDGE.CREATETYPE name INDEX n`
+lets an operator supply the missing fact. Until the cluster version has risen, older replicas must compute the same
+list, so two types that are both created below version 4 can still share an index.
 
 Sending the cached names with every creation was tried first. An independent test drove a 128 MiB node to
 291 MiB with it, so a creation now only waits for the comparison.
 
 ## Tests and cost
 
-`tests/integration/test_edge_type_recovery.py`, which has the collision as an expected failure, and
+`tests/integration/test_edge_type_recovery.py` and
 `src/cluster/name_registry_test.cc`. The metadata gains a list of IDs. Each node reads the metadata shard
 once more at its start and for each new type. `EDGE.LISTS` searches the IDs for each list; that is
 unmeasured.
+A new type takes two log entries in each graph shard, and is `UNAVAILABLE` while one of them is.

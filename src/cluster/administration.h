@@ -107,6 +107,8 @@ class Administration {
 
   // Adds `name` to the registry, unless it is there. On success this reactor's view includes it.
   virtual void create_name(std::string name, StatusCallback on_done) = 0;
+  // The same with a given ID for a new name. Returns FailedPrecondition if another name has it.
+  virtual void create_name_with_id(std::string name, NameId id, StatusCallback on_done) = 0;
 
   // On success, this reactor's view includes every name created before the call. Use it after a
   // failed lookup. Concurrent calls share one read of the metadata shard. Completes within 4 s.

@@ -51,6 +51,9 @@ class AdministrationProxy final : public Administration {
   void create_name(std::string name, StatusCallback on_done) override {
     start_operation(administrator_.create_name(std::move(name)), std::move(on_done));
   }
+  void create_name_with_id(std::string name, NameId id, StatusCallback on_done) override {
+    start_operation(administrator_.create_name(std::move(name), id), std::move(on_done));
+  }
   void refresh_view(StatusCallback on_done) override {
     start_operation(administrator_.refresh_view(), std::move(on_done));
   }

@@ -277,9 +277,9 @@ ResultTask<ReplicaComparison> Administrator::compare_shard(ShardId shard) {
 }
 
 // The cached names go first, so that a shard which has lost one cannot give its ID to `name`.
-StatusTask Administrator::create_name(std::string name) {
+StatusTask Administrator::create_name(std::string name, std::optional<NameId> id) {
   if (client_.has_unconfirmed_names()) CO_RETURN_IF_ERROR(co_await client_.refresh_cache());
-  co_return co_await client_.send_update({.name = std::move(name)});
+  co_return co_await client_.send_update({.name = std::move(name), .name_id = id});
 }
 
 StatusTask Administrator::refresh_view() { return client_.refresh_cache(); }

@@ -36,7 +36,7 @@ class Administrator {
   ResultTask<std::vector<kv::ShardDescriptor>> recover_shards();
   ResultTask<ReplicaComparison> compare_replicas();
   ResultTask<ReplicaComparison> compare_shard(ShardId shard);
-  StatusTask create_name(std::string name);
+  StatusTask create_name(std::string name, std::optional<NameId> id = {});
   StatusTask refresh_view();
 
   bool is_member() const { return cache_.is_member(); }

@@ -17,16 +17,21 @@ bool is_replaceable(const MetadataUpdate& update, NodeId node) {
   return !update.replaceable_nodes || contains(*update.replaceable_nodes, node);
 }
 
-absl::Status create_name(ClusterSettings& settings, const std::string& name) {
+absl::Status create_name(ClusterSettings& settings, const std::string& name,
+                         std::optional<NameId> id = {}) {
   if (contains(settings.names, name)) return absl::OkStatus();
   if (settings.names.size() >= max_name_count) {
     return absl::FailedPreconditionError(
         fmt::format("cannot create '{}': the limit is {} names", name, max_name_count));
   }
-  if (settings.cluster_version < hashed_name_id_version) {
+  if (id && contains(settings.list_name_ids(), *id)) {
+    return absl::FailedPreconditionError(
+        fmt::format("cannot create '{}': another name has the ID {}", name, *id));
+  }
+  if (!id && settings.cluster_version < hashed_name_id_version) {
     settings.names.push_back(name);
   } else {
-    append_name(settings, name, hash_name(name));
+    append_name(settings, name, id.value_or(hash_name(name)));
   }
   return absl::OkStatus();
 }
@@ -150,7 +155,7 @@ absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& u
     merged.cluster_version = std::max(merged.cluster_version, update.settings->cluster_version);
     RETURN_IF_ERROR(restore_names(merged, *update.settings));
   }
-  if (update.name) RETURN_IF_ERROR(create_name(merged, *update.name));
+  if (update.name) RETURN_IF_ERROR(create_name(merged, *update.name, update.name_id));
   return merged;
 }
 

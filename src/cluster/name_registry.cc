@@ -20,6 +20,8 @@ NameId hash_name(std::string_view name) {
   return make_hashed_id(XXH64(name.data(), name.size(), 0));
 }
 
+NameId get_next_hashed_id(NameId id) { return make_hashed_id(id + 1 - max_name_count); }
+
 void append_name(ClusterSettings& settings, const std::string& name, NameId preferred_id) {
   while (settings.name_ids.size() < settings.names.size()) {
     settings.name_ids.push_back(settings.get_name_id(settings.name_ids.size()));

@@ -14,6 +14,8 @@ inline constexpr rpc::ClusterVersion hashed_name_id_version = 4;
 
 // Returns an ID that no index can equal.
 NameId hash_name(std::string_view name);
+// Returns the ID to try if the hashed `id` is taken.
+NameId get_next_hashed_id(NameId id);
 
 // Appends `name`, which must be new, with `preferred_id` or else the next unused hashed ID.
 void append_name(ClusterSettings& settings, const std::string& name, NameId preferred_id);

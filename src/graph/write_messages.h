@@ -5,6 +5,7 @@
 #include <absl/container/btree_map.h>
 
 #include <cstdint>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -35,9 +36,17 @@ enum class WriteStep : uint8_t {
   UpdateLoss,  // Changes the LossSet. The header has no edges, and is followed by a LossUpdate.
   // Not logged: asks for the next UpdateLoss of the loss whose ID is `version`. The reply is empty.
   EndRepair,
+  // Compares the name that the shard has for `type` with the one whose hash is `version`. With
+  // `is_add`, also records it if there is none. The reply is an encoded TypeClaimReply.
+  ClaimType,
 };
 
-inline constexpr WriteStep last_write_step = WriteStep::EndRepair;
+inline constexpr WriteStep last_write_step = WriteStep::ClaimType;
+
+struct TypeClaimReply {
+  bool has_other_name = false;
+  std::string next_key;  // The end of the shard.
+};
 
 // Returns the section whose shard executes `step` when it is sent as a request.
 constexpr SectionKind get_step_section(WriteStep step) {

@@ -7,9 +7,9 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
 import redis
 from harness import Cluster, Node, wait_until
-from known_issues import detect_known_issue, expect_known_issue
 
 StartCluster = Callable[..., Cluster]
 
@@ -59,7 +59,9 @@ def test_returning_node_does_not_use_the_edges_of_a_newer_type(cluster: Cluster)
     assert execute_when_available(survivor, "EDGE.GET", "subscribe", 3, 4) is None
 
 
-def roll_back_edge_type(start_cluster: StartCluster, snapshot: Path, name: str) -> Cluster:
+def roll_back_edge_type(
+    start_cluster: StartCluster, snapshot: Path, name: str, *options: object
+) -> Cluster:
     """Returns a stopped cluster whose second node has the graph, with the `name` edge 1 -> 2.
 
     Its first node has the metadata shard, from before the creation of `name`.
@@ -84,7 +86,7 @@ def roll_back_edge_type(start_cluster: StartCluster, snapshot: Path, name: str) 
     metadata_node.stop()
     shutil.copytree(metadata_node.data_directory, snapshot)
     metadata_node.start()
-    execute_when_available(graph_node, "EDGE.CREATETYPE", name)
+    execute_when_available(graph_node, "EDGE.CREATETYPE", name, *options)
     execute_when_available(graph_node, "EDGE.ADD", name, 1, 2)
     graph_node.stop()
     metadata_node.delete_data()
@@ -146,7 +148,6 @@ def test_edges_of_a_lost_type_return_with_its_name(
     assert list_sources(node) == {(b"block", 1)}
 
 
-@expect_known_issue("a new type gets the edges of a lost type whose name has the same 16-bit hash")
 def test_type_with_the_hash_of_a_lost_type_has_no_edges(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:
@@ -155,5 +156,26 @@ def test_type_with_the_hash_of_a_lost_type_has_no_edges(
     )
     execute_when_available(node, "EDGE.CREATETYPE", "type279")
     edge = execute_when_available(node, "EDGE.GET", "type279", 1, 2)
-    with detect_known_issue():
-        assert edge is None
+    assert edge is None
+    execute_when_available(node, "EDGE.ADD", "type279", 3, 4)
+    execute_when_available(node, "EDGE.CREATETYPE", "type245")
+    assert list_sources(node) == {(b"type245", 1), (b"type279", 3)}
+
+
+def test_lost_type_with_an_index_as_its_id_returns_with_that_index(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    node = start_without_cached_types(
+        roll_back_edge_type(start_cluster, tmp_path / "snapshot", "block", "INDEX", 3)
+    )
+    execute_when_available(node, "EDGE.CREATETYPE", "subscribe")
+    for name, index, message in [
+        ("subscribe", 3, "its ID is not INDEX 3"),
+        ("block", 2, "another name has the ID 2"),
+        ("block", 1024, "INDEX must be"),
+    ]:
+        with pytest.raises(redis.ResponseError, match=message):
+            execute_when_available(node, "EDGE.CREATETYPE", name, "INDEX", index)
+    assert list_sources(node) == set()
+    execute_when_available(node, "EDGE.CREATETYPE", "block", "INDEX", 3)
+    assert list_sources(node) == {(b"block", 1)}

@@ -10,6 +10,7 @@
 #include "graph/service/list_intersection.h"
 #include "graph/service/list_merge.h"
 #include "graph/service/property_page_reader.h"
+#include "graph/service/type_claims.h"
 #include "graph/service/vertex_page_filter.h"
 
 namespace hivegraph::graph {
@@ -93,6 +94,11 @@ class ReactorService final : public GraphService {
     context_.router.send_request(
         key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
         {kv::RequestKind::Write, kv::Priority::Bulk, deadline}, std::move(on_reply));
+  }
+
+  void claim_type(EdgeType type, std::string_view name, MonotonicTime deadline,
+                  ResultCallback<bool> on_done) override {
+    claim_type_in_all_shards(context_.router, type, name, deadline, std::move(on_done));
   }
 
   void add_edges(EdgeType type, std::span<const BulkEdge> edges, kv::WriteDeadline deadline,

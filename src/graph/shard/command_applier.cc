@@ -47,6 +47,8 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
     state_.seals.holder_keys.emplace(bytes.substr(sizeof(WriteHeader)));
   } else if (step == WriteStep::Unseal) {
     state_.seals.holder_keys.clear();
+  } else if (step == WriteStep::ClaimType) {
+    claim_type(WriteCommand(bytes).get_header(), responder);
   } else if (step == WriteStep::UpdateLoss) {
     update_loss(decode_trusted<LossUpdate>(bytes.substr(sizeof(WriteHeader))));
     if (responder != nullptr) state_.shard.send_reply(*responder, "");
@@ -77,6 +79,15 @@ void CommandApplier::confirm_intents(std::string_view id_bytes) {
       if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
     }
   }
+}
+
+void CommandApplier::claim_type(const WriteHeader& header, const kv::Responder* responder) {
+  TypeClaims& claims = state_.type_claims;
+  if (header.is_add != 0) claims.try_emplace(header.type, header.version);
+  if (responder == nullptr) return;
+  const auto claim = claims.find(header.type);
+  const bool has_other_name = claim != claims.end() && claim->second != header.version;
+  state_.shard.send_reply(*responder, encode(TypeClaimReply{has_other_name, storage_.range.end}));
 }
 
 void CommandApplier::update_loss(const LossUpdate& update) {

@@ -24,6 +24,7 @@ class CommandApplier {
 
  private:
   void confirm_intents(std::string_view id_bytes);
+  void claim_type(const WriteHeader& header, const kv::Responder* responder);
   void update_loss(const LossUpdate& update);
   bool is_index_entry_unrepaired(const EdgeId& edge) const;
   // Returns false if an edge must wait for a load. The next call resumes at that edge.

@@ -15,6 +15,7 @@ struct SavedState {
   CommandProgress command_progress;
   SealSet seals;
   LossSet loss_set;
+  TypeClaims type_claims;
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -63,9 +64,9 @@ kv::Progress GraphStateMachine::apply_command(std::string_view command,
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record =
-      encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
-                        state_.command_progress, state_.seals, state_.loss_set});
+  const std::string record = encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
+                                               state_.command_progress, state_.seals,
+                                               state_.loss_set, state_.type_claims});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -80,6 +81,7 @@ void GraphStateMachine::load_state(std::string_view state) {
   state_.command_progress = saved.command_progress;
   state_.seals = std::move(saved.seals);
   state_.loss_set = std::move(saved.loss_set);
+  state_.type_claims = std::move(saved.type_claims);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
@@ -104,6 +106,7 @@ kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& ri
   state_.seals = state_.seals.select_seals(left_range);
   other.state_.loss_set = state_.loss_set.select_losses(right_range);
   state_.loss_set = state_.loss_set.select_losses(left_range);
+  other.state_.type_claims = state_.type_claims;
   other.split_policy_.add_candidates(split_policy_, right_range);
   return kv::Progress::Done;
 }
@@ -120,6 +123,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   const auto& holder_keys = other.state_.seals.holder_keys;
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
   for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
+  state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());
   split_policy_.add_candidates(other.split_policy_, right_range);

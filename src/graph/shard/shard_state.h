@@ -15,6 +15,7 @@ namespace hivegraph::graph {
 
 using Outcomes = absl::InlinedVector<Outcome, 16>;
 using IntentList = absl::InlinedVector<Intent*, 2>;
+using TypeClaims = absl::btree_map<EdgeType, uint64_t /*hash of the name*/>;
 
 // A command can block between two edges, so that the keys of a bulk command need not all be cached
 // at once. A checkpoint taken then holds the earlier edges and this record.
@@ -41,6 +42,7 @@ struct ShardState {
   CommandProgress command_progress;
   SealSet seals;
   LossSet loss_set;
+  TypeClaims type_claims;
 
   // The results so far of the command in progress, for the leader.
   Outcomes command_outcomes;

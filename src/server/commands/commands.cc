@@ -28,7 +28,7 @@ constexpr CommandSpec commands[] = {
     {"EDGE.ENDREPAIR", 2, 2, Role::Admin, Keyed, end_repair},
     {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},
     {"EDGE.ROUTES", 0, 0, Role::Read, Local, list_routes},
-    {"EDGE.CREATETYPE", 1, 1, Role::Admin, Exclusive, create_type},
+    {"EDGE.CREATETYPE", 1, 3, Role::Admin, Exclusive, create_type},
 
     {"KV.GET", 1, 1, Role::Read, Keyed, get_value},
     {"KV.PUT", 2, 3, Role::Write, Keyed, put_value},

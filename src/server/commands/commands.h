@@ -13,7 +13,9 @@ bool require_cluster(Request& request);
 using HandlerFunction = std::remove_pointer_t<CommandHandler>;
 
 // edge_write_commands.cc
-HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge, create_type;
+HandlerFunction add_edge, add_many_edges, remove_edge, repair_edge;
+// edge_type_commands.cc
+HandlerFunction create_type;
 // edge_read_commands.cc
 HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
     list_vertices, enumerate_lists, read_index, list_types, list_routes;

@@ -131,13 +131,4 @@ void repair_edge(Request& request, ArgumentReader& arguments) {
                                          request.make_status_completion());
 }
 
-void create_type(Request& request, ArgumentReader& arguments) {
-  const std::string name(arguments.read_string("name"));
-  if (const absl::Status status = validate_identifier("type name", name); !status.ok()) {
-    return request.complete_with_status(status);
-  }
-  if (!require_cluster(request)) return;
-  request.get_services().get_administration().create_name(name, request.make_status_completion());
-}
-
 }  // namespace hivegraph::server

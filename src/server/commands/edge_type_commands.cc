@@ -1,0 +1,63 @@
+#include "cluster/name_registry.h"
+#include "server/commands/commands.h"
+#include "server/services.h"
+
+namespace hivegraph::server {
+namespace {
+
+// Creates the type with the first ID from `id` on that neither the registry nor a shard has given
+// to another name.
+void create_with_free_id(Request& request, const std::string& name, cluster::NameId id) {
+  while (request.get_services().get_view().find_name_index(id))
+    id = cluster::get_next_hashed_id(id);
+  const auto on_claimed = [&request, name, id](const absl::StatusOr<bool>& is_claimed) {
+    if (!is_claimed.ok()) return request.complete_with_status(is_claimed.status());
+    if (!*is_claimed) return create_with_free_id(request, name, cluster::get_next_hashed_id(id));
+    request.get_services().get_administration().create_name_with_id(
+        name, id, request.make_status_completion());
+  };
+  request.get_services().graph.claim_type(graph::EdgeType{id}, name, request.get_deadline(),
+                                          on_claimed);
+}
+
+// No shard knows the names of the types whose IDs are indexes, so only an operator can supply one.
+void create_with_index(Request& request, const std::string& name, cluster::NameId index) {
+  const auto on_created = [&request, name, index](const absl::Status& status) {
+    if (!status.ok() || request.get_services().get_view().find_name(name) == index) {
+      return request.complete_with_status(status);
+    }
+    request.fail(ErrorKind::Invalid,
+                 fmt::format("type '{}' exists, and its ID is not INDEX {}", name, index));
+  };
+  request.get_services().get_administration().create_name_with_id(name, index, on_created);
+}
+
+}  // namespace
+
+void create_type(Request& request, ArgumentReader& arguments) {
+  const std::string name(arguments.read_string("name"));
+  std::optional<cluster::NameId> index;
+  if (arguments.consume_keyword("INDEX")) {
+    index = arguments.read_integer("INDEX", 0, cluster::max_name_count - 1);
+  }
+  if (!arguments.empty()) arguments.reject_option();
+  if (!arguments.ok()) return;
+  if (const absl::Status status = validate_identifier("type name", name); !status.ok()) {
+    return request.complete_with_status(status);
+  }
+  if (!require_cluster(request)) return;
+  const cluster::ClusterView& view = request.get_services().get_view();
+  const bool has_claims = view.cluster_version >= graph::type_claim_version;
+  if (index && !has_claims) {
+    request.fail(ErrorKind::Invalid, fmt::format("INDEX needs cluster version {}, but it is {}",
+                                                 graph::type_claim_version, view.cluster_version));
+  } else if (index) {
+    create_with_index(request, name, *index);
+  } else if (has_claims && !view.find_name(name) && view.names.size() < cluster::max_name_count) {
+    create_with_free_id(request, name, cluster::hash_name(name));
+  } else {
+    request.get_services().get_administration().create_name(name, request.make_status_completion());
+  }
+}
+
+}  // namespace hivegraph::server
