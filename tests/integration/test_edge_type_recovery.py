@@ -122,10 +122,11 @@ def test_type_that_only_a_cache_has_keeps_its_edges(
     # The restored shard serves only once the other node has answered, here without its cache.
     cache_path = graph_node.data_directory / "store/metadata"
     cache_content = cache_path.read_bytes()
-    start_without_cached_types(cluster).stop()
-    cache_path.write_bytes(cache_content)
+    start_without_cached_types(cluster)
     assert b"block" not in execute_when_available(metadata_node, "EDGE.TYPES")
     execute_when_available(metadata_node, "EDGE.CREATETYPE", "subscribe")
+    graph_node.stop()
+    cache_path.write_bytes(cache_content)
     graph_node.start()
     cluster.wait_until_healthy()
     execute_when_available(graph_node, "EDGE.ADD", "subscribe", 3, 4)

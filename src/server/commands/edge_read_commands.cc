@@ -200,7 +200,8 @@ void read_page(Request& request, ArgumentReader& arguments) {
   const uint32_t limit = credit_bytes < links_bytes ? credit_bytes / link_bytes : options.limit;
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
-  if (options.has_cursor() && !options.apply_cursor(request, get_page_scope(*list))) return;
+  const auto get_scope = [](const auto& lists) { return get_page_scope(lists[0]); };
+  if (options.has_cursor() && !options.apply_cursor(request, {*list}, get_scope)) return;
   const auto kind = options.cursor ? options.cursor->kind : graph::CursorKind::Unordered;
   if (kind == graph::CursorKind::Ascending) options.order = graph::ScanOrder::Ascending;
   if (kind == graph::CursorKind::Descending && options.order == graph::ScanOrder::Ascending) {

@@ -74,7 +74,13 @@ void merge_lists(Request& request, ArgumentReader& arguments) {
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
   const graph::CursorScope scope = get_merge_scope(*type, direction);
-  if (options.has_cursor() && !options.apply_cursor(request, scope)) return;
+  const auto get_scope = [](const auto& lists) {
+    return get_merge_scope(lists[0].type, lists[0].direction);
+  };
+  if (options.has_cursor() &&
+      !options.apply_cursor(request, {graph::ListId{*type, direction}}, get_scope)) {
+    return;
+  }
   graph::MergeRequest merge{*type, direction, vertices, options.range, std::nullopt, options.limit};
   if (options.cursor) merge.last_link = {options.cursor->range.newest, options.cursor->vertex};
   const size_t memory_bytes =
@@ -100,7 +106,10 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
   const auto lists = claim_lists_for_read(request, arguments, first, second);
   if (!lists) return;
   const graph::CursorScope scope = get_intersection_scope(*lists);
-  if (options.has_cursor() && !options.apply_cursor(request, scope)) return;
+  if (options.has_cursor() &&
+      !options.apply_cursor(request, *lists, graph::get_intersection_scope)) {
+    return;
+  }
   graph::IntersectionRequest intersection{.lists = *lists, .limit = options.limit};
   if (options.cursor) {
     intersection.position = {options.cursor->kind == CursorKind::IntersectFirst ? 0U : 1U,

@@ -1,5 +1,7 @@
 #include "server/commands/scan_arguments.h"
 
+#include "server/services.h"
+
 #include <algorithm>
 
 namespace hivegraph::server {
@@ -24,8 +26,19 @@ bool ScanOptions::consume_time_option(ArgumentReader& arguments) {
   return true;
 }
 
-bool ScanOptions::apply_cursor(Request& request, graph::CursorScope scope) {
-  const absl::StatusOr<graph::Cursor> decoded = graph::decode_cursor(scope, cursor_text);
+bool ScanOptions::apply_cursor(
+    Request& request, std::array<graph::ListId, 2> lists,
+    graph::CursorScope (*get_scope)(const std::array<graph::ListId, 2>&)) {
+  absl::StatusOr<graph::Cursor> decoded = graph::decode_cursor(get_scope(lists), cursor_text);
+  if (!decoded.ok()) {
+    // Below cluster version 4 a type's ID was its index. A restored backup keeps only the index.
+    const cluster::ClusterView& view = request.get_services().get_view();
+    for (graph::ListId& list : lists) {
+      const auto id = static_cast<cluster::NameId>(list.type);
+      list.type = graph::EdgeType{view.find_name_index(id).value_or(id)};
+    }
+    decoded = graph::decode_cursor(get_scope(lists), cursor_text);
+  }
   if (!decoded.ok()) {
     request.complete_with_status(decoded.status());
     return false;

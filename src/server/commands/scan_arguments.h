@@ -24,8 +24,9 @@ struct ScanOptions {
   // Consumes a SINCE or UNTIL option, or returns false.
   bool consume_time_option(ArgumentReader& arguments);
   // Decodes `cursor_text` and narrows `range` to it. Fails `request` and returns false if the
-  // cursor is not valid in `scope`.
-  bool apply_cursor(Request& request, graph::CursorScope scope);
+  // cursor is not valid in the scope of `lists`, which are one or two.
+  bool apply_cursor(Request& request, std::array<graph::ListId, 2> lists,
+                    graph::CursorScope (*get_scope)(const std::array<graph::ListId, 2>&));
   bool has_cursor() const { return cursor_text != terminal_cursor; }
 };
 
