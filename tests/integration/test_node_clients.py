@@ -95,19 +95,21 @@ def test_idle_client_has_no_error_after_a_restart(cluster):
             assert process.communicate("\n", timeout=120)[0] == "passed\n"
 
 
-def test_consecutive_slow_replies_cause_no_timeout(shared_cluster):
+def test_command_times_out_only_while_no_reply_arrives(shared_cluster):
+    is_finished = threading.Event()
+
     def delay_reply(data: bytes) -> bool:
-        if b"delayed" in data:
-            time.sleep(4)
-        return True
+        time.sleep(4 * (b"delayed" in data) + (b"paced" in data))
+        return b"withheld" not in data or is_finished.wait()
 
     with ExitStack() as cleanup:
         node_port = shared_cluster.nodes[0].port
         port = cleanup.enter_context(start_proxy(node_port, filter_reply=delay_reply))
-        processes = start_clients(cleanup, "slow-replies", port)
-        processes += start_clients(cleanup, "slow-replies-with-renewal", port)
-        for process in processes:
-            assert process.communicate(timeout=120)[0] == "passed\n"
+        cleanup.callback(is_finished.set)
+        names = ("slow-replies", "slow-replies-with-renewal", "slow-pipeline", "invalid-commands")
+        processes = [process for name in names for process in start_clients(cleanup, name, port)]
+        outputs = [process.communicate(timeout=60)[0] for process in processes]
+        assert outputs == ["passed\n"] * len(processes)
 
 
 def test_replies_match_their_commands_after_an_outage(shared_cluster):

@@ -175,7 +175,22 @@ async function checkSlowReplies(runBetweenCommands) {
   assert.deepEqual(replies, ["delayed 1", "delayed 2"]);
 }
 
+// The test delivers these replies in parts, over more than 6 s.
+async function checkSlowPipeline() {
+  const texts = Array.from({ length: 8 }, (_, index) => `paced ${index}`.padEnd(1 << 20));
+  assert.deepEqual(await Promise.all(texts.map((text) => sendCommand("ECHO", text))), texts);
+}
+
+// The test withholds the reply. node-redis rejects the other commands without sending them.
+async function checkInvalidCommands() {
+  const timer = setInterval(() => connection.sendCommand("ECHO", undefined).catch(() => {}), 1000);
+  await assert.rejects(sendCommand("ECHO", "withheld"), /no reply/);
+  clearInterval(timer);
+}
+
 const scenarios = {
+  "slow-pipeline": checkSlowPipeline,
+  "invalid-commands": checkInvalidCommands,
   "slow-replies": () => checkSlowReplies(() => {}),
   "slow-replies-with-renewal": () => checkSlowReplies(connection.renew),
   commands: checkCommands,
