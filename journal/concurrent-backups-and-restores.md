@@ -6,8 +6,8 @@ mistake in `restore`, which ignored the reply to its `KV.PUT ... NX`. The slower
 clients' writes after the faster had reported success.
 
 **Fix.** A backup creates the entry `unfinished` atomically before it checks for other entries. A restore fails if
-another has written the record first. If its `KV.PUT` was retried, it cannot tell whose record it found.
-In either case it continues only if the cluster is still empty, because another restore can have finished meanwhile.
+another has written the record first. That record is at first a unique claim, which `--resume` refuses. It becomes the
+checksum only if the cluster is still empty, because another restore can have finished meanwhile.
 
 **Tests.** `test_backup_refuses_the_directory_of_a_running_backup`,
 `test_only_one_of_two_concurrent_restores_starts` and `test_restore_does_not_start_after_another_has_finished`.

@@ -1,5 +1,7 @@
 // The entry point of the hivegraph binary.
+#include <fcntl.h>
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdio>
@@ -38,6 +40,17 @@ int run_command_line(int argument_count, char** arguments) {
   return EXIT_SUCCESS;
 }
 
+// Otherwise a data file could get the number of a closed stream, and receive its messages. Reading
+// a closed standard input, or writing a closed standard output, still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) >= 0) continue;
+    if (open("/dev/null", descriptor == STDOUT_FILENO ? O_RDONLY : O_WRONLY) < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot open /dev/null");
+    }
+  }
+}
+
 void flush_output() {
   constexpr const char* message = "cannot write standard output";
   if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), message);
@@ -49,6 +62,7 @@ void flush_output() {
 
 int main(int argument_count, char** arguments) {
   try {
+    hivegraph::cli::reserve_standard_descriptors();
     const int exit_status = hivegraph::cli::run_command_line(argument_count, arguments);
     hivegraph::cli::flush_output();
     return exit_status;

@@ -18,6 +18,7 @@ from harness import (
     create_tls_options,
     execute_pipeline,
     run_hivegraph,
+    run_program,
     start_program,
     wait_until,
 )
@@ -153,23 +154,49 @@ def test_only_one_of_two_concurrent_restores_starts(start_cluster, tmp_path):
     assert "another restore" in result.stderr
 
 
-def test_restore_does_not_start_after_another_has_finished(start_cluster, tmp_path):
+@pytest.mark.parametrize("loses_reply", [False, True])
+def test_restore_does_not_start_after_another_has_finished(start_cluster, tmp_path, loses_reply):
     cluster = start_cluster(1, replica_count=1)
     client = cluster.connect()
     client.execute_command("KV.PUT", "key", "old")
     cluster.run("backup", tmp_path)
     client.execute_command("KV.DELETE", "key")
 
+    events = []
+
     def finish_other_restore(data: bytes) -> bool:
-        if b"KV.PUT" in data and b"NX" in data:
+        if b"KV.PUT" in data and not events:
             cluster.run("restore", tmp_path)
             client.execute_command("KV.PUT", "key", "new")
+            events.append("request")
         return True
 
-    with start_proxy(cluster.nodes[0].port, finish_other_restore) as port:
+    def filter_reply(_: bytes) -> bool:
+        if events != ["request"]:
+            return True
+        events.append("reply")
+        return not loses_reply
+
+    with start_proxy(cluster.nodes[0].port, finish_other_restore, filter_reply) as port:
         result = run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}", check=False)
-    assert client.execute_command("KV.GET", "key") == b"new"
     assert "the cluster is not empty" in result.stderr
+    assert client.execute_command("KV.SCAN", "", "z", 10) == [b"key", b"new"]
+
+
+def test_export_without_standard_error_writes_only_edges(shared_cluster, edge_type, tmp_path):
+    request_numbers = itertools.count()
+
+    def delay_until_progress_report(data: bytes) -> bool:
+        if b"EDGE.VERTICES" in data and next(request_numbers) == 0:
+            time.sleep(6)
+        return True
+
+    path = tmp_path / "edges.csv"
+    with start_proxy(shared_cluster.nodes[0].port, delay_until_progress_report, hide_nodes) as port:
+        command = (BINARY_PATH, "export", path, "--type", edge_type, "--address", f"{HOST}:{port}")
+        run_program("sh", "-c", '"$@" 2>&-', "sh", *command)
+    assert next(request_numbers) > 0
+    assert path.read_text() == format_edges({})
 
 
 def test_export_refuses_descriptors_that_it_has_not_inherited(shared_cluster, edge_type):

@@ -1,5 +1,7 @@
 #include "bulk/backup/restore.h"
 
+#include <random>
+
 #include "base/progress.h"
 #include "bulk/backup/block_file.h"
 #include "bulk/edge_loader.h"
@@ -11,6 +13,8 @@ namespace hivegraph::bulk {
 namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view claim_prefix = "starting:";
 
 absl::Status create_not_empty_error(std::string_view content) {
   return absl::FailedPreconditionError(fmt::format("the cluster is not empty: it has {}", content));
@@ -49,7 +53,7 @@ client::Reply write_restore_record(client::Client& client, const client::Command
 
 absl::Status check_restore_is_recorded(client::Client& client, const std::string& checksum) {
   const std::optional<std::string> recorded_checksum = read_recorded_checksum(client);
-  if (!recorded_checksum) {
+  if (!recorded_checksum || recorded_checksum->starts_with(claim_prefix)) {
     return absl::FailedPreconditionError(
         "the cluster has no unfinished restore; without --resume, restore loads an empty cluster");
   }
@@ -59,26 +63,33 @@ absl::Status check_restore_is_recorded(client::Client& client, const std::string
                   *recorded_checksum, checksum));
 }
 
+// Another restore can start and finish between the first check and the record. The record is
+// therefore a claim until a second check has passed. --resume refuses a claim, and a later restore
+// takes it over, because its process can have been killed.
 absl::Status record_restore_start(ClientPool& pool, const std::string& checksum) {
   client::Client& client = pool.get_control_client();
-  if (read_recorded_checksum(client)) {
+  const std::optional<std::string> record = read_recorded_checksum(client);
+  if (record && !record->starts_with(claim_prefix)) {
     RETURN_IF_ERROR(check_restore_is_recorded(client, checksum));
     return create_not_empty_error("an unfinished restore of this backup; --resume completes it");
   }
   RETURN_IF_ERROR(check_cluster_is_empty(pool));
+  const std::string key(unfinished_restore_key);
+  const std::string claim = fmt::format("{}{}", claim_prefix, std::random_device()());
+  write_restore_record(client, record ? client::Command{"KV.CAS", key, *record, claim}
+                                      : client::Command{"KV.PUT", key, claim, "NX"});
+  absl::Status status = check_cluster_is_empty(pool);
+  absl::Status conflict = create_not_empty_error("another restore, which has just started");
+  if (read_recorded_checksum(client) != claim) return conflict;
+  if (!status.ok()) {
+    write_restore_record(client, {"KV.DELETE", key});
+    return status;
+  }
   const uint64_t retry_count = client.get_retry_count();
-  const client::Reply reply =
-      write_restore_record(client, {"KV.PUT", std::string(unfinished_restore_key), checksum, "NX"});
+  const client::Reply reply = write_restore_record(client, {"KV.CAS", key, claim, checksum});
   // A retry can find the record of its own first attempt.
-  if (reply.type == client::ReplyType::Null && client.get_retry_count() == retry_count) {
-    return create_not_empty_error("another restore, which has just started");
-  }
-  // Another restore can have started and finished since the first check.
-  const absl::Status status = check_cluster_is_empty(pool);
-  if (absl::IsFailedPrecondition(status) && reply.type != client::ReplyType::Null) {
-    write_restore_record(client, {"KV.DELETE", std::string(unfinished_restore_key)});
-  }
-  return status;
+  if (reply.get_integer() == 0 && client.get_retry_count() == retry_count) return conflict;
+  return absl::OkStatus();
 }
 
 absl::Status restore_edges(ClientPool& pool, const fs::path& directory,

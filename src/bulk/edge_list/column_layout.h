@@ -18,11 +18,14 @@ struct ColumnLayout {
   std::optional<size_t> time;
   std::optional<size_t> base64_properties;
   std::optional<size_t> text_properties;
-  std::optional<size_t> edge_type;        // Rows that name another type in it are invalid.
-  std::optional<size_t> unsigned_weight;  // The value -1 in it removes an edge.
+  std::optional<size_t> edge_type;  // Rows that name another type in it are invalid.
+  std::optional<size_t> unsigned_weight;
   // Type and state columns. A second value in one means that not all rows are edges of one type.
   std::vector<size_t> constant_columns;
 };
+
+// In a KONECT network with unsigned weights, a negative one removes an edge.
+inline bool is_removal_weight(std::string_view weight) { return weight.starts_with('-'); }
 
 // Interprets the items of --columns: each column's role in file order ("-,target,source"),
 // assignments ("source=fan,target=3"), or the columns of the source, target and time ("2,1").

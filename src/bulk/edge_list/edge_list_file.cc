@@ -238,15 +238,16 @@ absl::Status EdgeListFile::check_constant_columns(const RowReader& reader, const
 }
 
 absl::Status EdgeListFile::check_absence_of_removal(const RowReader& reader, const Row& row) const {
-  if (!layout_.unsigned_weight || get_field(row.fields, *layout_.unsigned_weight) != "-1") {
+  if (!layout_.unsigned_weight ||
+      !is_removal_weight(get_field(row.fields, *layout_.unsigned_weight))) {
     return absl::OkStatus();
   }
-  return reader.create_error(
-      row.line_number,
-      fmt::format("-1 in {} could mark a removed edge; filter the rows, or pass {} to import all "
-                  "of them",
-                  describe_column(sample_, *layout_.unsigned_weight),
-                  format_columns_option(layout_)));
+  return reader.create_error(row.line_number,
+                             fmt::format("a negative weight in {} could mark a removed edge; "
+                                         "filter the rows, or pass {} to import all "
+                                         "of them",
+                                         describe_column(sample_, *layout_.unsigned_weight),
+                                         format_columns_option(layout_)));
 }
 
 absl::Status EdgeListFile::report_invalid_row(const RowReader& reader, const Row& row,

@@ -32,6 +32,8 @@ bool is_fractional(std::string_view value) {
          value.find_first_of("123456789", point_index) != std::string_view::npos;
 }
 
+bool starts_with_digit(std::string_view value) { return value.find_first_of("0123456789") == 0; }
+
 // True for NetworkX attributes or JSON such as {'timestamp': 5}.
 bool has_time_attribute(std::string_view value) {
   static const std::regex key(R"(['"](\w{1,40})['"] ?:)");
@@ -267,17 +269,19 @@ class LayoutDetector {
   void check_absence_of_time_parts() {
     const Column& time = columns_[*layout_.time];
     const auto is_date = [&](std::string_view value) { return is_calendar_date(value); };
-    if (!has_match_ratio(time.values, 0.5, is_date)) return;
+    // Later rows can have dates if the sample has no time.
+    if (time.values.empty() ? sample_.is_complete : !has_match_ratio(time.values, 0.5, is_date))
+      return;
     const bool lacks_time_of_day = !has_match_ratio(time.values, 0.5, has_time_of_day);
-    const bool lacks_zone = !std::ranges::all_of(time.values, has_zone);
+    const bool lacks_zone = time.values.empty() || !std::ranges::all_of(time.values, has_zone);
     const bool lacks_meridiem = std::ranges::none_of(time.values, has_meridiem);
     for (const size_t index : find_unassigned([](const Column&) { return true; })) {
       const Column& column = columns_[index];
       const std::string_view name = get_field(sample_.header, index);
       // A spreadsheet adds 00:00 to a date, so a text that has a time of day can lack the real one.
       if ((column.has_times_of_day() && (lacks_time_of_day || !time.could_hold_ids)) ||
-          (lacks_time_of_day && names_time_of_day(name) && column.could_hold_ids &&
-           !column.could_hold_times) ||
+          (lacks_time_of_day && names_time_of_day(name) &&
+           has_match_ratio(column.values, 0.5, starts_with_digit) && !column.could_hold_times) ||
           (lacks_meridiem && could_hold_meridiems(name, column.values))) {
         add_problem({index},
                     "could be the time of day, which is imported only from the column of its date");
@@ -350,7 +354,7 @@ class LayoutDetector {
     if (columns_.size() <= weight_index || std::regex_match(sample_.weight_kind, signed_kind))
       return;
     const Values weights = columns_[weight_index].values;
-    if (contains(weights, "-1")) {
+    if (std::ranges::any_of(weights, is_removal_weight)) {
       add_problem({weight_index}, "could mark removed edges, which --columns would import too");
     } else if (sample_.weight_kind == "dynamic" || contains(weights, "+1")) {
       add_constant_column(weight_index);

@@ -22,8 +22,8 @@ bool matches_pattern(std::string_view text, const std::regex& pattern) {
 
 bool is_zone(std::string_view text) {
   static const std::regex pattern(
-      R"([CEMP]T|([ABCEGHIJKMNPS]|A[CEKW]|HA|IR|NZ|SA)[SD]T|[CEMW]ES?T|MSK|MES?Z|WIB|)"
-      R"((AM|AR|BR|CL|HK|IC|PH|PK|PY|SG|SL|TR|UY)S?T|[EW]AT|)"
+      R"([CEMP]T|([ABCEGHIJKMNPSW]|A[CEKW]|HA|IR|LH|NZ|SA|WA)[SD]T|[CEMW]ES?T|MSK|MES?Z|WIB|)"
+      R"((AM|AR|BR|CL|HK|IC|PH|PK|PY|SG|SL|TR|UY)S?T|[CEW]AT|COT|MYT|)"
       R"([-+](\d\d?:[034][05](:00)?|0\d|[01]\d[034][05])|\(?(UTC|GMT)( ?[-+].*)?|)"
       R"((Africa|America|Antarctica|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/.+|)"
       R"(.*(Standard|Daylight|Summer|Pacific|Mountain|Central|Eastern) Time.*)");
@@ -59,14 +59,16 @@ bool has_zone(std::string_view text) {
 bool has_time_of_day(std::string_view text) {
   constexpr ptrdiff_t max_date_digit_count = 8;
   // A spreadsheet or a data frame appends midnight to a date.
-  static const std::regex midnight(R"(.*[ T]0?0:00(:00(\.0+)?)?( ?[-+ZUG].*)?|\d{8}0{4,6})");
+  static const std::regex midnight(
+      R"(.*[ T](0?0:00(:00(\.0+)?)?|12:00(:00(\.0+)?)? ?AM)( ?[-+ZUG].*| \d{4})?|)"
+      R"(\d{8}(0{4,6})?(\.0+)?)");
   if (matches_pattern(text, midnight)) return false;
   return text.find(':') != std::string_view::npos ||
          std::ranges::count_if(text, absl::ascii_isdigit) > max_date_digit_count;
 }
 
 bool has_meridiem(std::string_view text) {
-  static const std::regex pattern(R"((.*\d ?)?[ap]\.?m\.?( .*)?)", std::regex::icase);
+  static const std::regex pattern(R"((.*\d ?)?[ap]\.? ?m\.?( .*)?)", std::regex::icase);
   return matches_pattern(text, pattern);
 }
 
@@ -79,18 +81,20 @@ bool could_hold_zones(std::string_view name, std::span<const std::string_view> v
   static const std::regex zone_name(".*(timezone|(utc|gmt)offset).*|tz.*|.*tz|zone");
   const std::string normalized_name = normalize_column_name(name);
   if (std::regex_match(normalized_name, zone_name)) return true;
-  if (names_other_attribute(name)) return false;
+  const bool is_other_attribute = names_other_attribute(name);
   const bool is_offset = normalized_name.find("offset") != std::string::npos;
   const ptrdiff_t zone_count = std::ranges::count_if(values, [&](std::string_view text) {
+    if (is_other_attribute)
+      return is_zone(text) && text.find_first_of(":/ ") != std::string_view::npos;
     return is_zone(text) || (is_offset && is_numeric_offset(text));
   });
   return 2 * zone_count > std::ssize(values);  // EST and PT are also country codes.
 }
 
 bool could_hold_meridiems(std::string_view name, std::span<const std::string_view> values) {
-  constexpr size_t max_size = 4;  // "a.m."
+  constexpr size_t max_size = 7;  // "PM CEST"
   const auto is_meridiem = [](std::string_view text) {
-    return text.size() <= max_size && has_meridiem(text);
+    return text.size() <= max_size && !absl::ascii_isdigit(text.front()) && has_meridiem(text);
   };
   return !names_other_attribute(name) &&
          2 * std::ranges::count_if(values, is_meridiem) > std::ssize(values);
