@@ -26,19 +26,27 @@ files at once, and held the log three times: as entries, as dirty values and as 
 
 In one run of the first case, with a factor of three instead of two, the restart peaked at 88 MiB.
 
-## What remains
+## A much lower limit
 
-A start still reads the whole log before it applies any entry, so it needs the log's size plus about 50 MiB. That fits
-the limit with which the log was written, but not every lower one. The last change above was the attempt to close
-that gap: it lowered one such restart from 332 to 139 MiB, at a limit of 128. A complete fix needs Raft logs that are read
-from disk on demand, and checkpoints during a replay. `test_log_is_replayed_within_lower_limit` is expected to fail.
+A start still read the whole log before it applied any entry, and wrote no checkpoint until it had applied all. At a limit
+of 128 MiB, a long log took 139 MiB, and a short one that changed 200,000 lists took 212 MiB.
+
+- If the log exceeds the cache and the memory for Raft entries, the start replays it in steps, before it opens any port.
+  Each step builds a store without a network from the next part of the log, applies the committed entries and writes a
+  full checkpoint. A store that has not started writes nothing to the log, so its later records still follow without a gap.
+- Any replay pauses for a checkpoint when its dirty values exceed the cache. That checkpoint releases no log, because
+  the right half of a split that is still to be replayed has records and no replica.
+
+The two restarts now peak at 94 and 113 MiB, in one run each. Reading Raft entries from disk on demand would have changed
+every user of the log. If a table or a replica is damaged, or the disk is full, the start reads the rest of the log at once.
+The unapplied entries that a checkpoint holds are always read at once.
 
 ## Tests
 
-`test_log_stays_bounded_while_checkpoint_is_blocked`, `test_change_files_are_ingested_within_lower_limit` and
-`ResumesAfterCrashBetweenGroups`.
+`test_log_stays_bounded_while_checkpoint_is_blocked`, `test_lowered_memory_limit.py` and
+`ResumesAfterCrashBetweenGroups`. Three tenths of the simulator's starts replay any log above 2 KiB in steps.
 
 ## Cost
 
 Writes now wait for a slow engine, and time out or get `OVERLOADED` if it stays slow. A restart with large change files
-makes more commits. The effect on peak throughput is unmeasured.
+makes more commits. A replay in steps uses one core, and took 3 s for 120 MB. The effect on peak throughput is unmeasured.

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_set.h>
 
+#include "kv/offline_replay.h"
 #include "kv/reactor_store.h"
 
 namespace hivegraph::kv {
@@ -124,9 +125,23 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
       return absl::DataLossError(fmt::format("the log in {} is missing", log_options.directory));
     }
   }
-  const auto replay = [&](std::string_view record) { return replay_log_record(record, recovered); };
-  ASSIGN_OR_RETURN(auto log, storage::open_log(runtime, log_options, replay));
-  return std::make_unique<RecoveredNodeStore>(runtime, engine, std::move(log), change_directory,
+  size_t max_log_size_bytes = options.max_recovered_log_bytes;
+  const auto replay = [&](std::string_view record) {
+    if (recovered.log_size_bytes > max_log_size_bytes) {
+      return absl::OutOfRangeError("the log exceeds max_log_size_bytes");
+    }
+    return replay_log_record(record, recovered);
+  };
+  auto log = storage::open_log(runtime, log_options, replay);
+  if (absl::IsOutOfRange(log.status())) {
+    recovered = {};
+    RETURN_IF_ERROR(replay_log_offline(runtime.get_file_system(), engine, log_options, options));
+    ASSIGN_OR_RETURN(recovered, read_checkpoints(engine));
+    max_log_size_bytes = SIZE_MAX;
+    log = storage::open_log(runtime, log_options, replay);
+  }
+  RETURN_IF_ERROR(log.status());
+  return std::make_unique<RecoveredNodeStore>(runtime, engine, *std::move(log), change_directory,
                                               std::move(options), std::move(recovered));
 }
 

@@ -21,6 +21,12 @@ struct StoreOptions {
   size_t cache_size_bytes = 512 * mebibyte;
   // Optional. The receiver may change the cache's capacity, on its reactor, until the node stops.
   std::function<void(Reactor& reactor, storage::Cache& cache)> on_cache_created;
+  // A start replays a longer log offline, which requires the next function.
+  size_t max_recovered_log_bytes = SIZE_MAX;
+  // Passes a new runtime with one reactor to `start`, and keeps the result until that runtime has
+  // stopped. Returns the reason for the stop.
+  std::function<absl::Status(const std::function<std::shared_ptr<void>(Runtime&)>& start)>
+      run_temporary_runtime;
   // Memory for Raft entries.
   size_t raft_log_size_bytes = 64 * mebibyte;
   // How long the entries that a member lacks are kept on disk. It then needs a snapshot.

@@ -40,6 +40,12 @@ graph::GraphOptions make_graph_options(const ServerOptions& options, const Memor
   return graph;
 }
 
+absl::Status run_temporary_runtime(const std::function<std::shared_ptr<void>(Runtime&)>& start) {
+  ASSIGN_OR_RETURN(const auto runtime, create_system_runtime({.reactor_count = 1}));
+  const std::shared_ptr<void> components = start(*runtime);
+  return runtime->run();
+}
+
 // Assembles all layers for one run of a runtime.
 class Server {
  public:
@@ -141,6 +147,9 @@ class Server {
                                                         graph::get_spread_group};
     node.store.on_cache_created =
         std::bind_front(&MemoryController::add_cache, &memory_controller_);
+    // Only a process with more memory leaves a longer log.
+    node.store.max_recovered_log_bytes = budget_.cache_bytes + budget_.raft_log_bytes;
+    node.store.run_temporary_runtime = run_temporary_runtime;
     node.store.get_key_group = graph::get_key_group;
     node.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
     node.store.cache_size_bytes = budget_.cache_bytes;

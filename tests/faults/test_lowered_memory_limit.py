@@ -1,10 +1,10 @@
 """A node restarts with less memory than the process that wrote its log and change files."""
 
+import struct
 import time
 from collections.abc import Callable
 
-from harness import Cluster, execute_pipeline
-from known_issues import detect_known_issue, expect_known_issue
+from harness import Cluster, execute_pipeline, wait_until
 from test_memory import MEMORY_MIB, read_memory_mib
 
 PROPERTIES = bytes(20_000)
@@ -63,24 +63,43 @@ def test_change_files_are_ingested_within_lower_limit(
     assert large_node.measure_restart_mib() <= MEMORY_MIB
 
 
-LOG_ISSUE = "a restart holds the whole log since the last checkpoint in memory"
-
-
-@expect_known_issue(LOG_ISSUE)
 def test_log_is_replayed_within_lower_limit(create_cluster: Callable[..., Cluster]) -> None:
     large_node = LargeNode(create_cluster, thread_count=8, checkpoint_log_mib=224)
     large_node.add_edges(batch_count=60)
-    peak_mib = large_node.measure_restart_mib()
-    with detect_known_issue():
-        assert peak_mib <= MEMORY_MIB
+    assert large_node.measure_restart_mib() <= MEMORY_MIB
 
 
-@expect_known_issue(LOG_ISSUE, strict=False)
 def test_kill_under_load_is_recovered_within_lower_limit(
     create_cluster: Callable[..., Cluster],
 ) -> None:
     large_node = LargeNode(create_cluster, thread_count=1, checkpoint_log_mib=24)
     large_node.add_edges(batch_count=300)
-    peak_mib = large_node.measure_restart_mib()
-    with detect_known_issue():
-        assert peak_mib <= MEMORY_MIB
+    assert large_node.measure_restart_mib() <= MEMORY_MIB
+
+
+def test_short_log_that_changes_many_lists_is_replayed_within_lower_limit(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    large_node = LargeNode(create_cluster, thread_count=2, checkpoint_log_mib=56)
+    client = large_node.client
+    targets = range(1000, 201_000)
+
+    def add_likes(source: int) -> None:
+        for start in range(0, len(targets), 10_000):
+            edges = [
+                struct.pack("<QQQ", source, target, 1) for target in targets[start : start + 10_000]
+            ]
+            client.execute_command("EDGE.ADDMANY", "like", b"".join(edges))
+
+    for source in range(60):
+        add_likes(source)
+    # Each reactor saves its state once it has replayed the log.
+    large_node.node.restart()
+    large_node.cluster.wait_until_healthy()
+    client = large_node.node.connect()
+    wait_until(lambda: client.info()["checkpoints_total"] >= 2, "the log has been released")
+    add_likes(60)
+    large_node.measure_restart_mib()
+    commands = [("EDGE.DEGREE", "like", "IN", target) for target in targets[::10]]
+    assert set(execute_pipeline(large_node.node.connect(), commands)) == {61}
+    assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB

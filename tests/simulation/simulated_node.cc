@@ -3,12 +3,26 @@
 #include "base/logging.h"
 #include "graph/layout/cache_hints.h"
 #include "server/commands/commands.h"
+#include "simulated_runtime/simulation.h"
 #include "storage/page_engine.h"
 
 namespace hivegraph::simulation {
 namespace {
 
 std::string format_peer_address(const std::string& host) { return host + ":7500"; }
+
+absl::Status run_temporary_runtime(const std::function<std::shared_ptr<void>(Runtime&)>& start) {
+  count_event<"offline replay steps">();
+  Simulation simulation(/*seed=*/1);
+  SimulatedRuntime runtime(simulation.add_machine("temporary"));
+  const std::shared_ptr<void> components = start(runtime);
+  const bool has_stopped =
+      simulation.run_until([&] { return runtime.get_stop_reason().has_value(); });
+  HIVEGRAPH_CHECK(has_stopped, "a step of the offline replay did not finish");
+  absl::Status status = runtime.get_stop_reason().value_or(absl::OkStatus());
+  runtime.crash();
+  return status;
+}
 
 }  // namespace
 
@@ -32,6 +46,8 @@ cluster::NodeOptions SimulatedNode::make_options() {
   options.open_engine = [this](const std::string& directory) { return open_engine(directory); };
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
   options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
+  if (machine_.scheduler.draw_boolean(0.3)) options.store.max_recovered_log_bytes = 2 * kibibyte;
+  options.store.run_temporary_runtime = run_temporary_runtime;
   options.store.get_key_group = graph::get_key_group;
   options.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,

@@ -71,11 +71,18 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   } else if (!apply_wait_) {
     apply_wait_.emplace(DiskOperation::Kind::RequestWait);
   }
-  if (context_.is_replaying()) return;
+  const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
+  if (context_.is_replaying()) {
+    // Only the log of a process with a larger cache changes that much.
+    if (!is_writing_ &&
+        dirty_bytes > context_.get_reactor_share(context_.options.cache_size_bytes)) {
+      spawn_task(write_checkpoint());
+    }
+    return;
+  }
   if (logged_size_bytes_ > 0 && !log_poll_timer_->is_scheduled()) {
     log_poll_timer_->schedule_after(log_poll_interval);
   }
-  const size_t dirty_bytes = context_.cache.get_statistics().dirty_bytes;
   const bool exceeds_limit = logged_size_bytes_ > log_limit_bytes_ ||
                              dirty_bytes > get_max_dirty_bytes() || is_pinning_log();
   const MonotonicTime now = context_.reactor.get_time();
@@ -100,6 +107,7 @@ Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
 }
 
 storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
+  if (context_.is_replaying()) return {.records_changes = false};
   const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
   if (!waiters_.empty() || is_memory_full || has_timed_out) {
     // Under load, the states of the state machines are large and soon obsolete.
@@ -115,9 +123,14 @@ storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_o
 }
 
 Task<> Checkpointer::write_checkpoint() {
+  // The later records of the log would overwrite the replica's damaged state.
+  if (context_.is_offline && context_.statistics.detected_damage_count > 0) {
+    co_return context_.runtime.request_stop(absl::CancelledError("a replica is damaged"));
+  }
   is_writing_ = true;
-  const bool has_timed_out =
-      logged_size_bytes_ <= log_limit_bytes_ && !is_pinning_log() && waiters_.empty();
+  const bool is_replaying = context_.is_replay_paused = context_.is_replaying();
+  const bool has_timed_out = !is_replaying && logged_size_bytes_ <= log_limit_bytes_ &&
+                             !is_pinning_log() && waiters_.empty();
   const storage::WriteBackLimits limits = choose_write_back_limits(has_timed_out);
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
@@ -128,9 +141,10 @@ Task<> Checkpointer::write_checkpoint() {
   is_writing_awaited_ = !waiters_.empty() || !limits.records_changes;
   covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
   log_limit_bytes_ = draw_log_limit();
-  due_time_ = MonotonicTime::max();
+  if (!is_replaying) due_time_ = MonotonicTime::max();
   timer_->cancel();
-  std::vector<Callback<>> waiters = std::exchange(waiters_, {});
+  std::vector<Callback<>> waiters;
+  if (!is_replaying) waiters.swap(waiters_);
   const MonotonicTime start_time = context_.reactor.get_time();
   const storage::LogPosition log_position = context_.log.get_end_position();
 
@@ -145,7 +159,8 @@ Task<> Checkpointer::write_checkpoint() {
       });
 
   context_.cache.finish_checkpoint();
-  context_.log.release(context_.reactor, log_position);
+  context_.is_replay_paused = false;
+  if (!is_replaying) context_.log.release(context_.reactor, log_position);
   ++context_.statistics.checkpoint_count;
   context_.statistics.partial_checkpoint_count += static_cast<uint64_t>(is_partial);
   const MonotonicTime now = context_.reactor.get_time();

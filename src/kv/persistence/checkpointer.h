@@ -26,6 +26,11 @@ class Checkpointer {
   // unless the previous one is too recent.
   Task<> wait_for_checkpoint(Duration max_delay);
 
+  // Starts at once, so no other checkpoint may be running. During the replay the checkpoint is
+  // full, pauses applying and releases no log, because some recovered records may have no replica
+  // yet.
+  Task<> write_checkpoint();
+
   bool is_awaited() const { return !waiters_.empty() && due_time_ <= context_.reactor.get_time(); }
 
  private:
@@ -36,7 +41,6 @@ class Checkpointer {
   bool is_log_too_long() const;
   double compute_backlog() const;
   storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
-  Task<> write_checkpoint();
   // Runs on the commit executor.
   absl::Status commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
                                  storage::BatchWriter& batch);

@@ -43,6 +43,7 @@ absl::Status replay_effects(std::string_view bytes, RecoveredState& state) {
     const ReplicaRecord& record = stored->second.record;
     if (item.replica == record.name.replica && item.position.index > record.raft.base.index) {
       state.effect_items[item.shard] += encoding;
+      state.log_size_bytes += encoding.size();
     }
   });
 }
@@ -162,6 +163,7 @@ absl::Status replay_write(LogRecord write, RecoveredState& state) {
     const size_t offset = entry.position.index - base_index - 1;
     if (offset > raft.entries.size()) return make_gap_error();
     raft.entries.resize(offset);
+    state.log_size_bytes += sizeof(entry) + (entry.payload ? entry.payload->size() : 0);
     raft.entries.push_back(std::move(entry));
   }
   return absl::OkStatus();

@@ -14,6 +14,7 @@ struct RecoveredState {
   bool has_copy_flag = false;
   absl::btree_map<ShardId, ShardDescriptor> ancestors;     // See ShardLineage.
   absl::flat_hash_map<ShardId, std::string> effect_items;  // See EffectLog.
+  size_t log_size_bytes = 0;  // The memory of the entries and effects that came from the log.
 };
 
 // Moves the contents of the change files in `directory` into the engine. It holds about

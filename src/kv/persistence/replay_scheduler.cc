@@ -36,9 +36,20 @@ auto get_replay_priority(Replica* replica) {
 }  // namespace
 
 ReplayScheduler::ReplayScheduler(StoreContext& context, ReplicaSet& replicas,
-                                 const Checkpointer& checkpointer, CacheWarmer& warmer)
+                                 Checkpointer& checkpointer, CacheWarmer& warmer)
     : context_(context), replicas_(replicas), checkpointer_(checkpointer), warmer_(warmer) {
-  context.reactor.post([this] { spawn_task(replay_until_running()); });
+  context.reactor.post(
+      [this] { spawn_task(context_.is_offline ? replay_offline() : replay_until_running()); });
+}
+
+Task<> ReplayScheduler::replay_offline() {
+  for (Replica* replica : replicas_.list_replicas()) replica->set_apply_limit(std::nullopt);
+  while (context_.is_replay_paused ||
+         std::ranges::any_of(replicas_.list_replicas(), &Replica::is_replaying)) {
+    co_await sleep_for(context_.reactor, poll_interval);
+  }
+  co_await checkpointer_.write_checkpoint();
+  context_.runtime.request_stop(absl::OkStatus());
 }
 
 // The node can wait seconds for its peers before it starts the store.

@@ -13,7 +13,7 @@ namespace hivegraph::kv {
 // in steps that are too short to delay the node's clients.
 class ReplayScheduler {
  public:
-  ReplayScheduler(StoreContext& context, ReplicaSet& replicas, const Checkpointer& checkpointer,
+  ReplayScheduler(StoreContext& context, ReplicaSet& replicas, Checkpointer& checkpointer,
                   CacheWarmer& warmer);
 
   // Another node has sent entries of `shard` before the store runs.
@@ -27,6 +27,7 @@ class ReplayScheduler {
 
  private:
   Task<> replay_until_running();
+  Task<> replay_offline();
 
   Duration get_running_duration() const;
   bool may_delay_followers() const;
@@ -48,7 +49,7 @@ class ReplayScheduler {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  const Checkpointer& checkpointer_;
+  Checkpointer& checkpointer_;
   CacheWarmer& warmer_;
   MonotonicTime remote_leader_deadline_ = MonotonicTime::max();
   MonotonicTime follower_limit_time_;

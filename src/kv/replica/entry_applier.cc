@@ -118,7 +118,7 @@ void EntryApplier::apply_entries() {
     if (backlog_end_index_ <= replay_end_index_) replay_size_bytes_ += size_bytes;
   }
   const size_t limit_bytes = get_apply_limit_bytes();
-  if (limit_bytes == 0) return;
+  if (limit_bytes == 0 || context_.is_replay_paused) return;
   size_t applied_size_bytes = 0;
   while (applied_index_ < backlog_end_index_ &&
          (!context_.is_started() || is_replaying() || !context_.must_await_checkpoint())) {

@@ -24,6 +24,8 @@ struct NodeResources {
   Executor& scan_executor;  // Scans that a client waits for.
   Executor& bulk_executor;  // Checksums and size measurements.
   VoteEpochs& vote_epochs;
+  // The store is never started. It saves its committed entries' changes, and stops the runtime.
+  bool is_offline = false;
 };
 
 // The lifecycle of one reactor's store, in order.
@@ -52,6 +54,7 @@ struct StoreContext : NodeResources {
   StorePhase phase = StorePhase::ReplayingControlEntries;
   size_t catch_up_limit_bytes = 0;  // Raises get_unapplied_limit_bytes() during the replay.
   bool is_log_too_long = false;     // Checkpointer sets it.
+  bool is_replay_paused = false;    // While a checkpoint that began during the replay runs.
   // A batch may rely on all earlier ones, so none commits after a failure. Only the thread of
   // `commit_executor` uses this.
   mutable absl::Status commit_status;
