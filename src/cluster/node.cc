@@ -106,6 +106,7 @@ class ClusterNode final : public Node {
     RETURN_IF_ERROR(create_transport());
     RETURN_IF_ERROR(store_.stores->create_stores(transport_->get_endpoints(), store_.is_copy));
     create_components();
+    initial_recovery_level_ = components_->fence.get_recovery_level();
     RETURN_IF_ERROR(load_membership());
     RETURN_IF_ERROR(adopt_files());
     reactor_.post([this] { spawn_task(start()); });
@@ -142,8 +143,17 @@ class ClusterNode final : public Node {
               const NodeRecord* record = get_view(0).find_node(node);
               return record && record->state == NodeState::Removed;
             },
+        .get_recovery_level =
+            [this] {
+              // A new member learns of the recoveries before it serves.
+              const bool is_informed = components_->context.is_serving ||
+                                       transport_->get_start_record().log_position > 0;
+              return is_informed ? components_->fence.get_recovery_level() : 0;
+            },
+        .get_initial_recovery_level = [this] { return initial_recovery_level_; },
         .on_store_old = std::bind_front(&ClusterNode::restart_in_quarantine, this),
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
+        .on_store_disputed = [this] { is_store_disputed_ = true; },
         .on_store_forked = [this] { discard_forked_store(); },
         .on_process_duplicated =
             [this](NodeId peer) {
@@ -275,6 +285,7 @@ class ClusterNode final : public Node {
     components_->fence.start_exchanges();
     co_await wait_for_confirmations();
     co_await components_->fence.wait_for_exchanges();
+    if (is_store_disputed_) co_await sleep_for(reactor_, options_.startup_peer_timeout);
     // Without a record a restart cannot count its downtime, and expired writes could still commit.
     co_await components_->recorder.save_if_changed();
     co_await start_stores();
@@ -368,6 +379,8 @@ class ClusterNode final : public Node {
   Reactor& reactor_;
   LocalStore store_;
   bool is_store_marked_ = false;  // Only the first evidence against the store has an effect.
+  bool is_store_disputed_ = false;
+  uint32_t initial_recovery_level_ = 0;
   absl::btree_set<NodeId> unconfirmed_peers_;
   std::unique_ptr<rpc::Transport> transport_;
   std::unique_ptr<Components> components_;

@@ -18,8 +18,8 @@ std::span<char> get_writable_bytes(T& value) {
 // Checks that the sender of `hello` can run in the cluster of the sender of `member`.
 absl::Status validate_support(const Hello& hello, const Hello& member) {
   if (member.cluster_version == 0) return absl::OkStatus();
-  return hello.supported_versions.validate_version(
-      static_cast<ClusterVersion>(member.cluster_version), "node " + hello.get_address());
+  return hello.supported_versions.validate_version(member.cluster_version,
+                                                   "node " + hello.get_address());
 }
 
 }  // namespace
@@ -137,6 +137,7 @@ void Handshake::prepare_hello() {
            .stamp = local_.create_stamp(local_.get_control_reactor()),
            .purpose = purpose_,
            .receiver = local_.get_peer_record(receiver_)};
+  if (hello.cluster_version != 0) hello.recovery_level = local_.get_options().get_recovery_level();
   local_.get_options().advertised_address.copy(hello.address.data(), max_address_length);
   if (history_checker_) hello.history = history_checker_->create_report(receiver_);
   local_hello_.signature = compute_signature(hello, is_initiator_);

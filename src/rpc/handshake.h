@@ -66,7 +66,8 @@ struct HistoryReport {
   uint8_t is_sender_unconfirmed : 1 = 0;  // No majority has accepted the sender's process yet.
   uint8_t has_receiver_moved : 1 = 0;     // The receiver is registered at another address.
   uint8_t is_sender_copy : 1 = 0;         // Its store has got a new generation at this start.
-  uint8_t reserved : 5 = 0;
+  uint8_t is_receiver_removed : 1 = 0;
+  uint8_t reserved : 4 = 0;
   uint16_t incarnation_tag = 0;  // Of the receiver's process that `verdict` is for.
 };
 
@@ -80,7 +81,10 @@ struct Hello {
   uint64_t generation = 0;
   uint64_t reactor_count = 0;
   VersionRange supported_versions;
-  uint64_t cluster_version = 0;  // Zero until the sender is a member of a cluster.
+  ClusterVersion cluster_version = 0;  // Zero until the sender is a member of a cluster.
+  // See TransportOptions. Earlier releases send zero, and ignore it if `cluster_version` is
+  // nonzero.
+  uint32_t recovery_level = 0;
   SenderStamp stamp;
   ConnectionPurpose purpose;
   // What the sender remembers of the node that it expects to reach; zeros if it expects none.

@@ -17,24 +17,27 @@ struct Party {
   HistoryVerdict verdict;  // On the other party's record of it.
   bool is_confirmed;
   bool is_copy;
+  bool is_generation_unseen = false;  // By the other party.
 };
 
 bool is_refused_as_fork(Party suspect, Party judge) {
   if (suspect.is_confirmed || judge.verdict < UnknownEarlierProcess) return false;
   if (suspect.verdict != Consistent) return true;
   // An intact node remembers unknown processes too, if a majority of its peers has been restored.
-  return judge.verdict == UnknownProcess && judge.is_confirmed && suspect.is_copy && !judge.is_copy;
+  return judge.verdict == UnknownProcess && judge.is_confirmed && !judge.is_copy &&
+         (suspect.is_copy || suspect.is_generation_unseen);
 }
 
 }  // namespace
 
-HistoryChecker::HistoryChecker(const LocalNode& local)
+HistoryChecker::HistoryChecker(LocalNode& local)
     : local_(local),
       confirmation_deadline_(local.get_control_reactor().get_time() + confirmation_timeout),
       known_peers_(local.get_options().shard_peers.begin(), local.get_options().shard_peers.end()) {
   if (!known_peers_.empty()) return;
   for (const PeerRecord& record : local.get_options().peer_records)
     known_peers_.insert(record.node);
+  known_peers_.erase(local.get_options().node);
 }
 
 bool HistoryChecker::is_starting() const {
@@ -54,6 +57,7 @@ HistoryReport HistoryChecker::create_report(NodeId peer) const {
           .is_sender_unconfirmed = !is_confirmed(),
           .has_receiver_moved = assessment.has_peer_moved,
           .is_sender_copy = local_.get_options().is_store_copy,
+          .is_receiver_removed = local_.get_options().is_removed(peer),
           .incarnation_tag = make_incarnation_tag(assessment.incarnation)};
 }
 
@@ -78,6 +82,10 @@ HistoryVerdict HistoryChecker::judge_record(const PeerRecord& remembered) const 
   if (options.earlier_starts.empty() && remembered.generation == options.generation) {
     return LostPosition;
   }
+  // A restored store has forgotten its node's starts, up to the newest that a peer has named since.
+  if (is_void && !remembered.is_newer_than(local_.get_peer_record(options.node))) {
+    return LostEarlierPosition;
+  }
   return is_void ? UnknownEarlierProcess : UnknownProcess;
 }
 
@@ -98,6 +106,12 @@ bool HistoryChecker::is_copy_of_unseen_run(const PeerRecord& remembered) const {
   };
   return std::ranges::any_of(options.earlier_starts, has_written_unseen) &&
          local_.get_options().is_store_copy;
+}
+
+bool HistoryChecker::is_generation_unseen(const Hello& remote) const {
+  const TransportOptions& options = local_.get_options();
+  return remote.history.is_receiver_removed ||
+         (remote.receiver.node == options.node && remote.receiver.generation < options.generation);
 }
 
 HistoryDecision HistoryChecker::count_refusal(const Hello& remote) {
@@ -125,6 +139,48 @@ std::optional<HistoryDecision> HistoryChecker::check_one_sided_evidence(const He
   return std::nullopt;
 }
 
+// A recovery supersedes even a serving majority. Invariant: a node brings one from an earlier run
+// to such a majority only on the store that the majority knows, or with a majority of its own.
+std::optional<HistoryDecision> HistoryChecker::check_unknown_recovery(const Hello& remote) {
+  const TransportOptions& options = local_.get_options();
+  if (remote.recovery_level == 0 || remote.recovery_level >= options.get_initial_recovery_level() ||
+      remote.receiver.node != options.node) {
+    return std::nullopt;
+  }
+  // Two new copies from one restore test accept each other.
+  const bool is_new_copy =
+      is_copy_of_unseen_run(remote.receiver) && (is_starting() || !refusing_peers_.empty());
+  if (is_confirmed() && !agreeing_peers_.empty() && !is_new_copy) return std::nullopt;
+  const bool is_known_store =
+      !is_generation_unseen(remote) && judge_record(remote.receiver) == Consistent;
+  if (is_known_store && remote.receiver.incarnation != 0) return std::nullopt;
+  if (!is_known_store && !remote.history.is_sender_unconfirmed) refusing_peers_.insert(remote.node);
+  if (is_starting()) {
+    options.on_store_disputed();
+    return HistoryDecision::AwaitVerdict;
+  }
+  // A lost node that returns without a majority must learn of the recovery.
+  if (refusing_peers_.empty()) {
+    if (is_copy_of_unseen_run(remote.receiver)) return HistoryDecision::Refuse;
+    return std::nullopt;
+  }
+  const HistoryDecision decision = count_refusal(remote);
+  return refusing_peers_.size() > 1 ? decision : HistoryDecision::Refuse;
+}
+
+// Its record proves nothing against the local store, but can reveal that the peer is a fork.
+HistoryDecision HistoryChecker::check_removed_peer(const Hello& remote, Assessment& assessment) {
+  const Party peer{.verdict = Consistent,
+                   .is_confirmed = !remote.history.is_sender_unconfirmed,
+                   .is_generation_unseen = true};
+  if (is_refused_as_fork(
+          peer, {assessment.verdict, is_confirmed(), local_.get_options().is_store_copy})) {
+    return HistoryDecision::Refuse;
+  }
+  assessment.verdict = Consistent;
+  return check_one_sided_evidence(remote).value_or(HistoryDecision::Accept);
+}
+
 HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_moved) {
   using enum HistoryDecision;
   const TransportOptions& options = local_.get_options();
@@ -133,19 +189,21 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
     assessment = {.incarnation = remote.incarnation};
   }
   assessment.has_peer_moved = has_peer_moved;
-  if (options.is_removed(remote.node)) {
-    assessment.verdict = Consistent;
-    return check_one_sided_evidence(remote).value_or(Accept);
-  }
   if (remote.receiver.node == options.node) {
     // The peer can replace its record before it has received this verdict.
     const HistoryVerdict verdict = judge_record(remote.receiver);
     if (assessment.verdict == Pending || verdict > assessment.verdict) assessment.verdict = verdict;
   }
+  if (get_remote_verdict(remote) != DuplicateProcess) {
+    if (const auto decision = check_unknown_recovery(remote)) return *decision;
+  }
+  if (options.is_removed(remote.node)) return check_removed_peer(remote, assessment);
 
-  const Party self{assessment.verdict, is_confirmed(), local_.get_options().is_store_copy};
+  const Party self{assessment.verdict, is_confirmed(), options.is_store_copy,
+                   is_generation_unseen(remote)};
   const Party peer{get_remote_verdict(remote), !remote.history.is_sender_unconfirmed,
-                   remote.history.is_sender_copy != 0};
+                   remote.history.is_sender_copy != 0,
+                   remote.generation > local_.get_peer_record(remote.node).generation};
   if (peer.verdict == DuplicateProcess) {
     return peer.is_confirmed && !self.is_confirmed ? LocalProcessIsDuplicate : AwaitVerdict;
   }
@@ -157,8 +215,13 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
   refusing_peers_.erase(remote.node);
   if (is_refused_as_fork(peer, self)) return Refuse;
   if (self.verdict == UnknownProcess) {
-    return is_starting() && peer.is_copy && !self.is_copy && !peer.is_confirmed ? AwaitVerdict
-                                                                                : LocalStoreIsOld;
+    return is_starting() && (peer.is_copy || peer.is_generation_unseen) && !self.is_copy &&
+                   !peer.is_confirmed
+               ? AwaitVerdict
+               : LocalStoreIsOld;
+  }
+  if (self.verdict != Consistent && remote.receiver.node == options.node) {
+    local_.update_peer_record(remote.receiver);
   }
   assessment.verdict = Consistent;
   return Accept;

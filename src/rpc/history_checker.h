@@ -24,7 +24,7 @@ enum class HistoryDecision : uint8_t {
 // Performs no I/O. Runs on the control reactor.
 class HistoryChecker {
  public:
-  explicit HistoryChecker(const LocalNode& local);
+  explicit HistoryChecker(LocalNode& local);
 
   // For the next hello to `peer`.
   HistoryReport create_report(NodeId peer) const;
@@ -50,12 +50,16 @@ class HistoryChecker {
   bool is_confirmed() const { return is_majority(agreeing_peers_.size() + 1); }
   bool is_starting() const;
   bool is_outvoted() const;
+  bool is_generation_unseen(const Hello& remote) const;
   bool is_copy_of_unseen_run(const PeerRecord& remembered) const;
   // Decides for a peer whose verdict cannot reveal a fork. Returns nullopt if nothing suggests one.
   std::optional<HistoryDecision> check_one_sided_evidence(const Hello& remote);
+  // Likewise, for a store that would impose a forced recovery on the peer.
+  std::optional<HistoryDecision> check_unknown_recovery(const Hello& remote);
+  HistoryDecision check_removed_peer(const Hello& remote, Assessment& assessment);
   HistoryDecision count_refusal(const Hello& remote);
 
-  const LocalNode& local_;
+  LocalNode& local_;
   const MonotonicTime confirmation_deadline_;
   absl::btree_map<NodeId, Assessment> assessments_;
   absl::btree_set<NodeId> known_peers_;

@@ -79,12 +79,19 @@ struct TransportOptions {
   // Runs on reactor 0. A removed node's records of its peers prove nothing.
   std::function<bool(NodeId)> is_removed = [](NodeId /*node*/) { return false; };
 
+  // Runs on reactor 0. Returns 1 for a store that knows of no forced recovery, more with each one,
+  // and 0 if the store does not know its cluster yet.
+  std::function<uint32_t()> get_recovery_level = [] { return 0; };
+  // Likewise, for the store as it was opened.
+  std::function<uint32_t()> get_initial_recovery_level = [] { return 0; };
+
   // Both run on reactor 0 after a handshake, at most once for each peer, and may be null. Watch a
   // peer to cause a handshake. The local store is old if the peer remembers an unknown process, or
   // a position that the log has lost; then no message flows between the two.
   Callback<NodeId /*peer*/, OldStoreEvidence> on_store_old;
   Callback<NodeId /*peer*/> on_store_confirmed;
-  // Both run on reactor 0; see HistoryChecker. No message flows to the peers that say so.
+  // These run on reactor 0; see HistoryChecker. No message flows to the peers that say so.
+  std::function<void()> on_store_disputed = [] {};  // It may be a fork that can serve by itself.
   std::function<void()> on_store_forked = [] {};
   std::function<void(NodeId)> on_process_duplicated = [](NodeId /*peer*/) {};
 
@@ -136,7 +143,7 @@ class Transport {
 
   // Describes this run, with the log position at its start. Persist it before the runtime runs.
   virtual PeerRecord get_start_record() const = 0;
-  // Sorted by node.
+  // Sorted by node. That of the local node is the newest that its store has lost in a restore.
   virtual std::vector<PeerRecord> get_peer_records() const = 0;
 
   virtual TransportStatistics get_statistics() const = 0;

@@ -19,6 +19,8 @@ struct ForkScenario {
   size_t missing_copy_count = 0;
   bool starts_empty_nodes = true;      // For those copies.
   bool is_last_disk_replaced = false;  // After the test.
+  bool is_original_replaced = false;   // Likewise: node 0 gets an empty disk, and so a new ID.
+  bool is_isolated_at_first = false;   // The fork starts twice before it reaches a peer.
 };
 
 class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
@@ -30,6 +32,13 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
   void start_nodes_from(size_t first_index) {
     for (size_t index = first_index; index < nodes_.size(); ++index) start_node(index);
     simulation_.run_for(8s);
+  }
+
+  std::vector<DiskImage> copy_disks() const {
+    std::vector<DiskImage> images(nodes_.size());
+    std::ranges::transform(nodes_, images.begin(),
+                           [](const TestNode& node) { return node.machine.disk.copy_image(); });
+    return images;
   }
 
   void restore_disks(const std::vector<DiskImage>& images, RestoreLevel level) {
@@ -53,12 +62,10 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     crash_all_nodes();
   }
 
-  // Leaves the nodes stopped and their disks unchanged. Returns the test's disk of node 0.
-  DiskImage run_restore_test() {
+  // Leaves the nodes stopped and their disks unchanged. Returns the test's disks.
+  std::vector<DiskImage> run_restore_test() {
     crash_all_nodes();
-    std::vector<DiskImage> images(nodes_.size());
-    std::ranges::transform(nodes_, images.begin(),
-                           [](const TestNode& node) { return node.machine.disk.copy_image(); });
+    const std::vector<DiskImage> images = copy_disks();
     restore_disks(images, GetParam().test_level);
     if (GetParam().missing_copy_count > 0) recover_from_remaining_copies();
     for (int round = 0; round < GetParam().test_round_count; ++round) {
@@ -70,25 +77,50 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
       simulation_.run_for(2s);
       crash_all_nodes();
     }
-    DiskImage fork = nodes_[0].machine.disk.copy_image();
+    std::vector<DiskImage> forks = copy_disks();
     restore_disks(images, RestoreLevel::Block);
-    return fork;
+    return forks;
   }
+
+  void set_first_node_isolated(bool is_isolated) {
+    for (size_t index = 1; index < nodes_.size(); ++index) {
+      simulation_.get_network().set_link_blocked("node0", nodes_[index].machine.host, is_isolated);
+      simulation_.get_network().set_link_blocked(nodes_[index].machine.host, "node0", is_isolated);
+    }
+  }
+
+  void start_node_on_fork() {
+    create_cluster(GetParam().node_count);
+    fork_id_ = nodes_[0].node->get_id();
+    put_all_keys("old");
+    const DiskImage fork = run_restore_test().front();
+    if (GetParam().is_last_disk_replaced) nodes_.back().machine.disk.wipe_files();
+    if (GetParam().is_original_replaced) nodes_[0].machine.disk.wipe_files();
+    start_nodes_from(GetParam().is_original_lost_early ? 1 : 0);
+    put_all_keys("new", 1);
+    simulation_.run_for(2s);
+
+    GetParam().are_all_nodes_restarted ? crash_all_nodes() : crash_node(0);
+    nodes_[0].machine.disk.restore_image(fork, GetParam().restore_level);
+    set_first_node_isolated(GetParam().is_isolated_at_first);
+    GetParam().are_all_nodes_restarted ? start_nodes_from(0) : start_node(0);
+    if (!GetParam().is_isolated_at_first) return;
+    simulation_.run_for(10s);
+    crash_node(0);
+    start_node(0);
+    simulation_.run_for(10s);
+    set_first_node_isolated(false);
+    simulation_.run_for(5s);
+  }
+
+  NodeId fork_id_{};
 };
 
 TEST_P(ForkedStoreTest, IntactMajorityKeepsItsHistory) {
-  create_cluster(GetParam().node_count);
-  put_all_keys("old");
-  const DiskImage fork = run_restore_test();
-  if (GetParam().is_last_disk_replaced) nodes_.back().machine.disk.wipe_files();
-  start_nodes_from(GetParam().is_original_lost_early ? 1 : 0);
-  put_all_keys("new", 1);
-  simulation_.run_for(2s);
-
-  GetParam().are_all_nodes_restarted ? crash_all_nodes() : crash_node(0);
-  nodes_[0].machine.disk.restore_image(fork, GetParam().restore_level);
-  GetParam().are_all_nodes_restarted ? start_nodes_from(0) : start_node(0);
+  start_node_on_fork();
   for (int round = 0; round < 20; ++round) {
+    ASSERT_FALSE(GetParam().missing_copy_count > 1 && nodes_[0].node->is_serving() &&
+                 nodes_[0].node->get_id() == fork_id_);
     ASSERT_NO_FATAL_FAILURE(expect_all_keys("new", 1));
     simulation_.run_for(500ms);
   }
@@ -119,6 +151,92 @@ INSTANTIATE_TEST_SUITE_P(
         {.test_level = RestoreLevel::Block, .is_original_lost_early = true},
         {.test_round_count = 4, .are_all_nodes_restarted = true},
         {.test_round_count = 4, .is_original_lost_early = true, .are_all_nodes_restarted = true}}));
+
+// The restore test has only the copy of node 0, and runs `shard recover`.
+std::vector<ForkScenario> list_recovery_scenarios() {
+  std::vector<ForkScenario> scenarios;
+  for (const RestoreLevel test_level : {RestoreLevel::File, RestoreLevel::Block}) {
+    for (const RestoreLevel restore_level : {RestoreLevel::File, RestoreLevel::Block}) {
+      for (ForkScenario scenario : std::vector<ForkScenario>{{},
+                                                             {.is_original_lost_early = true},
+                                                             {.are_all_nodes_restarted = true},
+                                                             {.is_original_replaced = true},
+                                                             {.is_isolated_at_first = true}}) {
+        // That is a recovery on the node's own store.
+        if (scenario.is_original_lost_early && test_level == RestoreLevel::Block &&
+            restore_level == RestoreLevel::Block) {
+          continue;
+        }
+        scenario.test_level = test_level;
+        scenario.restore_level = restore_level;
+        scenario.test_round_count = 0;
+        scenario.missing_copy_count = 2;
+        for (const bool starts_empty_nodes : {false, true}) {
+          scenario.starts_empty_nodes = starts_empty_nodes;
+          scenarios.push_back(scenario);
+        }
+      }
+    }
+  }
+  return scenarios;
+}
+
+INSTANTIATE_TEST_SUITE_P(Recoveries, ForkedStoreTest, testing::ValuesIn(list_recovery_scenarios()));
+INSTANTIATE_TEST_SUITE_P(
+    OtherReturns, ForkedStoreTest,
+    testing::ValuesIn(std::vector<ForkScenario>{
+        {.is_original_replaced = true},
+        {.restore_level = RestoreLevel::Block, .is_original_replaced = true},
+        {.restore_level = RestoreLevel::Block, .is_original_lost_early = true},
+        {.test_level = RestoreLevel::Block,
+         .restore_level = RestoreLevel::Block,
+         .is_original_replaced = true},
+        {.restore_level = RestoreLevel::Block,
+         .is_original_lost_early = true,
+         .are_all_nodes_restarted = true},
+        {.restore_level = RestoreLevel::Block, .test_round_count = 0, .missing_copy_count = 1}}));
+
+// Its peers cannot tell such a fork from an intact node beside two unmarked rollbacks.
+class UnrecognizedForkTest : public ForkedStoreTest {};
+
+TEST_P(UnrecognizedForkTest, EachShardKeepsTheHistoryOfItsMajority) {
+  start_node_on_fork();
+  simulation_.run_for(20s);
+  ASSERT_TRUE(wait_until_healthy(30s, 1));
+  for (const size_t index : {0, 1, 2}) expect_all_keys("new", index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, UnrecognizedForkTest,
+                         testing::Values(ForkScenario{.test_level = RestoreLevel::Block,
+                                                      .restore_level = RestoreLevel::Block,
+                                                      .test_round_count = 4,
+                                                      .is_original_lost_early = true}));
+
+class ForkedMinorityTest : public ForkedStoreTest {};
+
+TEST_P(ForkedMinorityTest, TwoCopiesFromOneRestoreTestGiveWay) {
+  add_nodes(GetParam().node_count);
+  simulation_.run_for(2s);
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, 5), absl::OkStatus());
+  put_all_keys("old");
+  const std::vector<DiskImage> forks = run_restore_test();
+  start_nodes_from(0);
+  put_all_keys("new");
+  for (const size_t index : {0, 1}) {
+    crash_node(index);
+    nodes_[index].machine.disk.restore_image(forks[index], GetParam().restore_level);
+  }
+  for (const size_t index : {0, 1}) start_node(index);
+  simulation_.run_for(20s);
+  ASSERT_TRUE(wait_until_healthy(30s, 2));
+  expect_all_keys("new");
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, ForkedMinorityTest,
+                         testing::Values(ForkScenario{.node_count = 5,
+                                                      .test_round_count = 0,
+                                                      .missing_copy_count = 3,
+                                                      .starts_empty_nodes = false}));
 
 // Node 3 runs on a copy of the disk of node 2.
 class MovedNodeTest : public ClusterFixture, public testing::WithParamInterface<RestoreLevel> {

@@ -6,6 +6,7 @@
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
 #include "cluster/metadata_state_machine.h"
+#include "kv/replica/forced_recovery.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -42,7 +43,7 @@ RecoveryFence::RecoveryFence(NodeContext& context, PeerClient& peer_client, Node
       client_(client) {
   const absl::StatusOr<Record> record = node_files.load_record<Record>(record_file_name);
   if (record.ok()) {
-    for (const kv::Route& route : record->routes) routes_.update_route(route);
+    for (const kv::Route& route : record->routes) record_route(route);
     needs_reconciliation_ = record->needs_metadata_reconciliation;
   } else {
     log_warning("the peers must supply the recovered routes: {}", record.status().ToString());
@@ -53,6 +54,15 @@ RecoveryFence::RecoveryFence(NodeContext& context, PeerClient& peer_client, Node
   peer_client.endpoint.add_peer_listener([this](NodeId node, rpc::PeerEvent event) {
     if (event == rpc::PeerEvent::Up && cache_.is_member()) start_exchange(exchange_routes(node));
   });
+}
+
+bool RecoveryFence::record_route(const kv::Route& route) {
+  max_epoch_ = std::max(max_epoch_, route.descriptor.epoch);
+  return routes_.update_route(route);
+}
+
+uint32_t RecoveryFence::get_recovery_level() const {
+  return static_cast<uint32_t>(1 + (max_epoch_ / kv::recovery_epoch_increment));
 }
 
 void RecoveryFence::start_exchanges() {
@@ -106,7 +116,7 @@ ResultTask<Routes> RecoveryFence::serve_exchange(rpc::ClusterId cluster_id, Rout
 }
 
 Task<> RecoveryFence::add_routes(Routes routes) {
-  std::erase_if(routes, [this](const kv::Route& route) { return !routes_.update_route(route); });
+  std::erase_if(routes, [this](const kv::Route& route) { return !record_route(route); });
   if (routes.empty()) co_return;
   log_warning("`shard recover` has rebuilt {} shards; their earlier replicas do not serve",
               routes.size());

@@ -33,6 +33,8 @@ class RecoveryFence {
   Task<> add_routes(std::vector<kv::Route> routes);
   // Does the same on `node` with all known routes, and adds those that it knows.
   StatusTask exchange_routes(NodeId node);
+  // See rpc::TransportOptions.
+  uint32_t get_recovery_level() const;
 
  private:
   struct Record {
@@ -41,6 +43,8 @@ class RecoveryFence {
     bool needs_metadata_reconciliation = false;
   };
 
+  // Returns whether `route` is new.
+  bool record_route(const kv::Route& route);
   Task<> apply_routes(std::vector<kv::Route> routes);
   Task<> save_record();
   Task<> keep_stores_retired_before(std::vector<kv::Route> routes);
@@ -57,6 +61,7 @@ class RecoveryFence {
   MetadataCache& cache_;
   MetadataClient& client_;
   kv::RouteTable routes_;
+  uint64_t max_epoch_ = 0;  // Of `routes_`.
   size_t pending_exchange_count_ = 0;
   MonotonicTime last_exchange_start_time_;
   bool has_superseded_replica_ = false;
