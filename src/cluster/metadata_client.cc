@@ -2,6 +2,7 @@
 
 #include "cluster/metadata_state_machine.h"
 #include "cluster/name_registry.h"
+#include "kv/replica/forced_recovery.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -111,8 +112,13 @@ Task<> MetadataClient::run_refreshes() {
 
 // A change of leader alone is not published: routers learn it from a redirect.
 void MetadataClient::enqueue_route(const kv::Route& route) {
-  if (cache_.get_metadata().includes_descriptor(route.descriptor)) return;
-  unpublished_routes_[route.descriptor.id] = route;
+  // The cache can have a route of a lost history that the metadata shard lacks.
+  const bool is_needed = route.leader == NodeId{}
+                             ? context_.is_serving && route.descriptor.epoch != kv::unassigned_epoch
+                             : !cache_.get_metadata().includes_descriptor(route.descriptor);
+  if (!is_needed) return;
+  kv::Route& queued_route = unpublished_routes_[route.descriptor.id];
+  if (route.is_newer_than(queued_route)) queued_route = route;
   if (!is_publishing_) spawn_task(publish_routes());
 }
 
@@ -123,7 +129,9 @@ Task<> MetadataClient::publish_routes() {
     MetadataUpdate update;
     for (const auto& [shard, route] : routes) update.routes.push_back(route);
     const absl::Status status = co_await send_update(std::move(update));
-    if (!status.ok()) unpublished_routes_.merge(routes);
+    if (!status.ok()) {
+      for (const auto& [shard, route] : routes) enqueue_route(route);
+    }
     co_await sleep_for(context_.reactor, status.ok() ? publish_interval : publish_retry_interval);
   }
   is_publishing_ = false;

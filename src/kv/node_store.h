@@ -63,7 +63,8 @@ class Store {
   virtual Task<> visit_replicas(Callback<ShardStatus> visit) = 0;
 
   // `listener` runs when a local replica starts to serve, and when its descriptor changes while it
-  // leads. It must not call this store; it may call the router.
+  // leads. It also receives, without a leader, the routes that can be of a lost history; see
+  // Leader::supersede_conflicting_routes(). It must not call this store; it may call the router.
   virtual void set_route_listener(Callback<const Route&> listener) = 0;
   // A leader awaits `validate` before it adds learners, and again before it promotes them.
   virtual void set_member_validator(ValidateMembers validate) = 0;

@@ -10,6 +10,11 @@ namespace {
 constexpr Duration poll_interval = 5ms;
 constexpr Duration drain_timeout = 2s;
 
+bool is_needed_for_election(raft::MessageKind kind) {
+  using enum raft::MessageKind;
+  return kind == PreVote || kind == Vote || kind == ReportRequest;
+}
+
 }  // namespace
 
 ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
@@ -44,7 +49,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
       lineage_(replicas_, std::move(recovered.ancestors), recovered.has_copy_flag),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
-      collector_(reactor, router_, replicas_, replacer_, context_.get_node()),
+      collector_(reactor, router_, *this, replicas_, replacer_, context_.get_node()),
       log_retainer_(context_, replicas_),
       transfer_sender_(context_, replicas_, scanner_, log_retainer_),
       transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
@@ -155,6 +160,8 @@ std::vector<ShardStatus> ReactorStore::list_replicas() {
 
 void ReactorStore::set_route_listener(Callback<const Route&> listener) {
   route_listener_ = std::move(listener);
+  router_.set_unreachable_listener(
+      [this](const ShardDescriptor& shard) { publish_route({shard}); });
 }
 
 void ReactorStore::drain_leaders(Callback<> on_drained) {
@@ -334,10 +341,8 @@ void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope)
     }
     replica->receive_envelope(source, envelope);
   } else if (local_replica < name.replica && replica->is_initialized() &&
-             !replica->get_raft().get_hard_state().is_quarantined &&
-             envelope.message.kind == raft::MessageKind::Append) {
-    collector_.check_replica(
-        *replica);  // It first compares the replica with that leader's history.
+             !is_needed_for_election(envelope.message.kind)) {
+    collector_.check_replica(*replica);  // It first compares the replica with the leader's history.
   } else if (local_replica < name.replica) {
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);
@@ -354,6 +359,10 @@ void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view mes
   const auto name = decode_trusted<ReplicaName>(message);
   Replica* replica = find_replica(name.shard);
   if (context_.is_started() && replica && replica->get_name().replica == name.replica) {
+    if (replica->is_initialized() && !has_logged_removal(*replica)) {
+      replica->mark_obsolete();
+      return collector_.check_replica(*replica);
+    }
     replacer_.destroy_replica(*replica, name.replica);
   }
 }

@@ -10,7 +10,6 @@ namespace {
 
 // A slot, the unused capacity of its queue and the allocator's rounding.
 constexpr size_t entry_overhead_bytes = 112;
-constexpr size_t max_compacted_term_count = 64;
 constexpr size_t max_prefetched_payload_bytes = 4 * cache_line_size_bytes;
 
 }  // namespace

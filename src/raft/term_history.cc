@@ -30,4 +30,8 @@ LogRelation TermHistory::find_relation(Position position) const {
   return position.term > (term_starts.empty() ? last_position : *next).term ? Differs : Unknown;
 }
 
+bool TermHistory::has_forgotten_term(Position position) const {
+  return term_starts.size() >= max_compacted_term_count && position.term < term_starts.front().term;
+}
+
 }  // namespace hivegraph::raft

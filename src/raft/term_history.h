@@ -23,6 +23,9 @@ enum class LogRelation : uint8_t {
   Conflicts,  // That truncation would remove committed entries.
 };
 
+// A log forgets the oldest of more terms than this.
+inline constexpr size_t max_compacted_term_count = 64;
+
 // The terms of a log up to `last_position`.
 struct TermHistory {
   // The first known position of each recent term, oldest first.
@@ -31,6 +34,8 @@ struct TermHistory {
 
   // Never returns Conflicts.
   LogRelation find_relation(Position position) const;
+  // Whether the term of `position` can be among those that the log has forgotten.
+  bool has_forgotten_term(Position position) const;
 };
 
 }  // namespace hivegraph::raft

@@ -1,6 +1,8 @@
 // Stores whose history differs from the cluster's: disks that were rolled back below the file
 // system, and copies that have run elsewhere.
+#include "base/containers.h"
 #include "cluster/cluster_fixture.h"
+#include "cluster/metadata_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -12,14 +14,75 @@ class DivergentHistoryTest : public ClusterFixture {
  protected:
   simulation::SimulatedDisk& get_disk(size_t index) { return nodes_[index].machine.disk; }
 
+  void split_at_key(size_t index, std::string_view user_key) {
+    const std::string key = kv::user_key_prefix + std::string(user_key);
+    const kv::Route* route =
+        nodes_[index].node->get_store(0).get_router().get_routes().find_route(key);
+    ASSERT_EQ(
+        administer<absl::Status>(index, &Administration::split_shard, route->descriptor.id, key),
+        absl::OkStatus());
+  }
+
+  // Of nodes 1 and 2, which then have compacted their logs.
+  void hold_more_elections_than_a_log_records() {
+    for (size_t count = 0; count < raft::max_compacted_term_count + 8; ++count) {
+      for (const size_t index : {1, 2}) crash_node(index);
+      for (const size_t index : {1, 2}) start_node(index);
+      simulation_.run_for(5s);
+      ASSERT_EQ(put_value(1, "key", "later"), absl::OkStatus());
+    }
+    simulation_.run_for(70s);
+    for (const size_t index : {1, 2}) crash_node(index);
+  }
+
+  void create_cluster_with_old_keys(int replication_factor) {
+    add_nodes(3);
+    simulation_.run_for(2s);
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, replication_factor),
+              absl::OkStatus());
+    put_all_keys("old");
+  }
+
+  void expect_all_nodes_to_restore_in_turn() {
+    std::array<DiskImage, 3> images;
+    for (const size_t index : {0, 1, 2}) {
+      images[index] = get_disk(index).copy_image();
+      restart_with_image(index, images[index], RestoreLevel::Block);
+    }
+    for (const size_t index : {0, 1, 2, 0, 1, 2}) {
+      const NodeId id = nodes_[index].node->get_id();
+      restart_with_image(index, images[index], RestoreLevel::File);
+      ASSERT_TRUE(wait_until_healthy(10s));
+      restart_with_image(index, get_disk(index).copy_image(), RestoreLevel::Block);
+      EXPECT_EQ(nodes_[index].node->get_id(), id);
+      EXPECT_FALSE(has_superseded_value(index, ""));
+    }
+    expect_all_keys("old");
+  }
+
+  void expect_lost_split_to_give_way() {
+    ASSERT_EQ(put_value(1, "key", "later"), absl::OkStatus());
+    put_all_keys("later", 1);
+    start_node(0);
+    for (int round = 0; round < 40; ++round) {
+      simulation_.run_for(500ms);
+      ASSERT_EQ(get_value(1, "key").value_or("unavailable"), "later");
+    }
+    ASSERT_TRUE(wait_until_healthy(10s));
+    EXPECT_EQ(get_value(0, "key").value_or("unavailable"), "later");
+    expect_all_keys("later");
+    EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+  }
+
   // Leaves all nodes stopped, and node 0 alone with the acknowledged value "acknowledged".
-  void roll_back_one_of_two_holders(Duration crash_delay) {
+  void roll_back_one_of_two_holders(Duration crash_delay, std::string_view lost_split_key = "") {
     create_cluster(3);
     put_all_keys("old");
     simulation_.run_for(2s);
     crash_node(2);
     simulation_.run_for(5s);
     const DiskImage image = get_disk(1).copy_image();
+    if (!lost_split_key.empty()) split_at_key(0, lost_split_key);
     ASSERT_EQ(put_value(0, "key", "acknowledged"), absl::OkStatus());
     simulation_.run_for(crash_delay);
     for (const size_t index : {0, 1}) crash_node(index);
@@ -159,19 +222,94 @@ TEST_F(DivergentHistoryTest, NewestSnapshotCanStartAfterTheOthersHaveRestarted) 
   expect_all_keys("new");
 }
 
-TEST_F(DivergentHistoryTest, OnlyReplicaIsNotDiscardedAsAFork) {
-  add_nodes(3);
-  simulation_.run_for(2s);
-  ASSERT_EQ(administer<absl::Status>(0, &Administration::initialize_cluster, 1), absl::OkStatus());
+TEST_F(DivergentHistoryTest, SnapshotSavesAReplicaWhoseTermItHasForgotten) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
+  hold_more_elections_than_a_log_records();
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  start_node(0);
+  simulation_.run_for(10s);
+  ASSERT_TRUE(wait_until_healthy(10s));
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, RemovedReplicaIsSavedIfItsLeaderHasForgottenItsTerm) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
+  hold_more_elections_than_a_log_records();
+  expect_saved_write_after_repair();
+}
+
+TEST_F(DivergentHistoryTest, ShardServesBesideALostSplit) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s, "ka");
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  expect_lost_split_to_give_way();
+}
+
+TEST_F(DivergentHistoryTest, ShardServesBesideALostSplitThatItHasRepeated) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s, "ka");
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  split_at_key(1, "ka");
+  expect_lost_split_to_give_way();
+}
+
+TEST_F(DivergentHistoryTest, ShardServesBesideALostSplitOnAFormerMember) {
+  roll_back_one_of_two_holders(/*crash_delay=*/2s, "ka");
+  for (const size_t index : {1, 2}) start_node(index);
+  add_nodes(1);
+  simulation_.run_for(100s);
+  expect_lost_split_to_give_way();
+}
+
+TEST_F(DivergentHistoryTest, NodeWithoutAReplicaRecoversFromTheRouteOfALostSplit) {
+  create_cluster(7);
   put_all_keys("old");
-  std::array<DiskImage, 3> images;
-  for (const size_t index : {0, 1, 2}) {
-    images[index] = get_disk(index).copy_image();
-    restart_with_image(index, images[index], RestoreLevel::Block);
+  ASSERT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+  ASSERT_TRUE(wait_until_stable(600s));
+  const auto is_voter = [&](size_t index, std::string_view key) {
+    return contains(list_voter_indexes(find_shard(key)), index);
+  };
+  size_t last_index = 0;
+  while (is_voter(last_index, "kkey") || is_voter(last_index, metadata_key)) ++last_index;
+  std::map<size_t, DiskImage> images;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (index != last_index) images[index] = get_disk(index).copy_image();
   }
-  for (const size_t index : {0, 1}) restart_with_image(index, images[index], RestoreLevel::File);
+  split_at_key(0, "ka");
+  simulation_.run_for(3s);
+  for (size_t index = 0; index < nodes_.size(); ++index) crash_node(index);
+  for (const auto& [index, image] : images) {
+    nodes_[index].options.http_address = "changed:1";  // Raises the metadata version.
+    restart_with_image(index, image, RestoreLevel::File);
+  }
+  restart_with_image(last_index, get_disk(last_index).copy_image(), RestoreLevel::File);
+  EXPECT_EQ(get_value(last_index, "key").value_or("unavailable"), "old");
+}
+
+TEST_F(DivergentHistoryTest, NodesCanBeRestoredInTurn) {
+  create_cluster_with_old_keys(/*replication_factor=*/3);
+  expect_all_nodes_to_restore_in_turn();
+}
+
+TEST_F(DivergentHistoryTest, NodesWithTheOnlyReplicasCanBeRestoredInTurn) {
+  create_cluster_with_old_keys(/*replication_factor=*/1);
+  expect_all_nodes_to_restore_in_turn();
+}
+
+TEST_F(DivergentHistoryTest, OnlyReplicaIsNotDiscardedAsAFork) {
+  create_cluster_with_old_keys(/*replication_factor=*/1);
+  simulation_.run_for(2s);
+  const std::array images = {get_disk(0).copy_image(), get_disk(1).copy_image(),
+                             get_disk(2).copy_image()};
+  DiskImage fork;
+  for (const RestoreLevel level : {RestoreLevel::File, RestoreLevel::Block}) {
+    fork = get_disk(2).copy_image();
+    for (const size_t index : {0, 1, 2}) crash_node(index);
+    for (const size_t index : {0, 1, 2}) restart_with_image(index, images[index], level);
+  }
   crash_node(2);
-  get_disk(2).restore_image(images[2], RestoreLevel::File);
+  get_disk(2).restore_image(fork, RestoreLevel::File);
   start_node(2);
   absl::Status reason;
   nodes_[2].runtime->set_stop_handler([&](const absl::Status& status) { reason = status; });

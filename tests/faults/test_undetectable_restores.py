@@ -123,7 +123,6 @@ def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
     cluster.wait_until_healthy()
 
 
-@expect_known_issue("the routes of a split that a block rollback has lost hide the serving shard")
 @pytest.mark.parametrize("rolled_back_cluster", ["split"], indirect=True)
 def test_shard_serves_after_the_holder_of_a_lost_split_returns(rolled_back_cluster):
     cluster = rolled_back_cluster
@@ -132,8 +131,7 @@ def test_shard_serves_after_the_holder_of_a_lost_split_returns(rolled_back_clust
     wait_until(lambda: read_key(cluster), "two nodes serve")
     cluster.start()
     time.sleep(10)
-    with detect_known_issue(TimeoutError):
-        wait_until(lambda: read_key(cluster), "all nodes serve", 20)
+    wait_until(lambda: read_key(cluster), "all nodes serve", 20)
 
 
 def switch_directories(nodes, *, hidden_suffix, visible_suffix):

@@ -24,6 +24,8 @@ class AdminHandler {
   void redirect_requests();
 
   ShardStatus get_status();
+  // Completes once a majority has confirmed the term, and the committed entries are applied.
+  Task<absl::Status> confirm_leadership();
 
  private:
   struct PendingRequest {
@@ -34,7 +36,6 @@ class AdminHandler {
 
   Task<void> answer_request(PendingRequest pending, AdminRequest request);
   Task<absl::Status> execute_request(AdminRequest request);
-  Task<absl::Status> confirm_leadership();
   Task<absl::Status> compare_replicas();
 
   OperationRunner& runner_;

@@ -1,7 +1,9 @@
 #include "kv/rebalancing/leader.h"
 
+#include "base/logging.h"
 #include "kv/rebalancing/shard_merge.h"
 #include "kv/rebalancing/shard_move.h"
+#include "kv/replica/forced_recovery.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -66,6 +68,29 @@ void Leader::update_serving() {
       context_.send_redirect(received.request.responder, received.request.key);
     }
   });
+}
+
+void Leader::supersede_conflicting_routes() {
+  if (operations_.is_busy() || replica_.get_state().merge_phase != MergePhase::None) return;
+  const ShardDescriptor& local = replica_.get_descriptor();
+  uint64_t max_epoch = 0;
+  for (const SharedRoute& route :
+       context_.router.get_routes().list_overlapping_routes(local.range)) {
+    if (!route || route->descriptor == local || Route{local}.is_newer_than(*route)) continue;
+    max_epoch = std::max(max_epoch, route->descriptor.epoch);
+  }
+  // A forced recovery supersedes this shard even if it has a majority.
+  if (max_epoch == 0 || max_epoch >= local.epoch + (recovery_epoch_increment / 2)) return;
+  operations_.start_operation(raise_epoch(max_epoch + 1));
+}
+
+Task<absl::Status> Leader::raise_epoch(uint64_t epoch) {
+  // A deposed leader can have seen a route of its successor.
+  CO_RETURN_IF_ERROR(co_await admin_handler_.confirm_leadership());
+  log_warning("shard {}: raising its epoch to {}, above a route of another history",
+              replica_.get_name().shard, epoch);
+  co_await operations_.commit_control({.kind = ControlKind::AssignEpoch, .assigned_epoch = epoch});
+  co_return absl::OkStatus();
 }
 
 void Leader::restart_serving() {

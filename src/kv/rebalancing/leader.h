@@ -27,6 +27,9 @@ class Leader {
   // the read must go through receive_request() or be redirected.
   bool execute_confirmed_read(ReceivedRequest& received);
   void request_split(std::string_view key) { split_controller_.request_split(key); }
+  // Raises the shard's epoch if the router has a route for its keys that its log does not explain.
+  // Such a route is of a history that has given way, and would otherwise hide the shard for good.
+  void supersede_conflicting_routes();
 
   // Starts or stops serving, as the state of the replica and of its operations requires.
   void update_serving();
@@ -54,6 +57,7 @@ class Leader {
 
  private:
   void record_request(const ReceivedRequest& received);
+  Task<absl::Status> raise_epoch(uint64_t epoch);
   void stop_serving();
   void start_due_operation();
   void monitor_pause();

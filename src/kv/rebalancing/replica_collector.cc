@@ -1,5 +1,7 @@
 #include "kv/rebalancing/replica_collector.h"
 
+#include "kv/rebalancing/leader.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -22,6 +24,7 @@ Task<> ReplicaCollector::check_periodically() {
     co_await sleep_for(reactor_, check_interval);
     const std::vector<Replica*> replicas = replicas_.list_replicas();
     for (Replica* replica : replicas) {
+      check_routes(*replica);
       if (replica->is_initialized() &&
           (replica == replicas[round % replicas.size()] || replica->is_obsolete() ||
            replica->get_raft().get_leader_node() == NodeId{} ||
@@ -30,6 +33,24 @@ Task<> ReplicaCollector::check_periodically() {
       }
     }
   }
+}
+
+void ReplicaCollector::check_routes(Replica& replica) {
+  Leader* leader = replica.get_leader();
+  if (!leader) return;
+  // Another shard at the start key prevails if it has a leader, so that two never compete.
+  const Route* route = router_.get_routes().find_route(replica.get_descriptor().range.start);
+  if (route && route->descriptor.id != replica.get_name().shard) return check_replica(replica);
+  leader->supersede_conflicting_routes();
+}
+
+// Only two histories have overlapping shards of one epoch. The serving leader must learn of the
+// local route to supersede it, and a route table takes only a newer one.
+void ReplicaCollector::publish_if_tied(ShardDescriptor local,
+                                       const ShardDescriptor& blocked_shard) {
+  if (blocked_shard.epoch != local.epoch || !blocked_shard.range.overlaps(local.range)) return;
+  local.configuration.version = blocked_shard.configuration.version + 1;
+  host_.publish_route({std::move(local)});
 }
 
 void ReplicaCollector::check_replica(Replica& replica) {
@@ -45,6 +66,8 @@ void ReplicaCollector::check_replica(Replica& replica) {
 void ReplicaCollector::check_blocking_replica(Replica& replica,
                                               const ShardDescriptor& blocked_shard) {
   blocked_shards_[replica.get_name().shard] = blocked_shard;
+  router_.update_route({blocked_shard});
+  check_routes(replica);
   check_replica(replica);
 }
 
@@ -80,7 +103,13 @@ Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor d
   if (!current) {
     Replica* replica = find_unchanged_replica();
     const auto blocked = blocked_shards_.extract(name.shard);
-    if (replica && blocked) unblock_snapshot(*replica, blocked.mapped());
+    if (!replica) co_return;
+    if (Leader* leader = replica->get_leader()) {
+      leader->supersede_conflicting_routes();
+    } else if (blocked) {
+      publish_if_tied(descriptor, blocked.mapped());
+    }
+    if (blocked) unblock_snapshot(*replica, blocked.mapped());
     co_return;
   }
   const bool is_same_shard = current->id == name.shard;
@@ -89,7 +118,7 @@ Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor d
     if (configuration.find_member(name.replica) || configuration.last_replica_id < name.replica) {
       co_return;
     }
-  } else if (current->epoch <= descriptor.epoch ||
+  } else if (current->epoch < descriptor.epoch ||
              co_await is_needed_for_merge(descriptor.range.start)) {
     co_return;
   }
@@ -124,10 +153,11 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
   // A removed replica receives no Append that could reveal a conflict.
   const ShardDescriptor& descriptor = status->route.descriptor;
   Replica* replica = replicas_.find_replica(descriptor.id);
-  if (replica && !descriptor.configuration.find_member(replica->get_name().replica) &&
-      (replica->get_raft().conflicts_with_history(status->history) ||
-       replica->get_raft().would_discard_unconfirmed_command(status->history))) {
-    replica->mark_divergent();
+  if (replica && !descriptor.configuration.find_member(replica->get_name().replica)) {
+    replacer_.compare_history(*replica, status->history);
+    if (replica->get_raft().would_discard_unconfirmed_command(status->history)) {
+      replica->mark_divergent();
+    }
   }
   co_return descriptor;
 }

@@ -12,9 +12,14 @@ namespace hivegraph::kv {
 // stay as a remnant until such a leader shows that their shard does without this node.
 class ReplicaCollector {
  public:
-  ReplicaCollector(Reactor& reactor, Router& router, ReplicaSet& replicas,
+  ReplicaCollector(Reactor& reactor, Router& router, ReplicaHost& host, ReplicaSet& replicas,
                    ReplicaReplacer& replacer, NodeId node)
-      : reactor_(reactor), router_(router), replicas_(replicas), replacer_(replacer), node_(node) {}
+      : reactor_(reactor),
+        router_(router),
+        host_(host),
+        replicas_(replicas),
+        replacer_(replacer),
+        node_(node) {}
 
   // Checks the replicas that are frozen, obsolete or leaderless periodically, and the others in
   // turn.
@@ -26,6 +31,9 @@ class ReplicaCollector {
   void check_blocking_replica(Replica& replica, const ShardDescriptor& blocked_shard);
 
  private:
+  // See Leader::supersede_conflicting_routes().
+  void check_routes(Replica& replica);
+  void publish_if_tied(ShardDescriptor local, const ShardDescriptor& blocked_shard);
   Task<> destroy_if_obsolete(ReplicaName name, ShardDescriptor descriptor);
   void unblock_snapshot(Replica& replica, const ShardDescriptor& blocked_shard);
   // Returns the first key of `local` from which on its keys must be kept. `current` owns its start.
@@ -36,6 +44,7 @@ class ReplicaCollector {
 
   Reactor& reactor_;
   Router& router_;
+  ReplicaHost& host_;
   ReplicaSet& replicas_;
   ReplicaReplacer& replacer_;
   const NodeId node_;

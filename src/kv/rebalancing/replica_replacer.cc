@@ -1,5 +1,6 @@
 #include "kv/rebalancing/replica_replacer.h"
 
+#include "base/codec.h"
 #include "base/logging.h"
 #include "kv/persistence/intact_rows.h"
 #include "kv/rebalancing/free_space.h"
@@ -8,12 +9,16 @@
 namespace hivegraph::kv {
 namespace {
 
-// Such a replica has missed no split.
-bool has_logged_removal(Replica& replica) {
+// Every member logs this entry before its shard is merged away, and no write follows it.
+bool has_logged_freeze(Replica& replica) {
   const raft::Raft& raft = replica.get_raft();
-  const raft::Member* member = raft.get_configuration().find_member(replica.get_name().replica);
-  return (!member || member->role == raft::MemberRole::OutgoingVoter) &&
-         !has_logged_range_change(replica);
+  for (raft::Index index = raft.get_last_index(); index >= replica.get_applying_index(); --index) {
+    const raft::Entry& entry = raft.get_entry(index);
+    if (!is_control_entry(entry)) continue;
+    return decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body).kind ==
+           ControlKind::Freeze;
+  }
+  return replica.get_state().merge_phase == MergePhase::Frozen;
 }
 
 StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor descriptor,
@@ -58,6 +63,13 @@ bool has_logged_range_change(Replica& replica) {
     if (is_range_change(raft.get_entry(index))) return true;
   }
   return false;
+}
+
+bool has_logged_removal(Replica& replica) {
+  const raft::Raft& raft = replica.get_raft();
+  const raft::Member* member = raft.get_configuration().find_member(replica.get_name().replica);
+  return (!member || member->role == raft::MemberRole::OutgoingVoter) &&
+         !has_logged_range_change(replica);
 }
 
 bool is_remnant(const Replica& replica) {
@@ -142,6 +154,16 @@ bool ReplicaReplacer::is_superseded_by_recovery(const ShardDescriptor& descripto
                              is_recovered);
 }
 
+void ReplicaReplacer::compare_history(Replica& replica, const raft::TermHistory& history) {
+  if (!replica.is_initialized() || replica.is_suspended()) return;
+  const raft::Raft& raft = replica.get_raft();
+  if (raft.conflicts_with_history(history)) {
+    replica.mark_divergent();
+  } else if (!history.has_forgotten_term(raft.get_committed_history().last_position)) {
+    verified_shards_.insert(replica.get_name().shard);
+  }
+}
+
 void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement) {
   replica.suspend();
   replacement.old_shards.push_back(replica.get_name().shard);
@@ -149,7 +171,12 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   if (lineage_.is_store_copy()) lineage_.save_replica(replica, replacement.writes);
   replacement.deleted_ranges.push_back(replica.get_descriptor().range);
   replacement.may_have_dirty_keys |= replica.has_unsaved_state();
-  if (replica.is_divergent() || is_superseded_by_recovery(replica.get_descriptor())) {
+  // The replica from which a remnant was cut has passed this check.
+  const bool is_verified = verified_shards_.erase(replica.get_name().shard) > 0 ||
+                           replica.get_descriptor().epoch == unassigned_epoch ||
+                           has_logged_freeze(replica);
+  if (!is_verified || replica.is_divergent() ||
+      is_superseded_by_recovery(replica.get_descriptor())) {
     // A checkpoint that has taken the replica's changes may not have committed yet.
     replacement.may_have_dirty_keys |= replica.has_applied_entries();
     replacement.divergent_replicas.push_back(
@@ -166,8 +193,10 @@ void ReplicaReplacer::remove_replica(Replica& replica, ReplicaId tombstone,
 }
 
 void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
-  if (!replica.is_initialized() || has_logged_removal(replica))
+  if (!replica.is_initialized() || has_logged_removal(replica)) {
+    compare_history(replica, replica.get_raft().get_committed_history());
     return destroy_replica(replica, tombstone, {});
+  }
   destroy_replica(replica, tombstone, {replica.get_descriptor().range});
 }
 
@@ -213,7 +242,7 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
     remove_replica(*merged, merged_shard_tombstone, replacement);
   }
   const raft::TermHistory history{header.term_starts, header.position};
-  if (replica.get_raft().conflicts_with_history(history)) replica.mark_divergent();
+  compare_history(replica, history);
   keep_ranges(replica, {later_keys}, replacement);
   retire_replica(replica, replacement);
   if (replica.get_raft().would_discard_unconfirmed_command(history)) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 #include <list>
 #include <memory>
@@ -25,6 +27,9 @@ absl::Status put_rows(std::string_view rows, storage::BatchWriter& batch);
 // Whether a split or merge is among the unapplied entries, committed or not.
 bool has_logged_range_change(Replica& replica);
 
+// Such a replica has missed no split, and has followed its group's history to the end.
+bool has_logged_removal(Replica& replica);
+
 // See unassigned_epoch.
 bool is_remnant(const Replica& replica);
 
@@ -35,6 +40,9 @@ bool is_remnant(const Replica& replica);
 //
 // A replica that has missed a split holds keys of other shards, possibly their last copy. A change
 // therefore deletes only the keys for which it knows a newer copy, and keeps the rest as remnants.
+//
+// Invariant: a replica is saved as a superseded history before it is destroyed or replaced, unless
+// there is proof that the history of its keys includes its committed entries.
 class ReplicaReplacer {
  public:
   ReplicaReplacer(StoreContext& context, ReplicaHost& host, ReplicaSet& replicas,
@@ -47,6 +55,10 @@ class ReplicaReplacer {
 
   // Creates a replica whose keys, if it has any, are all in the engine.
   Replica& add_replica(ReplicaRecord record, std::string_view machine_state = "");
+
+  // For a replica that is about to be destroyed or replaced. `history` is that of its shard's
+  // leader.
+  void compare_history(Replica& replica, const raft::TermHistory& history);
 
   // Does nothing if the replica is suspended or has an unapplied split, or if that needs a
   // checkpoint during the replay. The collector repeats it.
@@ -110,6 +122,7 @@ class ReplicaReplacer {
   ReplicaSet& replicas_;
   Checkpointer& checkpointer_;
   ShardLineage& lineage_;
+  absl::flat_hash_set<ShardId> verified_shards_;  // Whose replicas need not be saved.
   std::list<std::vector<KeyRange>> reserved_ranges_;
   std::deque<Replacement> queued_replacements_;
   bool is_committing_ = false;

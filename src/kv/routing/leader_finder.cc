@@ -9,6 +9,7 @@ constexpr Duration min_query_interval = 1ms;
 constexpr Duration max_query_interval = 20ms;
 constexpr Duration unreachable_query_interval = 100ms;
 constexpr Duration unreachable_timeout = 5s;
+constexpr Duration report_delay = 1s;
 constexpr Duration idle_search_timeout = 30s;
 // By then the replicas have also noticed a leader that failed, so a failover uses no proxy.
 constexpr Duration proxy_delay = 400ms;
@@ -98,6 +99,11 @@ void LeaderFinder::send_queries() {
         // Repair can have moved the shard while the metadata shard could not publish that.
         if (!has_live_member && now >= search.earliest_proxy_time) {
           query_other_node(search, route->descriptor.lane, query);
+        }
+        if (now - search.start_time >= report_delay &&
+            search.reported_descriptor != route->descriptor) {
+          search.reported_descriptor = route->descriptor;
+          on_unreachable_(route->descriptor);
         }
       }
       search.next_query_time = now + search.query_interval;

@@ -26,6 +26,12 @@ class LeaderFinder {
   LeaderFinder(Reactor& reactor, rpc::Endpoint& endpoint, RouteTable& routes,
                Callback<uint64_t> on_found, Callback<NodeId, ShardId> on_deposed);
 
+  // `listener` receives the descriptor of each search that lasts 1 s, which may be of a lost
+  // history.
+  void set_unreachable_listener(Callback<const ShardDescriptor&> listener) {
+    on_unreachable_ = std::move(listener);
+  }
+
   bool is_searching(ShardId shard) const { return !searches_.empty() && searches_.contains(shard); }
 
   // `shard` is zero if `key` has no route. The request has been unanswered since `start_time`.
@@ -50,6 +56,7 @@ class LeaderFinder {
     std::vector<uint64_t> attempt_ids;
     MonotonicTime earliest_proxy_time;
     NodeId proxy{};
+    ShardDescriptor reported_descriptor;
     absl::btree_set<NodeId> unqueried_nodes;  // Of all routes, while every replica is down.
   };
 
@@ -66,6 +73,7 @@ class LeaderFinder {
   RouteTable& routes_;
   Callback<uint64_t> on_found_;
   Callback<NodeId, ShardId> on_deposed_;
+  Callback<const ShardDescriptor&> on_unreachable_ = [](const ShardDescriptor&) {};
   absl::btree_map<ShardId, Search> searches_;
   std::unique_ptr<Timer> query_timer_;
 };

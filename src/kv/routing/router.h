@@ -51,6 +51,10 @@ class Router {
   // Adds a hint. Redirects and local replicas add theirs unprompted.
   void update_route(const Route& route) { routes_.update_route(route); }
   void update_route(const SharedRoute& route) { routes_.update_route(route); }
+  // See LeaderFinder.
+  void set_unreachable_listener(Callback<const ShardDescriptor&> listener) {
+    leader_finder_.set_unreachable_listener(std::move(listener));
+  }
   // Starts to correct `route` if its leader is down, for a caller that sends it no request.
   void refresh_route(const Route& route);
   const RouteTable& get_routes() const { return routes_; }
