@@ -1,10 +1,17 @@
-# Open: a link that drops only large packets
+# A link that dropped only large packets failed requests
 
 An independent test of replication dropped the packets of over 1,500 bytes between two of three nodes. A sixth of
 all requests failed until the fault ended, whereas none fails if the link drops everything.
 
 By reading, heartbeats are small and pass. The stalled data connection ends its session after 3 s, a new one opens
-at once, and the router never sees the leader down for long enough to use another node. A fix would keep routing
-around a peer for a growing time after a stall. It was not attempted.
+at once, and the router never sees the leader down for long enough to use another node.
 
-The expected failure is in `tests/faults/test_partly_broken_link.py`.
+After such a stall, `PeerManager` now neither opens nor accepts a session with that process for 2 s, doubling up to
+16 s. The link is then simply broken, which the router and Raft already handle. The delay falls to 2 s when another
+peer goes down, because a majority may then need the link.
+
+`tests/faults/test_partly_broken_link.py` failed before the fix.
+
+Each new attempt on a link that is still broken delays its requests by 3 to 4 s. A handshake with large messages
+would avoid that, but changes the peer protocol, and was not built. A link that stalls for another reason returns 2 s later
+than before, and a repaired one up to 16 s later.

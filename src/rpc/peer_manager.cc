@@ -18,6 +18,10 @@ constexpr Ticks undemanded_retry_interval = 5s;
 // A session is closed after `idle_timeout`. Either node treats its end as harmless after half of
 // that, so they agree without a closing exchange.
 constexpr Ticks idle_timeout = 60s;
+// The minimum lets the requests that waited on a stalled link finish through another node.
+constexpr Ticks min_stall_backoff = 2s;
+constexpr Ticks max_stall_backoff = 16s;
+constexpr Ticks stall_backoff_reset_interval = 60s;
 constexpr Ticks refusal_log_interval = 10s;
 constexpr size_t max_incoming_handshake_count = 4096;
 
@@ -184,6 +188,7 @@ absl::Status PeerManager::observe_hello(const Hello& remote) {
     RETURN_IF_ERROR(validate_progress(remote.get_start_record(), remembered));
   }
   peer.learned_address = remote.get_address();
+  if (remote.incarnation != peer.stalled_incarnation) peer.reconnect_tick = {};
   if (peer.is_down && remote.purpose.kind == ConnectionKind::Identification) connect_peer(peer);
   return absl::OkStatus();
 }
@@ -269,6 +274,7 @@ void PeerManager::log_refusal(const absl::Status& reason) {
 
 void PeerManager::connect_peer(Peer& peer) {
   if (peer.session || peer.attempt || peer.last_attempt_tick == current_tick_) return;
+  if (current_tick_ < peer.reconnect_tick) return;
   if (is_stalled()) return report_down(peer, create_stall_error());
   const bool use_learned = peer.configured_address.empty() ||
                            (!peer.learned_address.empty() && peer.attempt_count % 2 == 0);
@@ -292,6 +298,7 @@ void PeerManager::connect_peer(Peer& peer) {
 // session prevails over both: if the peer has closed it, a reset or the silence timeout follows.
 void PeerManager::accept_session(AuthenticatedStream control) {
   Peer& peer = get_peer(control.remote.node);
+  if (current_tick_ < peer.reconnect_tick) return;
   if (peer.session && peer.session->is_accepted()) return peer.session->resume_monitoring();
   const bool is_contended = peer.session || (peer.attempt && peer.attempt->has_sent_hello());
   if (is_contended && local_.get_options().node < peer.node) return;
@@ -320,7 +327,18 @@ void PeerManager::close_session(Peer& peer, const absl::Status& reason) {
   } else {
     peer.demand_deadline = current_tick_ + demand_duration;
     report_down(peer, reason);
+    if (session->has_stalled_link()) delay_reconnection(peer, session->get_remote_incarnation());
   }
+}
+
+// A path that drops only large packets passes every handshake, so a new session would open at once
+// and stall again. Requests and Raft bypass a peer only while it is down.
+void PeerManager::delay_reconnection(Peer& peer, uint64_t incarnation) {
+  if (current_tick_ - peer.stall_tick > stall_backoff_reset_interval) peer.stall_backoff = {};
+  peer.stall_backoff = std::clamp(2 * peer.stall_backoff, min_stall_backoff, max_stall_backoff);
+  peer.stalled_incarnation = incarnation;
+  peer.stall_tick = current_tick_;
+  peer.reconnect_tick = current_tick_ + peer.stall_backoff;
 }
 
 void PeerManager::report_up(Peer& peer) {
@@ -337,6 +355,10 @@ void PeerManager::report_down(Peer& peer, const absl::Status& reason) {
   if (std::exchange(peer.is_down, true)) return;
   log_info("peer {} is down: {}", peer.node, std::string(reason.message()));
   peer_down_count_.add_value(1);
+  // A majority may now depend on a peer that is being bypassed.
+  for (const auto& [node, other] : active_peers_) {
+    other->reconnect_tick = std::min(other->reconnect_tick, other->stall_tick + min_stall_backoff);
+  }
   handlers_.on_state_changed({.node = peer.node, .is_down = true});
 }
 

@@ -73,6 +73,11 @@ class PeerManager {
     std::unique_ptr<Session> session;
     std::unique_ptr<Handshake> probe;   // Looks for the peer's previous process.
     uint64_t verified_incarnation = 0;  // The last one for which a probe found no other process.
+    // After a stalled link, no session with that process opens before `reconnect_tick`.
+    uint64_t stalled_incarnation = 0;
+    Ticks stall_tick{};
+    Ticks stall_backoff{};
+    Ticks reconnect_tick{};
   };
 
   using HandshakeResult = absl::StatusOr<AuthenticatedStream>;
@@ -95,6 +100,7 @@ class PeerManager {
   void accept_session(AuthenticatedStream control);
   void open_session(Peer& peer, AuthenticatedStream control, std::string address);
   void close_session(Peer& peer, const absl::Status& reason);
+  void delay_reconnection(Peer& peer, uint64_t incarnation);
   void report_up(Peer& peer);
   void report_down(Peer& peer, const absl::Status& reason);
 

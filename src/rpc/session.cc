@@ -70,6 +70,7 @@ absl::Status Session::check_links() {
         received_size_bytes >= link.remote_sent_size_bytes) {
       link.stalled_ticks = {};
     } else if (++link.stalled_ticks > link_stall_timeout) {
+      has_stalled_link_ = true;
       return absl::UnavailableError("a data connection made no progress for 3 s");
     }
   }

@@ -42,6 +42,8 @@ class Session {
   bool is_accepted() const { return is_accepted_; }
   bool has_received_heartbeat() const { return has_received_heartbeat_; }
   bool is_monitored() const { return get_heartbeat_interval() != no_heartbeats; }
+  // Whether run_tick() has failed because of a link, although heartbeats may pass.
+  bool has_stalled_link() const { return has_stalled_link_; }
   // The time since a link last carried data.
   Ticks get_idle_ticks() const { return idle_ticks_; }
   int get_clock_deviation_sign() const { return clock_rate_monitor_.get_deviation_sign(); }
@@ -82,6 +84,7 @@ class Session {
   bool is_accepted_;
   bool has_received_heartbeat_ = false;
   bool has_opened_link_ = false;
+  bool has_stalled_link_ = false;
 
   std::shared_ptr<ConnectionCounters> control_counters_ = std::make_shared<ConnectionCounters>();
   FrameWriter writer_;

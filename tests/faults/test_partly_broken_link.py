@@ -2,13 +2,10 @@
 
 from contextlib import closing
 
-import redis
 from faulty_cluster import FaultyCluster
-from known_issues import detect_known_issue, expect_known_issue
 from network import drop_packets, get_links_between
 
 
-@expect_known_issue("requests do not bypass a link that drops only large packets")
 def test_reads_bypass_a_link_that_drops_large_packets(tmp_path):
     value = bytes(20_000)
     with closing(FaultyCluster(tmp_path, 3, {"balancing": "false"})) as cluster:
@@ -22,5 +19,4 @@ def test_reads_bypass_a_link_that_drops_large_packets(tmp_path):
         assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
         with drop_packets(get_links_between([leader], [node]), min_size_bytes=1501):
             for _ in range(5):
-                with detect_known_issue(redis.ResponseError):
-                    assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
+                assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
