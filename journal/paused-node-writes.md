@@ -22,7 +22,7 @@ reasoning: it jumps when a starting node first hears from its cluster, which wou
 of each new or restarted node. Of that one jump, uptime counts only what the wall clock confirms.
 
 If the monotonic clocks of all nodes stop together, so does cluster time. Only wall clocks, which may jump,
-could show that, and `DEADLINE` uses them.
+can [show that](suspended-clusters.md).
 
 ## Tests
 

@@ -13,7 +13,11 @@ constexpr size_t max_queued_size_bytes = 4 * kibibyte;
 RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& replicas)
     : context_(context),
       replicas_(replicas),
-      read_confirmer_(context, std::bind_front(&RequestDispatcher::dispatch_request, this)) {
+      read_confirmer_(context, std::bind_front(&RequestDispatcher::dispatch_request, this)),
+      suspension_detector_(context.reactor, context.endpoint, context.router.get_routes(), [this] {
+        deferred_requests_.drain_requests(
+            std::bind_front(&RequestDispatcher::accept_request, this));
+      }) {
   context.endpoint.set_message_handler(message_types::request,
                                        std::bind_front(&RequestDispatcher::receive_request, this));
   context.endpoint.set_message_handler(
@@ -22,6 +26,17 @@ RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& re
 
 void RequestDispatcher::receive_request(rpc::Address source, std::string_view message) {
   const ReceivedRequest received = parse_request(source, message, context_.reactor.get_time());
+  if (suspension_detector_.check_cluster_time()) [[likely]] {
+    accept_request(received);
+  } else if (deferred_requests_.get_size_bytes() <= context_.get_request_limit_bytes()) {
+    deferred_requests_.push_request(received);
+  } else {
+    send_error(context_.endpoint, received.request.responder,
+               absl::ResourceExhaustedError("too many requests await the check of a clock jump"));
+  }
+}
+
+void RequestDispatcher::accept_request(const ReceivedRequest& received) {
   if (received.kind == RequestKind::Admin) return dispatch_request(received);
   context_.senders.record_sender(received);
   if (received.kind == RequestKind::Read) {
@@ -29,7 +44,7 @@ void RequestDispatcher::receive_request(rpc::Address source, std::string_view me
     return;
   }
   const bool is_worth_queuing =
-      replicas_.exceeds_cpu_cache() && message.size() <= max_queued_size_bytes;
+      replicas_.exceeds_cpu_cache() && received.message.size() <= max_queued_size_bytes;
   if (!is_worth_queuing || queued_writes_.get_size_bytes() > max_queued_size_bytes)
     dispatch_queued_writes();
   if (!is_worth_queuing) return dispatch_request(received);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kv/replica/replica_set.h"
+#include "kv/replica/suspension_detector.h"
 
 namespace hivegraph::kv {
 
@@ -13,6 +14,7 @@ class RequestDispatcher {
 
  private:
   void receive_request(rpc::Address source, std::string_view message);
+  void accept_request(const ReceivedRequest& received);
   void dispatch_queued_writes();
   void dispatch_request(const ReceivedRequest& received);
   void receive_leader_query(rpc::Address source, std::string_view message);
@@ -25,6 +27,8 @@ class RequestDispatcher {
   ReadConfirmer read_confirmer_;
   // Small writes of this iteration, so that the cache misses of their leaders overlap.
   RequestQueue queued_writes_;
+  SuspensionDetector suspension_detector_;
+  RequestQueue deferred_requests_;  // Until `suspension_detector_` has decided.
 };
 
 }  // namespace hivegraph::kv

@@ -125,13 +125,7 @@ void LeaderFinder::query_node(NodeId node, const Route& route) {
 
 void LeaderFinder::query_other_node(Search& search, Lane lane, std::string_view query) {
   absl::btree_set<NodeId>& nodes = search.unqueried_nodes;
-  if (nodes.empty()) {
-    for (const SharedRoute& route : routes_.list_shared_routes()) {
-      for (const raft::Member& member : route->descriptor.configuration.members) {
-        nodes.insert(member.peer.node);
-      }
-    }
-  }
+  if (nodes.empty()) nodes = routes_.list_nodes();
   if (nodes.empty()) return;
   endpoint_.send_message({nodes.extract(nodes.begin()).value(), lane}, message_types::leader_query,
                          query);

@@ -149,4 +149,14 @@ std::vector<Route> RouteTable::list_routes() const {
   return routes;
 }
 
+absl::btree_set<NodeId> RouteTable::list_nodes() const {
+  absl::btree_set<NodeId> nodes;
+  for (const SharedRoute& route : list_shared_routes()) {
+    for (const raft::Member& member : route->descriptor.configuration.members) {
+      nodes.insert(member.peer.node);
+    }
+  }
+  return nodes;
+}
+
 }  // namespace hivegraph::kv

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <memory>
@@ -50,6 +51,8 @@ class RouteTable {
   // Returns each route that is the newest for some key, in key order.
   std::vector<SharedRoute> list_shared_routes(size_t max_count = SIZE_MAX) const;
   std::vector<Route> list_routes() const;
+  // Returns the nodes that have a replica in one of those routes.
+  absl::btree_set<NodeId> list_nodes() const;
   // Returns the route of each interval that overlaps `range`, and null for each gap.
   std::vector<SharedRoute> list_overlapping_routes(const KeyRange& range) const;
 

@@ -1,0 +1,31 @@
+# Writes outlived a suspension of all nodes
+
+The fix for [paused nodes](paused-node-writes.md) left this open. A hypervisor can stop a guest's monotonic clock.
+If that happens to all nodes at once, cluster time stops too, and pending writes apply when they resume.
+
+Only the wall clocks show it, as a forward jump against the monotonic clock.
+
+| Option | Assessment |
+|---|---|
+| Add every jump to cluster time | One corrected clock would fail the writes in flight on all nodes. Not built. |
+| **Add it unless a peer has seen no jump** | Such a peer has kept running, and its response carries the right cluster time. |
+
+`SuspensionDetector` asks up to eight peers after a jump of 1 s or more, and its reactor defers all requests until it
+has decided. Reads wait too, because they must include the expired writes that were already proposed. Cluster time
+advances by at most a write's lifetime. If no peer responds, the requests wait for that lifetime instead, so a
+partitioned node cannot disturb its cluster later. An earlier release refuses the call, which counts as no jump, so it
+needs no cluster version.
+
+`SuspensionTest` has the tests.
+
+## Cost
+
+A jump of one clock delays that node's shards by a round trip, or by 5 s if it reaches no peer. A jump of all clocks,
+or of the only node's, fails the writes in flight. Each reactor reads the wall clock in every iteration that has a
+request, and four times a second; that was not measured.
+
+## What cannot be fixed
+
+If the wall clocks stop too, and are corrected only later, the nodes' inputs at the resumption equal those of an execution
+without a suspension, in which the write must apply. If only some are right at once, the inputs equal those of a step
+of these clocks, which must cause no error. `WriteExpiresInASuspensionThatAlsoStopsWallClocks` is the expected failure.

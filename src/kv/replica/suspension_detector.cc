@@ -1,0 +1,120 @@
+#include "kv/replica/suspension_detector.h"
+
+#include <absl/container/btree_set.h>
+
+#include <algorithm>
+
+#include "base/codec.h"
+#include "base/logging.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// A call without a payload. The response is whether the wall clock has recently jumped forward.
+constexpr rpc::MessageType jump_query_type{120};
+
+constexpr Duration check_interval = 250ms;
+constexpr Duration min_jump_duration = 1s;
+// After this much cluster time, every earlier write has expired.
+constexpr Duration max_write_lifetime = 5s;
+constexpr Duration query_timeout = 500ms;
+constexpr size_t max_queried_peer_count = 8;
+
+}  // namespace
+
+SuspensionDetector::SuspensionDetector(Reactor& reactor, rpc::Endpoint& endpoint,
+                                       const RouteTable& routes, Callback<> on_decided)
+    : reactor_(reactor),
+      endpoint_(endpoint),
+      routes_(routes),
+      on_decided_(std::move(on_decided)),
+      timer_(reactor.create_timer([this] { handle_tick(); })) {
+  endpoint.set_call_handler(jump_query_type,
+                            [this](rpc::Address, std::string_view, rpc::CallResponder respond) {
+                              check_cluster_time();
+                              respond(encode(has_recent_jump()));
+                            });
+  timer_->schedule_after(check_interval);
+}
+
+SuspensionDetector::ClockOffsets SuspensionDetector::read_offsets() const {
+  const Duration now = reactor_.get_time().time_since_epoch();
+  return {reactor_.get_wall_time().time_since_epoch() - now,
+          endpoint_.get_cluster_time().time_since_epoch() - now};
+}
+
+bool SuspensionDetector::check_cluster_time() {
+  const ClockOffsets previous = std::exchange(offsets_, read_offsets());
+  const Duration jump_duration = offsets_.wall_offset - previous.wall_offset;
+  if (jump_duration >= min_jump_duration) [[unlikely]] {
+    // Based on the time before the jump, so the corrections of several reactors do not add up.
+    last_jump_ = Jump{reactor_.get_time(),
+                      previous.cluster_offset + std::min(jump_duration, max_write_lifetime)};
+    timer_->schedule_after(Duration::zero());
+  }
+  return !last_jump_ || last_jump_->is_decided;
+}
+
+bool SuspensionDetector::has_recent_jump() const {
+  return last_jump_ && reactor_.get_time() - last_jump_->detection_time < max_write_lifetime;
+}
+
+void SuspensionDetector::handle_tick() {
+  const bool is_reliable = check_cluster_time();
+  timer_->schedule_after(check_interval);
+  if (is_reliable) return;
+  // Without a response for a write's lifetime, the earlier writes have expired in either case.
+  has_recent_jump() ? query_peers() : finish_decision(/*was_suspended=*/false);
+}
+
+std::vector<NodeId> SuspensionDetector::choose_peers() {
+  absl::btree_set<NodeId> nodes = routes_.list_nodes();
+  nodes.erase(endpoint_.get_local_address().node);
+  std::vector<NodeId> peers(nodes.begin(), nodes.end());
+  std::ranges::partition(peers, [this](NodeId node) { return !endpoint_.is_peer_down(node); });
+  peers.resize(std::min(peers.size(), max_queried_peer_count));
+  return peers;
+}
+
+void SuspensionDetector::query_peers() {
+  struct Round {
+    MonotonicTime detection_time;
+    MonotonicTime deadline;
+    size_t pending_count = 0;
+    bool is_confirmed = false;
+  };
+  const std::vector<NodeId> peers = choose_peers();
+  if (peers.empty()) return finish_decision(/*was_suspended=*/true);
+  const auto round = std::make_shared<Round>(last_jump_->detection_time,
+                                             reactor_.get_time() + query_timeout, peers.size());
+  for (const NodeId peer : peers) {
+    const auto handle_response = [this, round,
+                                  peer](const absl::StatusOr<std::string_view>& response) {
+      if (last_jump_->is_decided || last_jump_->detection_time != round->detection_time) return;
+      // An earlier release refuses the call. Any response carries the cluster time of its sender.
+      const bool is_refuted =
+          response.ok() ? !decode_trusted<bool>(*response)
+                        : reactor_.get_time() < round->deadline && !endpoint_.is_peer_down(peer);
+      if (is_refuted) return finish_decision(/*was_suspended=*/false);
+      round->is_confirmed |= response.ok();
+      if (--round->pending_count == 0 && round->is_confirmed)
+        finish_decision(/*was_suspended=*/true);
+    };
+    endpoint_.call({peer, endpoint_.get_local_address().lane}, jump_query_type, {}, query_timeout,
+                   rpc::Channel::Default, handle_response);
+  }
+}
+
+void SuspensionDetector::finish_decision(bool was_suspended) {
+  last_jump_->is_decided = true;
+  if (was_suspended) {
+    if (reactor_.get_index() == 0) {
+      log_warning("all wall clocks jumped forward, as after a suspension; pending writes expire");
+    }
+    endpoint_.observe_cluster_time(
+        ClusterTime(reactor_.get_time().time_since_epoch() + last_jump_->cluster_offset));
+  }
+  on_decided_();
+}
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,77 @@
+#include <gtest/gtest-spi.h>
+
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+// To the nodes, a suspension that stops all their monotonic clocks is a jump of their wall clocks.
+class SuspensionTest : public ClusterFixture {
+ protected:
+  // Starts a write on node 0, and then moves the wall clocks of the first `jumping_node_count`
+  // nodes forward. Returns whether the write applies.
+  bool write_across_jump(size_t jumping_node_count) {
+    put_all_keys("value");
+    EXPECT_TRUE(put_value(0, "key", "old").ok());
+    const auto result = await_result<absl::StatusOr<bool>>([&](auto on_done) {
+      const MonotonicTime deadline = nodes_[0].runtime->get_reactor(0).get_time() + 5s;
+      nodes_[0].service->write_value({.key = "key", .value = "new"}, deadline, on_done);
+      for (size_t index = 0; index < jumping_node_count; ++index) {
+        nodes_[index].machine.clock.jump_wall_time(15s);
+      }
+    });
+    EXPECT_EQ(get_value(0, "key").value_or("error"), result.ok() ? "new" : "old");
+    put_all_keys("later value");
+    return result.ok();
+  }
+
+  Duration get_cluster_time_offset() const {
+    return nodes_[0].node->get_endpoint(0).get_cluster_time().time_since_epoch() -
+           simulation_.get_elapsed_time();
+  }
+};
+
+TEST_F(SuspensionTest, WriteExpiresWhileAllNodesAreSuspended) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  EXPECT_FALSE(write_across_jump(3));
+  simulation_.run_for(10s);
+  EXPECT_LT(get_cluster_time_offset() - offset, 5100ms) << "the corrections must not add up";
+}
+
+TEST_F(SuspensionTest, WriteExpiresWhileAllRunningNodesAreSuspended) {
+  create_cluster(3);
+  crash_node(2);
+  EXPECT_FALSE(write_across_jump(2));
+}
+
+TEST_F(SuspensionTest, WriteSurvivesAJumpOfSomeWallClocks) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  EXPECT_TRUE(write_across_jump(2));
+  simulation_.run_for(10s);
+  EXPECT_LT(get_cluster_time_offset() - offset, 100ms);
+}
+
+TEST_F(SuspensionTest, JumpThatNoPeerConfirmsLeavesClusterTimeUnchanged) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  for (const size_t index : {1, 2}) nodes_[index].runtime->pause();
+  nodes_[0].machine.clock.jump_wall_time(15s);
+  simulation_.run_for(6s);
+  for (const size_t index : {1, 2}) nodes_[index].runtime->resume();
+  ASSERT_TRUE(wait_until_healthy(30s));
+  put_all_keys("value");
+  EXPECT_LT(get_cluster_time_offset() - offset, 100ms);
+}
+
+// Expected failure: until the wall clocks are corrected, the nodes cannot tell this from the fault
+// of WriteSurvivesAJumpOfSomeWallClocks. See journal/suspended-clusters.md.
+TEST_F(SuspensionTest, WriteExpiresInASuspensionThatAlsoStopsWallClocks) {
+  create_cluster(3);
+  const bool is_applied = write_across_jump(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
