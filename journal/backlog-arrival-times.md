@@ -42,18 +42,19 @@ A second independent test found three. Each has a `WriteExpiryTest` that failed 
 The third fix has a cost: a slowly draining queue can get new timeouts after up to 2 s of backpressure, instead of 1 s.
 A drain limit proportional to any backpressure was rejected, because it would do so for an expired queue too.
 
-Three limits remain, and the first two have expected-failure tests:
+Two limits remain, and the first has an expected-failure test:
 
 - A pipeline whose outstanding replies exceed the reply memory still has its writes refused after 5 s.
-- After 2 s or more of backpressure, a block-buffered stream is still refused for up to 30 s.
 - A client that sends regardless of replies still gets none until the backpressure ends, up to 2 s after a stall.
+
+The 30 s limit has [since been removed](interrupted-backlogs.md).
 
 ## Tests and cost
 
 `WriteExpiryTest` has a test for each. A client with such a backlog gets its replies in bursts, and idles for
 about a twentieth of the time. A pipeline of administrative changes must start them all within 5 s.
 
-One case improved but still has refusals. With 5,000 outstanding adds on each of 16 connections to a saturated
+One case improved but still had refusals. With 5,000 outstanding adds on each of 16 connections to a saturated
 cluster on four CPUs, 3 to 8% got `UNAVAILABLE` in four runs. Before writes expired, none did, and the slowest
-reply took 2.2 s. Probably the connections that get the smallest windows cannot finish a probe in time; that was
-not confirmed. Starting probes after 500 ms instead of 1 s did not help.
+reply took 2.2 s. Starting probes after 500 ms instead of 1 s did not help. The cause was
+[unequal windows](unequal-windows.md).

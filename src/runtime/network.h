@@ -51,6 +51,11 @@ class Listener {
   virtual std::string get_local_address() const = 0;
   // From now on, closes a new connection that would take a file descriptor reserved for peers.
   virtual void exclude_peer_descriptors() {}
+
+  using HandshakeHandler = absl::AnyInvocable<Callback<std::unique_ptr<Stream>>()>;
+  // `handler` runs when a connection that needs a handshake is accepted. The callback that it
+  // returns receives the stream after that handshake, instead of the listener's `on_accepted`.
+  virtual void set_handshake_handler(HandshakeHandler /*handler*/) {}
 };
 
 // Addresses have the form HOST:PORT.

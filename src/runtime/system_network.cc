@@ -60,11 +60,15 @@ class SocketListener final : public Listener {
   void exclude_peer_descriptors() override {
     descriptor_bound_ = get_descriptor_budget().client_socket_bound;
   }
+  void set_handshake_handler(HandshakeHandler handler) override {
+    handshake_handler_ = std::move(handler);
+  }
 
  private:
   struct TlsHandshake {
     std::unique_ptr<SocketStream> stream;
     std::unique_ptr<Timer> timer;
+    Callback<std::unique_ptr<Stream>> on_established;  // Null without a handshake handler.
     bool is_ready = false;  // The client has sent its first message, which awaits its turn.
   };
 
@@ -109,6 +113,7 @@ class SocketListener final : public Listener {
     socket->tls = tls_->create_server_session(socket->descriptor);
     if (handshakes_.size() == max_tls_handshake_count) handshakes_.pop_front();
     const auto handshake = handshakes_.emplace(handshakes_.end());
+    if (handshake_handler_) handshake->on_established = handshake_handler_();
     handshake->timer = reactor_.create_timer([this, handshake] { handshakes_.erase(handshake); });
     handshake->timer->schedule_after(tls_handshake_timeout);
     handshake->stream = std::make_unique<SocketStream>(reactor_, std::move(socket));
@@ -138,8 +143,9 @@ class SocketListener final : public Listener {
   void start_handshake(std::list<TlsHandshake>::iterator handshake) {
     handshake->stream->perform_handshake([this, handshake](const absl::Status& status) {
       std::unique_ptr<Stream> stream = std::move(handshake->stream);
+      auto on_established = std::move(handshake->on_established);
       handshakes_.erase(handshake);
-      if (status.ok()) return on_accepted_(std::move(stream));
+      if (status.ok()) return (on_established ? on_established : on_accepted_)(std::move(stream));
       log_debug("handshake with {} failed: {}", stream->get_remote_address(), status.ToString());
     });
   }
@@ -149,6 +155,7 @@ class SocketListener final : public Listener {
   tcp::acceptor acceptor_;
   const std::string local_address_;
   Callback<std::unique_ptr<Stream>> on_accepted_;
+  HandshakeHandler handshake_handler_;
   IoEvent event_;
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> handshake_timer_;

@@ -222,14 +222,20 @@ class Server {
   }
 
   absl::Status start_listeners() {
-    const auto assign_connection = [this](std::unique_ptr<Stream> stream) {
-      frontends_.front().assign_connection(
-          std::move(stream),
-          *std::ranges::min_element(frontends_, {}, &Frontend::get_assigned_connection_count));
+    const auto record_accept = [this] {
+      return [this, accept = frontends_.front().record_accept()](std::unique_ptr<Stream> stream) {
+        frontends_.front().assign_connection(
+            std::move(stream), accept,
+            *std::ranges::min_element(frontends_, {}, &Frontend::get_assigned_connection_count));
+      };
+    };
+    const auto assign_connection = [record_accept](std::unique_ptr<Stream> stream) {
+      record_accept()(std::move(stream));
     };
     Network& network = runtime_.get_reactor(0).get_network();
     ASSIGN_OR_RETURN(listener_, network.listen(options_.listen_address, assign_connection));
     listener_->exclude_peer_descriptors();
+    listener_->set_handshake_handler(record_accept);
     if (options_.http_listen_address.empty()) return absl::OkStatus();
     Services& services = services_.back();
     http_server_.emplace(services.reactor, [this, &services](HttpRequest request) {

@@ -1,12 +1,14 @@
 """No write of a long pipeline takes effect after its timeout."""
 
+import ssl
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from socket import SHUT_RDWR
+from pathlib import Path
+from socket import SHUT_RDWR, create_connection
 from threading import Thread
 
-from harness import Cluster, Node, wait_until
+from harness import HOST, Cluster, Node, create_tls_options, wait_until
 from raw_client import RawClient
 
 SETTLE_TIMEOUT_SECONDS = 10
@@ -80,3 +82,23 @@ def test_paused_node_closes_a_slowed_pipeline_without_running_it(cluster: Cluste
         while client.read_reply():
             assert time.monotonic() < deadline, "the node did not close the connection"
     assert read_degree(cluster.nodes[1]) == settled_degree
+
+
+def test_tls_handshake_does_not_hide_a_pause(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, replica_count=1, **create_tls_options(tmp_path))
+    node = cluster.nodes[0]
+    context = ssl.create_default_context(cafile=tmp_path / "node.crt")
+    node.pause()
+    node.wait_until_paused()
+    # A proxy connects when its client does, and holds the write until its handshake has finished.
+    with create_connection((HOST, node.port), 30) as proxy_socket:
+        time.sleep(5)
+        node.resume()
+        time.sleep(0.5)
+        with suppress(OSError), context.wrap_socket(proxy_socket, server_hostname=HOST) as stream:
+            stream.sendall(b"KV.PUT key stale\n")
+            stream.recv(100)
+    cluster.wait_until_healthy()
+    assert node.connect().execute_command("KV.GET", "key") is None

@@ -1,10 +1,15 @@
 #include "server/frontend/admission_controller.h"
 
+#include <algorithm>
+
 namespace hivegraph::server {
 namespace {
 
 // With fewer running requests a reactor has no queue that refusals could shorten.
 constexpr size_t min_overload_request_count = 64;
+constexpr size_t shallow_window_bytes = 32 * AdmissionController::min_window_bytes;
+constexpr size_t max_window_bytes = 1024 * AdmissionController::min_window_bytes;
+constexpr size_t shared_window_bytes = 4096 * AdmissionController::min_window_bytes;
 
 bool is_ordered(const CommandSpec* command) {
   return command != nullptr && command->kind != CommandKind::Local;
@@ -81,16 +86,21 @@ void AdmissionController::finish_request(const CommandSpec* command,
     wide_read_count_ -= command->is_wide_read;
   }
   --budget_.running_request_count;
-  window_bytes_ -= reservation.window_bytes;
-  budget_.window_bytes -= reservation.window_bytes;
+  set_window_bytes(window_bytes_ - reservation.window_bytes);
   small_memory_.adjust_usage(reservation.small_bytes, 0);
   if (reservation.large_bytes != 0) large_memory_.adjust_usage(reservation.large_bytes, 0);
 }
 
 void AdmissionController::resize_window(Reservation& reservation, size_t size_bytes) {
-  const size_t difference = size_bytes - std::exchange(reservation.window_bytes, size_bytes);
-  window_bytes_ += difference;
-  budget_.window_bytes += difference;
+  set_window_bytes(window_bytes_ + size_bytes -
+                   std::exchange(reservation.window_bytes, size_bytes));
+}
+
+void AdmissionController::set_window_bytes(size_t size_bytes) {
+  const size_t previous_bytes = std::exchange(window_bytes_, size_bytes);
+  budget_.window_bytes += size_bytes - previous_bytes;
+  budget_.deep_window_count += size_bytes >= shallow_window_bytes;
+  budget_.deep_window_count -= previous_bytes >= shallow_window_bytes;
 }
 
 bool AdmissionController::try_reserve_memory(Reservation& reservation, size_t size_bytes) {
@@ -132,8 +142,11 @@ bool AdmissionController::is_small_memory_exhausted() const {
 // The limit falls as the reactor's work in progress grows. That keeps its iterations short enough
 // for Raft and liveness messages, and the queues of the shards shorter than the request timeout.
 size_t AdmissionController::get_window_limit() const {
-  if (budget_.window_bytes < 4096 * min_window_bytes) return 1024 * min_window_bytes;
-  return budget_.window_bytes < 8192 * min_window_bytes ? 32 * min_window_bytes : min_window_bytes;
+  if (budget_.window_bytes < shared_window_bytes) return max_window_bytes;
+  if (budget_.window_bytes >= 2 * shared_window_bytes) return min_window_bytes;
+  // Without an equal share, the first pipelines keep their windows, and the others' writes expire.
+  return std::clamp(shared_window_bytes / std::max<size_t>(budget_.deep_window_count, 1),
+                    shallow_window_bytes, max_window_bytes);
 }
 
 size_t AdmissionController::get_small_memory_limit(SocketState socket) const {

@@ -74,6 +74,7 @@ class AdmissionController {
  private:
   bool is_small_memory_scarce() const;
   bool is_small_memory_exhausted() const;
+  void set_window_bytes(size_t size_bytes);
   size_t get_window_limit() const;
   size_t get_small_memory_limit(SocketState socket) const;
 

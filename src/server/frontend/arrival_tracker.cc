@@ -15,13 +15,32 @@ constexpr size_t min_blocking_burst_bytes = 16 * kibibyte;
 constexpr Duration max_catch_up_duration = 1s;
 constexpr Duration max_idle_duration = 250ms;
 constexpr int backpressure_to_idle_ratio = 20;
-// The same for a stream whose pauses are not between commands.
-constexpr Duration max_queue_drain_duration = 30s;
 // Shorter backpressure ends after an equal total wait, even inside commands. It has delayed no
 // input by more than this, which is well below the timeout of a write.
 constexpr Duration min_long_backpressure_duration = 2s;
+// From here on, queued writes have expired or are about to, and must not get new timeouts. No wait
+// inside a command ends such backpressure, however long the queue takes to drain.
+constexpr Duration min_expired_backpressure_duration = 4s;
+// A queue can stall between two commands by chance, but hardly this often.
+constexpr int min_idle_period_count = 3;
+// A network that stalls for this long makes a write late even without backpressure.
+constexpr Duration max_network_stall_duration = 5s;
+// A queue resumes with a full segment, unless less remains of it.
+constexpr size_t min_segment_size_bytes = 512;
+// Input that arrives within this total wait had been queued.
+constexpr Duration max_backlog_wait_duration = 100ms;
+constexpr Duration min_rate_sample_duration = 400ms;
+constexpr double max_paced_rate_ratio = 1.5;
 
 }  // namespace
+
+// A proxy queues its client's input while it waits for the accept and the TLS handshake.
+ArrivalTracker::ArrivalTracker(rpc::Uptime earliest_input_time, rpc::Uptime now)
+    : empty_time_(earliest_input_time) {
+  if (now - earliest_input_time < min_pause_duration) return;
+  backpressure_duration_ = now - earliest_input_time;
+  read_start_time_ = read_end_time_ = now;
+}
 
 rpc::Uptime ArrivalTracker::record_read(const Read& read) {
   const bool was_polled = read.polled_time > read_start_time_;
@@ -31,7 +50,7 @@ rpc::Uptime ArrivalTracker::record_read(const Read& read) {
   if (was_polled || is_socket_drained_) {
     if (read.end_time - wait_end_time < min_pause_duration) wait_end_time = read.end_time;
     finish_burst();
-    record_wait(wait_end_time - read_start_time_, read.activity);
+    record_wait(wait_end_time - read_start_time_, read);
   }
   if (backpressure_duration_ == 0ns || arrival_time_ > empty_time_) arrival_time_ = empty_time_;
 
@@ -61,32 +80,61 @@ void ArrivalTracker::finish_burst() {
     catch_up_duration_ = std::max(catch_up_duration_ - burst_duration_, 0ns);
     total_wait_duration_ = std::max(total_wait_duration_ - burst_duration_, 0ns);
   }
+  if (backpressure_duration_ != 0ns) {
+    (total_wait_duration_ <= max_backlog_wait_duration ? backlog_size_bytes_ : paced_size_bytes_) +=
+        burst_size_bytes_;
+  }
   burst_size_bytes_ = 0;
   burst_duration_ = {};
 }
 
-void ArrivalTracker::record_wait(Duration duration, Activity activity) {
+// `read` has ended a wait of `duration`.
+void ArrivalTracker::record_wait(Duration duration, const Read& read) {
   if (backpressure_duration_ == 0ns) return;
-  if (activity == Activity::Receiving) {
+  if (read.activity == Activity::Receiving) {
     // The rest of a command stays late by the backpressure, however slow its link is.
     arrival_time_ += duration;
     return;
   }
-  total_wait_duration_ += duration;
-  if (activity == Activity::Partial && backpressure_duration_ >= max_catch_up_duration) {
+  const Duration counted_duration = std::min(duration, max_idle_duration);
+  const bool is_short = backpressure_duration_ < min_long_backpressure_duration;
+  total_wait_duration_ += is_short ? duration : counted_duration;
+  if (read.activity == Activity::Partial && backpressure_duration_ >= max_catch_up_duration) {
     // A queue that drains over a slow link pauses at any byte, and a client between commands.
     catch_up_duration_ = std::max(catch_up_duration_ - duration, 0ns);
   } else {
-    catch_up_duration_ += std::min(duration, max_idle_duration);
+    catch_up_duration_ += counted_duration;
   }
-  const Duration drain_duration = backpressure_duration_ < min_long_backpressure_duration
-                                      ? backpressure_duration_
-                                      : max_queue_drain_duration;
   if (catch_up_duration_ >= std::min(backpressure_duration_, max_catch_up_duration) ||
-      total_wait_duration_ >= drain_duration ||
-      (activity == Activity::Idle && duration >= get_min_idle_duration())) {
+      (is_short ? total_wait_duration_ >= backpressure_duration_ : has_stream_caught_up()) ||
+      record_idle_period(duration, read)) {
     backpressure_duration_ = catch_up_duration_ = total_wait_duration_ = {};
+    backlog_size_bytes_ = paced_size_bytes_ = 0;
+    idle_period_count_ = 0;
   }
+}
+
+// Returns whether the wait of `duration` before `read` shows that no input was queued.
+bool ArrivalTracker::record_idle_period(Duration duration, const Read& read) {
+  if (duration < get_min_idle_duration()) return false;
+  if (read.activity == Activity::Partial) idle_period_count_ = 0;
+  if (read.activity != Activity::Idle) return false;
+  return backpressure_duration_ < min_expired_backpressure_duration ||
+         duration >= max_network_stall_duration ||
+         (read.has_drained_socket && read.size_bytes < min_segment_size_bytes) ||
+         ++idle_period_count_ >= min_idle_period_count;
+}
+
+// Whether the backlog holds about as much as the stream delivers, at its present rate, in the time
+// of the backpressure. Its next bytes would then have arrived no earlier had the node been reading.
+bool ArrivalTracker::has_stream_caught_up() const {
+  const Duration sample_duration = total_wait_duration_ - max_backlog_wait_duration;
+  if (backpressure_duration_ >= min_expired_backpressure_duration ||
+      sample_duration < min_rate_sample_duration) {
+    return false;
+  }
+  return paced_size_bytes_ / (sample_duration / 1.0s) <=
+         max_paced_rate_ratio * backlog_size_bytes_ / (backpressure_duration_ / 1.0s);
 }
 
 }  // namespace hivegraph::server

@@ -30,7 +30,8 @@ class ArrivalTracker {
   };
 
   // No input can have arrived before `earliest_input_time`.
-  explicit ArrivalTracker(rpc::Uptime earliest_input_time) : empty_time_(earliest_input_time) {}
+  // The node did not read until `now`.
+  ArrivalTracker(rpc::Uptime earliest_input_time, rpc::Uptime now);
 
   void record_read_start(rpc::Uptime now) { read_start_time_ = now; }
   // Returns the earliest arrival time of the bytes of `read`. It never decreases.
@@ -43,7 +44,9 @@ class ArrivalTracker {
 
  private:
   void finish_burst();
-  void record_wait(Duration duration, Activity activity);
+  void record_wait(Duration duration, const Read& read);
+  bool record_idle_period(Duration duration, const Read& read);
+  bool has_stream_caught_up() const;
 
   rpc::Uptime empty_time_;  // The socket had no input then.
   rpc::Uptime arrival_time_ = empty_time_;
@@ -55,6 +58,10 @@ class ArrivalTracker {
   Duration backpressure_duration_{};  // Zero unless older input may still be on its way.
   Duration catch_up_duration_{};      // The wait for input since then, less any new backpressure.
   Duration total_wait_duration_{};    // The same, whether or not it was between commands.
+  // The input since the backpressure began: what came almost without waiting, and what followed.
+  size_t backlog_size_bytes_ = 0;
+  size_t paced_size_bytes_ = 0;
+  int idle_period_count_ = 0;  // Since the backlog expired.
   bool is_socket_drained_ = true;
 };
 

@@ -20,6 +20,8 @@ constexpr Duration max_write_duration = 200ms;
 constexpr size_t max_unsent_bytes = mebibyte;
 
 constexpr Duration min_probed_backpressure_duration = 500ms;
+// A pipeline of reads is probed later, and only while that can still save a future write.
+constexpr Duration min_read_probed_backpressure_duration = 2s;
 constexpr Duration min_probe_duration = 1s;
 constexpr Duration min_probe_interval = 250ms;
 constexpr Duration probe_poll_interval = 10ms;
@@ -46,11 +48,11 @@ bool is_http_request(Arguments arguments) {
 Connection::Connection(Frontend& frontend, std::unique_ptr<Stream> stream, Session session,
                        PollTime earliest_input_time)
     : frontend_(frontend),
-      read_end_time_(earliest_input_time.time),
+      read_end_time_(get_time()),
       stream_(std::move(stream)),
       session_(std::move(session)),
-      clock_(earliest_input_time.time),
-      arrivals_(earliest_input_time.uptime),
+      clock_(std::max(earliest_input_time.time, get_time() - stale_input_age)),
+      arrivals_(earliest_input_time.uptime, frontend.get_uptime()),
       admission_(frontend.get_budget(), frontend.get_node_state()),
       replies_(frontend.get_budget(), admission_.get_small_memory(), admission_.get_large_memory()),
       input_(frontend.get_budget().input_memory) {}
@@ -158,8 +160,8 @@ bool Connection::record_read(size_t size_bytes) {
   if (is_socket_drained_) clock_.record_empty_socket(now);
   const rpc::Uptime arrival_time = arrivals_.record_read(
       {frontend_.get_uptime(), polled_uptime, size_bytes, is_socket_drained_, get_activity()});
-  input_.commit_read(size_bytes,
-                     {clock_.get_input_deadline(), arrival_time + DeadlineClock::request_timeout});
+  input_.commit_read(size_bytes, {clock_.get_input_deadline(),
+                                  arrival_time + DeadlineClock::request_timeout, now});
   has_parsed_command_ = false;
   const MonotonicTime previous_time = std::exchange(read_end_time_, now);
   if (state_ == State::Stalled && poll_monitor.has_long_pause_since(previous_time, now)) {
@@ -259,16 +261,18 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
     if (!admission_.must_follow_earlier_commands(command)) clock_.set_backlogged(true);
     return false;
   }
-  admission_.get_shedder().record_command(is_write);
+  const bool is_data_command = command != nullptr && command->is_refusable();
+  if (is_data_command) admission_.get_shedder().record_command(is_write);
   if (admission == Admission::Refuse) {
     refuse_command();
     return true;
   }
-  Request& request = append_request(command, input_.find_deadlines(size_bytes));
+  const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
+  Request& request = append_request(command, deadlines);
   if (!validate_request(request, arguments)) return true;
-  if (is_write && !is_probing_ &&
-      arrivals_.get_backpressure_duration() >= min_probed_backpressure_duration) [[unlikely]] {
-    start_backlog_probe(request.get_deadline());
+  if (!is_probing_ && arrivals_.get_backpressure_duration() >= min_probed_backpressure_duration)
+      [[unlikely]] {
+    start_backlog_probe(is_write, convert_uptime(deadlines.write));
   }
   const size_t memory_bytes = command_copy_count * size_bytes;
   if (!admission_.try_reserve_memory(request.get_reservation(), memory_bytes)) [[unlikely]] {
@@ -329,7 +333,7 @@ Request& Connection::append_request(const CommandSpec* command, const CommandDea
   if (replies_.get_request_count() == 0) admission_.get_shedder().record_first_request(get_time());
   std::unique_ptr<Request> owner = frontend_.get_request_pool().acquire_request();
   Request& request = *owner;
-  request.start_command(*this, command, read_end_time_, deadlines);
+  request.start_command(*this, command, deadlines.receive_time, deadlines);
   replies_.append_request(std::move(owner));
   return request;
 }
@@ -357,6 +361,11 @@ void Connection::resume_starved_requests() {
         resume_request(request, /*has_memory=*/true);
       } else {
         if (index == 0 && !replies_.has_output()) wait_for_memory(request);
+        if (index == 0 && is_probing_) {
+          // The request can need the memory of the withheld replies.
+          probe_end_time_ = get_time();
+          schedule_flush();
+        }
         return;
       }
     }
@@ -430,9 +439,16 @@ bool Connection::flush_replies() {
 
 // A client that sends more for each reply can keep the socket full although its commands are
 // recent. Without replies it falls silent, which shows the ArrivalTracker that nothing is queued.
-void Connection::start_backlog_probe(MonotonicTime write_deadline) {
+void Connection::start_backlog_probe(bool is_write, MonotonicTime write_deadline) {
   const MonotonicTime now = get_time();
   if (now < probe_end_time_ + min_probe_interval) return;
+  if (!is_write) {
+    write_deadline -= min_probe_duration;  // The withheld replies must not outlast their timeout.
+    if (session_.role < Role::Write || write_deadline <= now ||
+        arrivals_.get_backpressure_duration() < min_read_probed_backpressure_duration) {
+      return;
+    }
+  }
   is_probing_ = true;
   probe_end_time_ = write_deadline > now ? write_deadline : now + min_probe_duration;
   probe_timer_ = frontend_.get_reactor().create_timer([this] {
@@ -451,8 +467,7 @@ bool Connection::should_withhold_replies() {
       (state_ != State::Reading && state_ != State::Stalled)) {
     return false;
   }
-  // A command that waits for memory can need that of the replies.
-  if (replies_.get_request_count() != 0) return replies_.get_request(0).get_awaited_bytes() == 0;
+  if (replies_.get_request_count() != 0) return true;
   if (state_ == State::Stalled) return admission_.can_hold_replies();
   return get_activity() != ArrivalTracker::Activity::Idle ||
          get_time() - read_start_time_ <= arrivals_.get_min_idle_duration();

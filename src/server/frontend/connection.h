@@ -79,7 +79,7 @@ class alignas(cache_line_size_bytes) Connection {
   void wait_for_memory(Request& request);
   void resume_request(Request& request, bool has_memory);
 
-  void start_backlog_probe(MonotonicTime write_deadline);
+  void start_backlog_probe(bool is_write, MonotonicTime write_deadline);
   bool should_withhold_replies();
 
   bool is_output_blocked() const;

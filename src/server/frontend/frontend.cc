@@ -38,26 +38,31 @@ FrontendStatistics Frontend::get_statistics() const {
   return statistics;
 }
 
-void Frontend::assign_connection(std::unique_ptr<Stream> stream, Frontend& target) {
-  const PollTime polled_time = poll_monitor_.record_completion(MonotonicTime::min());
+AcceptTimes Frontend::record_accept() {
+  return {poll_monitor_.record_completion(MonotonicTime::min()), reactor_.get_time()};
+}
+
+void Frontend::assign_connection(std::unique_ptr<Stream> stream, AcceptTimes accept,
+                                 Frontend& target) {
   ++target.assigned_connection_count_;
-  if (&target == this) return add_connection(std::move(stream), polled_time);
+  if (&target == this) return add_connection(std::move(stream), accept);
   reactor_.get_network().transfer_stream(std::move(stream), target.reactor_,
-                                         [&target, polled_time](std::unique_ptr<Stream> moved) {
-                                           target.add_connection(std::move(moved), polled_time);
+                                         [&target, accept](std::unique_ptr<Stream> moved) {
+                                           target.add_connection(std::move(moved), accept);
                                          });
 }
 
-void Frontend::add_connection(std::unique_ptr<Stream> stream, PollTime earliest_input_time) {
+void Frontend::add_connection(std::unique_ptr<Stream> stream, AcceptTimes accept) {
   if (drain_phase_ == DrainPhase::All ||
-      reactor_.get_time() - earliest_input_time.time >= stale_input_age) {
+      accept.accept_time - accept.earliest_input_time.time >= stale_input_age ||
+      poll_monitor_.has_long_pause_since(accept.accept_time, reactor_.get_time())) {
     ++statistics_.dropped_connection_count;
     --assigned_connection_count_;
     return;
   }
   const Session session{.id = ++node_state_.accepted_count, .role = options_.initial_role};
   const auto& connection = connections_[session.id] =
-      std::make_unique<Connection>(*this, std::move(stream), session, earliest_input_time);
+      std::make_unique<Connection>(*this, std::move(stream), session, accept.earliest_input_time);
   if (connections_.size() > options_.max_connection_count) {
     connection->reject_input(ErrorKind::Overloaded,
                              "too many connections for --memory-mib or the limit of open files");

@@ -31,6 +31,11 @@ enum class DrainPhase : uint8_t {
   All,         // The others start no input that they have not read yet.
 };
 
+struct AcceptTimes {
+  PollTime earliest_input_time;
+  MonotonicTime accept_time;
+};
+
 // The client connections of one reactor, and what they share. Not thread-safe. It must live until
 // the runtime has stopped.
 class Frontend {
@@ -46,8 +51,15 @@ class Frontend {
   // Counts the connections, including those being transferred to this frontend. Thread-safe.
   size_t get_assigned_connection_count() const { return assigned_connection_count_; }
 
-  // Hands a stream that this reactor has just accepted to `target`, which may be this frontend.
-  void assign_connection(std::unique_ptr<Stream> stream, Frontend& target);
+  // Call it when this reactor accepts a TCP connection, before any TLS handshake: a proxy holds its
+  // client's commands until that has finished.
+  AcceptTimes record_accept();
+  // Hands an accepted stream to `target`, which may be this frontend.
+  void assign_connection(std::unique_ptr<Stream> stream, AcceptTimes accept, Frontend& target);
+  // The same for a stream that this reactor has just accepted.
+  void assign_connection(std::unique_ptr<Stream> stream, Frontend& target) {
+    assign_connection(std::move(stream), record_accept(), target);
+  }
 
   // Closes connections between two replies. Every request that was started gets its reply.
   void drain_connections(DrainPhase phase);
@@ -81,7 +93,7 @@ class Frontend {
   void schedule_resume(Connection& connection);
 
  private:
-  void add_connection(std::unique_ptr<Stream> stream, PollTime earliest_input_time);
+  void add_connection(std::unique_ptr<Stream> stream, AcceptTimes accept);
   void log_slow_request(const Request& request, Duration latency);
   void run_unblocked_requests();
   void flush_connections();

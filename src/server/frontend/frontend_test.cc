@@ -267,5 +267,14 @@ TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
   EXPECT_EQ(client_state_.backlogged_count, 0);
 }
 
+TEST_F(FrontendTest, CountsTheTimeInTheInputBufferAsLatency) {
+  TestClient& client = connect_client();
+  send_commands(client, "BULK 1 a\nREAD 1 a\n");
+  simulation_.run_for(1s);
+  send_commands(client, "READ 2 a\n");
+  while (!started_requests.empty()) complete_requests("a");
+  EXPECT_EQ(frontend_.get_statistics().slow_request_count, 1);
+}
+
 }  // namespace
 }  // namespace hivegraph::server

@@ -40,10 +40,12 @@ std::span<char> InputBuffer::prepare_read_ahead() {
 void InputBuffer::commit_read(size_t size_bytes, const CommandDeadlines& deadlines) {
   while (begin_ == end_ && !segments_.empty()) segments_.pop_front();
   if (segments_.empty() ||
-      std::max(deadlines.read - segments_.back().deadlines.read,
-               deadlines.write - segments_.back().deadlines.write) > max_segment_duration) {
-    segments_.push_back({.deadlines = deadlines});
+      std::max({deadlines.read - segments_.back().deadlines.read,
+                deadlines.write - segments_.back().deadlines.write,
+                deadlines.receive_time - segments_.back().start_time}) > max_segment_duration) {
+    segments_.push_back({.start_time = deadlines.receive_time, .deadlines = deadlines});
   }
+  segments_.back().deadlines.receive_time = deadlines.receive_time;
   end_ += last_read_bytes_ = size_bytes;
   segments_.back().end_offset = received_bytes_ += size_bytes;
 }

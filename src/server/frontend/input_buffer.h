@@ -15,6 +15,7 @@ namespace hivegraph::server {
 struct CommandDeadlines {
   MonotonicTime read;
   rpc::Uptime write;
+  MonotonicTime receive_time;  // When the node read the command. Its latency counts from then.
 };
 
 // The bytes that a connection has received and not yet parsed, with their deadlines. An idle
@@ -57,7 +58,8 @@ class InputBuffer {
  private:
   // Consecutive reads with nearly equal deadlines.
   struct Segment {
-    uint64_t end_offset = 0;  // In the whole input of the connection.
+    uint64_t end_offset = 0;   // In the whole input of the connection.
+    MonotonicTime start_time;  // Of its first read.
     CommandDeadlines deadlines;
   };
 

@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <cstdint>
+#include <utility>
 
 #include "base/types.h"
 
@@ -17,7 +18,7 @@ class LoadShedder {
  public:
   static constexpr size_t min_backlogged_connection_count = 4;
   static constexpr Duration min_backlog_duration = 1s;
-  // A connection that sends this many writes in a row is a bulk load.
+  // A connection that sends this many writes in a row, or only writes, is a bulk load.
   static constexpr uint64_t bulk_write_count = 256;
 
   // The counter is shared by all connections of the node.
@@ -26,7 +27,9 @@ class LoadShedder {
   LoadShedder(const LoadShedder&) = delete;
   ~LoadShedder() { set_backlogged(false); }
 
+  // Call it for data commands only.
   void record_command(bool is_write) {
+    if (!std::exchange(has_recorded_command_, true)) consecutive_write_count_ = bulk_write_count;
     consecutive_write_count_ = is_write ? consecutive_write_count_ + 1 : 0;
   }
 
@@ -57,6 +60,7 @@ class LoadShedder {
   uint32_t round_pending_count_ = 0;
   uint8_t consecutive_slow_round_count_ = 0;
   bool is_backlogged_ = false;
+  bool has_recorded_command_ = false;
 };
 
 }  // namespace hivegraph::server

@@ -29,6 +29,13 @@ TEST_F(LoadShedderTest, RefusesAPersistentBacklog) {
   EXPECT_EQ(measure_time_until_refusal(), LoadShedder::min_backlog_duration);
 }
 
+TEST_F(LoadShedderTest, RefusesNothingOfANewConnectionUntilItReads) {
+  shedder.record_command(/*is_write=*/true);
+  for (int count = 0; count < 400; ++count) ASSERT_NO_FATAL_FAILURE(wait_for_window(10ms));
+  shedder.record_command(/*is_write=*/false);
+  EXPECT_LE(measure_time_until_refusal(), LoadShedder::min_backlog_duration);
+}
+
 TEST_F(LoadShedderTest, LetsTheBacklogOfAnOutageDrain) {
   wait_for_window(700ms);
   wait_for_window(300ms);

@@ -119,6 +119,28 @@ class WriteExpiryTest : public FrontendTest {
     return result;
   }
 
+  // Lets a backlog expire. Its delivery then stalls between two commands for 600 ms, before the
+  // last `remaining_count` writes. Returns how many of those start.
+  size_t deliver_interrupted_backlog(size_t remaining_count) {
+    TestClient& client = connect_client();
+    send_commands(client, repeat_command("WRITE {:60} a\n", 40'000));
+    simulation_.run_for(15s);
+    serve_requests(600ms);
+    EXPECT_EQ(client.count_replies('\n'), 40'000);
+    send_commands(client, repeat_command("WRITE {:60} stale\n", remaining_count));
+    return started_requests.size();
+  }
+
+  // Finishes the TLS handshake of a connection whose TCP accept was at `accept`.
+  TestClient& finish_handshake(AcceptTimes accept) {
+    listener_.reset();
+    listener_ =
+        *server_.get_reactor(0).get_network().listen("server:1", [this, accept](auto stream) {
+          frontend_.assign_connection(std::move(stream), accept, frontend_);
+        });
+    return connect_client();
+  }
+
   // Takes the input memory of the frontend and the overdraft of the node.
   std::unique_ptr<MemoryPool::Account> exhaust_input_memory() {
     auto account = std::make_unique<MemoryPool::Account>(frontend_.get_budget().input_memory);
@@ -248,6 +270,36 @@ TEST_F(WriteExpiryTest, RefusesNothingOfABoundedPipelineWhoseRepliesExceedTheRep
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(refused_count, 0), "refused_count");
 }
 
+TEST_F(WriteExpiryTest, RefusesNothingOfABoundedPipelineWhoseReadsExceedTheirCredit) {
+  // The small replies lower the credit again, so each larger one is retried.
+  const std::string batch =
+      repeat_command("GET 0" + std::string(1000, ' ') + "\n", 60) + "GET 3\nBULK 1 a\n";
+  constexpr size_t batch_line_count = (2 * 61) + 1;
+  auto memory = std::make_unique<MemoryPool::Account>(frontend_.get_budget().large_memory);
+  memory->adjust_usage(0, memory_bytes / 4);  // Leaves none for generous credits.
+  TestClient& client = connect_client();
+  for (size_t sent_count = 0; simulation_.get_elapsed_time() < 8s;) {
+    const size_t count = (client.count_replies('\n') / batch_line_count) + 36 - sent_count;
+    if (count != 0 && !client.is_sending) {
+      client.send_bytes(repeat_command(batch, count));
+      sent_count += count;
+    }
+    complete_requests("a");
+  }
+  ASSERT_GT(frontend_.get_statistics().credit_retry_count, 100);
+  EXPECT_EQ(client.count_replies('-'), 0);
+}
+
+TEST_F(WriteExpiryTest, GivesLaterPipelinesAnEqualShareOfTheWindows) {
+  constexpr size_t client_count = 8;
+  for (size_t index = 0; index < client_count; ++index) {
+    const std::string format = fmt::format("WRITE {{}} client{}\n", index);
+    send_commands(connect_client(), repeat_command(format, 2 * window_request_count));
+  }
+  EXPECT_GE(std::ranges::count(get_started_labels(), "client7"),
+            4 * window_request_count / client_count);
+}
+
 TEST_F(WriteExpiryTest, StopsWithholdingRepliesWhenTheBackpressureEnds) {
   const StreamResult result = serve_constant_rate(2000, 600ms);
   EXPECT_EQ(result.refused_count, 0);
@@ -260,10 +312,9 @@ TEST_F(WriteExpiryTest, RefusesNothingOfABlockBufferedStreamAfterAShortPause) {
   EXPECT_LE(result.max_reply_interval, 2700ms);
 }
 
-// Expected failure: after 2 s of backpressure, the stream is treated as a slowly draining queue.
 TEST_F(WriteExpiryTest, RefusesNothingOfABlockBufferedStreamAfterALongPause) {
   const StreamResult result = serve_constant_rate(4096, 2500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(result.refused_count, 0), "refused_count");
+  EXPECT_EQ(result.refused_count, 0);
 }
 
 TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatDrainsOverASlowLink) {
@@ -274,6 +325,74 @@ TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatDrainsOverASlowLink) {
   simulation_.run_for(15s);
   EXPECT_LE(serve_requests(10s), send_time + 5s);
   EXPECT_EQ(client.count_replies('-'), command_count - window_request_count);
+}
+
+TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogWhoseDeliveryTakesAMinute) {
+  constexpr size_t command_count = 200'000;
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("WRITE {:60} a\n", command_count));
+  simulation_.run_for(15s);
+  while (client.is_sending) complete_requests("a");
+  send_through_proxy(client, repeat_command("WRITE {:60} a\n", command_count), 300ms);
+  serve_requests(70s);
+  EXPECT_EQ(client.count_replies('-'), (2 * command_count) - window_request_count);
+}
+
+TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatIsInterruptedBetweenCommands) {
+  EXPECT_EQ(deliver_interrupted_backlog(100), 0);
+}
+
+// Expected failure: the node receives the same bytes at the same times from a client that sends a
+// new write. See journal/interrupted-backlogs.md.
+TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatIsInterruptedBeforeItsLastCommand) {
+  const size_t started_count = deliver_interrupted_backlog(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started_count, 0), "started_count");
+}
+
+TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpired) {
+  TestClient& client = connect_client();
+  const std::string batch = repeat_command("WRITE {:300} a\n", 8 * window_request_count);
+  send_commands(client, batch);
+  simulation_.run_for(6s);
+  const MonotonicTime recovery_deadline = get_time() + 3s;
+  do {
+    while (client.count_replies('\n') < 8 * window_request_count) complete_requests("a");
+    client.received.clear();
+    send_commands(client, batch);
+    ASSERT_LT(get_time(), recovery_deadline);
+  } while (started_requests.empty());
+}
+
+TEST_F(WriteExpiryTest, AcceptsTheFirstWriteOfABoundedPipelineOfReads) {
+  TestClient& client = serve_outstanding_writes(12 * window_request_count, "READ {:300} a\n");
+  while (client.is_sending) complete_requests("a");
+  send_commands(client, "WRITE 1000000 a\n");
+  serve_requests(3s);
+  EXPECT_EQ(client.count_replies('-'), 0);
+}
+
+TEST_F(WriteExpiryTest, CountsTheTimeOfASlowHandshake) {
+  const AcceptTimes accept = frontend_.record_accept();
+  simulation_.run_for(6s);
+  TestClient& client = finish_handshake(accept);
+  send_commands(client, "READ 1 a\n");
+  send_commands(client, "WRITE 2 stale\n");
+  serve_requests(1s);
+  EXPECT_THAT(client.received, StartsWith("+a\r\n-UNAVAILABLE"));
+  send_commands(client, "WRITE 2 fresh\n");
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, ClosesAConnectionWhoseHandshakeSpansALongPause) {
+  const AcceptTimes accept = frontend_.record_accept();
+  server_.pause();
+  simulation_.run_for(3s);
+  server_.resume();
+  simulation_.run_for(300ms);
+  TestClient& client = finish_handshake(accept);
+  send_commands(client, "WRITE 1 stale\n");
+  EXPECT_TRUE(started_requests.empty());
+  EXPECT_TRUE(client.is_closed);
 }
 
 TEST_F(WriteExpiryTest, DoesNotStartAnAdministrativeChangeAfterItsDeadline) {
