@@ -19,6 +19,8 @@ A retired log was read by the code of a restart, which ends at the first damaged
   needs one intact copy. An entry of a later term replaces its uncommitted ones; an independent test found that
   the first version only appended.
 
+[A later fix](recovery-across-splits.md) extends this to the entries of all replicas.
+
 ## Tests and cost
 
 `RecoveryTest.DamagedLogsTogetherSupplyEveryWrite`. There is one new peer message, sent only to a node that
@@ -26,13 +28,9 @@ has reported detached entries. That node holds them in memory for two hours, out
 
 ## Still open
 
-Only detached entries are shared. An entry that is intact only on a replica with a damaged table does not bridge the gap for
-the keys of that table's range.
-
 Each of the following has an expected failure in `tests/faults/test_partial_recovery.py`.
 
 | Case | What a fix needs |
 |---|---|
 | Two damaged logs stop every shard until `shard recover` | A node could keep its identity and quarantine its replicas. But a damaged frame does not say whose records it held, so an idle shard cannot prove its log complete, and damage to the same record on a majority would lose a write silently. Each batch would have to name the replicas of the previous ones. Correcting single bits by search was rejected: it accepts one in a million sectors with other damage. |
-| A retired log is read only up to a split or merge | `ReplicaExtractor` would have to continue with the logs of the resulting shards. |
 | A damaged change file or replica record makes the store unreadable | The store does not record which replicas a change file covers. |

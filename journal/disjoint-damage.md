@@ -42,11 +42,5 @@ can stay in the `OUT` list. An exact replay needs the outcomes of the lost list'
 and `test_replicas_with_disjoint_damage_supply_every_edge`. The rows that a replica's log changes are held
 outside `--memory-mib` during the extraction. Each key access has one more branch; that is unmeasured.
 
-## Still open
-
-If the damage stops every replay before a split or merge, the writes after that entry are lost. The cause and the
-expected failure are those of [a retired log](damaged-log-recovery.md#still-open).
-
-One list that is damaged on every replica is lost, even if the blocks differ; the last test has that case as an
-expected failure. Replicas stop applying at different entries, so their blocks do not fit together. A fix has to
-bring them to one log position first.
+Later fixes cover [the writes after a split or merge](recovery-across-splits.md) and
+[a list that is damaged on every replica](list-damaged-everywhere.md).

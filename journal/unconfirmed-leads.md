@@ -4,9 +4,7 @@ Independent tests left these. Each comes from reading unless it gives an observa
 
 | Area | Lead |
 |---|---|
-| Recovery | A remnant on a node that is down during a recovery from an older copy is deleted without a copy. |
-| | A wholly damaged replica hides an intact retired copy on its node. A damaged frame that held a truncation leaves replaced entries among the detached ones. |
-| | A replica that missed a merge into a recovered neighbor is saved as superseded. |
+| Recovery | A replica that missed a merge into a recovered neighbor is saved as superseded. |
 | Restores | Ordinary faults created `superseded/entries-*` three times. `print-superseded` succeeded with `rows-0` missing. |
 | | Restoring the same backups twice can lower the generations. The simulator's forks have no client writes, and it checks nothing in `superseded/`. |
 | Repair | One simulator run of an intermediate build ended with a shard stuck at four voters. It predates exact replays. |

@@ -19,8 +19,10 @@ inline constexpr rpc::MessageType check_replacement{58};
 inline constexpr rpc::MessageType ping{59};
 inline constexpr rpc::MessageType report_delays{60};
 inline constexpr rpc::MessageType survey_replicas{61};
-inline constexpr rpc::MessageType survey_retired_replicas{62};
+// Earlier releases use 62.
 inline constexpr rpc::MessageType exchange_recovered_routes{63};
+inline constexpr rpc::MessageType survey_survivors{68};
+inline constexpr rpc::MessageType supply_damaged_rows{69};
 inline constexpr rpc::MessageType read_detached_entries{70};
 inline constexpr rpc::MessageType query_redundancy{80};
 

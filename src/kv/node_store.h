@@ -13,7 +13,7 @@
 namespace hivegraph::kv {
 
 struct ForcedRecovery;
-struct RetiredReplica;
+struct RetiredStore;
 struct StoredReplica;
 
 struct StoreStatistics {
@@ -73,12 +73,16 @@ class Store {
   // handed over, within 2 s.
   virtual void drain_leaders(Callback<> on_drained) = 0;
 
-  // Lists the damaged replicas whose history has not given way to another.
-  virtual std::vector<RetiredReplica> list_damaged_replicas() = 0;
+  // Returns the replicas that overlap `ranges` or that can be in a merge, except damaged ones whose
+  // history has given way to another. The engine can lack their latest changes.
+  virtual RetiredStore export_replicas(const std::vector<KeyRange>& ranges) = 0;
+  // Likewise, with a snapshot of their keys. Omits those that are applying entries.
+  virtual Task<RetiredStore> create_replica_snapshot(KeyRange range) = 0;
   // Creates `recovery.shards` from the local replica, which they replace, or else from `retired`,
-  // which must outlive the call. Completes once they are durable. An error changes nothing,
-  // except that a damaged replica becomes remnants, from which a later call can recover.
-  virtual void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+  // which must include `recovery.entries` and outlive the call. Completes once they are durable. An
+  // error changes nothing, except that with Aborted the intact keys can have become remnants, from
+  // which a later call can recover.
+  virtual void recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
                                Callback<absl::Status> on_done) = 0;
   // Gives the router `routes`. The local replicas that they supersede never serve again, and the
   // other leaders drop their leader-only state. Returns whether any replica is superseded.

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "kv/persistence/replica_export.h"
 #include "kv/rebalancing/leader.h"
 
 namespace hivegraph::kv {
@@ -181,18 +182,15 @@ Task<> ReactorStore::wait_until_drained() {
            std::ranges::any_of(replicas_.list_replicas(), is_handing_over));
 }
 
-std::vector<RetiredReplica> ReactorStore::list_damaged_replicas() {
-  std::vector<RetiredReplica> damaged_replicas;
-  for (Replica* replica : replicas_.list_replicas()) {
-    if (replica->is_initialized() && replica->is_damaged() && !replica->is_suspended() &&
-        !replica->is_divergent()) {
-      damaged_replicas.push_back(replacer_.export_replica(*replica));
-    }
-  }
-  return damaged_replicas;
+RetiredStore ReactorStore::export_replicas(const std::vector<KeyRange>& ranges) {
+  return export_recovery_sources(context_.engine, replicas_, ranges);
 }
 
-void ReactorStore::recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+Task<RetiredStore> ReactorStore::create_replica_snapshot(KeyRange range) {
+  return export_with_snapshot(context_.engine, replicas_, checkpointer_, std::move(range));
+}
+
+void ReactorStore::recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
                                    Callback<absl::Status> on_done) {
   spawn_task(retired ? replacer_.recover_retired_replica(recovery, *retired)
                      : replacer_.recover_local_replica(recovery),

@@ -33,8 +33,9 @@ class ReactorStore final : public Store, private ReplicaHost {
     context_.validate_members = std::move(validate);
   }
   void drain_leaders(Callback<> on_drained) override;
-  std::vector<RetiredReplica> list_damaged_replicas() override;
-  void recover_replica(const ForcedRecovery& recovery, const RetiredReplica* retired,
+  RetiredStore export_replicas(const std::vector<KeyRange>& ranges) override;
+  Task<RetiredStore> create_replica_snapshot(KeyRange range) override;
+  void recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
                        Callback<absl::Status> on_done) override;
   bool fence_replicas(const std::vector<Route>& routes) override;
   std::vector<ShardDescriptor> list_unconfirmed_shards() override;

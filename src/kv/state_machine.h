@@ -110,6 +110,11 @@ class StateMachine {
   // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
   virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;
 
+  // How many steps of the blocked command have been applied.
+  virtual uint32_t get_applied_step_count() const { return 0; }
+  // For a recovery: from now on, a command blocks once that count is `step_count`.
+  virtual void set_step_limit(uint32_t /*step_count*/) {}
+
   // Whether apply_command follows the rules of ShardData::read_keys().
   virtual bool supports_effects() const { return false; }
 

@@ -44,13 +44,7 @@ def get_key_shard(cluster: Cluster) -> int:
     return next(shard["id"] for shard in shards if shard["start"] == b"k".hex())
 
 
-@pytest.mark.parametrize(
-    "source_count",
-    [
-        300,
-        pytest.param(1, marks=expect_known_issue("a list must be intact on one replica")),
-    ],
-)
+@pytest.mark.parametrize("source_count", [300, 1])
 def test_replicas_with_disjoint_damage_supply_every_edge(
     create_cluster: ClusterFactory, source_count: int
 ) -> None:
@@ -104,8 +98,7 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
         "every replica is damaged",
     )
 
-    with detect_known_issue():
-        assert recover_shards(cluster) == 0
+    assert recover_shards(cluster) == 0
     cluster.wait_until_healthy()
     client = cluster.connect(decode_responses=True)
     replies = execute_pipeline(client, [("EDGE.GET", "follow", *edge) for edge in edges])
@@ -140,7 +133,6 @@ def is_key_readable(cluster: Cluster) -> bool:
         return False
 
 
-@expect_known_issue("a retired log is read only up to a split or merge")
 def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=3600000")
     client = cluster.connect()
@@ -151,8 +143,7 @@ def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFa
     (node.data_directory / "store/invalid").write_text("damaged")
     node.start()
     assert recover_shards(cluster) == 0
-    with detect_known_issue():
-        assert node.connect().execute_command("KV.GET", "z") == b"value"
+    assert node.connect().execute_command("KV.GET", "z") == b"value"
 
 
 @expect_known_issue("a damaged change file makes a whole store unreadable")

@@ -1,32 +1,33 @@
 #pragma once
 
-#include <map>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "cluster/peer_client.h"
-#include "kv/persistence/retired_store.h"
+#include "kv/persistence/shard_logs.h"
 
 namespace hivegraph::cluster {
 
-// The entries that follow damage in the logs of retired stores. A recovery appends those of all
-// nodes to the longest gapless log, so it needs only one intact copy of each entry.
+// Copies of the entries in a node's stores, which outlast their replicas. A recovery combines those
+// of all nodes, so it needs only one intact copy of each entry.
 class DetachedEntries {
  public:
-  DetachedEntries(Reactor& reactor, PeerClient& peer_client);
+  DetachedEntries(PeerClient& peer_client, Executor& executor);
 
-  // Offers the detached entries of `replica` to all nodes, for as long as a recovery can take.
-  void add_entries(const kv::RetiredReplica& replica);
-
-  // Returns, for each index in order, the entry of `shard` with the latest term among `nodes`.
-  ResultTask<std::vector<raft::Entry>> fetch_entries(ShardId shard, std::vector<NodeId> nodes);
+  // Offers `logs` to all nodes, for as long as a recovery can take. Calls must not overlap.
+  Task<> add_logs(std::vector<kv::ShardLogs> logs);
 
  private:
-  ResultTask<std::vector<raft::Entry>> read_entries(ShardId shard, raft::Index first_index) const;
-
-  PeerClient& peer_client_;
-  std::map<std::pair<ShardId, raft::Index>, raft::Entry> entries_;
+  Reactor& reactor_;
+  Executor& executor_;
+  std::shared_ptr<const kv::ShardLogs> logs_;
   std::unique_ptr<Timer> expiry_timer_;
 };
+
+// Appends the entries of `shard` that `node` offers to `entries`. Without `shard`, appends those of
+// all shards without their state machine commands, which suffices to plan a replay.
+StatusTask fetch_entries(PeerClient& peer_client, NodeId node, std::optional<ShardId> shard,
+                         std::vector<kv::LoggedEntry>& entries);
 
 }  // namespace hivegraph::cluster

@@ -15,8 +15,8 @@ constexpr Duration poll_interval = 200ms;
 constexpr Duration election_timeout = 5s;
 constexpr Duration replay_timeout = 20s;
 constexpr Duration metadata_timeout = 20s;
-// Each damaged copy of a shard can take an attempt before its intact parts are usable.
-constexpr int max_attempt_count = 12;
+// Each damaged copy of a shard can take two attempts before its intact parts are usable.
+constexpr int max_attempt_count = 20;
 
 class RecoveryCoordinator {
  public:
@@ -42,7 +42,7 @@ class RecoveryCoordinator {
         co_return absl::UnavailableError(
             fmt::format("recovered {} shards, but not shard {}; see the log of node {}",
                         recovered_shards_.size(), plan.steps.front().recovery.source.id,
-                        plan.steps.front().node));
+                        plan.steps.front().source.node));
       }
       co_await fence_.add_routes(plan.placeholder_routes);
       CO_RETURN_IF_ERROR(co_await run_steps(plan.steps));
@@ -58,8 +58,7 @@ class RecoveryCoordinator {
   }
 
  private:
-  using SurvivorName = std::tuple<NodeId, std::string /*retired_store*/, ShardId,
-                                  std::string /*start*/, std::string /*end*/>;
+  using StoreName = std::pair<NodeId, std::string /*retired_store*/>;
 
   StatusTask survey_nodes(std::vector<NodeId> nodes) {
     auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
@@ -168,49 +167,63 @@ class RecoveryCoordinator {
     }
   }
 
-  ResultTask<std::vector<Survivor>> list_survivors() {
-    std::vector<Survivor> survivors;
-    for (const auto& [node, replicas] : survey_) {
-      for (const kv::ShardStatus& replica : replicas) {
-        survivors.push_back({node, "", replica.route.descriptor, replica.last_position,
-                             /*has_detached_entries=*/false, replica.source_epoch});
-      }
+  StatusTask survey_survivors(NodeId node, const SurvivorRequest& request,
+                              std::vector<Survivor>& survivors,
+                              std::vector<kv::LoggedEntry>& entries) {
+    auto report = co_await peer_client_.call_peer(node, survivor_survey_method, request);
+    if (absl::IsUnavailable(report.status())) {
+      co_return absl::UnavailableError(
+          fmt::format("node {} has stopped, or runs an older release and must be upgraded: {}",
+                      node, std::string(report.status().message())));
     }
-    const auto responses = co_await run_concurrently<absl::StatusOr<std::vector<Survivor>>>(
-        list_live_nodes(),
-        [this](NodeId node) { return peer_client_.call_peer(node, retired_survey_method, {}); });
-    for (const auto& response : responses) {
-      CO_RETURN_IF_ERROR(response.status());
-      std::ranges::copy_if(*response, std::back_inserter(survivors), [&](const Survivor& retired) {
-        return !used_survivors_.contains({retired.node, retired.retired_store,
-                                          retired.descriptor.id, retired.descriptor.range.start,
-                                          retired.descriptor.range.end});
-      });
+    CO_RETURN_IF_ERROR(report.status());
+    for (Survivor& survivor : report->survivors) {
+      std::ranges::copy(tried_ranges_[{node, survivor.retired_store}],
+                        std::back_inserter(survivor.excluded_ranges));
+      survivors.push_back(std::move(survivor));
     }
-    co_return survivors;
+    co_return co_await fetch_entries(peer_client_, node, std::nullopt, entries);
   }
 
   ResultTask<RecoveryPlan> create_plan() {
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
-    CO_ASSIGN_OR_RETURN(const std::vector<Survivor> survivors, co_await list_survivors());
+    SurvivorRequest request;
+    for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
+    std::vector<Survivor> survivors;
+    std::map<NodeId, std::vector<kv::LoggedEntry>> entries_by_node;
+    const auto statuses =
+        co_await run_concurrently<absl::Status>(list_live_nodes(), [&](NodeId node) {
+          return survey_survivors(node, request, survivors, entries_by_node[node]);
+        });
+    for (const absl::Status& status : statuses) CO_RETURN_IF_ERROR(status);
     // The time orders two recoveries of which the later has no record of the earlier.
     const auto age_seconds =
         static_cast<uint64_t>(peer_client_.endpoint.get_cluster_time().time_since_epoch() / 1s);
     std::mt19937_64 generator(context_.reactor.generate_random());
     co_return co_await run_job(executor_, context_.reactor, [&] {
-      return plan_recovery(lost_ranges, survivors, age_seconds * recovery_epoch_increment,
+      LogSurvey log_survey;
+      for (auto& [node, entries] : std::exchange(entries_by_node, {})) {
+        for (kv::LoggedEntry& entry : entries) {
+          log_survey.locations.emplace(entry.shard, node);
+          log_survey.logs.add_entry(std::move(entry));
+        }
+      }
+      return plan_recovery(lost_ranges, survivors, log_survey,
+                           age_seconds * recovery_epoch_increment,
                            [&] { return kv::make_shard_id(generator()); });
     });
   }
 
   StatusTask run_steps(const std::vector<RecoveryStep>& steps) {
-    absl::btree_map<std::pair<NodeId, std::string>, std::vector<RecoveryStep>> steps_by_store;
+    absl::btree_map<StoreName, std::vector<RecoveryStep>> steps_by_store;
     for (const RecoveryStep& step : steps) {
-      steps_by_store[{step.node, step.retired_store}].push_back(step);
-      const kv::ShardDescriptor& source = step.recovery.source;
-      used_survivors_.emplace(step.node, step.retired_store, source.id, source.range.start,
-                              source.range.end);
+      const StoreName store{step.source.node, step.source.retired_store};
+      steps_by_store[store].push_back(step);
+      if (store.second.empty() || !step.recovery.is_damage_known) continue;
+      for (const kv::ShardDescriptor& shard : step.recovery.shards) {
+        tried_ranges_[store].push_back(shard.range);
+      }
     }
     for (const auto& entry : steps_by_store) {
       CO_ASSIGN_OR_RETURN(const auto shards, co_await peer_client_.call_peer(
@@ -243,8 +256,8 @@ class RecoveryCoordinator {
   RecoveryFence& fence_;
   Executor& executor_;
   ReplicaSurvey survey_;
-  // A part of a retired replica is tried once. If that reveals damage, its intact parts follow.
-  absl::btree_set<SurvivorName> used_survivors_;
+  // A damaged replica stays in its retired store, but has supplied all that it can of these ranges.
+  absl::btree_map<StoreName, std::vector<KeyRange>> tried_ranges_;
   std::vector<kv::ShardDescriptor> recovered_shards_;
 };
 

@@ -1,10 +1,10 @@
 #include "cluster/recovery/recovery_plan.h"
 
-#include <absl/container/btree_set.h>
+#include <deque>
 
-#include "base/containers.h"
 #include "cluster/shard_operations.h"
 #include "raft/quorum.h"
+#include "storage/key_ranges.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -82,15 +82,100 @@ bool can_serve(const kv::ShardDescriptor& shard, const ReplicasByNode& replicas)
          has_majority(shard, [&](NodeId node) { return usable_nodes.contains(node); });
 }
 
-RecoveryStep create_step(const Survivor& source, const std::vector<Survivor>& survivors) {
-  RecoveryStep step{source.node, source.retired_store, {source.descriptor}};
-  for (const Survivor& other : survivors) {
-    if (other.has_detached_entries && other.descriptor.id == source.descriptor.id &&
-        !contains(step.detached_entry_nodes, other.node)) {
-      step.detached_entry_nodes.push_back(other.node);
+struct SourceGroup {
+  ReplaySource source;
+  std::vector<const Survivor*> survivors;
+  std::vector<kv::ReplayedPart> parts;
+
+  // A damaged one if there is any.
+  const Survivor& get_representative() const {
+    return **std::ranges::max_element(survivors, {}, &Survivor::is_damaged);
+  }
+  std::pair<uint64_t, kv::AppliedPosition> get_progress() const {
+    const kv::ReplayOrigin& origin = get_representative().origin;
+    return {origin.descriptor.epoch, origin.applied};
+  }
+};
+
+struct Candidate {
+  const SourceGroup* group = nullptr;
+  const kv::ReplayedPart* part = nullptr;
+
+  // Overlapping parts of one epoch are of one shard, so their positions are comparable. Of damaged
+  // replicas, the one that has applied most wins, because the others can replay up to its position.
+  auto get_rank() const {
+    const bool is_intact = !group->get_representative().is_damaged;
+    const bool is_current = group->source.retired_store.empty();
+    return std::tuple(part->epoch, part->position, is_intact, is_intact && is_current,
+                      group->get_progress(), is_current);
+  }
+};
+
+// `survivors` are those of one store.
+void add_source_groups(const std::vector<const Survivor*>& survivors, const LogSurvey& log_survey,
+                       std::vector<SourceGroup>& groups) {
+  std::vector<kv::ReplayOrigin> origins;
+  origins.reserve(survivors.size());
+  for (const Survivor* survivor : survivors) origins.push_back(survivor->origin);
+  const kv::ReplayPlan plan = kv::plan_replay(std::move(origins), log_survey.logs);
+  absl::btree_map<std::string, size_t> indexes_by_end;
+  for (const KeyRange& range : plan.independent_ranges) {
+    indexes_by_end[range.end] = groups.size();
+    groups.push_back({{survivors.front()->node, survivors.front()->retired_store, range}});
+  }
+  const auto find_group = [&](const std::string& key) -> SourceGroup& {
+    return groups[indexes_by_end.upper_bound(key)->second];
+  };
+  for (const Survivor* survivor : survivors) {
+    SourceGroup& group = find_group(survivor->origin.descriptor.range.start);
+    group.survivors.push_back(survivor);
+    group.source.lane = survivor->origin.descriptor.lane;
+  }
+  for (const kv::ReplayedPart& part : plan.parts)
+    find_group(part.range.start).parts.push_back(part);
+  for (const kv::ReplayStep& step : plan.steps) {
+    for (auto location = log_survey.locations.lower_bound({step.shard, NodeId{}});
+         location != log_survey.locations.end() && location->first == step.shard; ++location) {
+      find_group(step.part_start).source.log_locations.insert(*location);
+    }
+  }
+}
+
+// Those that have applied more come first, and then those of lower node IDs.
+std::vector<SourceGroup> list_source_groups(const std::vector<Survivor>& survivors,
+                                            const LogSurvey& log_survey) {
+  absl::btree_map<std::pair<NodeId, std::string>, std::vector<const Survivor*>> survivors_by_store;
+  for (const Survivor& survivor : survivors) {
+    survivors_by_store[{survivor.node, survivor.retired_store}].push_back(&survivor);
+  }
+  std::vector<SourceGroup> groups;
+  for (const auto& entry : survivors_by_store) add_source_groups(entry.second, log_survey, groups);
+  std::ranges::sort(groups, [](const SourceGroup& left, const SourceGroup& right) {
+    return std::pair(right.get_progress(), left.source.node) <
+           std::pair(left.get_progress(), right.source.node);
+  });
+  return groups;
+}
+
+RecoveryStep create_step(const SourceGroup& group, const std::vector<SourceGroup>& groups) {
+  const Survivor& survivor = group.get_representative();
+  RecoveryStep step{group.source,
+                    {survivor.origin.descriptor, {}, group.source.range, survivor.is_damaged}};
+  if (!survivor.is_damaged) return step;
+  for (const SourceGroup& other : groups) {
+    if (&other != &group && other.source.range.overlaps(group.source.range)) {
+      step.other_sources.push_back(other.source);
     }
   }
   return step;
+}
+
+std::vector<KeyRange> list_usable_ranges(const Candidate& candidate) {
+  std::vector<KeyRange> ranges = {candidate.part->range};
+  for (const Survivor* survivor : candidate.group->survivors) {
+    for (const KeyRange& range : survivor->excluded_ranges) storage::subtract_range(ranges, range);
+  }
+  return ranges;
 }
 
 }  // namespace
@@ -124,50 +209,59 @@ std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
 }
 
 RecoveryPlan plan_recovery(const std::vector<LostRange>& lost_ranges,
-                           const std::vector<Survivor>& survivors, uint64_t min_epoch,
-                           absl::FunctionRef<ShardId()> generate_shard_id) {
+                           const std::vector<Survivor>& survivors, const LogSurvey& log_survey,
+                           uint64_t min_epoch, absl::FunctionRef<ShardId()> generate_shard_id) {
   uint64_t epoch = min_epoch;
   for (const LostRange& lost : lost_ranges) {
     epoch = std::max(epoch, lost.shard.epoch + recovery_epoch_increment);
   }
-  IntervalMaximum<Survivor> best_survivors;
-  for (const Survivor& added : survivors) {
-    epoch = std::max(epoch, added.descriptor.epoch + recovery_epoch_increment);
-    // Overlapping descriptors of one epoch are of one shard, so their positions are comparable.
-    best_survivors.add_element(added.descriptor.range, added, [](const Survivor& survivor) {
-      return std::tuple(std::max(survivor.descriptor.epoch, survivor.source_epoch),
-                        survivor.last_position, survivor.retired_store.empty());
-    });
+  const std::vector<SourceGroup> groups = list_source_groups(survivors, log_survey);
+  std::deque<Candidate> candidates;
+  IntervalMaximum<Candidate> best_candidates;
+  for (const SourceGroup& group : groups) {
+    for (const kv::ReplayedPart& part : group.parts) {
+      epoch = std::max(epoch, part.epoch + recovery_epoch_increment);
+      const Candidate& added = candidates.emplace_back(Candidate{&group, &part});
+      for (const KeyRange& range : list_usable_ranges(added)) {
+        best_candidates.add_element(range, added, std::mem_fn(&Candidate::get_rank));
+      }
+    }
   }
 
   RecoveryPlan plan;
-  absl::btree_map<const Survivor*, size_t> step_indexes;
-  const auto assign_range = [&](const KeyRange& range, const Survivor& survivor) {
-    const auto [entry, is_new] = step_indexes.emplace(&survivor, plan.steps.size());
-    if (is_new) plan.steps.push_back(create_step(survivor, survivors));
+  absl::btree_map<const SourceGroup*, size_t> step_indexes;
+  const auto assign_range = [&](const KeyRange& range, const Candidate& candidate) {
+    const auto [entry, is_new] = step_indexes.emplace(candidate.group, plan.steps.size());
+    if (is_new) plan.steps.push_back(create_step(*candidate.group, groups));
+    const ReplaySource& source = candidate.group->source;
     std::vector<kv::ShardDescriptor>& shards = plan.steps[entry->second].recovery.shards;
-    if (!is_new && shards.back().range.end == range.start) {
+    if (!is_new && shards.back().range.end == range.start &&
+        range.start != candidate.part->range.start) {
       shards.back().range.end = range.end;
     } else {
-      shards.push_back({generate_shard_id(), range, epoch, survivor.descriptor.lane,
-                        kv::make_single_voter_configuration(survivor.node)});
+      shards.push_back({generate_shard_id(), range, epoch + 1, source.lane,
+                        kv::make_single_voter_configuration(source.node)});
     }
   };
   absl::btree_set<ShardId> shards_without_survivor;
-  absl::btree_map<ShardId, KeyRange> missing_starts;
+  // The first keys of each shard, with their source if they have one.
+  absl::btree_map<ShardId, std::pair<KeyRange, const SourceGroup*>> starts;
   for (const LostRange& lost : lost_ranges) {
-    best_survivors.visit_intervals(lost.range, [&](const KeyRange& range, const Survivor* best) {
+    best_candidates.visit_intervals(lost.range, [&](const KeyRange& range, const Candidate* best) {
+      if (range.start == lost.shard.range.start) {
+        starts[lost.shard.id] = {range, best ? best->group : nullptr};
+      }
       if (!best) {
         shards_without_survivor.insert(lost.shard.id);
-        if (range.start == lost.shard.range.start) missing_starts[lost.shard.id] = range;
         return;
       }
       assign_range(range, *best);
-      if (const auto missing = missing_starts.extract(lost.shard.id)) {
-        plan.placeholder_routes.push_back(
-            {{generate_shard_id(), missing.mapped(), epoch, lost.shard.lane,
-              kv::make_single_voter_configuration(best->node)}});
-      }
+      const auto start = starts.find(lost.shard.id);
+      if (start == starts.end() || start->second.second == best->group) return;
+      plan.placeholder_routes.push_back(
+          {{generate_shard_id(), start->second.first, epoch, lost.shard.lane,
+            kv::make_single_voter_configuration(best->group->source.node)}});
+      starts.erase(start);
     });
   }
   plan.shards_without_survivor.assign(shards_without_survivor.begin(),

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
 #include <string>
@@ -26,25 +27,40 @@ struct LostRange {
 
 struct Survivor {
   NodeId node{};
-  std::string retired_store;       // The path, or empty for the current store.
-  kv::ShardDescriptor descriptor;  // Its range is one intact part of the replica's.
-  raft::Position last_position;
-  bool has_detached_entries = false;  // See kv::RetiredReplica.
-  uint64_t source_epoch = 0;          // See kv::ShardState.
+  std::string retired_store;  // The path, or empty for the current store.
+  kv::ReplayOrigin origin;
+  bool is_damaged = false;                // It may supply only some of its keys.
+  std::vector<KeyRange> excluded_ranges;  // It must not be selected for these.
+};
+
+// The entries of all nodes, which need not have their state machine commands.
+struct LogSurvey {
+  kv::ShardLogs logs;
+  absl::btree_set<std::pair<ShardId, NodeId>> locations;
+};
+
+// The replicas of one store that are replayed together, because the logs merge them.
+struct ReplaySource {
+  NodeId node{};
+  std::string retired_store;
+  KeyRange range;
+  Lane lane{};
+  absl::btree_set<std::pair<ShardId, NodeId>> log_locations;  // Of the entries that it needs.
 };
 
 struct RecoveryStep {
-  NodeId node{};
-  std::string retired_store;
+  ReplaySource source;
   kv::ForcedRecovery recovery;
-  std::vector<NodeId> detached_entry_nodes;  // Their entries can continue the log of the source.
+  // They can supply the damaged keys of `source`. Those that have applied more come first.
+  std::vector<ReplaySource> other_sources;
 };
 
 struct RecoveryPlan {
   std::vector<RecoveryStep> steps;  // Ordered by their first recovered key.
   std::vector<ShardId> shards_without_survivor;
-  // Shards without a replica, for the first keys of the shards that are recovered only in part.
-  // Their routes fence the old replicas, which check only their start keys.
+  // Shards without a replica, for the first keys of the shards that may be recovered only in part.
+  // Their routes fence the old replicas, which check only their start keys. Those of `steps` are
+  // newer.
   std::vector<kv::Route> placeholder_routes;
 };
 
@@ -53,10 +69,10 @@ struct RecoveryPlan {
 std::vector<LostRange> find_lost_ranges(const std::vector<kv::Route>& directory,
                                         const ReplicaSurvey& survey);
 
-// Gives each lost key to the most recent of the `survivors` that hold it, whatever their shard IDs.
-// The new shards have an epoch of at least `min_epoch`.
+// Gives each lost key to the most recent of the `survivors` that hold it, whatever their shard IDs,
+// after each has replayed `log_survey`. The new shards have an epoch of at least `min_epoch`.
 RecoveryPlan plan_recovery(const std::vector<LostRange>& lost_ranges,
-                           const std::vector<Survivor>& survivors, uint64_t min_epoch,
-                           absl::FunctionRef<ShardId()> generate_shard_id);
+                           const std::vector<Survivor>& survivors, const LogSurvey& log_survey,
+                           uint64_t min_epoch, absl::FunctionRef<ShardId()> generate_shard_id);
 
 }  // namespace hivegraph::cluster

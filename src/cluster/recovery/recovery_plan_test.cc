@@ -22,14 +22,15 @@ RecoveryPlan create_plan(const std::vector<kv::ShardDescriptor>& lost_shards,
   std::vector<LostRange> lost_ranges;
   lost_ranges.reserve(lost_shards.size());
   for (const kv::ShardDescriptor& shard : lost_shards) lost_ranges.push_back({shard.range, shard});
-  return plan_recovery(lost_ranges, survivors, /*min_epoch=*/0, [] { return ShardId{100}; });
+  return plan_recovery(lost_ranges, survivors, LogSurvey(), /*min_epoch=*/0,
+                       [] { return ShardId{100}; });
 }
 
 std::vector<std::string> format_steps(const RecoveryPlan& plan) {
   std::vector<std::string> lines;
   for (const RecoveryStep& step : plan.steps) {
     std::string& line =
-        lines.emplace_back(fmt::format("node {}{}:", step.node, step.retired_store));
+        lines.emplace_back(fmt::format("node {}{}:", step.source.node, step.source.retired_store));
     for (const kv::ShardDescriptor& shard : step.recovery.shards) {
       line += fmt::format(" {}-{}", shard.range.start, shard.range.end);
     }
@@ -87,7 +88,7 @@ TEST(RecoveryPlanTest, RangeIsLostIfItsReplicasWereRestoredToAnEarlierConfigurat
 TEST(RecoveryPlanTest, SurvivorFromBeforeSplitsSuppliesOnlyTheLostRanges) {
   const RecoveryPlan plan = create_plan(
       {make_shard(1, {"a", "b"}, 4), make_shard(2, {"b", "c"}, 4), make_shard(3, {"d", "e"}, 4)},
-      {{NodeId{1}, "", make_shard(1, {"a", "e"}, 1)}});
+      {{NodeId{1}, "", {make_shard(1, {"a", "e"}, 1)}}});
   ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-c d-e"));
   EXPECT_GT(plan.steps.front().recovery.shards.front().epoch, recovery_epoch_increment);
 }
@@ -95,9 +96,9 @@ TEST(RecoveryPlanTest, SurvivorFromBeforeSplitsSuppliesOnlyTheLostRanges) {
 TEST(RecoveryPlanTest, EachKeyComesFromItsMostRecentSurvivor) {
   const kv::ShardDescriptor middle = make_shard(2, {"b", "c"}, 3);
   const RecoveryPlan plan = create_plan({make_shard(1, {"a", "e"}, 9)},
-                                        {{NodeId{1}, "", make_shard(1, {"a", "d"}, 1), {7, 90}},
-                                         {NodeId{2}, "", middle, {2, 5}},
-                                         {NodeId{3}, "/retired-1", middle, {2, 6}}});
+                                        {{NodeId{1}, "", {make_shard(1, {"a", "d"}, 1), {{7, 90}}}},
+                                         {NodeId{2}, "", {middle, {{2, 5}}}},
+                                         {NodeId{3}, "/retired-1", {middle, {{2, 6}}}}});
   EXPECT_THAT(format_steps(plan), ElementsAre("node 1: a-b c-d", "node 3/retired-1: b-c"));
   EXPECT_THAT(plan.shards_without_survivor, ElementsAre(ShardId{1}));
 }

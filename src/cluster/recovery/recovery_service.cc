@@ -45,11 +45,12 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
       cache_(cache),
       fence_(fence),
       executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)),
-      detached_entries_(context.reactor, peer_client) {
+      detached_entries_(peer_client, executor_),
+      source_reader_(context, peer_client, node_files, stores, executor_) {
   peer_client.set_handler(survey_method,
                           [this](NodeId, std::monostate) { return survey_replicas(); });
-  peer_client.set_handler(retired_survey_method, [this](NodeId, std::monostate) {
-    return run_exclusively(survey_retired_replicas());
+  peer_client.set_handler(survivor_survey_method, [this](NodeId, SurvivorRequest request) {
+    return run_exclusively(survey_survivors(std::move(request)));
   });
   peer_client.set_handler(recover_method, [this](NodeId, std::vector<RecoveryStep> steps) {
     return run_exclusively(run_steps(std::move(steps)));
@@ -66,101 +67,97 @@ ResultTask<std::vector<kv::ShardStatus>> RecoveryService::survey_replicas() {
   co_return replicas;
 }
 
-ResultTask<std::vector<kv::RetiredReplica>> RecoveryService::open_retired_store(std::string path) {
-  using Result = absl::StatusOr<std::vector<kv::RetiredReplica>>;
-  return run_job(executor_, context_.reactor, [this, path = std::move(path)]() -> Result {
-    // Opening a missing engine would create one.
-    RETURN_IF_ERROR(node_files_.file_system.list_directory(path + "/engine").status());
-    ASSIGN_OR_RETURN(const std::shared_ptr<storage::Engine> engine,
-                     context_.options.open_engine(path + "/engine"));
-    storage::LogOptions log_options = context_.options.log;
-    log_options.directory = path + "/log";
-    return kv::read_retired_replicas(context_.runtime, engine, log_options, path + "/changes");
-  });
-}
-
-Task<> RecoveryService::close_retired_store(std::vector<kv::RetiredReplica> replicas) {
-  co_await run_job(executor_, context_.reactor, [&replicas] {
-    replicas.clear();
-    return std::monostate();
-  });
-}
-
-ResultTask<std::vector<Survivor>> RecoveryService::survey_retired_replicas() {
+ResultTask<SurvivorReport> RecoveryService::survey_survivors(SurvivorRequest request) {
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> paths,
       co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));
-  std::vector<Survivor> survivors;
-  std::vector<KeyRange> usable_ranges = {{"", std::string(1, kv::local_key_prefix)}};
-  std::vector<kv::RetiredReplica> damaged_replicas;
-  co_await stores_.visit_stores([&](kv::Store& store) {
-    std::ranges::move(store.list_damaged_replicas(), std::back_inserter(damaged_replicas));
-  });
-  for (const kv::RetiredReplica& replica : damaged_replicas) {
-    const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store,
-                                         replica);
-    CO_RETURN_IF_ERROR(co_await extractor.find_damage());
-    add_intact_parts(replica, "", usable_ranges, survivors);
+  SurvivorReport report;
+  std::vector<kv::RetiredStore> current_stores;
+  co_await stores_.visit_stores(
+      [&](kv::Store& store) { current_stores.push_back(store.export_replicas(request.ranges)); });
+  std::vector<kv::ShardLogs> logs;
+  for (kv::RetiredStore& store : current_stores) {
+    add_survivors(store, "", {}, report);
+    logs.push_back(std::move(store.logs));
   }
   // The current store received these keys after the others were retired.
+  std::vector<KeyRange> current_ranges;
   for (const kv::ShardStatus& current : co_await list_all_replicas(stores_)) {
-    storage::subtract_range(usable_ranges, current.route.descriptor.range);
+    current_ranges.push_back(current.route.descriptor.range);
   }
   for (const std::string& path : paths) {
-    auto replicas = co_await open_retired_store(path);
-    if (!replicas.ok()) {
-      log_warning("cannot recover from {}: {}", path, replicas.status().ToString());
+    absl::StatusOr<kv::RetiredStore> store = co_await source_reader_.open_retired_store(path);
+    if (absl::IsAlreadyExists(store.status())) co_return store.status();
+    if (!store.ok()) {
+      log_warning("cannot recover from {}: {}", path, store.status().ToString());
       continue;
     }
-    for (const kv::RetiredReplica& replica : *replicas) {
-      if (!is_replica_of_cluster(replica, *cache_.get_view())) continue;
-      detached_entries_.add_entries(replica);
-      add_intact_parts(replica, path, usable_ranges, survivors);
-    }
-    co_await close_retired_store(*std::move(replicas));
+    std::erase_if(store->replicas, [this](const kv::RetiredReplica& replica) {
+      return !is_replica_of_cluster(replica, *cache_.get_view());
+    });
+    add_survivors(*store, path, current_ranges, report);
+    if (!store->replicas.empty()) logs.push_back(std::move(store->logs));
+    co_await source_reader_.close_retired_store(path, *std::move(store));
   }
-  co_return survivors;
+  co_await detached_entries_.add_logs(std::move(logs));
+  co_return report;
 }
 
-void RecoveryService::add_intact_parts(const kv::RetiredReplica& replica,
-                                       const std::string& retired_store,
-                                       const std::vector<KeyRange>& usable_ranges,
-                                       std::vector<Survivor>& survivors) {
-  const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store,
-                                       replica);
-  for (KeyRange& range : storage::intersect_ranges(extractor.list_intact_ranges(), usable_ranges)) {
-    survivors.push_back({context_.self.id, retired_store, replica.descriptor,
-                         kv::get_last_position(replica.record), !replica.detached_entries.empty(),
-                         replica.record.state.value_or(kv::ShardState{}).source_epoch});
-    survivors.back().descriptor.range = std::move(range);
+void RecoveryService::add_survivors(const kv::RetiredStore& store, const std::string& path,
+                                    const std::vector<KeyRange>& excluded_ranges,
+                                    SurvivorReport& report) {
+  const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store, store);
+  const std::vector<KeyRange> damaged_ranges = store.engine->get_damaged_ranges();
+  for (size_t index = 0; const kv::ReplayOrigin& origin : extractor.list_origins()) {
+    const KeyRange& range = origin.descriptor.range;
+    const bool is_damaged = store.replicas[index++].record.raft.hard_state.is_damaged ||
+                            !storage::intersect_ranges({range}, damaged_ranges).empty();
+    report.survivors.push_back({context_.self.id, path, origin, is_damaged,
+                                storage::intersect_ranges({range}, excluded_ranges)});
   }
+}
+
+Task<std::vector<absl::Status>> RecoveryService::run_store_steps(
+    const std::vector<RecoveryStep>& steps, const kv::RetiredStore* retired_store) {
+  // Concurrent steps share their checkpoints, but the others hold rows in memory or open stores.
+  std::vector<const RecoveryStep*> concurrent_steps;
+  for (const RecoveryStep& step : steps) {
+    if (retired_store || step.recovery.is_damage_known) break;
+    concurrent_steps.push_back(&step);
+  }
+  std::vector<absl::Status> statuses = co_await run_concurrently<absl::Status>(
+      concurrent_steps, [this](const RecoveryStep* step) { return run_step(*step, nullptr); });
+  while (statuses.size() < steps.size()) {
+    statuses.push_back(co_await run_step(steps[statuses.size()], retired_store));
+  }
+  co_return statuses;
 }
 
 ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
     std::vector<RecoveryStep> steps) {
+  std::ranges::sort(steps, {},
+                    [](const RecoveryStep& step) { return step.recovery.is_damage_known; });
+  const std::string path = steps.empty() ? "" : steps.front().source.retired_store;
   std::vector<absl::Status> statuses;
-  if (steps.empty() || steps.front().retired_store.empty()) {
-    // Concurrent steps share their checkpoints.
-    statuses = co_await run_concurrently<absl::Status>(
-        steps, [this](const RecoveryStep& step) { return run_step(step, nullptr); });
+  if (path.empty()) {
+    statuses = co_await run_store_steps(steps, nullptr);
   } else {
-    CO_ASSIGN_OR_RETURN(auto replicas, co_await open_retired_store(steps.front().retired_store));
-    for (const RecoveryStep& step : steps) {
-      const auto replica = std::ranges::find(replicas, step.recovery.source.id,
-                                             [](const auto& other) { return other.descriptor.id; });
-      statuses.push_back(absl::NotFoundError("the retired store has changed"));
-      if (replica != replicas.end()) statuses.back() = co_await run_step(step, &*replica);
-    }
-    co_await close_retired_store(std::move(replicas));
+    CO_ASSIGN_OR_RETURN(kv::RetiredStore store, co_await source_reader_.open_retired_store(path));
+    statuses = co_await run_store_steps(steps, &store);
+    co_await source_reader_.close_retired_store(path, std::move(store));
   }
 
   std::vector<kv::ShardDescriptor> shards;
   std::vector<kv::Route> routes;
+  absl::Status error;
   for (size_t index = 0; index < steps.size(); ++index) {
-    const auto& [node, retired_store, recovery, detached_entry_nodes] = steps[index];
+    const kv::ForcedRecovery& recovery = steps[index].recovery;
     log_warning("recovery from the replica of shard {} in {}: {}", recovery.source.id,
-                retired_store.empty() ? "the current store" : retired_store,
-                statuses[index].ToString());
+                path.empty() ? "the current store" : path, statuses[index].ToString());
+    // The coordinator does not repeat such a step, so it would fall back to an older source.
+    if (!path.empty() && recovery.is_damage_known && !absl::IsAborted(statuses[index])) {
+      error.Update(statuses[index]);
+    }
     if (!statuses[index].ok()) continue;
     for (const kv::ShardDescriptor& shard : recovery.shards) {
       shards.push_back(shard);
@@ -168,19 +165,32 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
     }
   }
   co_await fence_.add_routes(std::move(routes));
+  CO_RETURN_IF_ERROR(error);
   co_return shards;
 }
 
 StatusTask RecoveryService::run_step(const RecoveryStep& step,
-                                     const kv::RetiredReplica* retired_replica) {
+                                     const kv::RetiredStore* retired_store) {
   kv::ForcedRecovery recovery = step.recovery;
-  CO_ASSIGN_OR_RETURN(recovery.later_entries, co_await detached_entries_.fetch_entries(
-                                                  recovery.source.id, step.detached_entry_nodes));
+  CO_ASSIGN_OR_RETURN(recovery.entries, co_await source_reader_.fetch_logs(step.source));
+  kv::RetiredStore source;
+  if (retired_store) {
+    source = co_await run_job(executor_, context_.reactor, [&] {
+      return retired_store->select_replicas(step.source.range, std::exchange(recovery.entries, {}));
+    });
+  } else if (recovery.is_damage_known) {
+    source = co_await source_reader_.read_current_store(step.source);
+    source = source.select_replicas(step.source.range, {});
+  }
+  if (recovery.is_damage_known) {
+    CO_ASSIGN_OR_RETURN(recovery.supplied_rows,
+                        co_await source_reader_.fetch_damaged_rows(source, step.other_sources));
+  }
   const size_t index =
       get_reactor_index(step.recovery.source.lane, context_.runtime.get_reactor_count());
   co_await switch_to(context_.runtime.get_reactor(index));
   const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
-    stores_.node_store.get_store(index).recover_replica(recovery, retired_replica,
+    stores_.node_store.get_store(index).recover_replica(recovery, retired_store ? &source : nullptr,
                                                         std::move(on_done));
   });
   co_await switch_to(context_.reactor);

@@ -10,17 +10,26 @@
 #include "cluster/recovery/detached_entries.h"
 #include "cluster/recovery/recovery_fence.h"
 #include "cluster/recovery/recovery_plan.h"
-#include "kv/persistence/retired_store.h"
+#include "cluster/recovery/source_reader.h"
 
 namespace hivegraph::cluster {
 
 // Lists the intact replicas of the current store. FailedPrecondition while the node is starting.
 inline constexpr PeerMethod<std::monostate, std::vector<kv::ShardStatus>> survey_method{
     message_types::survey_replicas, 5s};
-// Lists the intact parts of the damaged replicas and of those in the retired stores, and exempts
-// those stores from deletion.
-inline constexpr PeerMethod<std::monostate, std::vector<Survivor>> retired_survey_method{
-    message_types::survey_retired_replicas, 10min};
+
+struct SurvivorRequest {
+  std::vector<KeyRange> ranges;
+};
+struct SurvivorReport {
+  std::vector<Survivor> survivors;
+};
+
+// Lists the replicas of all stores that can supply `ranges`, offers their entries to
+// fetch_entries(), and exempts the retired stores from deletion. It cannot wait for a cluster
+// version, which needs the metadata shard, so it fails on a node of an older release.
+inline constexpr PeerMethod<SurvivorRequest, SurvivorReport> survivor_survey_method{
+    message_types::survey_survivors, 10min};
 // Carries out steps that have the same node and store, and returns the shards of those that
 // succeed.
 inline constexpr PeerMethod<std::vector<RecoveryStep>, std::vector<kv::ShardDescriptor>>
@@ -34,15 +43,14 @@ class RecoveryService {
 
  private:
   ResultTask<std::vector<kv::ShardStatus>> survey_replicas();
-  ResultTask<std::vector<Survivor>> survey_retired_replicas();
-  // Adds the intact parts of `replica` that lie in `usable_ranges` to `survivors`.
-  void add_intact_parts(const kv::RetiredReplica& replica, const std::string& retired_store,
-                        const std::vector<KeyRange>& usable_ranges,
-                        std::vector<Survivor>& survivors);
+  ResultTask<SurvivorReport> survey_survivors(SurvivorRequest request);
+  void add_survivors(const kv::RetiredStore& store, const std::string& path,
+                     const std::vector<KeyRange>& excluded_ranges, SurvivorReport& report);
   ResultTask<std::vector<kv::ShardDescriptor>> run_steps(std::vector<RecoveryStep> steps);
-  StatusTask run_step(const RecoveryStep& step, const kv::RetiredReplica* retired_replica);
-  ResultTask<std::vector<kv::RetiredReplica>> open_retired_store(std::string path);
-  Task<> close_retired_store(std::vector<kv::RetiredReplica> replicas);
+  // `retired_store` is null for the current store.
+  Task<std::vector<absl::Status>> run_store_steps(const std::vector<RecoveryStep>& steps,
+                                                  const kv::RetiredStore* retired_store);
+  StatusTask run_step(const RecoveryStep& step, const kv::RetiredStore* retired_store);
   // A retired store can be open only once.
   template <typename Result>
   ResultTask<Result> run_exclusively(ResultTask<Result> operation);
@@ -54,6 +62,7 @@ class RecoveryService {
   RecoveryFence& fence_;
   Executor& executor_;
   DetachedEntries detached_entries_;
+  SourceReader source_reader_;
   bool is_busy_ = false;
 };
 

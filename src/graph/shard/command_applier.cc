@@ -124,6 +124,7 @@ bool CommandApplier::apply_records(const WriteCommand& command) {
   const size_t edge_count = command.get_header().edge_count;
   if (progress_.edge_index == 0) state_.outcomes.begin_command(command.get_header());
   for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
+    if (index == state_.edge_index_limit) return false;
     if (!storage_.data.is_replaying_effects()) loader_.prepare_edge(command, index);
     const std::optional<Outcome> outcome = storage_.data.attempt_step(
         [&] { return apply_record(command, command.get_record(index)); });

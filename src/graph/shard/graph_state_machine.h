@@ -28,6 +28,8 @@ class GraphStateMachine final : public kv::StateMachine {
   void finish_memory_prefetch(std::span<const std::string_view> commands) override;
   void begin_commands(std::span<const std::string_view> commands) override;
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
+  uint32_t get_applied_step_count() const override { return state_.command_progress.edge_index; }
+  void set_step_limit(uint32_t step_count) override { state_.edge_index_limit = step_count; }
   bool supports_effects() const override { return true; }
 
   absl::Cord save_state() override;

@@ -48,6 +48,8 @@ struct ShardState {
   Outcomes command_outcomes;
   IntentList command_intents;
 
+  uint32_t edge_index_limit = UINT32_MAX;  // See StateMachine::set_step_limit().
+
   // The removals that were undone since this replica was created.
   uint64_t undone_removal_count = 0;
 

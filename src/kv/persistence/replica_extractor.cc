@@ -1,219 +1,191 @@
 #include "kv/persistence/replica_extractor.h"
 
-#include <set>
-
+#include "kv/persistence/detached_replay.h"
 #include "kv/persistence/intact_rows.h"
-#include "kv/replica/entry_format.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
 namespace {
 
-// The rows that the state machines of one extraction have read or written.
-struct WorkingSet {
-  // Blocks. A key outside `intact_ranges` reads as absent.
-  absl::Status load_missing_keys() {
-    for (const std::string& key : std::exchange(missing_keys, {})) {
-      const auto [row, is_new] = rows.try_emplace(key);
-      const bool is_intact = storage::contains_key(intact_ranges, key);
-      lacks_keys |= !is_intact;
-      if (!is_new || !is_intact) continue;
-      RETURN_IF_ERROR(snapshot->scan({key, key + '\0'}, [&](auto /*key*/, std::string_view value) {
-        row->second = value;
-        return false;
-      }));
-    }
-    return absl::OkStatus();
-  }
-
-  Task<absl::Status> repeat_until_done(Executor& executor, Reactor& reactor,
-                                       absl::FunctionRef<Progress()> step) {
-    while (step() == Progress::Blocked) {
-      CO_RETURN_IF_ERROR(
-          co_await run_job(executor, reactor, [this] { return load_missing_keys(); }));
-    }
-    co_return absl::OkStatus();
-  }
-
-  std::vector<KeyRange> intact_ranges;
-  std::shared_ptr<const storage::EngineSnapshot> snapshot;
-  DetachedRows rows;
-  std::set<std::string> missing_keys;
-  bool lacks_keys = false;
-};
-
-// A shard that applies commands to a WorkingSet, and never serves.
-class DetachedShard final : public Shard {
- public:
-  DetachedShard(Reactor& reactor, const StoreOptions& options, WorkingSet& working_set,
-                ShardState initial_state)
-      : state(std::move(initial_state)),
-        reactor_(reactor),
-        working_set_(working_set),
-        data_(working_set.rows,
-              [&working_set](std::string_view key) { working_set.missing_keys.emplace(key); }),
-        machine_(options.key_spaces.at(state.descriptor.range.start.front())(*this)) {}
-
-  StateMachine& get_machine() { return *machine_; }
-
-  Reactor& get_reactor() override { return reactor_; }
-  const ShardDescriptor& get_descriptor() const override { return state.descriptor; }
-  ShardData& get_data() override { return data_; }
-  ClusterTime get_shard_time() const override { return state.shard_time; }
-  raft::Index get_applying_index() const override { return applying_index; }
-  bool lacks_keys() const override { return working_set_.lacks_keys; }
-  void propose_command(std::string_view /*command*/, const Responder* /*responder*/) override {
-    fail_serving_call();
-  }
-  char* allocate_reply(const Responder& /*responder*/, size_t /*size_bytes*/) override {
-    fail_serving_call();
-  }
-  void send_error(const Responder& /*responder*/, const absl::Status& /*error*/) override {
-    fail_serving_call();
-  }
-  void wake_reads() override { fail_serving_call(); }
-  void scan_keys(ScanOptions /*options*/, Callback<ScanResult> /*on_scanned*/) override {
-    fail_serving_call();
-  }
-  void request_split(std::string_view /*key*/) override {}
-
-  ShardState state;
-  raft::Index applying_index = 0;
-
- private:
-  [[noreturn]] static void fail_serving_call() {
-    fail_check(__FILE__, __LINE__, "a detached shard does not serve");
-  }
-
-  Reactor& reactor_;
-  const WorkingSet& working_set_;
-  ShardData data_;
-  std::unique_ptr<StateMachine> machine_;
-};
-
-// Continues after the commands that an earlier call or the checkpoint has applied.
-Progress apply_entry(const raft::Entry& entry, DetachedShard& shard) {
-  if (entry.kind != raft::EntryKind::Command) return Progress::Done;
-  const EntryPayload payload = parse_entry_payload(*entry.payload);
-  shard.applying_index = entry.position.index;
-  shard.state.shard_time = std::max(shard.state.shard_time, payload.stamp);
-  if (payload.kind != PayloadKind::Commands) return Progress::Done;
-  std::vector<std::string_view> commands;
-  parse_commands(payload.body, commands);
-  uint32_t& index = shard.state.applied_command_count;
-  shard.get_machine().begin_commands(std::span(commands).subspan(index));
-  for (; index < commands.size(); ++index) {
-    if (shard.get_machine().apply_command(commands[index], nullptr) == Progress::Blocked) {
-      return Progress::Blocked;
-    }
-  }
-  index = 0;
-  return Progress::Done;
+raft::Position get_committed_position(const raft::PersistentState& raft) {
+  if (raft.commit_index <= raft.base.index || raft.entries.empty()) return raft.base;
+  const size_t count = std::min<size_t>(raft.commit_index - raft.base.index, raft.entries.size());
+  return raft.entries[count - 1].position;
 }
 
-// Merges the `changed_rows` of `range` with its `stored_rows`, which may be null.
-absl::Status put_range(const KeyRange& range, const storage::EngineSnapshot* stored_rows,
-                       const DetachedRows& changed_rows, storage::BatchWriter& batch) {
-  absl::Status status;
-  auto change = changed_rows.lower_bound(range.start);
-  const auto put_changes_before = [&](std::string_view end) {
-    for (; status.ok() && change != changed_rows.end() && change->first < end; ++change) {
-      status = batch.put(change->first, change->second);
+// Makes a shard of each intact part of `ranges`, and returns those parts.
+Task<absl::StatusOr<std::vector<ReplayedPart>>> replay_and_split(
+    DetachedReplay& replay, const ReplayPlan& plan, const std::vector<KeyRange>& ranges) {
+  CO_RETURN_IF_ERROR(co_await replay.run_plan(plan));
+  std::vector<ReplayedPart> intact_parts;
+  for (const ReplayedPart& part : plan.parts) {
+    const StateMachine& machine = replay.get_shard(part.range.start).get_machine();
+    std::vector<KeyRange> intact_ranges = storage::intersect_ranges(ranges, {part.range});
+    for (const KeyRange& missing : replay.list_missing_ranges(part.range)) {
+      storage::subtract_range(intact_ranges, machine.get_dependent_range(missing));
     }
-  };
-  if (stored_rows) {
-    RETURN_IF_ERROR(stored_rows->scan(range, [&](std::string_view key, std::string_view value) {
-      put_changes_before(key);
-      if (status.ok() && !changed_rows.contains(key)) status = batch.put(key, value);
-      return status.ok();
-    }));
+    for (const KeyRange& range : intact_ranges) {
+      CO_RETURN_IF_ERROR(co_await replay.split_at(range.start));
+      CO_RETURN_IF_ERROR(co_await replay.split_at(range.end));
+      intact_parts.emplace_back(part).range = range;
+    }
   }
-  put_changes_before(range.end);
-  return status;
+  co_return intact_parts;
+}
+
+// Any key that a command has used since the replay became inexact can differ from the original.
+std::vector<KeyRange> list_exact_ranges(DetachedReplay& replay, const ReplayedPart& part,
+                                        const std::vector<KeyRange>& ranges) {
+  std::vector<KeyRange> exact_ranges = storage::intersect_ranges(ranges, {part.range});
+  for (const KeyRange& missing : replay.list_missing_ranges(part.range)) {
+    storage::subtract_range(exact_ranges, missing);
+  }
+  DetachedShard& shard = replay.get_shard(part.range.start);
+  if (!shard.lacks_keys()) return exact_ranges;
+  for (const auto& [key, value] : shard.get_recent_rows()) {
+    storage::subtract_range(exact_ranges,
+                            shard.get_machine().get_dependent_range({key, key + '\0'}));
+  }
+  return exact_ranges;
+}
+
+absl::Status read_rows(const StoredRows& rows, std::vector<KeyRange> ranges, size_t max_size_bytes,
+                       SuppliedRows& output) {
+  size_t size_bytes = 0;
+  for (KeyRange& range : ranges) {
+    if (size_bytes >= max_size_bytes) break;
+    std::string end = range.end;
+    RETURN_IF_ERROR(rows.scan_rows(range, [&](std::string_view key, std::string_view value) {
+      if (size_bytes >= max_size_bytes) {
+        end = key;
+        return false;
+      }
+      size_bytes += key.size() + value.size() + (2 * sizeof(uint32_t));
+      output.rows.emplace(key, value);
+      return true;
+    }));
+    size_bytes += range.start.size() + end.size();
+    output.ranges.push_back({std::move(range.start), std::move(end)});
+  }
+  return absl::OkStatus();
+}
+
+void add_changed_rows(DetachedShard& shard, StoredRows& rows) {
+  for (auto& [key, value] : shard.take_rows()) rows.changed_rows[key] = std::move(value);
 }
 
 }  // namespace
 
 absl::Status ExtractedParts::put_changed_rows(storage::BatchWriter& batch) const {
   for (const Part& part : parts) {
-    RETURN_IF_ERROR(put_range(part.state.descriptor.range, nullptr, changed_rows, batch));
+    const KeyRange& range = part.state.descriptor.range;
+    const auto end = rows.changed_rows.lower_bound(range.end);
+    for (auto row = rows.changed_rows.lower_bound(range.start); row != end; ++row) {
+      RETURN_IF_ERROR(batch.put(row->first, row->second));
+    }
   }
   return absl::OkStatus();
 }
 
 absl::Status ExtractedParts::put_all_rows(storage::BatchWriter& batch) const {
   for (const Part& part : parts) {
-    RETURN_IF_ERROR(put_range(part.state.descriptor.range, stored_rows.get(), changed_rows, batch));
+    absl::Status status;
+    RETURN_IF_ERROR(rows.scan_rows(part.state.descriptor.range,
+                                   [&](std::string_view key, std::string_view value) {
+                                     status = batch.put(key, value);
+                                     return status.ok();
+                                   }));
+    RETURN_IF_ERROR(status);
   }
   return absl::OkStatus();
 }
 
-std::vector<KeyRange> ReplicaExtractor::list_intact_ranges() const {
-  const KeyRange& range = source_.descriptor.range;
-  WorkingSet working_set;
-  DetachedShard shard(reactor_, options_, working_set, {source_.descriptor});
-  std::vector<KeyRange> ranges = {range};
-  for (const KeyRange& damaged : source_.engine->get_damaged_ranges()) {
-    if (!damaged.overlaps(range)) continue;
-    storage::subtract_range(
-        ranges, shard.get_machine().get_dependent_range(
-                    {std::max(damaged.start, range.start), std::min(damaged.end, range.end)}));
+std::vector<ReplayOrigin> ReplicaExtractor::list_origins() const {
+  std::vector<ReplayOrigin> origins;
+  for (const RetiredReplica& replica : source_.replicas) {
+    DetachedShard shard(reactor_, options_, replica.record.state.value_or(ShardState{}),
+                        replica.machine_state);
+    const ShardState& state = shard.get_state();
+    origins.push_back({replica.descriptor,
+                       {replica.record.raft.base, state.applied_command_count,
+                        shard.get_machine().get_applied_step_count()},
+                       get_committed_position(replica.record.raft),
+                       state.source_epoch,
+                       state.source_position});
   }
-  return ranges;
+  return origins;
 }
 
-Task<absl::Status> ReplicaExtractor::find_damage() const {
-  return run_job(executor_, reactor_,
-                 [this] { return kv::find_damage(*source_.engine, source_.descriptor.range); });
+Task<absl::Status> ReplicaExtractor::find_damage(KeyRange range) const {
+  return run_job(executor_, reactor_, [this, range = std::move(range)] {
+    return kv::find_damage(*source_.engine, range);
+  });
+}
+
+StoredRows ReplicaExtractor::open_rows(std::span<const SuppliedRows> supplied_rows) const {
+  StoredRows rows{source_.snapshot ? source_.snapshot : source_.engine->create_snapshot()};
+  for (const ReplayOrigin& origin : list_origins()) {
+    for (const SuppliedRows& supplied : supplied_rows) {
+      if (supplied.shard != origin.descriptor.id || supplied.position != origin.applied) continue;
+      std::ranges::copy(supplied.ranges, std::back_inserter(rows.replaced_ranges));
+      rows.changed_rows.insert(supplied.rows.begin(), supplied.rows.end());
+    }
+  }
+  return rows;
+}
+
+Task<ReplayPlan> ReplicaExtractor::create_plan(const ReplayOrigin* target) const {
+  return run_job(executor_, reactor_, [this, target, origins = list_origins()] {
+    return plan_replay(origins, source_.logs, target);
+  });
 }
 
 Task<absl::StatusOr<ExtractedParts>> ReplicaExtractor::extract_parts(
-    std::vector<KeyRange> ranges) const {
-  constexpr size_t max_applied_bytes_per_step = 64 * kibibyte;
-  WorkingSet working_set{list_intact_ranges(), source_.engine->create_snapshot()};
-  if (storage::intersect_ranges(ranges, working_set.intact_ranges) != ranges) {
-    co_return absl::DataLossError(
-        fmt::format("the replica of shard {} has damaged keys", source_.descriptor.id));
+    std::vector<KeyRange> ranges, std::span<const SuppliedRows> supplied_rows) const {
+  ExtractedParts result{.rows = open_rows(supplied_rows)};
+  const ReplayPlan plan = co_await create_plan(nullptr);
+  DetachedReplay replay(reactor_, executor_, options_, source_, result.rows);
+  absl::StatusOr<std::vector<ReplayedPart>> parts;
+  do {
+    parts = co_await replay_and_split(replay, plan, ranges);
+  } while (absl::IsAborted(parts.status()));
+  CO_RETURN_IF_ERROR(parts.status());
+  for (const ReplayedPart& part : *parts) {
+    DetachedShard& shard = replay.get_shard(part.range.start);
+    result.parts.push_back({{.descriptor = shard.get_descriptor(),
+                             .shard_time = shard.get_shard_time(),
+                             .size_bytes = shard.get_state().size_bytes,
+                             .is_size_measured = false,
+                             .source_epoch = part.epoch,
+                             .source_position = part.position},
+                            std::string(shard.get_machine().save_state())});
+    add_changed_rows(shard, result.rows);
   }
-  const auto repeat_until_done = [&](absl::FunctionRef<Progress()> step) {
-    return working_set.repeat_until_done(executor_, reactor_, step);
-  };
+  co_return result;
+}
 
-  auto shard = std::make_unique<DetachedShard>(reactor_, options_, working_set,
-                                               source_.record.state.value_or(ShardState{}));
-  if (!source_.machine_state.empty()) shard->get_machine().load_state(source_.machine_state);
-  size_t step_size_bytes = 0;
-  for (const raft::Entry& entry : source_.record.raft.entries) {
-    CO_RETURN_IF_ERROR(co_await repeat_until_done([&] { return apply_entry(entry, *shard); }));
-    step_size_bytes += entry.payload ? entry.payload->size() : 0;
-    if (step_size_bytes < max_applied_bytes_per_step) continue;
-    step_size_bytes = 0;
-    co_await sleep_for(reactor_, 0s);
+Task<absl::StatusOr<SuppliedRows>> ReplicaExtractor::reproduce_rows(
+    ReplayOrigin target, std::vector<KeyRange> ranges, std::span<const SuppliedRows> supplied_rows,
+    size_t max_size_bytes) const {
+  SuppliedRows result{target.descriptor.id, target.applied};
+  const ReplayPlan plan = co_await create_plan(&target);
+  if (std::ranges::none_of(plan.parts, &ReplayedPart::is_at_target)) co_return result;
+  StoredRows rows = open_rows(supplied_rows);
+  DetachedReplay replay(reactor_, executor_, options_, source_, rows);
+  absl::Status status;
+  do {
+    status = co_await replay.run_plan(plan, target.applied);
+  } while (absl::IsAborted(status));
+  CO_RETURN_IF_ERROR(status);
+  std::vector<KeyRange> exact_ranges;
+  for (const ReplayedPart& part : plan.parts) {
+    if (!part.is_at_target) continue;
+    std::ranges::move(list_exact_ranges(replay, part, ranges), std::back_inserter(exact_ranges));
+    add_changed_rows(replay.get_shard(part.range.start), rows);
   }
-
-  ExtractedParts result;
-  for (const KeyRange& range : ranges) {
-    // Each step moves the keys before `key` from `shard` to `part`.
-    std::unique_ptr<DetachedShard> part;
-    for (const std::string& key : {range.start, range.end}) {
-      if (key == shard->state.descriptor.range.start) continue;
-      part = std::exchange(shard, nullptr);
-      if (key == part->state.descriptor.range.end) break;
-      part->state.size_bytes /= 2;
-      shard = std::make_unique<DetachedShard>(reactor_, options_, working_set, part->state);
-      shard->state.descriptor.range.start = key;
-      CO_RETURN_IF_ERROR(co_await repeat_until_done(
-          [&] { return part->get_machine().split(key, shard->get_machine()); }));
-      part->state.descriptor.range.end = key;
-    }
-    result.parts.push_back({{.descriptor = part->state.descriptor,
-                             .shard_time = part->state.shard_time,
-                             .size_bytes = part->state.size_bytes,
-                             .is_size_measured = false},
-                            std::string(part->get_machine().save_state())});
-  }
-  result.stored_rows = std::move(working_set.snapshot);
-  result.changed_rows = std::move(working_set.rows);
+  CO_RETURN_IF_ERROR(co_await run_job(executor_, reactor_, [&] {
+    return read_rows(rows, std::move(exact_ranges), max_size_bytes, result);
+  }));
   co_return result;
 }
 

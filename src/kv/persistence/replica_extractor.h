@@ -1,54 +1,65 @@
-// Cuts key ranges out of a stored replica that no longer runs, without changing its engine.
+// Cuts key ranges out of stored replicas that no longer run, without changing their engine.
 #pragma once
 
 #include <memory>
 #include <vector>
 
 #include "kv/persistence/retired_store.h"
-#include "kv/shard_data.h"
+#include "kv/persistence/stored_rows.h"
+#include "kv/replica/forced_recovery.h"
 #include "kv/store_options.h"
 #include "runtime/task.h"
 
 namespace hivegraph::kv {
 
-// Parts of a replica after it has applied its whole log and split at their bounds.
+// Parts of replicas after they have applied all logs and split at their bounds.
 struct ExtractedParts {
   struct Part {
-    ShardState state;  // Its descriptor is the source's, with the range of the part.
+    ShardState state;  // Of its descriptor, only the range and the lane are valid.
     std::string machine_state;
   };
 
   // Both add rows to `batch` in key order, and block. The first suffices for a batch of the
-  // source's engine.
+  // source's engine that deletes `rows.replaced_ranges`.
   absl::Status put_changed_rows(storage::BatchWriter& batch) const;
   absl::Status put_all_rows(storage::BatchWriter& batch) const;
 
   std::vector<Part> parts;
-  std::shared_ptr<const storage::EngineSnapshot> stored_rows;
-  DetachedRows changed_rows;
+  StoredRows rows;
 };
 
 // Runs on `reactor`, and reads on `executor`. The arguments must outlive it.
 class ReplicaExtractor {
  public:
   ReplicaExtractor(Reactor& reactor, Executor& executor, const StoreOptions& options,
-                   const RetiredReplica& source)
+                   const RetiredStore& source)
       : reactor_(reactor), executor_(executor), options_(options), source_(source) {}
 
-  // Returns, in key order, the ranges that depend on no key which the engine knows to be damaged.
-  std::vector<KeyRange> list_intact_ranges() const;
-  // Reads every key, so that the engine knows all damage.
-  Task<absl::Status> find_damage() const;
+  // In the order of the source's replicas.
+  std::vector<ReplayOrigin> list_origins() const;
+  // Reads every key of `range`, so that the engine knows all damage.
+  Task<absl::Status> find_damage(KeyRange range) const;
 
-  // `ranges` must be disjoint and in key order, and their bounds permitted split keys. Returns
-  // DataLoss unless they are intact.
-  Task<absl::StatusOr<ExtractedParts>> extract_parts(std::vector<KeyRange> ranges) const;
+  // Returns the keys of `ranges` that depend on no damaged key, divided where their shards are.
+  // `ranges` must be disjoint and in key order, and their bounds permitted split keys.
+  Task<absl::StatusOr<ExtractedParts>> extract_parts(
+      std::vector<KeyRange> ranges, std::span<const SuppliedRows> supplied_rows) const;
+
+  // Returns about `max_size_bytes` of the rows that `target` has in `ranges`. Omits the ranges
+  // whose exact content at its applied position the source cannot reproduce.
+  Task<absl::StatusOr<SuppliedRows>> reproduce_rows(ReplayOrigin target,
+                                                    std::vector<KeyRange> ranges,
+                                                    std::span<const SuppliedRows> supplied_rows,
+                                                    size_t max_size_bytes) const;
 
  private:
+  StoredRows open_rows(std::span<const SuppliedRows> supplied_rows) const;
+  Task<ReplayPlan> create_plan(const ReplayOrigin* target) const;
+
   Reactor& reactor_;
   Executor& executor_;
   const StoreOptions& options_;
-  const RetiredReplica& source_;
+  const RetiredStore& source_;
 };
 
 }  // namespace hivegraph::kv

@@ -1,8 +1,10 @@
 #include "kv/rebalancing/replica_replacer.h"
 
 #include "base/codec.h"
+#include "base/containers.h"
 #include "base/logging.h"
 #include "kv/persistence/intact_rows.h"
+#include "kv/persistence/replica_export.h"
 #include "kv/rebalancing/free_space.h"
 #include "storage/key_ranges.h"
 
@@ -21,14 +23,22 @@ bool has_logged_freeze(Replica& replica) {
   return replica.get_state().merge_phase == MergePhase::Frozen;
 }
 
-StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor descriptor,
-                                  const RetiredReplica& source) {
+StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor descriptor) {
   ReplicaRecord record{
       .name = {descriptor.id, descriptor.configuration.last_replica_id, descriptor.lane}};
   part.state.descriptor = std::move(descriptor);
-  record_source(source.record, part.state);
-  record.set_state(std::move(part.state), get_last_position(source.record));
+  const raft::Position position = std::max(part.state.source_position, raft::initial_position);
+  record.set_state(std::move(part.state), position);
+  record.raft.hard_state.loss_term = position.term;
   return {std::move(record), std::move(part.machine_state)};
+}
+
+absl::Status create_new_damage_error() {
+  return absl::AbortedError("it has damage that was unknown, so the next attempt selects again");
+}
+
+absl::Status create_remnant_error() {
+  return absl::AbortedError("its intact ranges are now remnants, which the next attempt uses");
 }
 
 // A failed write would stop the node, and leave its disk too full for a start.
@@ -92,65 +102,70 @@ bool ReplicaReplacer::is_range_reserved(const KeyRange& range) const {
   });
 }
 
-RetiredReplica ReplicaReplacer::export_replica(Replica& replica) const {
-  // The engine outlives the result, which therefore shares no ownership.
-  RetiredReplica exported{replica.get_descriptor(),
-                          replica.export_record(),
-                          std::string(replica.get_state_machine().save_state()),
-                          {std::shared_ptr<void>(), &context_.engine}};
-  truncate_before_range_change(exported.record);
-  return exported;
+void ReplicaReplacer::keep_ranges(std::vector<Replica*> sources,
+                                  const std::vector<KeyRange>& ranges, Replacement& replacement) {
+  std::erase_if(sources, [](const Replica* replica) {
+    return !replica->is_initialized() || replica->is_divergent();
+  });
+  if (std::ranges::all_of(sources, [&](const Replica* replica) {
+        return storage::intersect_ranges(ranges, {replica->get_descriptor().range}).empty();
+      })) {
+    return;
+  }
+  RetiredStore& store =
+      replacement.remnant_source.emplace(export_detached_logs(context_.engine, replicas_));
+  replacement.kept_ranges = ranges;
+  for (Replica* replica : sources) {
+    export_replica(*replica, store);
+    replacement.may_have_dirty_keys |= replica->has_applied_entries();
+  }
 }
 
-void ReplicaReplacer::keep_ranges(Replica& replica, const std::vector<KeyRange>& ranges,
-                                  Replacement& replacement) {
-  if (!replica.is_initialized() || replica.is_divergent()) return;
-  auto kept_ranges = storage::intersect_ranges(ranges, {replica.get_descriptor().range});
-  if (kept_ranges.empty()) return;
-  replacement.remnant_source = export_replica(replica);
-  replacement.kept_ranges = std::move(kept_ranges);
-  replacement.may_have_dirty_keys |= replica.has_applied_entries();
+StoredReplica ReplicaReplacer::create_remnant(const ExtractedParts::Part& part) const {
+  const ShardDescriptor& source = part.state.descriptor;
+  const ShardId shard = make_shard_id(context_.reactor.generate_random());
+  log_debug("shard {}: keeping keys as remnant {}", source.id, shard);
+  return create_part_replica(part, {shard, source.range, unassigned_epoch, source.lane,
+                                    make_single_voter_configuration(context_.get_node())});
 }
 
-Task<std::vector<StoredReplica>> ReplicaReplacer::extract_remnants(const RetiredReplica& source,
+Task<std::vector<StoredReplica>> ReplicaReplacer::extract_remnants(const RetiredStore& source,
                                                                    Replacement& replacement) {
   const ReplicaExtractor extractor(context_.reactor, context_.load_executor, context_.options,
                                    source);
-  absl::StatusOr<ExtractedParts> parts;
-  // Each DataLoss adds to the damaged ranges.
-  do {
-    parts = co_await extractor.extract_parts(
-        storage::intersect_ranges(replacement.kept_ranges, extractor.list_intact_ranges()));
-  } while (absl::IsDataLoss(parts.status()));
+  absl::StatusOr<ExtractedParts> parts =
+      co_await extractor.extract_parts(replacement.kept_ranges, replacement.supplied_rows);
   co_await context_.run_storage_job(context_.load_executor, [&] { return parts.status(); });
   replacement.remnants = *std::move(parts);
   if (!replacement.rows.batch) replacement.rows.batch = context_.engine.create_batch();
 
   std::vector<StoredReplica> remnants;
+  std::vector<KeyRange> unchanged_ranges;
   for (const ExtractedParts::Part& part : replacement.remnants.parts) {
-    const KeyRange& range = part.state.descriptor.range;
-    remnants.push_back(create_part_replica(
-        part,
-        {make_shard_id(context_.reactor.generate_random()), range, unassigned_epoch,
-         source.descriptor.lane, make_single_voter_configuration(context_.get_node())},
-        source));
-    log_debug("shard {}: keeping keys as remnant {}", source.descriptor.id,
-              remnants.back().record.name.shard);
+    remnants.push_back(create_remnant(part));
     replacement.writes.put_replica(remnants.back().record,
                                    absl::Cord(remnants.back().machine_state));
+    unchanged_ranges.push_back(part.state.descriptor.range);
+  }
+  // Only a deletion ends the engine's damage.
+  for (const KeyRange& range : replacement.remnants.rows.replaced_ranges) {
+    storage::subtract_range(unchanged_ranges, range);
+  }
+  for (const KeyRange& range : unchanged_ranges) {
     storage::subtract_range(replacement.deleted_ranges, range);
   }
   co_return remnants;
 }
 
 // The lost majority can have raised its epoch since, but by far less than a recovery does.
-bool ReplicaReplacer::is_superseded_by_recovery(const ShardDescriptor& descriptor) const {
+bool ReplicaReplacer::is_superseded_by_recovery(const ShardState& state) const {
+  const ShardDescriptor& descriptor = state.descriptor;
+  const uint64_t epoch = std::max(descriptor.epoch, state.source_epoch);
   const auto is_recovered = [&](const SharedRoute& route) {
     return route && route->descriptor.id != descriptor.id &&
-           route->descriptor.epoch >= descriptor.epoch + (recovery_epoch_increment / 2);
+           route->descriptor.epoch >= epoch + (recovery_epoch_increment / 2);
   };
-  return descriptor.epoch != unassigned_epoch &&
-         std::ranges::any_of(context_.router.get_routes().list_overlapping_routes(descriptor.range),
+  return std::ranges::any_of(context_.router.get_routes().list_overlapping_routes(descriptor.range),
                              is_recovered);
 }
 
@@ -176,7 +191,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
                            replica.get_descriptor().epoch == unassigned_epoch ||
                            has_logged_freeze(replica);
   if (!is_verified || replica.is_divergent() ||
-      is_superseded_by_recovery(replica.get_descriptor())) {
+      is_superseded_by_recovery(replica.get_state())) {
     // A checkpoint that has taken the replica's changes may not have committed yet.
     replacement.may_have_dirty_keys |= replica.has_applied_entries();
     replacement.divergent_replicas.push_back(
@@ -203,7 +218,7 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone) {
 Task<> ReplicaReplacer::reset_replica(Replica& replica) {
   if (replica.is_suspended()) co_return;
   Replacement replacement;
-  keep_ranges(replica, {replica.get_descriptor().range}, replacement);
+  keep_ranges({&replica}, {replica.get_descriptor().range}, replacement);
   retire_replica(replica, replacement);
   ReplicaRecord record = replica.export_record();
   record.state.reset();
@@ -222,7 +237,7 @@ void ReplicaReplacer::destroy_replica(Replica& replica, ReplicaId tombstone,
   // A checkpoint would make the whole replay urgent, and copy this replica's unapplied entries.
   if (context_.is_replaying() && replica.has_applied_entries()) return;
   Replacement replacement;
-  keep_ranges(replica, kept_ranges, replacement);
+  keep_ranges({&replica}, kept_ranges, replacement);
   remove_replica(replica, tombstone, replacement);
   spawn_task(commit_replacement(std::move(replacement)));
 }
@@ -237,13 +252,14 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
   Replacement replacement{.deleted_ranges = {header.state.descriptor.range},
                           .rows = std::move(rows)};
   const KeyRange later_keys{header.state.descriptor.range.end, std::string(1, local_key_prefix)};
-  for (Replica* merged : merged_replicas) {
-    keep_ranges(*merged, {later_keys}, replacement);
-    remove_replica(*merged, merged_shard_tombstone, replacement);
-  }
   const raft::TermHistory history{header.term_starts, header.position};
   compare_history(replica, history);
-  keep_ranges(replica, {later_keys}, replacement);
+  std::vector<Replica*> old_replicas = merged_replicas;
+  old_replicas.push_back(&replica);
+  keep_ranges(std::move(old_replicas), {later_keys}, replacement);
+  for (Replica* merged : merged_replicas) {
+    remove_replica(*merged, merged_shard_tombstone, replacement);
+  }
   retire_replica(replica, replacement);
   if (replica.get_raft().would_discard_unconfirmed_command(history)) {
     replacement.unconfirmed_record = replica.export_record();
@@ -307,48 +323,86 @@ Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view mac
 
 Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recovery) {
   // The other survivors are removed once this one serves, so its damage must be known before.
-  const KeyRange& range = recovery.source.range;
+  const KeyRange& range = recovery.replayed_range;
   CO_RETURN_IF_ERROR(co_await run_job(context_.bulk_executor, context_.reactor,
                                       [&] { return find_damage(context_.engine, range); }));
   Replica* replica = replicas_.find_replica(recovery.source.id);
-  if (!context_.is_started() || !replica || !replica->is_initialized() || replica->is_suspended() ||
-      (!replica->is_damaged() && replica->get_descriptor() != recovery.source) ||
-      replica->has_unapplied_split()) {
+  const std::vector<Replica*> sources = replicas_.list_overlapping_replicas(range);
+  const auto is_usable = [](const Replica* source) {
+    return is_recovery_source(*source) && !source->has_unapplied_split();
+  };
+  if (!context_.is_started() || !contains(sources, replica) ||
+      !std::ranges::all_of(sources, is_usable) || replica->get_descriptor() != recovery.source) {
     co_return absl::FailedPreconditionError("the replica has changed since it was selected");
   }
-  Replacement replacement;
-  if (replica->is_damaged() ||
+  if (!recovery.is_damage_known &&
       !storage::intersect_ranges({range}, context_.engine.get_damaged_ranges()).empty()) {
-    keep_ranges(*replica, {replica->get_descriptor().range}, replacement);
-    if (replacement.remnant_source)
-      append_later_entries(recovery, replacement.remnant_source->record);
-    // Its damaged lists can have intact rows that no other replica holds.
-    replica->mark_divergent();
-    remove_replica(*replica, replica->get_name().replica, replacement);
-    co_await commit_replacement(std::move(replacement));
-    co_return absl::AbortedError("its intact ranges are now remnants, which the next attempt uses");
+    co_return create_new_damage_error();
   }
+  RetiredStore store = export_detached_logs(context_.engine, replicas_);
+  for (Replica* source : sources) export_replica(*source, store);
+  for (LoggedEntry& entry : recovery.entries) store.logs.add_entry(std::move(entry));
+  const ReplicaExtractor extractor(context_.reactor, context_.load_executor, context_.options,
+                                   store);
+  const ReplayPlan plan = plan_replay(extractor.list_origins(), store.logs);
+  const auto changes_range = [](const ReplayStep& step) {
+    return step.kind != ReplayStep::Kind::Apply;
+  };
+  if (recovery.is_damage_known || sources.size() > 1 ||
+      std::ranges::any_of(plan.steps, changes_range)) {
+    co_await convert_to_remnants(sources, std::move(store), std::move(recovery));
+    co_return create_remnant_error();
+  }
+  ReplicaRecord& record = store.replicas.front().record;
+  record.raft.entries.clear();
+  for (const ReplayStep& step : plan.steps) {
+    for (const raft::Entry* entry : step.entries) record.raft.entries.push_back(*entry);
+  }
+  Replacement replacement;
   remove_replica(*replica, replica->get_name().replica, replacement);
   replacement.divergent_replicas.clear();
   replacement.deleted_ranges.clear();
-  co_await install_recovered_replica(replica->export_record(),
-                                     std::string(replica->get_state_machine().save_state()),
-                                     recovery, std::move(replacement));
+  co_await install_recovered_replica(std::move(record),
+                                     std::move(store.replicas.front().machine_state), recovery,
+                                     std::move(replacement));
   co_return absl::OkStatus();
 }
 
+Task<> ReplicaReplacer::convert_to_remnants(std::vector<Replica*> sources, RetiredStore store,
+                                            ForcedRecovery recovery) {
+  Replacement replacement{.remnant_source = std::move(store),
+                          .supplied_rows = std::move(recovery.supplied_rows),
+                          .kept_ranges = {{"", std::string(1, local_key_prefix)}}};
+  for (Replica* replica : sources) {
+    replacement.may_have_dirty_keys |= replica->has_applied_entries();
+    // Its damaged lists can have intact rows that no other replica holds.
+    if (recovery.is_damage_known) replica->mark_divergent();
+    remove_replica(*replica, replica->get_name().replica, replacement);
+  }
+  co_await commit_replacement(std::move(replacement));
+}
+
 Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recovery,
-                                                            const RetiredReplica& retired) {
-  Replacement replacement{.rows = {context_.engine.create_batch()}};
-  for (const ShardDescriptor& shard : recovery.shards)
-    replacement.deleted_ranges.push_back(shard.range);
-  RetiredReplica source = retired;
-  append_later_entries(recovery, source.record);
+                                                            const RetiredStore& retired) {
   const ReplicaExtractor extractor(context_.reactor, context_.scan_executor, context_.options,
-                                   source);
-  CO_RETURN_IF_ERROR(co_await extractor.find_damage());
+                                   retired);
+  CO_RETURN_IF_ERROR(co_await extractor.find_damage(recovery.replayed_range));
+  if (!recovery.is_damage_known &&
+      !storage::intersect_ranges({recovery.replayed_range}, retired.engine->get_damaged_ranges())
+           .empty()) {
+    co_return create_new_damage_error();
+  }
+  std::vector<KeyRange> ranges;
+  ranges.reserve(recovery.shards.size());
+  for (const ShardDescriptor& shard : recovery.shards) ranges.push_back(shard.range);
   CO_ASSIGN_OR_RETURN(const ExtractedParts extracted,
-                      co_await extractor.extract_parts(replacement.deleted_ranges));
+                      co_await extractor.extract_parts(ranges, recovery.supplied_rows));
+  if (extracted.parts.empty()) co_return absl::AbortedError("none of the lost keys is intact");
+  Replacement replacement{.rows = {context_.engine.create_batch()}};
+  for (const ExtractedParts::Part& part : extracted.parts) {
+    replacement.deleted_ranges.push_back(part.state.descriptor.range);
+  }
+  const bool is_complete = replacement.deleted_ranges == ranges;
   CO_RETURN_IF_ERROR(co_await run_job(context_.scan_executor, context_.reactor, [&] {
     return extracted.put_all_rows(*replacement.rows.batch);
   }));
@@ -360,15 +414,17 @@ Task<absl::Status> ReplicaReplacer::recover_retired_replica(ForcedRecovery recov
   }
   std::vector<StoredReplica> recovered;
   for (const ExtractedParts::Part& part : extracted.parts) {
-    recovered.push_back(create_part_replica(part, recovery.shards[recovered.size()], source));
+    recovered.push_back(is_complete ? create_part_replica(part, recovery.shards[recovered.size()])
+                                    : create_remnant(part));
     replacement.writes.put_replica(recovered.back().record,
                                    absl::Cord(recovered.back().machine_state));
   }
   co_await commit_replacement(std::move(replacement));
+  if (!is_complete) recovery.shards.clear();
   for (const ShardDescriptor& shard : recovery.shards) context_.router.update_route({shard});
   for (StoredReplica& replica : recovered)
     add_replica(std::move(replica.record), replica.machine_state);
-  co_return absl::OkStatus();
+  co_return is_complete ? absl::OkStatus() : create_remnant_error();
 }
 
 Task<> ReplicaReplacer::install_recovered_replica(ReplicaRecord source, std::string machine_state,

@@ -68,8 +68,6 @@ class ReplicaReplacer {
   void destroy_replica(Replica& replica, ReplicaId tombstone);
   // Turns the keys into a remnant. The replica stays a voter, and awaits a snapshot.
   Task<> reset_replica(Replica& replica);
-  // For an initialized replica. The engine has its keys only after a checkpoint.
-  RetiredReplica export_replica(Replica& replica) const;
   // Deletes keys that no replica owns.
   void discard_range(const KeyRange& range);
 
@@ -82,8 +80,7 @@ class ReplicaReplacer {
   Task<> install_initial_replicas(std::vector<ShardDescriptor> descriptors);
   // See Store::recover_replica.
   Task<absl::Status> recover_local_replica(ForcedRecovery recovery);
-  Task<absl::Status> recover_retired_replica(ForcedRecovery recovery,
-                                             const RetiredReplica& retired);
+  Task<absl::Status> recover_retired_replica(ForcedRecovery recovery, const RetiredStore& retired);
 
   // Whether a change in progress affects keys of `range`.
   bool is_range_reserved(const KeyRange& range) const;
@@ -98,16 +95,21 @@ class ReplicaReplacer {
     Callback<> on_committed;
     std::vector<StoredReplica> divergent_replicas;    // Saved before any key is deleted.
     std::optional<ReplicaRecord> unconfirmed_record;  // Likewise.
-    std::optional<RetiredReplica> remnant_source;
+    std::optional<RetiredStore> remnant_source;
+    std::vector<SuppliedRows> supplied_rows;  // For `remnant_source`.
     std::vector<KeyRange> kept_ranges;  // Of `remnant_source`. They follow the keys of `rows`.
     ExtractedParts remnants;
   };
 
-  // Call it before the replica is retired.
-  void keep_ranges(Replica& replica, const std::vector<KeyRange>& ranges, Replacement& replacement);
-  Task<std::vector<StoredReplica>> extract_remnants(const RetiredReplica& source,
+  // Call it once, before the `sources` are retired.
+  void keep_ranges(std::vector<Replica*> sources, const std::vector<KeyRange>& ranges,
+                   Replacement& replacement);
+  Task<std::vector<StoredReplica>> extract_remnants(const RetiredStore& source,
                                                     Replacement& replacement);
-  bool is_superseded_by_recovery(const ShardDescriptor& descriptor) const;
+  StoredReplica create_remnant(const ExtractedParts::Part& part) const;
+  Task<> convert_to_remnants(std::vector<Replica*> sources, RetiredStore store,
+                             ForcedRecovery recovery);
+  bool is_superseded_by_recovery(const ShardState& state) const;
   void retire_replica(Replica& replica, Replacement& replacement);
   void remove_replica(Replica& replica, ReplicaId tombstone, Replacement& replacement);
   Task<> install_recovered_replica(ReplicaRecord source, std::string machine_state,

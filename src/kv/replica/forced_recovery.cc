@@ -31,6 +31,14 @@ void append_committed_control(ReplicaRecord& record, const ControlCommand& comma
        .payload = format_entry_payload({ClusterTime(), PayloadKind::Control, encode(command)})});
 }
 
+// Sets the source epoch and position in `state`, for a part of the initialized replica `source`.
+void record_source(const ReplicaRecord& source, ShardState& state) {
+  const ShardState origin = source.state.value_or(ShardState{});
+  const bool is_remnant = origin.descriptor.epoch == unassigned_epoch;
+  state.source_epoch = is_remnant ? origin.source_epoch : origin.descriptor.epoch;
+  state.source_position = is_remnant ? origin.source_position : get_last_position(source);
+}
+
 }  // namespace
 
 bool is_range_change(const raft::Entry& entry) {
@@ -45,37 +53,11 @@ raft::Configuration make_single_voter_configuration(NodeId node) {
   return {.version = 1, .members = {{.peer = {replica, node}}}, .last_replica_id = replica};
 }
 
-void record_source(const ReplicaRecord& source, ShardState& state) {
-  const ShardState origin = source.state.value_or(ShardState{});
-  const bool is_remnant = origin.descriptor.epoch == unassigned_epoch;
-  state.source_epoch = is_remnant ? origin.source_epoch : origin.descriptor.epoch;
-  state.source_position = is_remnant ? origin.source_position : get_last_position(source);
-}
-
-void append_later_entries(const ForcedRecovery& recovery, ReplicaRecord& record) {
-  std::vector<raft::Entry>& entries = record.raft.entries;
-  for (const raft::Entry& entry : recovery.later_entries) {
-    if (entry.position.index <= record.raft.commit_index) continue;
-    const size_t offset = entry.position.index - record.raft.base.index - 1;
-    if (offset < entries.size() && entry.position > entries[offset].position)
-      entries.resize(offset);
-    if (offset == entries.size() && entry.position > get_last_position(record))
-      entries.push_back(entry);
-  }
-  truncate_before_range_change(record);
-}
-
-void truncate_before_range_change(ReplicaRecord& record) {
-  std::vector<raft::Entry>& entries = record.raft.entries;
-  entries.erase(std::ranges::find_if(entries, is_range_change), entries.end());
-}
-
 ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery& recovery,
                                       Reactor& reactor) {
   HIVEGRAPH_CHECK(source.state.has_value(), "shard {} is uninitialized", source.name.shard);
   const std::vector<ShardDescriptor> parts = cover_source_range(recovery, reactor);
   const raft::Configuration& configuration = recovery.shards.front().configuration;
-  append_later_entries(recovery, source);
   ShardState state = *source.state;
   record_source(source, state);
   const raft::Term term = get_last_position(source).term + 1;

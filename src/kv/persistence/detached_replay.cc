@@ -1,0 +1,119 @@
+#include "kv/persistence/detached_replay.h"
+
+#include "storage/key_ranges.h"
+
+namespace hivegraph::kv {
+
+Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan,
+                                            AppliedPosition target_position) {
+  missing_ranges_ = engine_damaged_ranges_ = source_.engine->get_damaged_ranges();
+  for (const KeyRange& range : rows_.replaced_ranges) {
+    storage::subtract_range(missing_ranges_, range);
+  }
+  missing_ranges_.insert(missing_ranges_.end(), absent_ranges_.begin(), absent_ranges_.end());
+  loaded_keys_.clear();
+  shards_.clear();
+  for (const RetiredReplica& replica : source_.replicas) {
+    shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
+        reactor_, options_, replica.record.state.value_or(ShardState{}), replica.machine_state);
+  }
+  for (const ReplayStep& step : plan.steps) {
+    CO_RETURN_IF_ERROR(co_await run_step(step, target_position));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
+                                            AppliedPosition target_position) {
+  using enum ReplayStep::Kind;
+  constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+  DetachedShard& shard = get_shard(step.part_start);
+  if (step.kind == Split) co_return co_await split_at(step.key);
+  if (step.kind == SkipMerge) shard.mark_inexact();
+  if (step.kind == Merge) {
+    const auto right = shards_.extract(step.key);
+    co_return co_await repeat_until_done(shard, [&] { return shard.merge_shard(*right.mapped()); });
+  }
+  const auto limit = step.kind == ApplyToTarget ? std::optional(target_position) : std::nullopt;
+  size_t applied_size_bytes = 0;
+  for (const raft::Entry* entry : step.entries) {
+    CO_RETURN_IF_ERROR(
+        co_await repeat_until_done(shard, [&] { return shard.apply_entry(*entry, limit); }));
+    applied_size_bytes += entry->payload ? entry->payload->size() : 0;
+    if (applied_size_bytes < max_applied_bytes_per_iteration) continue;
+    applied_size_bytes = 0;
+    co_await sleep_for(reactor_, 0s);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> DetachedReplay::split_at(std::string key) {
+  DetachedShard& left = *std::prev(shards_.upper_bound(key))->second;
+  const KeyRange& range = left.get_descriptor().range;
+  if (key == range.start || key >= range.end) co_return absl::OkStatus();
+  co_return co_await repeat_until_done(left, [&] { return left.split_at(key, shards_[key]); });
+}
+
+std::vector<KeyRange> DetachedReplay::list_missing_ranges(const KeyRange& range) const {
+  return storage::intersect_ranges({range}, missing_ranges_);
+}
+
+Task<absl::Status> DetachedReplay::repeat_until_done(DetachedShard& shard,
+                                                     absl::FunctionRef<Progress()> step) {
+  // A state machine also misses keys that it only prefetches. The one that blocks it is the first
+  // miss of an attempt that had no more rows than the previous one.
+  std::optional<size_t> previous_row_count;
+  while (true) {
+    const size_t row_count = shard.get_recent_rows().size();
+    if (step() == Progress::Done) co_return absl::OkStatus();
+    const std::vector<std::string> keys = shard.take_missing_keys();
+    std::set<std::string> intact_keys;
+    for (const std::string& key : keys) {
+      if (!storage::contains_key(missing_ranges_, key)) intact_keys.insert(key);
+    }
+    if (!intact_keys.empty()) CO_RETURN_IF_ERROR(co_await load_keys(shard, std::move(intact_keys)));
+    if (std::exchange(previous_row_count, row_count) == shard.get_recent_rows().size()) {
+      HIVEGRAPH_CHECK(!keys.empty(), "a state machine is blocked without a missing key");
+      CO_RETURN_IF_ERROR(read_as_absent(shard, keys.front()));
+      previous_row_count.reset();
+      co_await sleep_for(reactor_, 0s);
+    }
+  }
+}
+
+Task<absl::Status> DetachedReplay::load_keys(DetachedShard& shard, std::set<std::string> keys) {
+  const absl::Status status = co_await run_job(executor_, reactor_, [&] {
+    for (const std::string& key : keys) {
+      std::string stored_value;
+      RETURN_IF_ERROR(rows_.scan_rows({key, key + '\0'}, [&](auto /*key*/, std::string_view value) {
+        stored_value = value;
+        return false;
+      }));
+      shard.add_row(key, std::move(stored_value));
+    }
+    return absl::OkStatus();
+  });
+  loaded_keys_.merge(keys);
+  if (absl::IsDataLoss(status) && source_.engine->get_damaged_ranges() != engine_damaged_ranges_) {
+    co_return absl::AbortedError(status.message());
+  }
+  co_return status;
+}
+
+absl::Status DetachedReplay::read_as_absent(DetachedShard& shard, const std::string& key) {
+  std::vector<KeyRange> new_ranges = {shard.get_machine().get_dependent_range({key, key + '\0'})};
+  for (const KeyRange& range : missing_ranges_) storage::subtract_range(new_ranges, range);
+  absl::Status status;
+  for (const KeyRange& range : new_ranges) {
+    absent_ranges_.push_back(range);
+    missing_ranges_.push_back(range);
+    if (loaded_keys_.lower_bound(range.start) != loaded_keys_.lower_bound(range.end)) {
+      status = absl::AbortedError("the replay has read a key that depends on a damaged one");
+    }
+  }
+  shard.mark_inexact();
+  shard.add_row(key, "");
+  return status;
+}
+
+}  // namespace hivegraph::kv

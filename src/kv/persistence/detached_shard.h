@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "kv/persistence/replay_plan.h"
+#include "kv/replica/records.h"
+#include "kv/store_options.h"
+
+namespace hivegraph::kv {
+
+// A shard that applies commands to rows in memory, and never serves. After a blocked call, pass the
+// keys of take_missing_keys() to add_row() and repeat it.
+class DetachedShard final : public Shard {
+ public:
+  DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
+                std::string_view machine_state = "");
+
+  const ShardState& get_state() const { return state_; }
+  StateMachine& get_machine() { return *machine_; }
+
+  // Continues after the commands that an earlier call or the checkpoint has applied, and ends at
+  // the command and step of `limit`.
+  Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit);
+  // Sets `right` to the shard of the keys from `key` on.
+  Progress split_at(const std::string& key, std::unique_ptr<DetachedShard>& right);
+  Progress merge_shard(DetachedShard& right);
+
+  // In the order of their accesses.
+  std::vector<std::string> take_missing_keys() { return std::exchange(missing_keys_, {}); }
+  void add_row(const std::string& key, std::string value) { rows_.emplace(key, std::move(value)); }
+
+  // From now on, commands can have other outcomes than they had on the leader.
+  void mark_inexact();
+  // The rows that have been read or written, since mark_inexact() if it was called.
+  const DetachedRows& get_recent_rows() const { return rows_; }
+  // Removes and returns all rows that have been read or written.
+  DetachedRows take_rows();
+
+  Reactor& get_reactor() override { return reactor_; }
+  const ShardDescriptor& get_descriptor() const override { return state_.descriptor; }
+  ShardData& get_data() override { return data_; }
+  ClusterTime get_shard_time() const override { return state_.shard_time; }
+  raft::Index get_applying_index() const override { return applying_index_; }
+  bool lacks_keys() const override { return is_inexact_; }
+  void propose_command(std::string_view command, const Responder* responder) override;
+  char* allocate_reply(const Responder& responder, size_t size_bytes) override;
+  void send_error(const Responder& responder, const absl::Status& error) override;
+  void wake_reads() override;
+  void scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) override;
+  void request_split(std::string_view /*key*/) override {}
+
+ private:
+  void handle_miss(std::string_view key);
+  // After a skipped merge, the log also has commands for keys outside the range.
+  void remove_foreign_rows();
+
+  Reactor& reactor_;
+  const StoreOptions& options_;
+  ShardState state_;
+  KeyRange accessible_range_;  // Includes the right shard during a merge.
+  raft::Index applying_index_ = 0;
+  bool is_inexact_ = false;
+  DetachedRows rows_;
+  DetachedRows exact_rows_;  // As of mark_inexact(). Those of `rows_` take precedence.
+  std::vector<std::string> missing_keys_;
+  ShardData data_;
+  std::unique_ptr<StateMachine> machine_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,67 @@
+// Follows the keys of stored replicas through the logs of every shard that owns them later.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "kv/descriptor.h"
+#include "kv/persistence/shard_logs.h"
+
+namespace hivegraph::kv {
+
+struct AppliedPosition {
+  raft::Position entry;
+  uint32_t command_count = 0;  // Of the next entry.
+  uint32_t step_count = 0;     // Of the next command. See StateMachine::get_applied_step_count().
+
+  auto operator<=>(const AppliedPosition&) const = default;
+};
+
+// Where the replay of one replica starts.
+struct ReplayOrigin {
+  ShardDescriptor descriptor;
+  AppliedPosition applied;
+  raft::Position committed;
+  uint64_t source_epoch = 0;  // See ShardState for these two.
+  raft::Position source_position;
+};
+
+// Keys whose replay ends together. Of two overlapping parts, the more recent has the greater epoch
+// or else the greater position.
+struct ReplayedPart {
+  ShardId shard{};
+  KeyRange range;
+  uint64_t epoch = 0;
+  raft::Position position;
+  bool is_at_target = false;
+};
+
+struct ReplayStep {
+  enum class Kind : uint8_t {
+    Apply,          // `entries`
+    ApplyToTarget,  // The commands of the one element of `entries` that the target has applied
+    Split,          // At `key`
+    Merge,          // With the part that starts at `key`
+    SkipMerge,      // The shard merges with one whose state is unavailable.
+  };
+
+  Kind kind = Kind::Apply;
+  std::string part_start;
+  ShardId shard{};  // Whose log the step needs.
+  std::vector<const raft::Entry*> entries;
+  std::string key;
+};
+
+struct ReplayPlan {
+  std::vector<ReplayStep> steps;
+  std::vector<ReplayedPart> parts;  // In key order. They cover the origins.
+  // In key order, the ranges of the origins, joined where one's replay needs another's state.
+  std::vector<KeyRange> independent_ranges;
+};
+
+// `origins` must be disjoint. The plan points into `logs`. If `target` is not null, the keys that
+// reach its applied position stay there.
+ReplayPlan plan_replay(std::vector<ReplayOrigin> origins, const ShardLogs& logs,
+                       const ReplayOrigin* target = nullptr);
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,65 @@
+#include "kv/persistence/replica_export.h"
+
+namespace hivegraph::kv {
+
+bool is_recovery_source(const Replica& replica) {
+  return replica.is_initialized() && !replica.is_suspended() &&
+         !(replica.is_damaged() && replica.is_divergent());
+}
+
+RetiredStore export_detached_logs(storage::Engine& engine, ReplicaSet& replicas) {
+  RetiredStore store{.engine = {std::shared_ptr<void>(), &engine}};
+  for (Replica* replica : replicas.list_replicas()) {
+    if (replica->is_initialized()) continue;
+    store.logs.add_entries(replica->get_name().shard, raft::initial_position.term,
+                           replica->export_record().raft.entries);
+  }
+  return store;
+}
+
+void export_replica(Replica& replica, RetiredStore& store) {
+  store.add_replica({replica.get_descriptor(), replica.export_record(),
+                     std::string(replica.get_state_machine().save_state())});
+  // The applied entries can continue the log of another replica.
+  const raft::Raft& raft = replica.get_raft();
+  raft::Term previous_term = raft.get_base_position().term;
+  for (raft::Index index = raft.get_base_index() + 1; index < replica.get_applying_index();
+       ++index) {
+    const raft::Entry& entry = raft.get_entry(index);
+    store.logs.add_entry(
+        {replica.get_name().shard, entry, std::exchange(previous_term, entry.position.term)});
+  }
+}
+
+RetiredStore export_recovery_sources(storage::Engine& engine, ReplicaSet& replicas,
+                                     const std::vector<KeyRange>& ranges) {
+  RetiredStore store = export_detached_logs(engine, replicas);
+  for (Replica* replica : replicas.list_replicas()) {
+    if (!is_recovery_source(*replica)) continue;
+    const KeyRange& range = replica->get_descriptor().range;
+    if (replica->is_damaged() || replica->get_state().merge_phase != MergePhase::None ||
+        std::ranges::any_of(ranges, std::bind_front(&KeyRange::overlaps, &range))) {
+      export_replica(*replica, store);
+    }
+  }
+  return store;
+}
+
+Task<RetiredStore> export_with_snapshot(storage::Engine& engine, ReplicaSet& replicas,
+                                        Checkpointer& checkpointer, KeyRange range) {
+  const std::vector<KeyRange> ranges = {std::move(range)};
+  RetiredStore store = export_recovery_sources(engine, replicas, ranges);
+  const auto is_changing = [&](const RetiredReplica& exported) {
+    const Replica* replica = replicas.find_replica(exported.descriptor.id);
+    return !replica || !is_recovery_source(*replica) ||
+           replica->get_applying_index() != exported.record.raft.base.index + 1 ||
+           (!replica->is_damaged() && replica->has_unapplied_commits());
+  };
+  std::erase_if(store.replicas, is_changing);
+  co_await checkpointer.wait_for_checkpoint(0s);
+  std::erase_if(store.replicas, is_changing);
+  store.snapshot = engine.create_snapshot();
+  co_return store;
+}
+
+}  // namespace hivegraph::kv

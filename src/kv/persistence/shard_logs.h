@@ -1,0 +1,52 @@
+// The log entries that a recovery has collected from any number of replicas.
+#pragma once
+
+#include <map>
+#include <span>
+#include <vector>
+
+#include "base/types.h"
+#include "raft/types.h"
+
+namespace hivegraph::kv {
+
+struct EntryKey {
+  ShardId shard{};
+  raft::Index index = 0;
+  raft::Term term = 0;
+
+  auto operator<=>(const EntryKey&) const = default;
+};
+
+struct LoggedEntry {
+  ShardId shard{};
+  raft::Entry entry;
+  raft::Term previous_term = 0;  // Of the preceding entry. Zero if unknown.
+
+  EntryKey get_key() const { return {shard, entry.position.index, entry.position.term}; }
+};
+
+// The entries of a shard can have gaps, and several terms at one index.
+class ShardLogs {
+ public:
+  void add_entry(LoggedEntry logged);
+  // `entries` must be consecutive.
+  void add_entries(ShardId shard, raft::Term previous_term, std::span<const raft::Entry> entries);
+  void add_logs(const ShardLogs& other);
+
+  const std::map<EntryKey, LoggedEntry>& get_entries() const { return entries_; }
+  bool contains_shard(ShardId shard) const;
+
+  // Returns the most recent gapless log that follows `base` and includes `committed`, unless that
+  // precedes it. The pointers are valid as long as this object.
+  std::vector<const raft::Entry*> select_entries(ShardId shard, raft::Position base,
+                                                 raft::Position committed) const;
+  // Lists the CommitMerge entries that absorb `right_shard`, committed or not.
+  std::vector<const LoggedEntry*> list_merges(ShardId right_shard) const;
+
+ private:
+  std::map<EntryKey, LoggedEntry> entries_;
+  std::multimap<ShardId, EntryKey> merges_by_right_shard_;
+};
+
+}  // namespace hivegraph::kv

@@ -1,0 +1,138 @@
+// Recoveries that combine the logs and the rows of several stores.
+#include "cluster/recovery_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+class RecoveryReplayTest : public RecoveryTest {
+ protected:
+  // The engines hold the old values, and no later change.
+  void SetUp() override {
+    options_.store.checkpoint_interval = 200ms;
+    create_loaded_cluster();
+    for (const size_t index : {0, 1, 2}) {
+      crash_node(index);
+      nodes_[index].options.store.checkpoint_interval = 1h;
+    }
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(5s);
+  }
+
+  void merge_first_shard() {
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::merge_shard, find_shard("k").id),
+              absl::OkStatus());
+    simulation_.run_for(1s);
+  }
+
+  // Each call writes other keys, in all parts of the first shard.
+  void put_new_keys() {
+    for (const char prefix : {'\x01', '\x09', '\x11', '\x19'}) {
+      const std::string& key = keys_.emplace_back(fmt::format("{}key-{}", prefix, keys_.size()));
+      ASSERT_EQ(put_value(0, key, "new"), absl::OkStatus());
+    }
+  }
+
+  void write_across_splits_and_merge() {
+    put_new_keys();
+    split_at("k\x10");
+    put_new_keys();
+    split_at("k\x18");
+    put_new_keys();
+    merge_first_shard();
+    put_new_keys();
+    split_at("k\x08");
+    put_new_keys();
+    simulation_.run_for(1s);
+  }
+
+  void restart_and_recover(std::initializer_list<size_t> indexes) {
+    for (const size_t index : indexes) start_node(index);
+    ASSERT_GT(recover_shards(2), 0);
+    expect_all_keys("old", 2);
+    for (const std::string& key : keys_)
+      EXPECT_EQ(get_value(2, key).value_or("error"), "new") << key;
+  }
+
+  std::vector<std::string> keys_;
+};
+
+TEST_F(RecoveryReplayTest, RetiredStoreSuppliesTheWritesAfterSplitsAndMerges) {
+  write_across_splits_and_merge();
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  invalidate_store(2);
+  restart_and_recover({2});
+}
+
+TEST_F(RecoveryReplayTest, DamagedReplicasSupplyTheWritesAfterSplitsAndMerges) {
+  write_across_splits_and_merge();
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    const std::string key = "k" + keys_[index];
+    get_disk(index).corrupt_rows("/data", {key.substr(0, 2), key + "z"}, /*is_known=*/true);
+  }
+  restart_and_recover({0, 1, 2});
+  EXPECT_TRUE(wait_until_healthy(30s));
+}
+
+TEST_F(RecoveryReplayTest, LaggingReplicaFollowsDamagedLogsThroughSplitsAndMerges) {
+  ASSERT_EQ(put_value(0, "\x01-first", "damaged-value"), absl::OkStatus());
+  simulation_.run_for(1s);
+  const auto lagging_image = get_disk(2).copy_image();
+  write_across_splits_and_merge();
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {0, 1}) overwrite_logged_value(index, "damaged-value");
+  get_disk(2).restore_image(lagging_image, simulation::RestoreLevel::File);
+  restart_and_recover({0, 1, 2});
+}
+
+TEST_F(RecoveryReplayTest, EntryOfADamagedReplicaBridgesTheGapInARetiredLog) {
+  ASSERT_EQ(put_value(0, "\x09-first", "damaged-value"), absl::OkStatus());
+  put_new_keys();
+  simulation_.run_for(1s);
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  overwrite_logged_value(1, "damaged-value");
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  restart_and_recover({1, 2});
+  EXPECT_EQ(get_value(2, "\x09-first").value_or("error"), "damaged-value");
+}
+
+TEST_F(RecoveryReplayTest, WhollyDamagedReplicaDoesNotHideARetiredCopyOnItsNode) {
+  crash_node(2);
+  invalidate_store(2);
+  ASSERT_EQ(get_disk(2).write_file("/data/store/keep", "keep"), absl::OkStatus());
+  start_node(2);
+  simulation_.run_for(5s);
+  ASSERT_TRUE(wait_until_healthy(60s));
+  const KeyRange range = find_shard("k").range;
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  get_disk(2).corrupt_rows("/data/store", range, /*is_known=*/true);
+  restart_and_recover({2});
+}
+
+TEST_F(RecoveryTest, RemnantIsSavedAfterARecoveryFromAnOlderCopy) {
+  options_.store.log_retention = 0s;
+  create_loaded_cluster();
+  add_nodes(2);
+  const auto old_image = get_disk(0).copy_image();
+  ASSERT_EQ(put_value(0, "\x11", "acknowledged-value"), absl::OkStatus());
+  simulation_.run_for(1s);
+  crash_node(2);
+  split_at("k\x10");
+  for (const size_t index : {1, 0}) move_replica("k", index, index + 3);
+  for (const size_t index : {0, 1}) crash_node(index);
+  start_node(2);
+  simulation_.run_for(10s);
+  crash_node(2);
+  get_disk(0).restore_image(old_image, simulation::RestoreLevel::File);
+  start_node(0);
+  ASSERT_GT(recover_shards(3), 0);
+  start_node(2);
+  simulation_.run_for(30s);
+  EXPECT_TRUE(std::ranges::any_of(get_disk(2).copy_image(), [](const auto& file) {
+    return file.first.starts_with("/data/superseded/") &&
+           file.second.content.find("acknowledged-value") != std::string::npos;
+  }));
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
