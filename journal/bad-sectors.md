@@ -28,14 +28,18 @@ this node. If so, it retires the store, whose files stay until all replicas have
 The node asks before it opens its store, so two nodes that ask together cannot count on each other. It uses a temporary ID.
 One mechanism serves every file and both engines. An unreadable `identity` is simply rewritten from its second copy.
 
+An independent test broke the first version. The only running member had missed the moves of all shards to the node, so it
+reported that none depended on it, and the only copy was retired. `ok-to-stop` approved that node too. Every unavailable
+shard now counts as dependent on every node, since no leader has confirmed its route.
+
 Replacing only the affected replica would be cheaper, but a compaction discards a damaged block before the snapshot
 has arrived, and a replica cannot return from the damaged state.
 
 ## Tests
 
 `test_bad_sectors.py` covers ten kinds of file, a sector that recovers, a disk that is too small, and the fault on a
-majority. It replaces the expected failure `test_replica_with_bad_sector_is_replaced`, which required the reverted
-behavior. `test_temporary_read_failure_records_no_damage` is unchanged.
+majority. `test_replica_with_bad_sector_is_replaced` requires that the node keeps running and loses one replica only,
+and is still expected to fail. `test_temporary_read_failure_records_no_damage` is unchanged.
 
 ## Cost and limits
 

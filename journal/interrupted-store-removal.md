@@ -6,5 +6,6 @@ The files were deleted in directory order. Once the record of the retirement was
 `shard recover` would have opened it as a source although any of its files could be missing. By reading, an engine
 without its `DAMAGED_RANGES` presents lost keys as absent.
 
-The directory is now renamed to `store/removed.tmp` before any deletion, and each start removes that path.
+The directory is now renamed to `removed-store-N` before any deletion, and each start deletes such directories. A failure
+of that only logs a warning: an independent test showed that one undeletable file would otherwise stop every start.
 `test_kill_during_removal_leaves_no_partial_store` fails without the fix. It costs one rename.

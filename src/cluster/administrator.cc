@@ -71,9 +71,14 @@ const NodeRecord* find_member(const ClusterView& view, const std::vector<NodeId>
   return record->state == NodeState::Removed ? nullptr : record;
 }
 
+// An unavailable shard counts as one, because it can have moved to `nodes`.
 uint64_t count_replicas(const ClusterStatus& status, const std::vector<NodeId>& nodes) {
   uint64_t replica_count = 0;
   for (const ShardReport& shard : status.shards) {
+    if (!shard.is_available) {
+      ++replica_count;
+      continue;
+    }
     for (const raft::Member& member : shard.status.route.descriptor.configuration.members) {
       replica_count += contains(nodes, member.peer.node) ? 1 : 0;
     }

@@ -18,13 +18,24 @@ constexpr std::string_view duplicate_file_name = "duplicate";
 constexpr std::string_view fork_file_name = "forked";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
-// A retired store moves here, into the current one, before its first file is deleted. Otherwise
+// A retired store gets a name with this prefix before its first file is deleted. Otherwise
 // `shard recover` could read what a crash leaves of it, such as tables without DAMAGED_RANGES.
-constexpr std::string_view removed_store_name = "removed.tmp";
+constexpr std::string_view removed_store_prefix = "removed-store-";
 constexpr std::string_view retired_store_prefix = "retired-";
 
 std::string join_path(std::string_view directory, std::string_view name) {
   return fmt::format("{}/{}", directory, name);
+}
+
+// The disk that caused a retirement can also fail the deletion, which must not stop the node.
+absl::Status delete_removed_stores(FileSystem& file_system, const std::string& directory) {
+  ASSIGN_OR_RETURN(const auto names, file_system.list_directory(directory));
+  for (const std::string& name : names) {
+    if (!name.starts_with(removed_store_prefix)) continue;
+    const absl::Status status = file_system.remove_path(join_path(directory, name));
+    if (!status.ok()) log_warning("{}", std::string(status.message()));
+  }
+  return absl::OkStatus();
 }
 
 }  // namespace
@@ -54,9 +65,7 @@ absl::Status DataDirectory::open_store(NodeId new_id) {
   ASSIGN_OR_RETURN(const auto retired_stores, list_retired_stores());
   has_retired_stores_ = !retired_stores.empty();
   ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path_));
-  if (contains(file_names, removed_store_name)) {
-    RETURN_IF_ERROR(file_system_.remove_path(get_path(removed_store_name)));
-  }
+  RETURN_IF_ERROR(delete_removed_stores(file_system_, path_));
   ASSIGN_OR_RETURN(const bool is_empty, is_store_empty(file_names));
   RETURN_IF_ERROR(is_empty ? create_store(new_id) : load_store(file_names));
   return write_identity();
@@ -251,10 +260,11 @@ absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) co
       continue;
     }
     log_info("removing {}, whose replicas have been rebuilt", path);
-    RETURN_IF_ERROR(file_system_.rename_path(path, get_path(removed_store_name)));
-    RETURN_IF_ERROR(file_system_.remove_path(get_path(removed_store_name)));
+    ASSIGN_OR_RETURN(const FileIdentity directory, file_system_.get_identity(path));
+    RETURN_IF_ERROR(file_system_.rename_path(
+        path, fmt::format("{}/{}{}", path_, removed_store_prefix, directory.inode)));
   }
-  return absl::OkStatus();
+  return delete_removed_stores(file_system_, path_);
 }
 
 absl::Status DataDirectory::write_superseded_file(std::string_view replica_name,

@@ -126,13 +126,12 @@ bool keeps_majority(const ShardReport& shard, const RemainingNodes& nodes,
   });
   // Each of those learners can replace one of them before it stops.
   voters.resize(voters.size() - std::min(voters.size(), stopped_learner_count));
-  return shard.is_available && std::ranges::any_of(voters, [&](NodeId candidate) {
-           return has_majority(descriptor, [&](NodeId voter) {
-             return contains(voters, voter) &&
-                    !contains(nodes.at(candidate)->unreachable_peers, voter) &&
-                    !contains(nodes.at(voter)->unreachable_peers, candidate);
-           });
-         });
+  return std::ranges::any_of(voters, [&](NodeId candidate) {
+    return has_majority(descriptor, [&](NodeId voter) {
+      return contains(voters, voter) && !contains(nodes.at(candidate)->unreachable_peers, voter) &&
+             !contains(nodes.at(voter)->unreachable_peers, candidate);
+    });
+  });
 }
 
 }  // namespace
@@ -235,7 +234,8 @@ std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
       stopped_count += is_stopped(peer.node);
       stopped_learner_count += is_stopped(peer.node) && role == raft::MemberRole::Learner;
     }
-    if (stopped_count > 0 && !keeps_majority(shard, remaining_nodes, stopped_learner_count)) {
+    if (!shard.is_available ||
+        (stopped_count > 0 && !keeps_majority(shard, remaining_nodes, stopped_learner_count))) {
       dependent_shards.push_back(descriptor.id);
     }
   }

@@ -36,7 +36,8 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
                                 const ReplicaReports& reports);
 
 // Returns the shards with a replica on `nodes` that have no live, up-to-date and connected majority
-// without them, now or after a move in progress.
+// without them, now or after a move in progress. That includes every unavailable shard, because no
+// leader has confirmed its route, and it can have moved to `nodes`.
 std::vector<ShardId> find_dependent_shards(const ClusterStatus& status,
                                            const std::vector<NodeId>& nodes);
 inline std::vector<ShardId> find_dependent_shards(const ClusterStatus& status, NodeId node) {

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 import pytest
 from file_faults import FileFaults
-from harness import Cluster, Node, execute_pipeline, run_program, wait_until
+from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
 from test_unreadable_tables import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
@@ -148,3 +148,28 @@ def test_stores_of_majority_are_kept(
     cluster.start()
     check_values(cluster)
     assert not any(RETIREMENT_MESSAGE in node.read_log() for node in cluster.nodes)
+
+
+def test_member_with_stale_routes_approves_no_retirement(create_cluster: CreateCluster) -> None:
+    arguments = ["--dead-node-timeout-ms=2000", "--balancing=false"]
+    cluster = create_cluster(1, thread_count=1, server_arguments=arguments)
+    cluster.start()
+    cluster.initialize(replica_count=1)
+    source, target, stale_member = cluster.nodes[0], cluster.add_node(), cluster.add_node()
+    cluster.start()
+    wait_until(lambda: len(cluster.run_json("status")["nodes"]) == 3, "the nodes have joined")
+    execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
+    run_hivegraph("status", "--wait-healthy", "--address", stale_member.address)
+    stale_member.stop()
+    for shard in cluster.run_json("shard", "list"):
+        cluster.run("shard", "move", shard["id"], "--from", source.address, "--to", target.address)
+    source.kill()
+    faults = fail_first_start(target, "engine/CURRENT")
+    stale_member.start()
+    wait_until(lambda: cluster.run("status", check=False).stdout, "the member answers")
+    faults.launch_node()
+    wait_for_message(target, "shards have no up-to-date majority without it")
+    assert target.process.wait(timeout=60) == 1
+    faults.clear_rule()
+    cluster.start()
+    check_values(cluster)

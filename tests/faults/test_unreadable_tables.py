@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 
 VALUES = {f"key{index:04}": f"value{index:04}".encode() * 100 for index in range(2000)}
 SELECTED_VALUE = VALUES["key1000"]
@@ -35,6 +36,24 @@ def stopped_node(create_cluster: Callable[..., Cluster]) -> Node:
     wait_until(lambda: find_selected_tables(node), "a checkpoint has written the value")
     node.stop()
     return node
+
+
+@expect_known_issue("an unreadable sector stops its node, and costs the whole store")
+def test_replica_with_bad_sector_is_replaced(stopped_node: Node) -> None:
+    [table] = find_selected_tables(stopped_node)
+    offset = table.read_bytes().index(SELECTED_VALUE)
+    faults = FileFaults(stopped_node)
+    faults.set_rule("read", "fail", f"/{table.name}$", offset=offset)
+    faults.launch_node()
+    wait_until(
+        lambda: not stopped_node.is_running() or "awaits a snapshot" in stopped_node.read_log(),
+        "the node has read the sector",
+    )
+    with detect_known_issue():
+        assert stopped_node.is_running()
+    check_values(stopped_node.cluster)
+    assert stopped_node.is_running()
+    assert not list(stopped_node.data_directory.glob("retired-*"))
 
 
 @pytest.mark.parametrize("fails_all_reads", [False, True])
