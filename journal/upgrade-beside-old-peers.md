@@ -11,10 +11,6 @@ store's version and was then refused. The earlier program could no longer open t
 a change if one has an earlier protocol version. Converting only after a handshake would need a store that
 replays without writing, and a full stop has no peer to ask.
 
-**Not changed.** A `chgrp` of a store of release 0.1 still causes one quarantine at the upgrade. That store
-has only its marker's change time as evidence, which a restore in place changes in the same way. Ignoring
-it could lose writes. The quarantine ends once all nodes have started, as that upgrade requires anyway.
-
 **Test.** `test_upgrade_check.py`.
 
 **Cost.** Up to 2 s at the first start after an upgrade, if a join address is silent.

@@ -139,10 +139,11 @@ absl::Status DataDirectory::write_identity() const {
   return absl::OkStatus();
 }
 
-absl::StatusOr<bool> DataDirectory::has_original_marker() const {
+absl::StatusOr<bool> DataDirectory::has_original_marker(bool ignores_change_time) const {
   const absl::StatusOr<FileIdentity> marker = file_system_.get_identity(get_marker_path());
   if (!absl::IsNotFound(marker.status())) RETURN_IF_ERROR(marker.status());
-  return marker.ok() && *marker == identity_.marker;
+  return marker.ok() && (ignores_change_time ? is_same_inode(*marker, identity_.marker)
+                                             : *marker == identity_.marker);
 }
 
 absl::Status DataDirectory::remove_marker() const {

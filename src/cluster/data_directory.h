@@ -41,7 +41,7 @@ class DataDirectory {
 
   // Format version 1 detected copies by a marker file, which ProgressFiles supersedes.
   bool was_created_in_version_1() const { return identity_.start_count > 0; }
-  absl::StatusOr<bool> has_original_marker() const;
+  absl::StatusOr<bool> has_original_marker(bool ignores_change_time) const;
   absl::Status remove_marker() const;
 
   // Records that a peer has seen writes of this store, in `generation`, that the store lacks.

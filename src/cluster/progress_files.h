@@ -59,6 +59,7 @@ class ProgressFiles {
   std::string get_path(uint64_t sequence) const;
   absl::Status load_newest_record();
   absl::StatusOr<bool> compare_identities() const;
+  bool has_final_version_1_record() const;
   absl::StatusOr<bool> is_sentinel_original() const;
   absl::Status create_sentinel();
   absl::StatusOr<std::map<std::string, FileIdentity>> identify_log_segments() const;
