@@ -105,13 +105,18 @@ absl::Status print_replica(const std::string& directory) {
   FileSystem& file_system = get_system_file_system();
   ASSIGN_OR_RETURN(const std::string payload,
                    cluster::read_record_payload(file_system, directory + "/replica"));
-  ASSIGN_OR_RETURN(const auto replica, decode<kv::StoredReplica>(payload));
+  ByteReader input(payload);
+  kv::StoredReplica replica;
+  uint64_t row_file_count = 0;
+  read_encoded(input, replica);
+  if (!input.empty()) read_encoded(input, row_file_count);
+  if (!input.ok()) return absl::DataLossError(directory + "/replica is malformed");
   const ReplicaPrinter printer(replica.record.state.value_or(kv::ShardState{}).descriptor.range,
                                read_view(directory));
   for (size_t index = 0;; ++index) {
     const auto rows =
         cluster::read_record_payload(file_system, fmt::format("{}/rows-{}", directory, index));
-    if (absl::IsNotFound(rows.status())) break;
+    if (absl::IsNotFound(rows.status()) && index >= row_file_count) break;
     RETURN_IF_ERROR(rows.status());
     for (ByteReader reader(*rows); !reader.empty();) {
       const std::string_view key = reader.read_string();

@@ -122,6 +122,12 @@ def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
     wait_until(are_all_writes_saved, "node 0 has saved every lost write")
     cluster.wait_until_healthy()
 
+    rows_path = next(cluster.nodes[0].data_directory.glob("superseded/*/rows-0"))
+    rows_path.unlink()
+    result = run_hivegraph("print-superseded", rows_path.parent, check=False)
+    assert result.returncode == 1
+    assert "rows-0" in result.stderr
+
 
 @pytest.mark.parametrize("rolled_back_cluster", ["split"], indirect=True)
 def test_shard_serves_after_the_holder_of_a_lost_split_returns(rolled_back_cluster):

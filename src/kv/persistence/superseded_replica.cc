@@ -13,12 +13,12 @@ absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engi
                                        record.raft.base.index);
   log_error("shard {}: keeping a replica whose writes the shard may lack as superseded/{}",
             record.name.shard, name);
-  size_t file_count = 0;
+  uint64_t file_count = 0;
   RETURN_IF_ERROR(visit_intact_rows(
       engine, record.state.value_or(ShardState{}).descriptor.range, [&](std::string_view rows) {
         return options.write_superseded_file(name, fmt::format("rows-{}", file_count++), rows);
       }));
-  return options.write_superseded_file(name, "replica", encode(replica));
+  return options.write_superseded_file(name, "replica", encode(replica) + encode(file_count));
 }
 
 Task<> save_unconfirmed_entries(const StoreContext& context, ReplicaRecord record) {
