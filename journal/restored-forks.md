@@ -29,11 +29,11 @@ An independent test of the fix then found four more cases.
 | Case | Cause | Fix |
 |---|---|---|
 | The test had copies of only some nodes and ran `shard recover`; or a node joined after the copy. | The fork had no record of those nodes, so they accepted it. | A store that lacks what such a peer remembers lets its known peers decide first. A new copy of a store that has written in a generation which a majority never saw is a fork by itself. |
-| Two nodes were restored, and the intact third discarded its store. | It looked like a fork whose node had been down since the copy. | One-sided evidence counts only against a new copy. A fork that is attached as a volume in that state is left to the Raft layer. |
-| All nodes were restored in turn, and the last copy was taken for a fork. | It remembers processes that the earlier copies lack, exactly like a fork. | With several replicas the node is rebuilt. With one it exits, and the operator decides. |
+| Two nodes were restored, and the intact third discarded its store. | It looked like a fork whose node had been down since the copy. | One-sided evidence counts only against a new copy. [A later fix](recovered-forks.md) adds attached volumes. |
+| All nodes were restored in turn, and the last copy was taken for a fork. | It remembers processes that the earlier copies lack, exactly like a fork. | See [restores in turn](restores-in-turn.md). With one replica a fork exits, and the operator decides. |
 | The newest of a cluster's snapshots was discarded. | The others' random generations fell below those that it remembered. | A generation starts from the wall time, and a new copy judges nobody by one-sided evidence. |
 
-**Tests.** `ForkedStoreTest` (14 variants), `DivergenceTest`, and the simulator's forked disks.
+**Tests.** `ForkedStoreTest`, `DivergenceTest`, and the simulator's forked disks.
 
 **Cost.** A restored node needs one more handshake, about 100 ms. A replica's record grows by 20 bytes for
 each of up to 64 terms. The verdict takes the last four bytes of the hello's address, which is now limited to

@@ -16,6 +16,16 @@ invitation once other new nodes have appeared was rejected too: the seed can sta
 with the same command line, and the same members contact it. Until someone runs `init`, which can be any time
 later, no node has an input that differs. That contact is evidence of an earlier cluster, so the node waits.
 
-**Test.** `RegistrationTest.NewClusterCanReuseTheOnlyJoinAddressOfAnotherCluster`.
+These kinds of evidence were considered again, and none separates the cases.
+
+| Evidence | Why it fails |
+|---|---|
+| The time since the member died | A disk swap can take a day, and an orchestrator reuses an address in seconds. |
+| Host name, failure domain, machine ID or peer secret | A new cluster on the same machines has the same, and a replacement machine has another ID. |
+| No other new node has called, or `init` has not run | Both can follow at any time, and a node that has joined has already served the old data. |
+| A client's request | Clients of either cluster can start first. |
+
+**Tests.** `RegistrationTest.NewClusterCanReuseTheOnlyJoinAddressOfAnotherCluster`. The expected failure
+`KnownIssueWipedNodeDoesNotRejoinWhenItIsTheOnlyJoinAddress` starts with the same steps and requires the opposite result.
 
 **Cost.** A wiped node whose `--join` lists no running member now waits, and logs that it needs one.

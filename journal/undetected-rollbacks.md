@@ -25,8 +25,7 @@ of three after an outage. Only the operator knows, and says so by creating `stor
 - A snapshot carries its log's terms, because a compacted leader never sends the conflicting entry.
 - So does a leader's description of its shard, because a replica that was rebuilt elsewhere gets neither.
 
-An independent test of the fix found that a lost split still hides the serving shard, because A's routes
-have the greater epoch. Routes carry no history; no fix was tried.
+Two later fixes cover [a lost split](lost-routes.md) and [histories that cannot be compared](unverified-histories.md).
 
 Retiring the whole store was rejected: the evidence can reach several nodes at once, and other shards
 would lose their majority.

@@ -76,7 +76,7 @@ class DivergentHistoryTest : public ClusterFixture {
 
   // Leaves all nodes stopped, and node 0 alone with the acknowledged value "acknowledged".
   void roll_back_one_of_two_holders(Duration crash_delay, std::string_view lost_split_key = "") {
-    create_cluster(3);
+    if (nodes_.empty()) create_cluster(3);
     put_all_keys("old");
     simulation_.run_for(2s);
     crash_node(2);
@@ -237,6 +237,34 @@ TEST_F(DivergentHistoryTest, RemovedReplicaIsSavedIfItsLeaderHasForgottenItsTerm
   roll_back_one_of_two_holders(/*crash_delay=*/2s);
   hold_more_elections_than_a_log_records();
   expect_saved_write_after_repair();
+}
+
+TEST_F(DivergentHistoryTest, ReplicaIsSavedIfItsShardWasMergedAwayWithoutIt) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  const ShardId left_shard = find_shard("kkey").id;
+  split_at_key(0, "ka");
+  roll_back_one_of_two_holders(/*crash_delay=*/2s);
+  for (const size_t index : {1, 2}) start_node(index);
+  add_nodes(1);
+  simulation_.run_for(100s);
+  ASSERT_EQ(administer<absl::Status>(1, &Administration::merge_shard, left_shard),
+            absl::OkStatus());
+  start_node(0);
+  simulation_.run_for(30s);
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, NodeThatWasOnlyDownSavesNothing) {
+  create_cluster(4);
+  put_all_keys("old");
+  crash_node(0);
+  simulation_.run_for(100s);
+  split_at_key(1, "ka");
+  put_all_keys("new", 1);
+  start_node(0);
+  simulation_.run_for(100s);
+  EXPECT_FALSE(has_superseded_value(0, ""));
 }
 
 TEST_F(DivergentHistoryTest, ShardServesBesideALostSplit) {

@@ -1,5 +1,8 @@
 // Copies of a store that have run elsewhere: in a restore test, or as the node itself after a move.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_fixture.h"
+#include "kv/replica/forced_recovery.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -21,6 +24,7 @@ struct ForkScenario {
   bool is_last_disk_replaced = false;  // After the test.
   bool is_original_replaced = false;   // Likewise: node 0 gets an empty disk, and so a new ID.
   bool is_isolated_at_first = false;   // The fork starts twice before it reaches a peer.
+  bool is_last_node_late = false;      // If all nodes restart, it starts 8 s after the others.
 };
 
 class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
@@ -103,7 +107,12 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     GetParam().are_all_nodes_restarted ? crash_all_nodes() : crash_node(0);
     nodes_[0].machine.disk.restore_image(fork, GetParam().restore_level);
     set_first_node_isolated(GetParam().is_isolated_at_first);
-    GetParam().are_all_nodes_restarted ? start_nodes_from(0) : start_node(0);
+    start_node(0);
+    if (GetParam().is_last_node_late) {
+      start_node(1);
+      simulation_.run_for(8s);
+    }
+    if (GetParam().are_all_nodes_restarted) start_nodes_from(GetParam().is_last_node_late ? 2 : 1);
     if (!GetParam().is_isolated_at_first) return;
     simulation_.run_for(10s);
     crash_node(0);
@@ -186,6 +195,11 @@ INSTANTIATE_TEST_SUITE_P(
     OtherReturns, ForkedStoreTest,
     testing::ValuesIn(std::vector<ForkScenario>{
         {.is_original_replaced = true},
+        {.test_round_count = 0,
+         .are_all_nodes_restarted = true,
+         .missing_copy_count = 2,
+         .starts_empty_nodes = false,
+         .is_last_node_late = true},
         {.restore_level = RestoreLevel::Block, .is_original_replaced = true},
         {.restore_level = RestoreLevel::Block, .is_original_lost_early = true},
         {.test_level = RestoreLevel::Block,
@@ -211,6 +225,35 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, UnrecognizedForkTest,
                                                       .restore_level = RestoreLevel::Block,
                                                       .test_round_count = 4,
                                                       .is_original_lost_early = true}));
+
+class RecoveredForkTest : public ForkedStoreTest {};
+
+// An expected failure: the survivor of a real recovery has the same store and meets the same peers.
+TEST_P(RecoveredForkTest, KnownIssueForkSupersedesTheIntactNodes) {
+  start_node_on_fork();
+  simulation_.run_for(20s);
+  ASSERT_TRUE(wait_until_healthy(30s, 1));
+  const bool has_kept_history = find_shard("m").epoch < kv::recovery_epoch_increment;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_history), "has_kept_history");
+  for (const NodeStatus& node : get_status().nodes) {
+    EXPECT_EQ(node.superseded_history_count > 0, node.record.id != fork_id_);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, RecoveredForkTest,
+                         testing::ValuesIn(std::vector<ForkScenario>{
+                             {.test_level = RestoreLevel::Block,
+                              .restore_level = RestoreLevel::Block,
+                              .test_round_count = 0,
+                              .is_original_lost_early = true,
+                              .missing_copy_count = 2,
+                              .starts_empty_nodes = false},
+                             {.restore_level = RestoreLevel::Block,
+                              .test_round_count = 0,
+                              .are_all_nodes_restarted = true,
+                              .missing_copy_count = 2,
+                              .starts_empty_nodes = false,
+                              .is_last_node_late = true}}));
 
 class ForkedMinorityTest : public ForkedStoreTest {};
 

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_fixture.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
@@ -11,6 +13,14 @@ using testing::IsEmpty;
 
 class MembershipTest : public ClusterFixture {
  protected:
+  void create_cluster_with_wiped_seed() {
+    options_.join_addresses = {"node0:1"};
+    create_cluster(3);
+    put_all_keys("value");
+    crash_node(0);
+    nodes_[0].machine.disk.wipe_files();
+  }
+
   void expect_one_cluster() {
     ASSERT_TRUE(simulation_.run_until([&] {
       return std::ranges::all_of(nodes_,
@@ -94,12 +104,18 @@ TEST_F(MembershipTest, InitializationCompletesTheClusterOfAnInterruptedRun) {
   expect_one_cluster();
 }
 
+// An expected failure: up to the wait, this is also the start of a new cluster at that address.
+TEST_F(MembershipTest, KnownIssueWipedNodeDoesNotRejoinWhenItIsTheOnlyJoinAddress) {
+  create_cluster_with_wiped_seed();
+  start_node(0);
+  const bool has_rejoined =
+      simulation_.run_until([&] { return nodes_[0].node->is_serving(); }, 60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_rejoined), "has_rejoined");
+  expect_all_keys("value", 1);
+}
+
 TEST_F(MembershipTest, WipedSeedNodeRejoinsOnceItListsAMember) {
-  options_.join_addresses = {"node0:1"};
-  create_cluster(3);
-  put_all_keys("value");
-  crash_node(0);
-  nodes_[0].machine.disk.wipe_files();
+  create_cluster_with_wiped_seed();
   nodes_[0].options.join_addresses.emplace_back("node1:1");
   start_node(0);
 

@@ -1,0 +1,31 @@
+# A restore test's recovery rolled back the cluster
+
+**Found by** an independent test of restores, and by reading for attached volumes.
+
+**Symptom.** A snapshot of one node was tested with `shard recover`, and its directory later returned to the
+cluster. All 500 writes since the snapshot left the intact nodes for `superseded/`, and `status` was healthy.
+
+**Cause.** The routes of a recovery supersede even a serving majority, so every gap in [fork
+detection](restored-forks.md) was fatal. That needed a new copy, and a record of a later run. The first is
+missing for an attached volume or after a restart, and the second if the node had stayed down or was replaced.
+
+**Fix.** A hello states the time of the newest recovery that its sender knows. A node that starts with a newer
+one than a peer lets its own peers decide first. Without their majority it gives way to two nodes that have one,
+unless they know exactly its store: the same generation, no lost position, and an ID that is not removed. It
+serves nothing while that is being decided at its start.
+
+For tests without a recovery, a generation that the judge has never seen now counts like a new copy, and a removed ID is
+judged too.
+
+The first version let the fork win once it had run for 2 s. A wrong firewall rule would have sufficed for that.
+
+**What cannot be decided.** A restored survivor of a real recovery has the same bytes as such a fork. A lost node that returns alone
+must accept it, so an intact node without a majority accepts the fork, unless that is a new copy. So does every node if
+the test left no trace but the recovery. The superseded replicas stay on disk.
+
+**Tests.** `ForkedStoreTest`, `ForkedMinorityTest`, `UnrecognizedForkTest`, and `test_returning_nodes.py` for real
+recoveries. `RecoveredForkTest` has the expected failures.
+
+**Cost.** A node that starts beside an uninformed peer serves 3 s later. If both lost nodes return at once, they
+supersede a lone survivor that was restored and has restarted. The hello uses four bytes that were zero, so earlier
+releases connect, and give no such protection. Speed was not measured.

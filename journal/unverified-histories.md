@@ -1,0 +1,28 @@
+# A history that could not be compared was deleted
+
+**Found by** a review of the documented guarantees.
+
+**Symptom.** After an unmarked rollback, the only holder of a write returned late. If the shard had held 64 elections or
+was merged away meanwhile, its replica was deleted without a copy.
+
+**Cause.** A replica was saved only on proof of a conflict, and the terms for that proof were gone.
+
+**Fix.** `ReplicaReplacer` saves every replica unless it has one of these proofs.
+
+| Proof | Reason |
+|---|---|
+| The leader's terms include its committed position. | Terms are [unique](repeated-terms.md). |
+| It has logged its own removal. | It has followed the group to its end. |
+| Its last control entry is a freeze. | Every member logs that entry before a merge, and no write follows it. |
+
+A replica that hears of its removal without having logged it now asks the leader first. An unbounded list of terms was
+rejected, because every checkpoint writes it.
+
+The last proof would be wrong for a lost history that itself ends with a freeze. Terms that an earlier release never recorded count as shared, or
+each snapshot during an upgrade would leave a copy.
+
+**Tests.** `SnapshotSavesAReplicaWhoseTermItHasForgotten`, `RemovedReplicaIsSavedIfItsLeaderHasForgottenItsTerm`,
+`ReplicaIsSavedIfItsShardWasMergedAwayWithoutIt` and `NodeThatWasOnlyDownSavesNothing`.
+
+**Cost.** Ordinary faults can leave needless copies, which take disk space until an operator deletes them. A count
+in the simulator found unverified replicas without a known conflict in at least 12 of 100 seeds.
