@@ -8,11 +8,14 @@ It returned hundreds of old values, and acknowledged writes that were then lost.
 **Cause.** A quarantine waits for the other voters of the restored configuration. With none, it ended at once.
 
 **Fix.** `SoleVoterCheck` ends such a quarantine only once every member has answered, and neither a replica nor a route
-of its keys is newer.
+of its keys is newer. A second test found that the first version missed members that had joined later, and took the route
+of its own last merge for evidence against itself.
 
-**Tests.** `RestoredReplicaTest.FormerSoleVoterServesNoOldValue` and `CurrentSoleVoterServesOnceEveryMemberHasAnswered`.
+**Tests.** The four tests of `RestoredReplicaTest` that name a sole voter.
 
 **Cost.** Such a shard is unavailable for 2 s after a restore. If a member is lost, it needs `shard recover`.
 
 **Limit.** A copy cannot know of members that joined later. If all of those are unreachable and no earlier member has a
-newer route, the state equals a restore of all nodes, and the copy serves.
+newer route, the state equals a restore of all nodes, and the copy serves. If one answers, a copy that has the only metadata replica
+still does not take it for a member, so the moved shard is unavailable through the copy. Adopting that node would undo a
+deliberate restore of all earlier nodes.

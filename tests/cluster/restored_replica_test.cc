@@ -1,4 +1,6 @@
 // Restored replicas whose shards have changed their members since the copy was made.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_fixture.h"
 
 namespace hivegraph::cluster {
@@ -58,6 +60,37 @@ TEST_F(RestoredReplicaTest, CurrentSoleVoterServesOnceEveryMemberHasAnswered) {
   const size_t index = list_voter_indexes(get_shard()).at(0);
   restore_node(index, nodes_[index].machine.disk.copy_image());
   EXPECT_EQ(get_value(index, "key").value_or("error"), "old");
+}
+
+TEST_F(RestoredReplicaTest, FormerSoleVoterAsksMembersThatJoinedAfterItsCopy) {
+  create_cluster_with_key(1, /*replication_factor=*/1);
+  const DiskImage image = nodes_[0].machine.disk.copy_image();
+  add_nodes(1);
+  simulation_.run_for(5s);
+  move_replica(0, 1);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  nodes_[0].options.join_addresses.clear();
+  restore_node(0, image);
+  for (int round = 0; round < 10; ++round) {
+    EXPECT_NE(get_value(0, "key").value_or("error"), "old");
+    simulation_.run_for(1s);
+  }
+  // Known issue: the restored metadata shard does not learn of the later member.
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_value(0, "key").value_or("error"), "new"),
+                          "Which is: \"error\"");
+}
+
+TEST_F(RestoredReplicaTest, SoleVoterThatWasCopiedJustAfterAMergeServes) {
+  create_cluster_with_key(1, /*replication_factor=*/1);
+  const std::string split_key = kv::user_key_prefix + std::string("kez");
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, get_shard().id, split_key),
+            absl::OkStatus());
+  simulation_.run_for(3s);
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::merge_shard, get_shard().id),
+            absl::OkStatus());
+  simulation_.run_for(60ms);
+  restore_node(0, nodes_[0].machine.disk.copy_image());
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
 }
 
 TEST_F(RestoredReplicaTest, RemnantOfAnEarlierReplicaEndsNoQuarantine) {

@@ -18,7 +18,7 @@ class SoleVoterCheck {
   Task<> check_periodically();
 
  private:
-  absl::btree_set<NodeId> list_members() const;
+  absl::btree_set<NodeId> list_peers() const;
   // Fails unless every member answers.
   ResultTask<std::vector<kv::Route>> survey_peers();
   Task<> confirm_current_shards(std::vector<kv::ShardDescriptor> shards);
@@ -27,7 +27,7 @@ class SoleVoterCheck {
   PeerClient& peer_client_;
   ReactorStores& stores_;
   MetadataCache& cache_;
-  absl::btree_set<NodeId> connected_peers_;  // The restored metadata can lack some of them.
+  absl::Status last_failure_;
 };
 
 }  // namespace hivegraph::cluster
