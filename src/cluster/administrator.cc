@@ -60,8 +60,16 @@ absl::Status validate_move(const ClusterView& view, const kv::ShardDescriptor& s
 
 // The reply of the call that removed the node can have been lost.
 absl::StatusOr<NodeId> resolve_node_to_remove(const ClusterView& view, std::string_view node) {
-  const absl::StatusOr<NodeId> member = view.resolve_node(node);
-  return absl::IsNotFound(member.status()) ? view.resolve_node(node, /*is_removed=*/true) : member;
+  absl::StatusOr<NodeId> member = view.resolve_node(node);
+  if (!absl::IsNotFound(member.status())) return member;
+  ASSIGN_OR_RETURN(const NodeId removed, view.resolve_node(node, /*is_removed=*/true));
+  const auto unfinished =
+      std::ranges::find(view.nodes, NodeState::Decommissioning, &NodeRecord::state);
+  if (unfinished == view.nodes.end() || node == fmt::to_string(format_as(removed))) return removed;
+  return absl::InvalidArgumentError(fmt::format(
+      "no member has the address '{}', and node {} at {} is still being decommissioned; "
+      "specify an ID",
+      node, unfinished->id, unfinished->client_address));
 }
 
 // Returns one of `nodes` that is not removed, an active one if possible, or null.

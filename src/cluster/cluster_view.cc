@@ -42,7 +42,9 @@ absl::StatusOr<NodeId> ClusterView::resolve_node(std::string_view address_or_id,
   if (matches.empty()) {
     return absl::NotFoundError(fmt::format("no node has the address or ID '{}'", address_or_id));
   }
-  if (matches.size() == 1 || is_removed) return matches.front();
+  if (matches.size() == 1 || is_removed) {
+    return std::ranges::min(matches, {}, [this](NodeId id) { return find_node(id)->is_replaced; });
+  }
   return absl::InvalidArgumentError(fmt::format("nodes {} have the address '{}'; specify an ID",
                                                 fmt::join(matches, " and "), address_or_id));
 }

@@ -7,6 +7,7 @@
 namespace hivegraph::cluster {
 namespace {
 
+constexpr Duration reconciliation_retry_interval = 100ms;
 constexpr Duration check_interval = 1s;
 
 // Whether every shard has a leader, all of its replicas, and no voter on a removed node.
@@ -47,6 +48,7 @@ void MembershipManager::publish_record() {
 }
 
 Task<> MembershipManager::maintain_membership() {
+  spawn_task(reconcile_restored_cache());
   while (true) {
     refresh_if_metadata_voter();
     if (client_.has_unconfirmed_names()) spawn_and_ignore_result(client_.refresh_cache());
@@ -56,6 +58,21 @@ Task<> MembershipManager::maintain_membership() {
     forget_removed_nodes();
     co_await remove_retired_stores();
     co_await sleep_for(context_.reactor, check_interval);
+  }
+}
+
+// A restored metadata shard reuses versions, so gossip would leave this cache different for good.
+// Its routes must reach the shard for `shard recover` to supersede those of lost splits and merges.
+Task<> MembershipManager::reconcile_restored_cache() {
+  while (context_.has_restored_cache) {
+    // The refresh shows whether the members have removed this node.
+    if (context_.is_serving && (co_await client_.refresh_cache()).ok() && context_.is_serving) {
+      const Metadata& metadata = cache_.get_metadata();
+      const MetadataUpdate update{.routes = metadata.get_routes().list_routes(),
+                                  .renumber_after_version = metadata.get_version()};
+      context_.has_restored_cache = !(co_await client_.send_update(update)).ok();
+    }
+    co_await sleep_for(context_.reactor, reconciliation_retry_interval);
   }
 }
 

@@ -25,6 +25,7 @@ class MembershipManager {
 
  private:
   void refresh_if_metadata_voter();
+  Task<> reconcile_restored_cache();
   Task<> leave_if_replaced();
   void forget_removed_nodes();
   Task<> remove_retired_stores();

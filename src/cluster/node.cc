@@ -253,6 +253,7 @@ class ClusterNode final : public Node {
   }
 
   absl::Status load_membership() {
+    components_->context.has_restored_cache = store_.is_copy;
     components_->context.was_data_directory_empty =
         store_.progress.get_loaded_record().sequence == 0 && !store_.is_copy &&
         !directory_.was_created_in_version_1() && directory_.get_predecessor() == NodeId{};

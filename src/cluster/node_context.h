@@ -25,6 +25,8 @@ struct NodeContext {
   DiskHeadroom disk_headroom;
   uint64_t superseded_history_count = 0;  // See DataDirectory.
   bool was_data_directory_empty = false;  // When this process started.
+  // The store was restored, so its cache of the metadata can be newer than the metadata shard.
+  bool has_restored_cache = false;
 };
 
 }  // namespace hivegraph::cluster

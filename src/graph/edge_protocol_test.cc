@@ -299,6 +299,33 @@ TEST_P(EdgeProtocolTest, IdleShardsDropIntentsAndOutcomes) {
     EXPECT_EQ(shard->machine->save_state().size(), empty_size_bytes);
 }
 
+TEST_P(EdgeProtocolTest, BlockedPageRepeatsNoNeighborWhoseRemovalIsUnconfirmed) {
+  const EdgeId blocking_edge = make_edge(1, 3);
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  simulation.run_for(1s);
+  request_filter = [&](const kv::ReceivedRequest& received) {
+    if (!is_step(received, WriteStep::Commit) && !is_step(received, WriteStep::Confirm))
+      return true;
+    const WriteCommand command(received.request.payload);
+    if (is_step(received, WriteStep::Confirm)) return command.get_header().is_add != 0;
+    if (command.get_record(0).target != blocking_edge.target) return true;
+    deliver_later(received, 40ms);
+    return false;
+  };
+  draw_service().add_edge(blocking_edge, time_ms, {}, get_deadline(), [](const auto&) {});
+  simulation.run_for(6ms);
+  std::optional<size_t> link_count;
+  draw_service().read_page(
+      {edge.get_forward_list()}, get_deadline(),
+      [&](const absl::StatusOr<Page>& page) { link_count = page.value().size(); });
+  simulation.run_for(3ms);
+  EXPECT_TRUE(remove_edge(edge).value());
+  EXPECT_TRUE(add_edge(edge, time_ms + 1).value());
+  EXPECT_EQ(link_count, std::nullopt);
+  wait_until([&] { return link_count.has_value(); });
+  EXPECT_EQ(link_count, 2);
+}
+
 TEST_P(EdgeProtocolTest, RepairRestoresLostLinksAndRemovesStaleOnes) {
   const Section reverse(edge.get_reverse_list());
   const Section forward(edge.get_forward_list());

@@ -54,6 +54,22 @@ TEST_P(ChangeOutcomeTest, MergeSucceedsIfItAppliesAcrossAFailover) {
   EXPECT_EQ(status.ok(), has_range_changed()) << status;
 }
 
+TEST_P(ChangeOutcomeTest, MoveSucceedsAcrossAFailover) {
+  // The next leader then takes longer to undo the first attempt than a request waits for it.
+  simulation_.schedule_after(GetParam() * 1ms, [this] {
+    for (const size_t index : {0, 2}) nodes_[index].machine.disk.set_latency({150ms, 150ms});
+  });
+  const std::vector voters{nodes_[0].node->get_id(), nodes_[3].node->get_id(),
+                           nodes_[2].node->get_id()};
+  EXPECT_EQ(run_with_crashes(client_->change_voters(original_, voters), {1}), absl::OkStatus());
+  EXPECT_THAT(list_voter_indexes(find_shard("k")), testing::UnorderedElementsAre(0, 2, 3));
+}
+
+TEST_P(ChangeOutcomeTest, InvalidMoveIsRefusedAcrossAFailover) {
+  const absl::Status status = run_with_crashes(client_->change_voters(original_, {}), {1});
+  EXPECT_TRUE(absl::IsInvalidArgument(status)) << status;
+}
+
 TEST_P(ChangeOutcomeTest, SplitThatAppliesAfterAnOutageWasNotRefused) {
   const absl::Status status =
       run_with_crashes(client_->split_at_key(original_, "k\x08"), {0, 1, 2});

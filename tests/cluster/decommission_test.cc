@@ -67,5 +67,19 @@ TEST_F(DecommissionTest, FailsForAnIdThatAnActiveMemberHasReplaced) {
   for (const NodeStatus& node : get_status().nodes) EXPECT_EQ(node.record.state, NodeState::Active);
 }
 
+TEST_F(DecommissionTest, FormerAddressOfAnUnfinishedNodeIsRefused) {
+  ASSERT_NO_FATAL_FAILURE(restart_with_new_id());
+  ASSERT_TRUE(wait_until_stable(120s));
+  const auto request_by_address = [this, address = get_address(3)] {
+    return administer<absl::StatusOr<uint64_t>>(0, &Administration::decommission_node, address);
+  };
+  ASSERT_GT(request_by_address().value_or(0), 0);
+  crash_node(3);
+  nodes_[3].options.client_address = "moved:7400";
+  start_node(3);
+  simulation_.run_for(5s);
+  EXPECT_THAT(request_by_address().status().ToString(), testing::HasSubstr("specify an ID"));
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -73,6 +73,23 @@ TEST_F(TransferSpaceTest, ManualMoveMustFitInTheHeadroom) {
   EXPECT_THAT(move_first_shard().ToString(), HasSubstr("disk space"));
 }
 
+TEST_F(TransferSpaceTest, RefusedMoveKeepsTheReservationOfARunningOne) {
+  for (const char prefix : {'\x01', '\x81'}) fill_prefix(prefix);
+  set_free_bytes(3, (2 * get_reserve_bytes()) + (5 * mebibyte / 2));
+  std::optional<absl::Status> first_status;
+  nodes_[0].node->get_administration(0).move_replica(
+      find_shard("k").id, get_address(2), get_address(3),
+      [&](const absl::Status& status) { first_status = status; });
+  simulation_.run_for(50ms);
+  EXPECT_FALSE(move_first_shard().ok());
+  EXPECT_THAT(administer<absl::Status>(0, &Administration::move_replica, find_shard("k\x81").id,
+                                       get_address(2), get_address(3))
+                  .ToString(),
+              HasSubstr("disk space"));
+  ASSERT_TRUE(simulation_.run_until([&] { return first_status.has_value(); }, 30s));
+  EXPECT_EQ(first_status, absl::OkStatus());
+}
+
 TEST_F(TransferSpaceTest, ReservationBypassesABrokenLinkToTheTarget) {
   fill_prefix('\x01');
   ASSERT_EQ(administer<absl::Status>(0, &Administration::move_replica, find_shard("k").id,

@@ -174,6 +174,14 @@ ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation re
   if (const NodeId target = std::exchange(reservation.forward_to, {}); target != NodeId{}) {
     co_return co_await peer_client_.call_peer(target, reserve_method, reservation);
   }
+  if (const auto earlier = grants_.find(reservation.shard);
+      reservation.is_space_only && earlier != grants_.end() && !context_.is_stopping &&
+      earlier->second.reservation.needs_snapshot && !earlier->second.has_succeeded) {
+    earlier->second.other_owners.push_back(owner);
+    earlier->second.expiry_time =
+        context_.reactor.get_time() + get_replica_change_timeout(reservation.size_bytes);
+    co_return load_.get_group(reservation.weight);
+  }
   cancel_grant(reservation.shard);
   CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
   if (reservation.role.is_leader) {
@@ -210,10 +218,18 @@ ResultTask<std::monostate> LoadTracker::release_capacity(NodeId owner, Reservati
     co_return co_await peer_client_.call_peer(target, release_method, release);
   }
   const auto grant = grants_.find(release.shard);
-  if (grant == grants_.end() || grant->second.owner != owner) co_return std::monostate();
+  if (grant == grants_.end()) co_return std::monostate();
+  std::vector<NodeId>& other_owners = grant->second.other_owners;
+  if (const auto other = std::ranges::find(other_owners, owner); other != other_owners.end()) {
+    std::swap(*other, grant->second.owner);
+  }
+  if (grant->second.owner != owner) co_return std::monostate();
   if (release.has_succeeded) {
     grant->second.has_succeeded = true;
     grant->second.expiry_time = context_.reactor.get_time() + propagation_timeout;
+  } else if (!other_owners.empty()) {
+    grant->second.owner = other_owners.back();
+    other_owners.pop_back();
   } else {
     cancel_grant(release.shard);
   }

@@ -65,6 +65,8 @@ class LoadTracker {
     NodeId owner{};
     MonotonicTime expiry_time;
     bool has_succeeded = false;
+    std::vector<NodeId>
+        other_owners;  // Of concurrent moves of the shard, of which at most one runs.
   };
 
   ResultTask<LoadReport> report_load(uint64_t known_fingerprint);

@@ -262,7 +262,10 @@ void Coordinator::handle_applied(std::string_view command, const kv::Responder* 
                                  const Outcomes& outcomes, const IntentList& intents) {
   const auto header = load_value<WriteHeader>(command.data());
   schedule_expiry();
-  if (header.step == WriteStep::Prepare) schedule_retry();
+  if (header.step == WriteStep::Prepare) {
+    schedule_retry();
+    confirm_earlier_removals(WriteCommand(command));
+  }
   if (intents.empty()) {
     if (responder == nullptr) return;
     if (header.step == WriteStep::Commit) send_direct_reply(*responder, outcomes);
@@ -472,15 +475,9 @@ void Coordinator::handle_step_failure(const StepRequest& request) {
 // An admitted commit is final, so clients and readers need not wait until it is logged here.
 void Coordinator::confirm_intents(IntentSpan intents) {
   if (intents.empty()) return;
-  if (confirmations_.empty()) {
-    confirmations_.append_value(WriteStep::ConfirmById);
-    confirmation_deadline_ = context_.common.reactor.get_time() + retry_interval / 2;
-    schedule_retry_timer();
-  }
   IntentList remote_links;
   for (Intent* intent : intents) {
-    intent->phase = IntentPhase::Committed;
-    confirmations_.append_value(intent->id);
+    record_commit(*intent);
     report_outcome(*intent, Outcome::Applied);
     if (!intent->records.link) remote_links.push_back(intent);
   }
@@ -488,6 +485,33 @@ void Coordinator::confirm_intents(IntentSpan intents) {
   propose_released_writes();
   state_.undecided_links.clear();
   state_.shard.wake_reads();
+}
+
+// An add begins only while its edge is absent. Its Confirm can overtake that of the preceding
+// removal, and a read that still reverted the removal would then see both links.
+void Coordinator::confirm_earlier_removals(const WriteCommand& prepare) {
+  const WriteHeader& header = prepare.get_header();
+  if (header.is_add == 0 || header.is_repair != 0) return;
+  for (size_t index = 0; index < header.edge_count; ++index) {
+    const EdgeId edge = prepare.get_record(index).get_edge(header.type);
+    const auto is_earlier_removal = [&](const Intent& intent) {
+      return !intent.is_add && !intent.records.index_entry && intent.version < header.version &&
+             is_undecided(intent);
+    };
+    while (Intent* removal = state_.intents.find_intent(edge, is_earlier_removal)) {
+      record_commit(*removal);
+    }
+  }
+}
+
+void Coordinator::record_commit(Intent& intent) {
+  if (confirmations_.empty()) {
+    confirmations_.append_value(WriteStep::ConfirmById);
+    confirmation_deadline_ = context_.common.reactor.get_time() + retry_interval / 2;
+    schedule_retry_timer();
+  }
+  intent.phase = IntentPhase::Committed;
+  confirmations_.append_value(intent.id);
 }
 
 // The presence of the reverse link shows the outcome only if no later write of the link has begun,

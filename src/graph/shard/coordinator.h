@@ -70,6 +70,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void handle_step_failure(const StepRequest& request);
 
   void confirm_intents(IntentSpan intents);
+  void confirm_earlier_removals(const WriteCommand& prepare);
+  void record_commit(Intent& intent);
   void propose_outcome(Intent& intent, WriteStep step);
   void propose_confirmations();
 

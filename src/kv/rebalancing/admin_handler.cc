@@ -9,6 +9,8 @@ namespace {
 
 // Most operations take a few log syncs, so a request waits this long before it is refused as busy.
 constexpr Duration busy_timeout = 100ms;
+// A new leader first removes the learner of a move's earlier attempt.
+constexpr Duration resent_move_busy_timeout = 5s;
 constexpr Duration checksum_timeout = 20s;
 constexpr Duration checksum_retry_delay = 100ms;
 constexpr int max_checksum_attempt_count = 200;
@@ -26,9 +28,13 @@ void AdminHandler::receive_request(const Request& request) {
 
 Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest request) {
   const auto position = pending_requests_.insert(pending_requests_.end(), pending);
-  // A refusal must not claim that an earlier attempt had no effect.
+  // A refusal must not claim that an earlier attempt had no effect, unless every attempt is
+  // invalid.
   const bool may_have_applied = pending.is_retry && is_shard_change(request.operation);
   const bool is_description = request.operation == AdminOperation::Describe;
+  if (pending.is_retry && request.operation == AdminOperation::ChangeReplicas) {
+    co_await runner_.wait_until([this] { return !runner_.is_busy(); }, resent_move_busy_timeout);
+  }
   const absl::Status status = co_await execute_request(std::move(request));
   pending_requests_.erase(position);
   if (status.ok()) {
@@ -36,8 +42,10 @@ Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest req
     if (is_description) reply.history = runner_.get_replica().get_raft().get_committed_history();
     runner_.get_replica().send_reply(pending.responder, encode(reply));
   } else {
-    runner_.get_replica().send_error(
-        pending.responder, may_have_applied ? absl::UnknownError(status.message()) : status);
+    runner_.get_replica().send_error(pending.responder,
+                                     may_have_applied && !absl::IsInvalidArgument(status)
+                                         ? absl::UnknownError(status.message())
+                                         : status);
   }
 }
 

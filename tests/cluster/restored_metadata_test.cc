@@ -1,0 +1,41 @@
+// A restored node whose cache of the metadata is newer than the restored metadata shard.
+#include "cluster/cluster_fixture.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+using RestoredMetadataTest = ClusterFixture;
+
+TEST_F(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  add_nodes(1);
+  put_all_keys("value");
+  ASSERT_TRUE(wait_until_stable(30s));
+  std::vector<simulation::DiskImage> images(nodes_.size());
+  for (size_t index = 0; index < 3; ++index)
+    images[index] = nodes_[index].machine.disk.copy_image();
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard("k").id, "k\x10"),
+            absl::OkStatus());
+  simulation_.run_for(2s);
+  images[3] = nodes_[3].machine.disk.copy_image();
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    crash_node(index);
+    nodes_[index].machine.disk.restore_image(images[index], simulation::RestoreLevel::File);
+  }
+  for (size_t index = 0; index < 3; ++index) start_node(index);
+  simulation_.run_for(10s);
+  // This change has a greater version than the lost split, so no node pulls the split.
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, "new"), absl::OkStatus());
+  start_node(3);
+  simulation_.run_for(5s);
+  ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+                0, &Administration::recover_shards)
+                .status(),
+            absl::OkStatus());
+  ASSERT_TRUE(wait_until_healthy(60s));
+  expect_all_keys("value", 3);
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
