@@ -25,7 +25,8 @@ These were compared by argument.
 ## Fix
 
 1. A replica sets `HardState::loss_term` if `shard recover` created it, or if a majority of the voters was
-   quarantined with it. The last replica to leave its quarantine sees no such majority, so votes carry the term.
+   quarantined with it. The last replica to leave its quarantine sees no such majority, so reports and votes
+   carry the term.
 2. A leader with a loss term that no entry has recorded logs a loss for its key range before any write.
    Splits and merges keep the range, so that an intact index stays authoritative.
 3. In that range, each removal writes a tombstone beside the index entry. `EDGE.REPAIR` removes the links of an
@@ -34,9 +35,14 @@ These were compared by argument.
    shards delete their tombstones. It lists an edge as lacking properties only after a pass that removes links,
    because an operator would add the listed edges again.
 5. `backup` and `export` verify the edges while a loss is unrepaired, and compare the IDs at their end.
+   `purge` cannot find an edge that the vertex's own lists have lost, so it fails until the repair.
 
 `verify` also dropped a stale link as "changing" while a client added and removed its edge with other times.
 A repair would then have ended the loss too early, so probes now compare only the copies with the link's time.
+
+A second independent test found the `purge` case, and two gaps in step 1. With only votes carrying the term, the second of
+two restored voters and the intact one elected a leader without it. And a term that covered only the restored logs was
+below an earlier record in the intact log. `src/raft/raft_recovery_test.cc` covers both.
 
 A voter that has yet to apply the record can make a leader record a loss twice, which only asks for another repair.
 Below cluster version 5 nothing can be logged, so the record follows the upgrade.
@@ -44,7 +50,8 @@ Below cluster version 5 nothing can be logged, so the record follows the upgrade
 ## Tests and cost
 
 `tests/integration/test_writes_before_repair.py`, `tests/faults/test_unrepaired_edges.py` and `src/graph/loss_test.cc`.
+The simulator removes edges between its recovery and its repair.
 
 The store and cluster versions rise to 5. Until the repair, a removal stores 28 more bytes, and a backup also does
-the scans of `verify`. A backup or export always asks each shard twice. The repair scans the keys of each affected
+the scans of `verify`. A backup, export or purge always asks each shard twice, so a purge now needs them all. The repair scans the keys of each affected
 shard once more. None of these times was measured.

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "base/progress.h"
+#include "bulk/verify/losses.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -98,6 +99,7 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
                                                   *options.until_ms, *options.since_ms));
   }
   ASSIGN_OR_RETURN(std::vector<PurgedList> lists, select_lists(pool.get_control_client(), options));
+  const auto losses = options.is_dry_run ? std::nullopt : read_losses(pool.get_control_client());
   std::vector<ListInterval> intervals;
   uint64_t degree_sum = 0;
   for (PurgedList& list : lists) {
@@ -124,6 +126,13 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
         remove_links(pool.get_control_client(), vertex, interval.list, interval.self_links));
   }
   pool.get_control_client().wait_for_unanswered_writes();
+  if (losses && losses->needs_repair) {
+    return absl::FailedPreconditionError(fmt::format(
+        "the lists of vertex {} can lack edges after a recovery or restore; run verify --repair, "
+        "then purge again",
+        vertex));
+  }
+  if (losses) RETURN_IF_ERROR(check_no_loss_since(pool.get_control_client(), *losses));
   return lists;
 }
 

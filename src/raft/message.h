@@ -34,7 +34,7 @@ enum class MessageKind : uint8_t {
   ReportRequest,
   // Echoes `sequence`. `position` is the vote floor that the sender's state requires.
   // The only entry has the sender's last position and its configuration. `relation` is that of its
-  // log to the request's position.
+  // log to the request's position, and `commit_index` its loss term.
   Report,
   DamageNotice,  // From a damaged replica, which an idle leader would otherwise never probe.
 };

@@ -27,9 +27,8 @@ void Quarantine::add_report(const Message& report) {
   if (const Reporter* known = find_reporter(report.from); known && !known->is_quarantined) return;
   std::erase_if(reporters_, [&](const Reporter& reporter) { return reporter.peer == report.from; });
   reporters_.push_back({report.from, report.is_quarantined, report.relation});
-  if (report.is_quarantined) {
-    last_quarantined_term_ = std::max(last_quarantined_term_, report.position.term);
-  }
+  last_log_term_ = std::max(last_log_term_, report.position.term);
+  reported_loss_term_ = std::max(reported_loss_term_, report.commit_index);
   // However recent another history is, it holds nothing that this one has forgotten.
   if (report.relation == LogRelation::Conflicts && !report.is_quarantined) {
     conflicting_vote_floor_ = std::max(conflicting_vote_floor_, report.position);
@@ -101,8 +100,8 @@ bool Quarantine::has_enough_reports(VoterSet set) const {
 
 Term Quarantine::get_loss_term() const {
   return can_majority_have_forgotten(VoterSet::Old) || can_majority_have_forgotten(VoterSet::New)
-             ? last_quarantined_term_
-             : 0;
+             ? std::max(last_log_term_, reported_loss_term_)
+             : reported_loss_term_;
 }
 
 bool Quarantine::can_majority_have_forgotten(VoterSet set) const {

@@ -36,7 +36,8 @@ class Quarantine {
   // quorum shares this one.
   bool is_history_refuted() const;
   // Returns HardState::loss_term if the voters that can have forgotten entries are a majority, or
-  // else zero.
+  // else the reporters' greatest. One of them can have left its quarantine as part of that
+  // majority.
   Term get_loss_term() const;
 
  private:
@@ -60,7 +61,8 @@ class Quarantine {
   std::vector<Reporter> reporters_;
   bool is_configuration_confirmed_ = false;
   Position vote_floor_;
-  Term last_quarantined_term_ = log_.get_last_position().term;  // Of the quarantined voters' logs.
+  Term last_log_term_ = log_.get_last_position().term;  // Of this log and the reported ones.
+  Term reported_loss_term_ = 0;
   Position conflicting_vote_floor_;  // Of the intact voters of another history.
   Position reported_last_position_;
   Configuration reported_configuration_;  // As of `reported_last_position_`.

@@ -74,7 +74,7 @@ void Raft::dispatch_message(Message& message) {
       handle_vote(message);
       break;
     case VoteGranted:
-      raise_loss_term(message.sequence);
+      if (!is_leader()) raise_loss_term(message.sequence);
       if (election_.votes.empty() || lacks_committed_position(message)) break;
       election_.votes.push_back(message.from);
       check_election_result();

@@ -61,6 +61,7 @@ void Raft::answer_report_request(const Message& request) {
   send_when_durable(request.from,
                     {.kind = MessageKind::Report,
                      .position = get_vote_threshold(),
+                     .commit_index = hard_state_.loss_term,
                      .sequence = request.sequence,
                      .entries = {make_configuration_entry(last_position, get_configuration())},
                      .relation = relation});

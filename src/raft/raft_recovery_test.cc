@@ -50,6 +50,24 @@ TEST(RecoveryTest, MostRecentLogWinsWhenAllDisksAreCopies) {
   }
 }
 
+TEST(RecoveryTest, EachVoterOfARestoredMajorityHasTheLossTermOfTheIntactLog) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  ASSERT_TRUE(group.commit_entry(0));
+  const Term term = group.get_raft(0).get_hard_state().term;
+  group.restore_disk(1);
+  ASSERT_TRUE(group.run_until(1s, [&] { return !group.is_quarantined(1); }));
+  EXPECT_EQ(group.get_raft(1).get_hard_state().loss_term, 0);
+
+  group.set_link_blocked(0, 2, true);
+  for (const int node : {1, 2}) group.restore_disk(node);
+  group.run_for(2s);
+  ASSERT_FALSE(group.is_quarantined(1));
+  group.heal_links();
+  ASSERT_TRUE(group.run_until(5s, [&] { return !group.is_quarantined(2); }));
+  for (const int node : {1, 2}) EXPECT_EQ(group.get_raft(node).get_hard_state().loss_term, term);
+}
+
 TEST(RecoveryTest, ForgottenAcknowledgmentDoesNotCompleteLaterQuorum) {
   TestGroup group(5, 5);
   group.elect_first_node();

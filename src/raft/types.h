@@ -92,7 +92,7 @@ struct HardState {
   // caller must keep a copy of it.
   bool is_divergent = false;
   // If nonzero, the group has resumed from logs of at most this term that can lack committed
-  // entries. Votes pass it on, so every later leader has it, and a greater term. Never decreases.
+  // entries. Reports pass it to a majority, and votes to every later leader. Never decreases.
   Term loss_term = 0;
 
   bool operator==(const HardState&) const = default;

@@ -79,12 +79,14 @@ def test_repair_restores_only_edges_that_no_client_has_removed(
         result = cluster.run(*command, check=False)
         assert result.returncode == 1
         assert "run `hivegraph verify --repair` first" in result.stderr
+    assert "then purge again" in cluster.run("purge", removed_edges[0][0], check=False).stderr
     assert list_loss_phases(cluster) == {b"unrepaired"}
 
     messages = cluster.run("verify", "--repair").stderr.splitlines()
     assert [message for message in messages if "without properties" in message] == [
         "restoring without properties: follow {} -> {} at time 5".format(*kept_edge)
     ]
+    cluster.run("purge", 5000)
     assert list_loss_phases(cluster) == {b"repaired"}
     assert export_edges(cluster, "follow").keys() & {kept_edge, *removed_edges} == {kept_edge}
     assert cluster.run_json("verify")["findings"] == []

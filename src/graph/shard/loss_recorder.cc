@@ -14,16 +14,19 @@ void LossRecorder::propose_loss() {
   has_pending_loss_ = false;
   const kv::ShardDescriptor& shard = state_.shard.get_descriptor();
   log_warning("shard {} was recovered or restored; run `hivegraph verify --repair`", shard.id);
-  propose_update({{shard.range, context_.reactor.generate_random()}}, nullptr);
+  propose_update({{shard.range, proposed_id_.emplace(context_.reactor.generate_random())}},
+                 nullptr);
 }
 
 kv::Progress LossRecorder::read_losses(const kv::Request& request) {
   // The request proves the cluster version, which this node can have yet to learn.
   if (has_pending_loss_) propose_loss();
-  if (state_.shard.has_unrecorded_loss()) return kv::Progress::Blocked;
-  state_.shard.send_reply(
-      request.responder,
-      encode(LossPage{state_.loss_set.losses, state_.shard.get_descriptor().range.end}));
+  const std::vector<Loss>& losses = state_.loss_set.losses;
+  if (proposed_id_ && (losses.empty() || losses.front().id != proposed_id_)) {
+    return kv::Progress::Blocked;
+  }
+  state_.shard.send_reply(request.responder,
+                          encode(LossPage{losses, state_.shard.get_descriptor().range.end}));
   return kv::Progress::Done;
 }
 

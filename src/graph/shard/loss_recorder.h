@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "graph/reactor_context.h"
 #include "graph/shard/shard_state.h"
 
@@ -29,6 +31,7 @@ class LossRecorder {
   ShardState& state_;
   ReactorContext& context_;
   bool has_pending_loss_;  // The shard has an unrecorded loss, which this object has not proposed.
+  std::optional<uint64_t> proposed_id_;
 };
 
 }  // namespace hivegraph::graph

@@ -1,5 +1,6 @@
 #include "simulation/faults/lost_majority.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
 #include "simulation/coverage.h"
 #include "simulation/workloads/edge_workload.h"
@@ -80,12 +81,21 @@ Task<> repair_list(SimulatedCluster& cluster, const TrackedList& list) {
   }
 }
 
-Task<> erase_data(SimulatedCluster& cluster, Workload& workload) {
+Task<bool> remove_until_success(SimulatedCluster& cluster, graph::EdgeId edge) {
+  co_return co_await send_until_success<bool>(
+      cluster, "an edge removal", [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.remove_edge(edge, deadline, std::move(on_done));
+      });
+}
+
+// `removed_edges` must be absent already.
+Task<> erase_data(SimulatedCluster& cluster, Workload& workload,
+                  std::vector<graph::EdgeId> removed_edges) {
   for (TrackedEdge& edge : workload.get_graph().get_edges()) {
-    co_await send_until_success<bool>(
-        cluster, "an edge removal", [&](Services& services, MonotonicTime deadline, auto on_done) {
-          services.graph.remove_edge(edge.id, deadline, std::move(on_done));
-        });
+    const bool existed = co_await remove_until_success(cluster, edge.id);
+    HIVEGRAPH_CHECK(!existed || !contains(removed_edges, edge.id),
+                    "the repair restored the removed edge {} -> {}", edge.id.source,
+                    edge.id.target);
     edge.history = {};
   }
   for (TrackedKey& key : workload.get_key_value().get_keys()) {
@@ -129,10 +139,15 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload)
                     "a pipeline lost a write of key {:?}, whose shard was not recovered", key);
   }
   co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
+  std::vector<graph::EdgeId> removed_edges;
+  for (const TrackedEdge& edge : workload.get_graph().get_edges()) {
+    if (cluster.draw_boolean(0.5)) continue;
+    co_await remove_until_success(cluster, removed_edges.emplace_back(edge.id));
+  }
   for (const auto& [id, list] : workload.get_graph().get_lists()) {
     co_await repair_list(cluster, list);
   }
-  co_await erase_data(cluster, workload);
+  co_await erase_data(cluster, workload, std::move(removed_edges));
   co_await workload.generate_load(500ms);
   log_info("the old majority returns");
   count_event<"returns of an old majority">();
