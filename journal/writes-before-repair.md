@@ -44,7 +44,15 @@ A second independent test found the `purge` case, and two gaps in step 1. With o
 two restored voters and the intact one elected a leader without it. And a term that covered only the restored logs was
 below an earlier record in the intact log. `src/raft/raft_recovery_test.cc` covers both.
 
-A voter that has yet to apply the record can make a leader record a loss twice, which only asks for another repair.
+Covering every reported log then made `test_upgrade.py` fail now and then: a slow voter combined an outdated report of a
+quarantine with the new leader's term, and a second record aborted an export. A greater term now repeats those reports.
+
+A node of an earlier release recovers a shard without any record, and the repair then deleted 119 of 506 adds whose
+targets' shards had one. A loss that a leader found below cluster version 5 therefore makes no index authoritative.
+
+If a second loss precedes the repair, an edge that was removed and added again in between stays removed. The shard has lost
+that add, and its stored state is the same as without it, so no fix is possible.
+
 Below cluster version 5 nothing can be logged, so the record follows the upgrade.
 
 ## Tests and cost

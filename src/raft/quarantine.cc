@@ -1,6 +1,7 @@
 #include "raft/quarantine.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/codec.h"
 #include "raft/timing.h"
@@ -23,11 +24,15 @@ std::vector<Peer> Quarantine::take_due_requests(MonotonicTime now) {
 }
 
 void Quarantine::add_report(const Message& report) {
-  if (report.sequence != nonce_) return;
+  if (report.sequence - nonce_ > round_) return;
+  if (report.is_quarantined && report.sequence != get_nonce()) {
+    if (!find_reporter(report.from)) deadline_ = start_time_;
+    return;
+  }
   if (const Reporter* known = find_reporter(report.from); known && !known->is_quarantined) return;
   std::erase_if(reporters_, [&](const Reporter& reporter) { return reporter.peer == report.from; });
+  if (report.position.term > last_log_term_) start_round(report.position.term);
   reporters_.push_back({report.from, report.is_quarantined, report.relation});
-  last_log_term_ = std::max(last_log_term_, report.position.term);
   reported_loss_term_ = std::max(reported_loss_term_, report.commit_index);
   // However recent another history is, it holds nothing that this one has forgotten.
   if (report.relation == LogRelation::Conflicts && !report.is_quarantined) {
@@ -50,6 +55,14 @@ bool Quarantine::needs_confirmation() const {
          std::ranges::all_of(get_configuration().members, [this](const Member& member) {
            return member.peer == self_ || member.role == MemberRole::Learner;
          });
+}
+
+// The other voters can have left their quarantines and elected the leader of `log_term`. Only a
+// majority that is still quarantined afterwards proves that the term precedes the loss.
+void Quarantine::start_round(Term log_term) {
+  last_log_term_ = log_term;
+  ++round_;
+  if (std::erase_if(reporters_, std::mem_fn(&Reporter::is_quarantined)) > 0) deadline_ = start_time_;
 }
 
 std::optional<Position> Quarantine::get_vote_floor() const {

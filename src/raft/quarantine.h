@@ -19,7 +19,7 @@ class Quarantine {
   Quarantine(const Log& log, Peer self, uint64_t nonce, MonotonicTime now)
       : log_(log), self_(self), nonce_(nonce), start_time_(now), deadline_(now) {}
 
-  uint64_t get_nonce() const { return nonce_; }
+  uint64_t get_nonce() const { return nonce_ + round_; }
   MonotonicTime get_deadline() const { return deadline_; }
   void reset_backoff(MonotonicTime now) { start_time_ = deadline_ = now; }
 
@@ -47,6 +47,7 @@ class Quarantine {
     LogRelation relation = LogRelation::Unknown;
   };
 
+  void start_round(Term log_term);
   const Configuration& get_configuration() const;
   const Reporter* find_reporter(Peer peer) const;
   bool is_report_missing(const Member& member) const;
@@ -56,6 +57,7 @@ class Quarantine {
   const Log& log_;
   Peer self_;
   uint64_t nonce_;
+  uint64_t round_ = 0;  // A quarantined reporter counts only in the current one.
   MonotonicTime start_time_;
   MonotonicTime deadline_;
   std::vector<Reporter> reporters_;

@@ -68,6 +68,28 @@ TEST(RecoveryTest, EachVoterOfARestoredMajorityHasTheLossTermOfTheIntactLog) {
   for (const int node : {1, 2}) EXPECT_EQ(group.get_raft(node).get_hard_state().loss_term, term);
 }
 
+TEST(RecoveryTest, LossTermPrecedesTheFirstLeaderAfterARestore) {
+  for (uint64_t seed = 1; seed <= 100; ++seed) {
+    TestGroup group(3, 3, seed);
+    group.elect_first_node();
+    group.network_jitter = 1ms;
+    group.isolate_node(2);
+    for (const int node : {0, 1, 2}) {
+      group.copy_disk(node);
+      group.restore_disk(node);
+      group.run_for(group.draw_below(300) * 1ms);
+    }
+    group.heal_links();
+    ASSERT_TRUE(group.wait_for_new_leader(-1, 10s));
+    const HardState leader_state = group.get_raft(group.find_leader()).get_hard_state();
+    EXPECT_GT(leader_state.loss_term, 0) << seed;
+    group.run_for(5s);
+    for (const int node : {0, 1, 2}) {
+      EXPECT_LT(group.get_raft(node).get_hard_state().loss_term, leader_state.term) << seed;
+    }
+  }
+}
+
 TEST(RecoveryTest, ForgottenAcknowledgmentDoesNotCompleteLaterQuorum) {
   TestGroup group(5, 5);
   group.elect_first_node();
