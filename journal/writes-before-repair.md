@@ -48,12 +48,13 @@ Covering every reported log then made `test_upgrade.py` fail now and then: a slo
 quarantine with the new leader's term, and a second record aborted an export. A greater term now repeats those reports.
 
 A node of an earlier release recovers a shard without any record, and the repair then deleted 119 of 506 adds whose
-targets' shards had one. A loss that a leader found below cluster version 5 therefore makes no index authoritative.
+targets' shards had one. A recovery below cluster version 5 therefore sets no loss term on any node. A restore of a
+cluster with both releases can still be recorded by only some shards.
 
 If a second loss precedes the repair, an edge that was removed and added again in between stays removed. The shard has lost
 that add, and its stored state is the same as without it, so no fix is possible.
 
-Below cluster version 5 nothing can be logged, so the record follows the upgrade.
+Below cluster version 5 nothing can be logged, so the record of a restore follows the upgrade.
 
 ## Tests and cost
 

@@ -62,7 +62,8 @@ bool Quarantine::needs_confirmation() const {
 void Quarantine::start_round(Term log_term) {
   last_log_term_ = log_term;
   ++round_;
-  if (std::erase_if(reporters_, std::mem_fn(&Reporter::is_quarantined)) > 0) deadline_ = start_time_;
+  if (std::erase_if(reporters_, std::mem_fn(&Reporter::is_quarantined)) > 0)
+    deadline_ = start_time_;
 }
 
 std::optional<Position> Quarantine::get_vote_floor() const {

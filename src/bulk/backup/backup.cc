@@ -108,9 +108,9 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
     ASSIGN_OR_RETURN(manifest.edge_types.emplace_back(),
                      back_up_edges(pool, request, path_prefix, progress));
   }
-  RETURN_IF_ERROR(validator.validate_end());
   ASSIGN_OR_RETURN(manifest.key_value_file,
                    back_up_keys(pool.get_control_client(), directory / "keys.gz", progress));
+  RETURN_IF_ERROR(validator.validate_end());
   RETURN_IF_ERROR(write_manifest(directory, manifest));
   return manifest;
 }

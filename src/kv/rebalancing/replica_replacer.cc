@@ -190,8 +190,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   const bool is_verified = verified_shards_.erase(replica.get_name().shard) > 0 ||
                            replica.get_descriptor().epoch == unassigned_epoch ||
                            has_logged_freeze(replica);
-  if (!is_verified || replica.is_divergent() ||
-      is_superseded_by_recovery(replica.get_state())) {
+  if (!is_verified || replica.is_divergent() || is_superseded_by_recovery(replica.get_state())) {
     // A checkpoint that has taken the replica's changes may not have committed yet.
     replacement.may_have_dirty_keys |= replica.has_applied_entries();
     replacement.divergent_replicas.push_back(
@@ -431,6 +430,12 @@ Task<> ReplicaReplacer::install_recovered_replica(ReplicaRecord source, std::str
                                                   const ForcedRecovery& recovery,
                                                   Replacement replacement) {
   ReplicaRecord record = create_recovered_record(std::move(source), recovery, context_.reactor);
+  // A node of an earlier release reports no loss, so the shards that it recovers would seem intact
+  // beside this one.
+  constexpr rpc::ClusterVersion loss_term_version = 5;
+  if (context_.endpoint.get_cluster_version() < loss_term_version) {
+    record.raft.hard_state.loss_term = 0;
+  }
   replacement.writes.put_replica(record, absl::Cord(machine_state));
   co_await commit_replacement(std::move(replacement));
   for (const ShardDescriptor& shard : recovery.shards) context_.router.update_route({shard});
