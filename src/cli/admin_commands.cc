@@ -19,6 +19,8 @@ constexpr Duration poll_interval = 250ms;
 constexpr auto change_reply_timeout = 10min;
 // A large cluster repeats its queries of the nodes that do not answer.
 constexpr auto status_reply_timeout = 30s;
+// After an outage, a router refuses a shard's requests until its next query, at most 100 ms later.
+constexpr auto route_refresh_delay = 200ms;
 
 // The options of all subcommands of this file, of which one runs.
 struct AdminOptions {
@@ -54,7 +56,10 @@ Json wait_until_healthy(client::Client& client, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (std::string last_error; std::chrono::steady_clock::now() < deadline;) {
     try {
-      if (Json status = fetch_report(client, {"ADMIN.STATUS"}); status.at("healthy")) return status;
+      if (Json status = fetch_report(client, {"ADMIN.STATUS"}); status.at("healthy")) {
+        std::this_thread::sleep_for(route_refresh_delay);
+        return status;
+      }
     } catch (const client::Error& error) {
       if (error.get_code() == client::ErrorCode::AccessDenied) throw;
       if (last_error != error.what()) fmt::print(stderr, "waiting: {}\n", error.what());

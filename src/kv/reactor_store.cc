@@ -132,7 +132,8 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   if (replica.get_raft().get_configuration() != replica.get_descriptor().configuration) {
     status.logged_configuration = replica.get_raft().get_configuration();
   }
-  status.is_stalled = leader && leader->is_stalled();
+  // An elected leader serves only once it has applied the entries of earlier terms.
+  status.is_stalled = leader ? leader->is_stalled() : replica.get_raft().is_leader();
   if (is_remnant(replica)) status.last_position = replica.get_state().source_position;
   status.source_epoch = replica.get_state().source_epoch;
   const ShardId shard = replica.get_name().shard;

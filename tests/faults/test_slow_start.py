@@ -1,0 +1,41 @@
+"""Signals and health reports while a node's disk delays its start."""
+
+from collections.abc import Callable
+
+from file_faults import FileFaults
+from harness import Cluster, execute_pipeline, wait_until
+
+
+def test_shard_is_unavailable_until_its_leader_has_replayed(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    cluster = create_cluster(1, thread_count=1)
+    [node] = cluster.nodes
+    node.extra_arguments = ["--checkpoint-interval-ms=100"]
+    cluster.start()
+    cluster.initialize(replica_count=1)
+    # The padding keeps the key's block out of the table's end, which a start reads.
+    execute_pipeline(
+        node.connect(), [("KV.PUT", "key", "first value"), ("KV.PUT", "padding", bytes(200_000))]
+    )
+    engine = node.data_directory / "store/engine"
+    wait_until(
+        lambda: any(b"first value" in table.read_bytes() for table in engine.glob("*.sst")),
+        "a checkpoint has written the value",
+    )
+    node.extra_arguments = []
+    node.stop()
+    node.start()
+    cluster.wait_until_healthy()
+    wait_until(lambda: node.connect().info()["checkpoints_total"], "the replay has ended")
+    node.connect().execute_command("KV.CAS", "key", "first value", "second value")
+    node.kill()
+    [table] = [table for table in engine.glob("*.sst") if b"first value" in table.read_bytes()]
+    faults = FileFaults(node)
+    faults.set_rule("read", "block", f"/{table.name}$", offset=0)
+    node.start()
+    assert cluster.run("status", "--wait-healthy", "--timeout=6", check=False).returncode == 1
+    assert faults.count_faults() > 0
+    faults.clear_rule()
+    cluster.wait_until_healthy()
+    assert node.connect().execute_command("KV.GET", "key") == b"second value"
