@@ -37,6 +37,15 @@ as delay in the network, which only `DEADLINE` covers. [A later test](backlog-ar
 
 `WriteExpiryTest`, and `test_writes_of_a_client_that_stops_reading_settle`, which fails without the fix.
 
+Each mechanism was disabled once. These tests of `WriteExpiryTest` then failed, among others:
+
+| Disabled | Failing tests |
+|---|---|
+| The expiry and the checks for pauses | `...QueuedInAProxy...`, `DoesNotExtendTheDeadlines...`, `...WaitsForInputMemory...`, `CountsTheWaitForInputMemory...`, `ClosesAStalledConnection...`, `CountsASuspension...`, `...DrainsOverASlowLink`, `DoesNotStartAnAdministrativeChange...` |
+| Probes | `...WritesExceedTheInputBuffer`, `...WithLargeReplies` |
+| The end of a probe with its backpressure | `StopsWithholdingReplies...`, `...AfterAShortPause` |
+| Reading ahead, and the end of backpressure | `...KeepsManyWritesOutstanding`, `...ConsecutiveBatches...`, `...IsNeverIdleAfterItsBacklog` |
+
 ## Cost
 
 Writes that a pipeline cannot start within 5 s are refused. None starts within 100 ms of its deadline,

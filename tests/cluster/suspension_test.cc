@@ -73,5 +73,18 @@ TEST_F(SuspensionTest, WriteExpiresInASuspensionThatAlsoStopsWallClocks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
 }
 
+// Expected failure: the jump counts as downtime, which expires the other nodes' writes in flight.
+TEST_F(SuspensionTest, JumpDuringAQuickRestartLeavesClusterTimeUnchanged) {
+  create_cluster(3);
+  put_all_keys("value");
+  const Duration offset = get_cluster_time_offset();
+  crash_node(2);
+  nodes_[2].machine.clock.jump_wall_time(10s);
+  start_node(2);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  const Duration jump_duration = get_cluster_time_offset() - offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jump_duration, 1s), "jump_duration");
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

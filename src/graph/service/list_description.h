@@ -9,6 +9,12 @@ namespace hivegraph::graph {
 
 using ListDescription = std::vector<PartDescription>;  // Newest first.
 
+// The sizes of scan ranges differ by about the inverse of this.
+inline constexpr size_t samples_per_scan_range = 16;
+// The samples of one range, as received and as decoded.
+inline constexpr size_t scan_range_memory_bytes =
+    2 * samples_per_scan_range * sizeof(PartDescription::Sample);
+
 // Describes the links in `range`, which must not be empty. Each sub-partition returns its start and
 // up to `sample_count` block bounds as samples.
 void describe_list(Fetcher& fetcher, const kv::RouteTable& routes, const ListId& list,

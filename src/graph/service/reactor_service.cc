@@ -16,8 +16,6 @@
 namespace hivegraph::graph {
 namespace {
 
-// The sizes of scan ranges differ by about the inverse of this.
-constexpr size_t samples_per_scan_range = 16;
 constexpr uint32_t max_vertex_page_limit = 1'000'000;
 
 // Returns a callback that passes `convert(value)`, or the error, to `on_done`.

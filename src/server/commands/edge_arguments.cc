@@ -33,7 +33,15 @@ uint64_t hash_edge(const EdgeName& edge) {
     return request.fail(ErrorKind::Invalid, "unknown edge type " + quote_argument(name));
   }
   request.retain_arguments();
-  request.get_services().get_administration().refresh_view([&request](absl::Status status) {
+  // Null once either the timer or the refresh has continued the request.
+  const auto timer = std::make_shared<std::unique_ptr<Timer>>();
+  *timer = request.get_services().reactor.create_timer([&request, &owner = *timer] {
+    request.fail(ErrorKind::Unavailable, "cannot look up the edge type before the deadline");
+    owner.reset();
+  });
+  if (request.get_command()->is_refusable()) (*timer)->schedule_at(request.get_deadline());
+  request.get_services().get_administration().refresh_view([&request, timer](absl::Status status) {
+    if (!std::exchange(*timer, nullptr)) return;
     if (status.ok()) return request.run_handler();
     request.fail(ErrorKind::Unavailable,
                  "cannot look up the edge type: " + std::string(status.message()));

@@ -1,6 +1,7 @@
 #include <absl/container/inlined_vector.h>
 #include <fmt/format.h>
 
+#include "graph/service/list_description.h"
 #include "graph/vertex_routes.h"
 #include "server/commands/commands.h"
 #include "server/commands/edge_arguments.h"
@@ -297,7 +298,9 @@ void get_cursors(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
   const uint32_t count = arguments.read_integer("count", 1, graph::max_scan_range_count);
   const graph::LinkRange window = read_time_window(arguments);
-  if (!request.reserve_memory(count * sizeof(graph::CursorBuffer))) return;
+  if (!request.reserve_memory(count *
+                              (sizeof(graph::CursorBuffer) + graph::scan_range_memory_bytes)))
+    return;
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
   const auto write_cursors = [list](ReplyWriter& writer, std::span<const graph::LinkRange> ranges) {

@@ -57,7 +57,9 @@ rpc::Uptime ArrivalTracker::record_read(const Read& read) {
   burst_size_bytes_ += read.size_bytes;
   burst_duration_ += read.end_time - wait_end_time;
   read_end_time_ = read.end_time;
-  is_socket_drained_ = read.has_drained_socket;
+  // A pause can have begun after the system call, so that the socket has filled again.
+  is_socket_drained_ =
+      read.has_drained_socket && read.end_time - wait_end_time < min_pause_duration;
   if (is_socket_drained_) empty_time_ = read.end_time;
   return arrival_time_;
 }

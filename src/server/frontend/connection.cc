@@ -114,6 +114,8 @@ void Connection::wait_for_input_memory(size_t command_size_bytes) {
     if (!is_granted) {
       append_request(nullptr).fail(ErrorKind::Overloaded, memory_timeout_message);
       skipper_ = std::make_unique<CommandSkipper>();
+      // Otherwise a client that retries at once is never idle, and all its commands have expired.
+      start_backlog_probe(/*is_write=*/true, get_time());
     }
     resume_commands();
   });
@@ -441,7 +443,7 @@ bool Connection::flush_replies() {
 // recent. Without replies it falls silent, which shows the ArrivalTracker that nothing is queued.
 void Connection::start_backlog_probe(bool is_write, MonotonicTime write_deadline) {
   const MonotonicTime now = get_time();
-  if (now < probe_end_time_ + min_probe_interval) return;
+  if (is_probing_ || now < probe_end_time_ + min_probe_interval) return;
   if (!is_write) {
     write_deadline -= min_probe_duration;  // The withheld replies must not outlast their timeout.
     if (session_.role < Role::Write || write_deadline <= now ||

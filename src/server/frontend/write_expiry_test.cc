@@ -1,5 +1,6 @@
 #include <gtest/gtest-spi.h>
 
+#include "server/frontend/arrival_tracker.h"
 #include "server/frontend/frontend_fixture.h"
 
 namespace hivegraph::server {
@@ -197,6 +198,52 @@ TEST_F(WriteExpiryTest, RefusesAWriteThatWaitsForInputMemoryAtItsDeadline) {
               testing::MatchesRegex("-OVERLOADED[^-]*-ERR unknown command .NOPE[^-]*"));
   ASSERT_EQ(started_requests.size(), 1);
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, AcceptsImmediateRetriesOfAWriteThatFoundNoInputMemory) {
+  TestClient& client = connect_client();
+  send_commands(client, std::string(100 * kibibyte, '\n'));  // Grows the input buffer.
+  auto memory = exhaust_input_memory();
+  client.send_bytes(format_large_write());
+  ASSERT_TRUE(
+      simulation_.run_until([&] { return !client.received.empty() && !client.is_sending; }));
+  // The client retries at once, until one of its writes has a new timeout and waits for the memory.
+  for (int retry_count = 0;; ++retry_count) {
+    ASSERT_LT(simulation_.get_elapsed_time(), 7s) << "after " << retry_count << " retries";
+    client.sent.clear();
+    client.received.clear();
+    client.send_bytes(format_large_write());
+    const auto is_refused = [&] { return !client.received.empty() && !client.is_sending; };
+    if (!simulation_.run_until(is_refused, 1500ms)) break;
+  }
+  memory.reset();
+  simulation_.run_for(500ms);
+  EXPECT_EQ(started_requests.size(), 1);
+}
+
+// Expected failure: stalled connections get the memory in turn, and each keeps it for over 1 s.
+TEST_F(WriteExpiryTest, AcceptsALargeWriteBehindConnectionsThatStallInsideLargeCommands) {
+  for (int index = 0; index < 7; ++index) {
+    send_commands(connect_client(), format_large_write().substr(0, 100));
+  }
+  MemoryPool::Account other_connections(frontend_.get_budget().input_memory);
+  other_connections.adjust_usage(0, memory_bytes / 2);
+  for (TestClient& stalled : clients_) send_commands(stalled, std::string(30'000, 'x'));
+  send_commands(connect_client(), format_large_write());
+  simulation_.run_for(5s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started_requests.size(), 1), "started_requests");
+}
+
+TEST(ArrivalTrackerTest, CountsAPauseBetweenAReadAndItsTimestamp) {
+  const rpc::Uptime start_time(10s);
+  ArrivalTracker tracker(start_time, start_time);
+  const ArrivalTracker::Read read{.end_time = start_time + 2s,
+                                  .polled_time = start_time,
+                                  .size_bytes = 100,
+                                  .has_drained_socket = true};
+  EXPECT_EQ(tracker.record_read(read), start_time);
+  tracker.record_read_start(read.end_time);
+  EXPECT_EQ(tracker.record_read(read), start_time);
 }
 
 TEST_F(WriteExpiryTest, CountsTheWaitForInputMemoryButNotASlowUpload) {
