@@ -82,6 +82,7 @@ class Raft {
   // The state was read from a disk, which can have been rolled back without a trace. Until it has
   // committed a new entry, an election that needs this replica waits for the other live voters.
   void mark_restarted();
+  bool is_restarted() const { return commit_index_ < restart_end_index_; }
   // The caller knows that this quarantined replica has forgotten nothing.
   void end_quarantine();
   // See Quarantine. The caller of the second knows that the configuration is current.
@@ -255,7 +256,6 @@ class Raft {
   void start_election(bool is_unconfirmed);
   void request_votes(const Message& request);
   void handle_pre_vote(const Message& request);
-  bool is_restarted() const { return commit_index_ < restart_end_index_; }
   bool lacks_committed_position(const Message& grant) const;
   void count_pre_vote(Peer voter, bool is_voter_restarted);
   void handle_vote(const Message& request);

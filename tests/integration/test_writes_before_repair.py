@@ -8,6 +8,7 @@ import pytest
 import redis
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline
+from known_issues import detect_known_issue, expect_known_issue
 
 Edge = tuple[int, int]
 
@@ -108,6 +109,25 @@ def test_repair_keeps_removals_that_only_the_target_has_lost(
     cluster.run("verify", "--repair")
     assert export_edges(cluster, "follow").keys().isdisjoint(removed_edges)
     assert cluster.run_json("verify")["findings"] == []
+
+
+@expect_known_issue(
+    "after two losses without a repair, a lost add of a removed edge is not restored"
+)
+def test_repair_restores_an_add_that_a_second_loss_has_lost(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    remove_edges(cluster, list(EDGES))
+    lose_writes_of_first_node(
+        cluster, tmp_path / "second", lambda: import_edges(cluster, "follow", EDGES)
+    )
+    added_edge = list_reverse_only_edges(cluster)[0]
+    cluster.run("verify", "--repair")
+    edges = export_edges(cluster, "follow")
+    with detect_known_issue():
+        assert added_edge in edges
 
 
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(

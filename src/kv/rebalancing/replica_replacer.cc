@@ -265,6 +265,7 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
   }
 
   ReplicaRecord record = replica.export_record();
+  const bool is_restarted = replica.get_raft().is_restarted();
   record.raft = {.hard_state = replica.get_raft().get_hard_state_for_snapshot(),
                  .term_starts = std::move(header.term_starts)};
   record.set_state(std::move(header.state), header.position);
@@ -273,7 +274,9 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
 
   log_debug("shard {}: installed a snapshot at index {}", record.name.shard, header.position.index);
   ++context_.statistics.installed_snapshot_count;
-  add_replica(std::move(record), machine_state);
+  Replica& installed = add_replica(std::move(record), machine_state);
+  // The snapshot can precede entries that a rolled-back disk had acknowledged.
+  if (is_restarted) installed.get_raft().mark_restarted();
 }
 
 // A replica must not log entries before its initial state is durable, so this is an installation
