@@ -11,6 +11,10 @@ stayed unavailable on that node or on all of them.
 does not explain confirms its term, and logs an epoch above it. The lost replicas then look merged away, and are
 [saved](unverified-histories.md). Withdrawing routes was rejected, because updates of the tables must commute.
 
+- A quorum of the other route's nodes must follow the leader. The first version lacked this rule, and an independent test
+  restored three former members of a shard: both groups raised the epoch in turn, and lost writes
+  (`RestoredFormerMembersDoNotSupersedeTheirShard`). A lost route on other nodes therefore still needs `shard recover`.
+  The same test read old values from those nodes in their first moment, so a copy now pulls its peers' routes before it starts.
 - A leader never passes the epoch of a forced recovery.
 - If another shard covers its start key, it raises the epoch only when that shard has no leader, so two never compete.
 - If both histories have split, their epochs are equal. The blocked node then publishes its route with a greater version.

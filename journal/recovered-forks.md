@@ -18,6 +18,12 @@ For tests without a recovery, a generation that the judge has never seen now cou
 judged too.
 
 The first version let the fork win once it had run for 2 s. A wrong firewall rule would have sufficed for that.
+The second always discarded it, and an independent test showed that returning lost nodes then undid a real recovery
+(`RestoredSurvivorKeepsItsRecoveryBesideAReturningMajority`). Only a new copy or a removed ID is now discarded. Any other such
+store exits, and the operator decides.
+
+The simulator also found a starting node that quarantined itself on the word of a fork, just before the others refused it.
+A starting node now waits up to 2 s for any accuser to have a majority.
 
 **What cannot be decided.** A restored survivor of a real recovery has the same bytes as such a fork. A lost node that returns alone
 must accept it, so an intact node without a majority accepts the fork, unless that is a new copy. So does every node if
@@ -27,5 +33,5 @@ the test left no trace but the recovery. The superseded replicas stay on disk.
 recoveries. `RecoveredForkTest` has the expected failures.
 
 **Cost.** A node that starts beside an uninformed peer serves 3 s later. If both lost nodes return at once, they
-supersede a lone survivor that was restored and has restarted. The hello uses four bytes that were zero, so earlier
+stop a lone survivor that was restored and has restarted. The hello uses four bytes that were zero, so earlier
 releases connect, and give no such protection. Speed was not measured.

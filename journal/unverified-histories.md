@@ -12,6 +12,7 @@ was merged away meanwhile, its replica was deleted without a copy.
 | Proof | Reason |
 |---|---|
 | The leader's terms include its committed position. | Terms are [unique](repeated-terms.md). |
+| So do the terms of its merged shard, of which the absorbing shard keeps eight. | The same |
 | It has logged its own removal. | It has followed the group to its end. |
 | Its last control entry is a freeze. | Every member logs that entry before a merge, and no write follows it. |
 
@@ -24,5 +25,5 @@ each snapshot during an upgrade would leave a copy.
 **Tests.** `SnapshotSavesAReplicaWhoseTermItHasForgotten`, `RemovedReplicaIsSavedIfItsLeaderHasForgottenItsTerm`,
 `ReplicaIsSavedIfItsShardWasMergedAwayWithoutIt` and `NodeThatWasOnlyDownSavesNothing`.
 
-**Cost.** Ordinary faults can leave needless copies, which take disk space until an operator deletes them. A count
-in the simulator found unverified replicas without a known conflict in at least 12 of 100 seeds.
+**Cost.** Ordinary faults can leave needless copies, which take disk space until an operator deletes them. Without the terms of merged shards, an
+independent test got one for each missed merge (`NodeThatMissedAMergeSavesNothing`). Those terms add up to about 10 KiB to a replica's record.

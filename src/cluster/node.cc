@@ -286,6 +286,7 @@ class ClusterNode final : public Node {
     components_->fence.start_exchanges();
     co_await wait_for_confirmations();
     co_await components_->fence.wait_for_exchanges();
+    if (store_.is_copy) co_await pull_from_gossip_peers();
     if (is_store_disputed_) co_await sleep_for(reactor_, options_.startup_peer_timeout);
     // Without a record a restart cannot count its downtime, and expired writes could still commit.
     co_await components_->recorder.save_if_changed();
@@ -299,6 +300,13 @@ class ClusterNode final : public Node {
     spawn_task(components_->sole_voter_check.check_periodically());
     spawn_task(components_->delay_prober.probe_periodically());
     spawn_task(components_->placement.run_rounds());
+  }
+
+  // Restored former members of a shard can elect a leader, which must receive no request.
+  Task<> pull_from_gossip_peers() {
+    co_await run_concurrently<absl::Status>(
+        list_gossip_peers(get_view(0), get_id()),
+        [this](NodeId peer) { return components_->gossip.pull_changes(peer); });
   }
 
   // A status request must not wait for the disk.

@@ -37,6 +37,8 @@ struct ShardStatus {
   // Both are set by Store::list_replicas, the second only if it is not that of the route.
   raft::Position vote_threshold;
   std::optional<raft::Configuration> logged_configuration;
+  // See ShardState. Set only in the reply to Describe.
+  std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
 };
 
 enum class AdminOperation : uint8_t {

@@ -165,7 +165,12 @@ std::optional<HistoryDecision> HistoryChecker::check_unknown_recovery(const Hell
     return std::nullopt;
   }
   const HistoryDecision decision = count_refusal(remote);
-  return refusing_peers_.size() > 1 ? decision : HistoryDecision::Refuse;
+  if (decision == HistoryDecision::Refuse || refusing_peers_.size() < 2)
+    return HistoryDecision::Refuse;
+  // Otherwise the store can also be the survivor of a real recovery.
+  return options.is_store_copy || remote.history.is_receiver_removed
+             ? decision
+             : HistoryDecision::LocalRecoveryIsRefused;
 }
 
 // Its record proves nothing against the local store, but can reveal that the peer is a fork.
@@ -215,10 +220,10 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
   refusing_peers_.erase(remote.node);
   if (is_refused_as_fork(peer, self)) return Refuse;
   if (self.verdict == UnknownProcess) {
-    return is_starting() && (peer.is_copy || peer.is_generation_unseen) && !self.is_copy &&
-                   !peer.is_confirmed
-               ? AwaitVerdict
-               : LocalStoreIsOld;
+    if (!is_starting() || self.is_copy || peer.is_confirmed) return LocalStoreIsOld;
+    // The other nodes can still find that the peer is a fork.
+    options.on_store_disputed();
+    return AwaitVerdict;
   }
   if (self.verdict != Consistent && remote.receiver.node == options.node) {
     local_.update_peer_record(remote.receiver);

@@ -18,6 +18,7 @@ enum class HistoryDecision : uint8_t {
   Refuse,        // One of the two stores is a fork.
   LocalStoreIsOld,
   LocalStoreIsFork,
+  LocalRecoveryIsRefused,  // Only the operator knows which history is the cluster's.
   LocalProcessIsDuplicate,
 };
 

@@ -91,7 +91,7 @@ struct TransportOptions {
   Callback<NodeId /*peer*/, OldStoreEvidence> on_store_old;
   Callback<NodeId /*peer*/> on_store_confirmed;
   // These run on reactor 0; see HistoryChecker. No message flows to the peers that say so.
-  std::function<void()> on_store_disputed = [] {};  // It may be a fork that can serve by itself.
+  std::function<void()> on_store_disputed = [] {};  // It must not serve before a later verdict.
   std::function<void()> on_store_forked = [] {};
   std::function<void(NodeId)> on_process_duplicated = [](NodeId /*peer*/) {};
 

@@ -60,6 +60,15 @@ class DivergentHistoryTest : public ClusterFixture {
     expect_all_keys("old");
   }
 
+  void merge_before_first_node_returns(ShardId left_shard) {
+    add_nodes(1);
+    simulation_.run_for(100s);
+    ASSERT_EQ(administer<absl::Status>(1, &Administration::merge_shard, left_shard),
+              absl::OkStatus());
+    start_node(0);
+    simulation_.run_for(30s);
+  }
+
   void expect_lost_split_to_give_way() {
     ASSERT_EQ(put_value(1, "key", "later"), absl::OkStatus());
     put_all_keys("later", 1);
@@ -246,13 +255,70 @@ TEST_F(DivergentHistoryTest, ReplicaIsSavedIfItsShardWasMergedAwayWithoutIt) {
   split_at_key(0, "ka");
   roll_back_one_of_two_holders(/*crash_delay=*/2s);
   for (const size_t index : {1, 2}) start_node(index);
-  add_nodes(1);
-  simulation_.run_for(100s);
-  ASSERT_EQ(administer<absl::Status>(1, &Administration::merge_shard, left_shard),
-            absl::OkStatus());
-  start_node(0);
-  simulation_.run_for(30s);
+  merge_before_first_node_returns(left_shard);
   EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, NodeThatMissedAMergeSavesNothing) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  const ShardId left_shard = find_shard("kkey").id;
+  split_at_key(0, "ka");
+  ASSERT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+  crash_node(0);
+  merge_before_first_node_returns(left_shard);
+  EXPECT_FALSE(has_superseded_value(0, ""));
+}
+
+TEST_F(DivergentHistoryTest, RestoredFormerMembersDoNotSupersedeTheirShard) {
+  options_.is_balancing_enabled = false;
+  create_cluster(7);
+  ASSERT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+  const kv::ShardDescriptor shard = find_shard("kkey");
+  std::map<size_t, DiskImage> images;
+  for (const size_t index : list_voter_indexes(shard)) images[index] = get_disk(index).copy_image();
+  size_t target = nodes_.size();
+  for (const auto& [source, image] : images) {
+    do {
+      --target;
+    } while (images.contains(target));
+    ASSERT_EQ(administer<absl::Status>(target, &Administration::move_replica, shard.id,
+                                       get_address(source), get_address(target)),
+              absl::OkStatus());
+  }
+  ASSERT_EQ(put_value(target, "key", "new"), absl::OkStatus());
+  for (const auto& [index, image] : images) crash_node(index);
+  for (const auto& [index, image] : images) restart_with_image(index, image, RestoreLevel::File);
+  for (int round = 0; round < 40; ++round) {
+    ASSERT_EQ(get_value(target, "key").value_or("unavailable"), "new");
+    simulation_.run_for(500ms);
+  }
+  EXPECT_EQ(find_shard("kkey").epoch, shard.epoch);
+}
+
+TEST_F(DivergentHistoryTest, RestoredSurvivorKeepsItsRecoveryBesideAReturningMajority) {
+  create_cluster(3);
+  put_all_keys("old");
+  for (const size_t index : {1, 2}) crash_node(index);
+  restart_with_image(0, get_disk(0).copy_image(), RestoreLevel::File);
+  ASSERT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+                  0, &Administration::recover_shards)
+                  .ok());
+  put_all_keys("new");
+  crash_node(0);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  absl::Status reason;
+  nodes_[0].runtime->set_stop_handler([&](const absl::Status& status) { reason = status; });
+  simulation_.run_for(10s);
+  ASSERT_THAT(reason.ToString(), testing::HasSubstr("start them one at a time"));
+
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const size_t index : {0, 1, 2}) {
+    start_node(index);
+    simulation_.run_for(10s);
+  }
+  ASSERT_TRUE(wait_until_healthy(60s));
+  expect_all_keys("new", 2);
 }
 
 TEST_F(DivergentHistoryTest, NodeThatWasOnlyDownSavesNothing) {

@@ -93,6 +93,19 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     }
   }
 
+  bool resembles_real_recovery() const {
+    return GetParam().missing_copy_count > 0 && !GetParam().is_original_replaced &&
+           !GetParam().is_last_node_late &&
+           (GetParam().restore_level == RestoreLevel::Block || GetParam().is_isolated_at_first);
+  }
+
+  void start_fork() {
+    start_node(0);
+    if (!resembles_real_recovery()) return;
+    nodes_[0].runtime->set_stop_handler(
+        [this](const absl::Status& status) { exit_reason_ = status; });
+  }
+
   void start_node_on_fork() {
     create_cluster(GetParam().node_count);
     fork_id_ = nodes_[0].node->get_id();
@@ -107,7 +120,7 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     GetParam().are_all_nodes_restarted ? crash_all_nodes() : crash_node(0);
     nodes_[0].machine.disk.restore_image(fork, GetParam().restore_level);
     set_first_node_isolated(GetParam().is_isolated_at_first);
-    start_node(0);
+    start_fork();
     if (GetParam().is_last_node_late) {
       start_node(1);
       simulation_.run_for(8s);
@@ -116,28 +129,36 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     if (!GetParam().is_isolated_at_first) return;
     simulation_.run_for(10s);
     crash_node(0);
-    start_node(0);
+    start_fork();
     simulation_.run_for(10s);
     set_first_node_isolated(false);
     simulation_.run_for(5s);
   }
 
   NodeId fork_id_{};
+  absl::Status exit_reason_;
 };
 
 TEST_P(ForkedStoreTest, IntactMajorityKeepsItsHistory) {
   start_node_on_fork();
   for (int round = 0; round < 20; ++round) {
-    ASSERT_FALSE(GetParam().missing_copy_count > 1 && nodes_[0].node->is_serving() &&
-                 nodes_[0].node->get_id() == fork_id_);
+    ASSERT_FALSE(GetParam().missing_copy_count > 1 && exit_reason_.ok() &&
+                 nodes_[0].node->is_serving() && nodes_[0].node->get_id() == fork_id_);
     ASSERT_NO_FATAL_FAILURE(expect_all_keys("new", 1));
     simulation_.run_for(500ms);
   }
 
+  if (resembles_real_recovery()) {
+    ASSERT_THAT(exit_reason_.ToString(), HasSubstr("empty this data directory"));
+    crash_node(0);
+    nodes_[0].machine.disk.wipe_files();
+    start_node(0);
+  }
   ASSERT_TRUE(wait_until_healthy(30s, 1));
   expect_all_keys("new", 0);
   for (const NodeStatus& node : get_status().nodes) {
-    EXPECT_EQ(node.superseded_history_count, node.record.client_address == get_address(0) ? 1 : 0);
+    EXPECT_EQ(node.superseded_history_count,
+              node.record.client_address == get_address(0) && !resembles_real_recovery() ? 1 : 0);
   }
 }
 

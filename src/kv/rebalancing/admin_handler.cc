@@ -39,7 +39,10 @@ Task<void> AdminHandler::answer_request(PendingRequest pending, AdminRequest req
   pending_requests_.erase(position);
   if (status.ok()) {
     ShardStatus reply = get_status();
-    if (is_description) reply.history = runner_.get_replica().get_raft().get_committed_history();
+    if (is_description) {
+      reply.history = runner_.get_replica().get_raft().get_committed_history();
+      reply.merged_histories = runner_.get_replica().get_state().merged_histories;
+    }
     runner_.get_replica().send_reply(pending.responder, encode(reply));
   } else {
     runner_.get_replica().send_error(pending.responder,

@@ -1,9 +1,11 @@
 #include "kv/rebalancing/leader.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
 #include "kv/rebalancing/shard_merge.h"
 #include "kv/rebalancing/shard_move.h"
 #include "kv/replica/forced_recovery.h"
+#include "raft/quorum.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -70,6 +72,17 @@ void Leader::update_serving() {
   });
 }
 
+// A node has one replica of a key, so a group whose quorum follows this leader cannot serve. Any
+// other group can be the current one, and this one consist of restored former members.
+bool Leader::has_quorum_of(const raft::Configuration& other) {
+  const std::vector<NodeId> lagging_nodes = operations_.list_lagging_nodes();
+  return raft::has_quorum(other, [&](size_t index) {
+    const NodeId node = other.members[index].peer.node;
+    return replica_.get_descriptor().configuration.find_member(node) != nullptr &&
+           !contains(lagging_nodes, node);
+  });
+}
+
 void Leader::supersede_conflicting_routes() {
   if (operations_.is_busy() || replica_.get_state().merge_phase != MergePhase::None) return;
   const ShardDescriptor& local = replica_.get_descriptor();
@@ -77,6 +90,7 @@ void Leader::supersede_conflicting_routes() {
   for (const SharedRoute& route :
        context_.router.get_routes().list_overlapping_routes(local.range)) {
     if (!route || route->descriptor == local || Route{local}.is_newer_than(*route)) continue;
+    if (!has_quorum_of(route->descriptor.configuration)) return;
     max_epoch = std::max(max_epoch, route->descriptor.epoch);
   }
   // A forced recovery supersedes this shard even if it has a majority.

@@ -57,6 +57,7 @@ class Leader {
 
  private:
   void record_request(const ReceivedRequest& received);
+  bool has_quorum_of(const raft::Configuration& other);
   Task<absl::Status> raise_epoch(uint64_t epoch);
   void stop_serving();
   void start_due_operation();

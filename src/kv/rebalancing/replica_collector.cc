@@ -150,14 +150,18 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
                        std::move(on_done));
   });
   if (!status.ok()) co_return std::nullopt;
+  const auto compare_history = [this](Replica& replica, const raft::TermHistory& history) {
+    replacer_.compare_history(replica, history);
+    if (replica.get_raft().would_discard_unconfirmed_command(history)) replica.mark_divergent();
+  };
   // A removed replica receives no Append that could reveal a conflict.
   const ShardDescriptor& descriptor = status->route.descriptor;
   Replica* replica = replicas_.find_replica(descriptor.id);
   if (replica && !descriptor.configuration.find_member(replica->get_name().replica)) {
-    replacer_.compare_history(*replica, status->history);
-    if (replica->get_raft().would_discard_unconfirmed_command(status->history)) {
-      replica->mark_divergent();
-    }
+    compare_history(*replica, status->history);
+  }
+  for (const auto& [shard, history] : status->merged_histories) {
+    if (Replica* merged = replicas_.find_replica(shard)) compare_history(*merged, history);
   }
   co_return descriptor;
 }

@@ -257,6 +257,12 @@ Task<> ReplicaReplacer::install_snapshot(Replica& replica, std::vector<Replica*>
   old_replicas.push_back(&replica);
   keep_ranges(std::move(old_replicas), {later_keys}, replacement);
   for (Replica* merged : merged_replicas) {
+    for (const auto& [shard, history] : header.state.merged_histories) {
+      if (shard == merged->get_name().shard &&
+          !merged->get_raft().would_discard_unconfirmed_command(history)) {
+        compare_history(*merged, history);
+      }
+    }
     remove_replica(*merged, merged_shard_tombstone, replacement);
   }
   retire_replica(replica, replacement);

@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "kv/descriptor.h"
+#include "raft/term_history.h"
 #include "storage/change_file.h"
 #include "storage/engine.h"
 
@@ -43,6 +44,8 @@ struct ShardState {
   uint64_t source_epoch = 0;
   raft::Position source_position;
   raft::Term loss_record_term = 0;  // Of the last entry that called Shard::record_loss().
+  // Of the shards that this one and its ancestors have absorbed most recently, oldest first.
+  std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
 };
 
 struct ReplicaName {

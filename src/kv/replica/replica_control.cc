@@ -8,6 +8,7 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr size_t max_recent_split_count = 64;
+constexpr size_t max_merged_history_count = 8;
 constexpr Duration merge_poll_interval = 1ms;
 
 }  // namespace
@@ -147,6 +148,15 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   state.descriptor.range.end = right->get_state().descriptor.range.end;
   state.descriptor.epoch =
       std::max(state.descriptor.epoch, right->get_state().descriptor.epoch) + 1;
+  auto& histories = state.merged_histories;
+  const auto add_history = [&](ShardId shard, const raft::TermHistory& history) {
+    std::erase_if(histories, [&](const auto& entry) { return entry.first == shard; });
+    if (histories.size() == max_merged_history_count) histories.erase(histories.begin());
+    histories.emplace_back(shard, history);
+  };
+  for (const auto& [shard, history] : right->get_state().merged_histories)
+    add_history(shard, history);
+  add_history(command.right_shard, right->raft_.get_committed_history());
   state.size_bytes += right->get_state().size_bytes;
   state.is_size_measured &= right->get_state().is_size_measured;
   state.merge_phase = MergePhase::None;
