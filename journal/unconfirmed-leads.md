@@ -5,8 +5,8 @@ Independent tests left these. Each comes from reading unless it gives an observa
 | Area | Lead |
 |---|---|
 | Recovery | A replica that missed a merge into a recovered neighbor is saved as superseded. |
-| Restores | Ordinary faults created `superseded/entries-*` three times. `print-superseded` succeeded with `rows-0` missing. |
-| | Restoring the same backups twice can lower the generations. The simulator's forks have no client writes, and it checks nothing in `superseded/`. |
+| Restores | One simulator run of an intermediate build lost an edge's new properties after a block rollback and a start of all nodes. The cause is unknown. |
+| | The simulator's forks have no client writes, and it checks nothing in `superseded/`. A shard that elects a leader while the route of a lost merge covers it may stay fenced. |
 | Repair | One simulator run of an intermediate build ended with a shard stuck at four voters. It predates exact replays. |
 | | One run with data beyond the cache and contended CPUs had 19 under-replicated shards 50 s after its last fault. |
 | Storage | Small writes of uncached 1 MiB values reached 149 MiB at a limit of 128, in one of four runs. |
