@@ -10,3 +10,7 @@ Independent tests of membership and of the clients found three cases.
 
 `test_termination.py` covers the first two, and `FrontendTest.AnswersEveryStartedCommandWithinOneTimeoutOfADrain`
 the third. Each fails without its fix. The commands that a shutdown cuts off now get `UNAVAILABLE`.
+
+The second fix made the signal wait until the store had opened, which a long log or a hung disk delays without a bound.
+Opening is safe against a crash and serves nobody, so the signal now ends the process at once during it.
+`test_sigterm_ends_node_that_is_reading_its_log` fails without that.

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <cerrno>
 #include <csignal>
+#include <cstdlib>
 
 #include "base/status.h"
 
@@ -13,9 +14,11 @@ namespace {
 
 std::atomic<int> event_descriptor = -1;
 std::atomic<bool> has_signal = false;
+std::atomic<bool> terminates_immediately = false;
 
 void handle_signal(int /*signal_number*/) {
   has_signal = true;
+  if (terminates_immediately) std::_Exit(EXIT_SUCCESS);
   eventfd_write(event_descriptor, 1);
 }
 
@@ -32,5 +35,12 @@ int watch_termination_signals() {
 }
 
 bool has_termination_signal() { return has_signal; }
+
+ImmediateTerminationScope::ImmediateTerminationScope() {
+  terminates_immediately = true;
+  if (has_signal) std::_Exit(EXIT_SUCCESS);
+}
+
+ImmediateTerminationScope::~ImmediateTerminationScope() { terminates_immediately = false; }
 
 }  // namespace hivegraph

@@ -9,4 +9,13 @@ int watch_termination_signals();
 
 bool has_termination_signal();
 
+// While it exists, an earlier or later signal ends the process at once with status 0. That is for
+// long blocking work that is safe against a crash, while the process serves nobody.
+class ImmediateTerminationScope {
+ public:
+  ImmediateTerminationScope();
+  ImmediateTerminationScope(const ImmediateTerminationScope&) = delete;
+  ~ImmediateTerminationScope();
+};
+
 }  // namespace hivegraph

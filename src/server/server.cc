@@ -67,7 +67,10 @@ class Server {
  private:
   absl::Status start() {
     runtime_.set_reload_handler([this] { spawn_task(reload_credentials()); });
-    ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
+    {
+      const ImmediateTerminationScope termination_scope;
+      ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
+    }
     monitor_.emplace(runtime_, *engine_, resolve_pinned_path(options_.node.data_directory),
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);

@@ -6,6 +6,25 @@ from file_faults import FileFaults
 from harness import Cluster, execute_pipeline, wait_until
 
 
+def test_sigterm_ends_node_that_is_reading_its_log(create_cluster: Callable[..., Cluster]) -> None:
+    cluster = create_cluster(1)
+    cluster.start()
+    cluster.initialize(replica_count=1)
+    [node] = cluster.nodes
+    node.connect().execute_command("KV.PUT", "key", "value")
+    node.kill()
+    faults = FileFaults(node)
+    faults.set_rule("read", "block", ".segment$")
+    faults.launch_node()
+    wait_until(faults.count_faults, "the node reads its log")
+    node.process.terminate()
+    assert node.process.wait(timeout=15) == 0
+    faults.clear_rule()
+    node.start()
+    cluster.wait_until_healthy()
+    assert node.connect().execute_command("KV.GET", "key") == b"value"
+
+
 def test_shard_is_unavailable_until_its_leader_has_replayed(
     create_cluster: Callable[..., Cluster],
 ) -> None:
