@@ -14,6 +14,7 @@ constexpr uint64_t garbage_limit_percent = 50;
 constexpr uint64_t idle_garbage_limit_percent = 12;  // Also for a nearly full disk.
 constexpr uint64_t dead_limit_percent = 25;
 constexpr uint64_t full_backlog_percent = 130;  // Of the garbage limit.
+constexpr uint64_t blocking_backlog_percent = 200;
 
 // A small database may exceed the limit by this much, which is about one checkpoint.
 constexpr uint64_t garbage_allowance_bytes = 32 * mebibyte;
@@ -95,12 +96,18 @@ double CompactionPolicy::compute_backlog() const {
                             garbage_limit_bytes_ / 100 * full_backlog_percent)});
 }
 
-bool CompactionPolicy::should_delay_commits() const {
+bool CompactionPolicy::should_delay_commits() const { return exceeds_limits(full_backlog_percent); }
+
+bool CompactionPolicy::should_block_commits() const {
+  return exceeds_limits(is_space_low_ ? full_backlog_percent : blocking_backlog_percent);
+}
+
+bool CompactionPolicy::exceeds_limits(uint64_t garbage_percent) const {
   const uint64_t allowance_bytes =
       std::min(2 * garbage_allowance_bytes, context_.free_disk_bytes / 8);
   return max_stack_run_count_ >= max_run_count ||
          layout_.level_zero_tables.size() >= get_max_level_zero_count(layout_) ||
-         garbage_bytes_ > (garbage_limit_bytes_ / 100 * full_backlog_percent) + allowance_bytes;
+         garbage_bytes_ > (garbage_limit_bytes_ / 100 * garbage_percent) + allowance_bytes;
 }
 
 // Extends the merge to each older run that is no larger than its inputs. With N runs, a byte is

@@ -38,10 +38,13 @@ class CompactionPolicy {
   // See CoreScheduler::set_backlog().
   double compute_backlog() const;
   bool should_delay_commits() const;
+  // Whether that delay must last until compactions have caught up.
+  bool should_block_commits() const;
   // Whether a lack of space has at least doubled the work of full compactions.
   bool is_space_low() const { return is_space_low_; }
 
  private:
+  bool exceeds_limits(uint64_t garbage_percent) const;
   // Tables that are much smaller than outputs count as runs, which bounds their number.
   size_t count_runs(const SortedRun& run) const;
   size_t count_runs(const RunStack& stack) const;

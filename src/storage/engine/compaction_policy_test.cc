@@ -50,6 +50,15 @@ TEST_F(CompactionPolicyTest, RewritesOnlyPartitionWithMostGarbageAtTheLimit) {
   EXPECT_TRUE(make_policy().should_delay_commits());
 }
 
+TEST_F(CompactionPolicyTest, BlocksCommitsOnlyAtTwiceTheGarbageLimit) {
+  add_table("a", bottom_level, 1000);
+  add_table("a", 62, 900);
+  EXPECT_TRUE(make_policy().should_delay_commits());
+  EXPECT_FALSE(make_policy().should_block_commits());
+  add_table("a", 61, 300);
+  EXPECT_TRUE(make_policy().should_block_commits());
+}
+
 TEST_F(CompactionPolicyTest, DelaysCommitsWhileLevelZeroHasManyTables) {
   add_table("a", bottom_level, 100);
   for (size_t index = 0; index < merge_trigger_run_count; ++index) {

@@ -29,6 +29,8 @@ constexpr uint64_t max_reserved_bytes = 128 * mebibyte;
 constexpr Duration full_disk_retry_delay = 5s;
 constexpr Duration low_space_warning_interval = 30s;
 constexpr Duration conflict_retry_delay = 100ms;
+// Writes wait for checkpoints, and would time out if one waited for a whole compaction.
+constexpr Duration max_commit_delay = 1500ms;
 
 uint64_t get_reserved_bytes(uint64_t free_bytes) {
   return std::min(free_bytes / 100 * reserved_percent, max_reserved_bytes);
@@ -128,9 +130,10 @@ void Compactor::begin_shutdown() {
 
 absl::Status Compactor::wait_for_capacity() {
   std::unique_lock lock(mutex_);
-  state_changed_.wait(lock, [this] {
-    return !should_delay_commits_ || jobs_.size() == failed_job_count_ || is_stopping_;
-  });
+  const auto is_compacting = [this] { return jobs_.size() > failed_job_count_ && !is_stopping_; };
+  state_changed_.wait_for(lock, max_commit_delay,
+                          [&] { return !should_delay_commits_ || !is_compacting(); });
+  state_changed_.wait(lock, [&] { return !should_block_commits_ || !is_compacting(); });
   return error_;
 }
 
@@ -198,6 +201,7 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
     scheduler->set_backlog(WorkClass::Compaction, backlog);
   }
   should_delay_commits_ = policy.should_delay_commits();
+  should_block_commits_ = policy.should_block_commits();
   is_maintenance_delayed_ &= backlog < 1;
   if (!is_maintenance_delayed_ && error_.ok()) {
     // Zero deletes obsolete files at once.

@@ -80,6 +80,7 @@ class Compactor {
   absl::Status error_;
   bool is_maintenance_delayed_;
   bool should_delay_commits_ = false;
+  bool should_block_commits_ = false;
   bool is_stopping_ = false;
 
   std::vector<std::jthread> threads_;
