@@ -288,7 +288,10 @@ TEST_F(DivergentHistoryTest, RestoredFormerMembersDoNotSupersedeTheirShard) {
   }
   ASSERT_EQ(put_value(target, "key", "new"), absl::OkStatus());
   for (const auto& [index, image] : images) crash_node(index);
-  for (const auto& [index, image] : images) restart_with_image(index, image, RestoreLevel::File);
+  for (const auto& [index, image] : images) {
+    get_disk(index).restore_image(image, RestoreLevel::File);
+    start_node(index);
+  }
   for (int round = 0; round < 40; ++round) {
     ASSERT_EQ(get_value(target, "key").value_or("unavailable"), "new");
     simulation_.run_for(500ms);
