@@ -41,6 +41,11 @@ The two restarts now peak at 94 and 113 MiB, in one run each. Reading Raft entri
 every user of the log. If a table or a replica is damaged, or the disk is full, the start reads the rest of the log at once.
 The unapplied entries that a checkpoint holds are always read at once.
 
+**Partly open.** An independent test killed a node during a bulk load of small edges. At a limit of 128 MiB the restart
+peaked at 125 to 142 MiB instead of 183, and took over 100 s instead of 39, on contended CPUs. Halving a step's limit of dirty
+values gave 152 and 164 MiB, so that is not the cause. The state machines' states, which each step loads and saves whole, are
+suspected. `test_bulk_load_is_replayed_within_lower_limit` is expected to fail.
+
 ## Tests
 
 `test_log_stays_bounded_while_checkpoint_is_blocked`, `test_lowered_memory_limit.py` and

@@ -7,10 +7,6 @@ Independent tests left these. Each comes from reading unless it gives an observa
 | Recovery | A replica that missed a merge into a recovered neighbor is saved as superseded. |
 | Restores | One simulator run of an intermediate build lost an edge's new properties after a block rollback and a start of all nodes. The cause is unknown. |
 | | The simulator's forks have no client writes, and it checks nothing in `superseded/`. A shard that elects a leader while the route of a lost merge covers it may stay fenced. |
-| Repair | One simulator run of an intermediate build ended with a shard stuck at four voters. It predates exact replays. |
-| | One run with data beyond the cache and contended CPUs had 19 under-replicated shards 50 s after its last fault. |
-| Storage | Small writes of uncached 1 MiB values reached 149 MiB at a limit of 128, in one of four runs. |
-| | After one of 16 restarts, 756 of 8,000 reads failed although `status --wait-healthy` had returned. |
-| | SIGTERM waits until the store has opened, which a long replay can delay. |
+| Storage, repair | [Several observations near capacity](failures-near-capacity.md) did not repeat. |
 | Requests | A forward jump of cluster time expires writes in flight. Latency metrics may omit the time in the input buffer. |
 | Tools | `verify` counts its 60 s of retries from the first failure, and can wait 1,000 s for a replica that reports no checksum. |

@@ -3,8 +3,11 @@
 import struct
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from itertools import product
 
 from harness import Cluster, execute_pipeline, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 from test_memory import MEMORY_MIB, read_memory_mib
 
 PROPERTIES = bytes(20_000)
@@ -103,3 +106,17 @@ def test_short_log_that_changes_many_lists_is_replayed_within_lower_limit(
     commands = [("EDGE.DEGREE", "like", "IN", target) for target in targets[::10]]
     assert set(execute_pipeline(large_node.node.connect(), commands)) == {61}
     assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
+
+
+@expect_known_issue("a replay of bulk writes can exceed a much lower limit", strict=False)
+def test_bulk_load_is_replayed_within_lower_limit(create_cluster: Callable[..., Cluster]) -> None:
+    large_node = LargeNode(create_cluster, thread_count=4, checkpoint_log_mib=128)
+    for source, start in product(range(100), range(0, 50_000, 10_000)):
+        edges = [struct.pack("<QQQ", source, start + index, 1) for index in range(10_000)]
+        large_node.client.execute_command("EDGE.ADDMANY", "like", b"".join(edges))
+    large_node.cluster.memory_mib = MEMORY_MIB
+    with suppress(TimeoutError):  # The replay can outlast the wait for the client port.
+        large_node.node.restart()
+    peak_mib = read_memory_mib(large_node.node, "VmHWM")
+    with detect_known_issue():
+        assert peak_mib <= MEMORY_MIB
