@@ -28,9 +28,8 @@ has reported detached entries. That node holds them in memory for two hours, out
 
 ## Still open
 
-Each of the following has an expected failure in `tests/faults/test_partial_recovery.py`.
+This has an expected failure in `tests/faults/test_partial_recovery.py`.
 
 | Case | What a fix needs |
 |---|---|
 | Two damaged logs stop every shard until `shard recover` | A node could keep its identity and quarantine its replicas. But a damaged frame does not say whose records it held, so an idle shard cannot prove its log complete, and damage to the same record on a majority would lose a write silently. Each batch would have to name the replicas of the previous ones. Correcting single bits by search was rejected: it accepts one in a million sectors with other damage. |
-| A damaged change file or replica record makes the store unreadable | The store does not record which replicas a change file covers. |

@@ -3,6 +3,7 @@
 #include <absl/container/btree_set.h>
 
 #include "kv/offline_replay.h"
+#include "kv/persistence/record_copies.h"
 #include "kv/reactor_store.h"
 
 namespace hivegraph::kv {
@@ -141,6 +142,7 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
     log = storage::open_log(runtime, log_options, replay);
   }
   RETURN_IF_ERROR(log.status());
+  RETURN_IF_ERROR(restore_record_copies(engine));
   return std::make_unique<RecoveredNodeStore>(runtime, engine, *std::move(log), change_directory,
                                               std::move(options), std::move(recovered));
 }

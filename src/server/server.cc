@@ -7,6 +7,7 @@
 #include "base/logging.h"
 #include "graph/graph_node.h"
 #include "graph/layout/cache_hints.h"
+#include "kv/replica/records.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
@@ -200,7 +201,7 @@ class Server {
          .maintenance_delay = 8s,
          .sequence_path = sequence_path,
          .schedulers = std::move(schedulers),
-         .fixed_boundary = {kv::local_key_prefix},
+         .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}},
          // A byte of an index saves far more disk reads than a byte of the cache.
          .max_borrowed_bytes = budget_.cache_bytes / 4});
   }

@@ -3,6 +3,7 @@
 #include <xxhash.h>
 #include <boost/align/align_up.hpp>
 
+#include "base/logging.h"
 #include "storage/key_sort.h"
 #include "storage/log/frame.h"
 #include "storage/memory_region.h"
@@ -43,6 +44,13 @@ std::string_view get_change_key(const char* change) {
 
 }  // namespace
 
+absl::StatusOr<ChangeFile::Files> ChangeFile::open_files() const {
+  Files files;
+  ASSIGN_OR_RETURN(files[0], file_system_.open_file(path_));
+  ASSIGN_OR_RETURN(files[1], file_system_.open_file(get_copy_path()));
+  return files;
+}
+
 uint64_t ChangeFile::allocate_space(uint64_t size_bytes) {
   uint64_t offset = 0;
   for (const auto& [used_offset, used_size_bytes] : allocated_sizes_) {
@@ -55,8 +63,8 @@ uint64_t ChangeFile::allocate_space(uint64_t size_bytes) {
 
 absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& changes) {
   if (changes.empty()) return absl::OkStatus();
-  if (!file_) {
-    ASSIGN_OR_RETURN(file_, file_system_.open_file(path_));
+  if (!files_[0]) {
+    ASSIGN_OR_RETURN(files_, open_files());
   }
   ChangeExtent extent{group, changes.size()};
   AlignedBytes buffer(std::min(max_part_size_bytes, align_size(changes.size())));
@@ -69,9 +77,11 @@ absl::Status ChangeFile::append_changes(uint32_t group, const absl::Cord& change
       output = std::ranges::copy(chunk, output).out;
     XXH3_64bits_update(&hash_state, buffer.data(), part.size());
     extent.part_offsets.push_back(allocate_space(part.size()));
-    RETURN_IF_ERROR(
-        file_->write_at(extent.part_offsets.back(), {buffer.data(), align_size(part.size())}));
-    unsynced_bytes_ += part.size();
+    for (const auto& file : files_) {
+      RETURN_IF_ERROR(
+          file->write_at(extent.part_offsets.back(), {buffer.data(), align_size(part.size())}));
+      unsynced_bytes_ += part.size();
+    }
     if (unsynced_bytes_ >= max_unsynced_bytes) RETURN_IF_ERROR(sync());
     yield_to_reactors(/*work_ns=*/part.size() / 2);
   }
@@ -85,7 +95,9 @@ void ChangeFile::remove_group(uint32_t group) {
 }
 
 absl::Status ChangeFile::sync() {
-  return std::exchange(unsynced_bytes_, 0) > 0 ? file_->sync() : absl::OkStatus();
+  if (std::exchange(unsynced_bytes_, 0) == 0) return absl::OkStatus();
+  for (const auto& file : files_) RETURN_IF_ERROR(file->sync());
+  return absl::OkStatus();
 }
 
 void ChangeFile::release_space() {
@@ -98,30 +110,33 @@ void ChangeFile::release_space() {
 }
 
 absl::Status ChangeFile::remove_file() {
-  file_.reset();
+  files_ = {};
+  RETURN_IF_ERROR(file_system_.remove_path(get_copy_path()));
   return file_system_.remove_path(path_);
 }
 
-absl::StatusOr<std::string_view> ChangeFile::read_extent(File& file, const ChangeExtent& extent,
+absl::StatusOr<std::string_view> ChangeFile::read_extent(const Files& files,
+                                                         const ChangeExtent& extent,
                                                          char* output) const {
-  ASSIGN_OR_RETURN(bool is_intact, read_parts(file, extent, output));
-  if (!is_intact) {
-    ASSIGN_OR_RETURN(is_intact, read_parts(file, extent, output));
+  for (size_t attempt = 0; attempt < 2 * files.size(); ++attempt) {
+    ASSIGN_OR_RETURN(const bool is_intact,
+                     read_parts(*files[attempt % files.size()], extent, output));
+    if (is_intact) return std::string_view(output, extent.size_bytes);
+    if (attempt == 0) log_warning("reading a damaged change list of {} from its copy", path_);
   }
-  if (is_intact) return std::string_view(output, extent.size_bytes);
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
 }
 
 absl::Status ChangeFile::write_to(BatchWriter& batch) const {
   if (extents_.empty()) return absl::OkStatus();
-  ASSIGN_OR_RETURN(const auto file, file_system_.open_file(path_));
+  ASSIGN_OR_RETURN(const Files files, open_files());
   size_t total_size_bytes = File::alignment_bytes;
   for (const ChangeExtent& extent : extents_) total_size_bytes += align_size(extent.size_bytes);
   const MemoryRegion region(total_size_bytes, /*uses_huge_pages=*/true);
   char* output = region.data();
   std::vector<std::string_view> change_lists;
   for (const ChangeExtent& extent : extents_) {
-    ASSIGN_OR_RETURN(change_lists.emplace_back(), read_extent(*file, extent, output));
+    ASSIGN_OR_RETURN(change_lists.emplace_back(), read_extent(files, extent, output));
     output += align_size(extent.size_bytes);
   }
   const auto write_patch = [&](std::string_view key, std::string_view patch) {

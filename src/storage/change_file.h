@@ -4,11 +4,14 @@
 
 #include <absl/strings/cord.h>
 
+#include <array>
 #include <map>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
+#include "base/types.h"
 #include "runtime/file_system.h"
 #include "storage/engine.h"
 #include "storage/patch.h"
@@ -21,10 +24,15 @@ struct ChangeExtent {
   uint64_t size_bytes = 0;
   uint64_t checksum = 0;
   std::vector<uint64_t> part_offsets;  // Parts of one size fill the gaps that removed lists leave.
+  // In the last extent: the shards that need any extent of the file. Empty if unknown.
+  std::set<ShardId> dependent_shards;
 };
 
+inline constexpr std::string_view change_file_copy_suffix = ".copy";
+
 // All changes of a key must be in one group. New lists overwrite removed ones, which spares the
-// file system. Calls block.
+// file system. A list has keys of all shards, and only the list itself tells which, so a second
+// file holds a copy of each. Calls block.
 class ChangeFile {
  public:
   ChangeFile(FileSystem& file_system, std::string path, std::vector<ChangeExtent> extents = {})
@@ -42,18 +50,22 @@ class ChangeFile {
   // The engine must hold a record that there are no extents.
   absl::Status remove_file();
 
-  // Adds all changes to `batch`. Returns DataLoss if the file is damaged or missing.
+  // Adds all changes to `batch`. Returns DataLoss if a list is damaged or missing in both files.
   absl::Status write_to(BatchWriter& batch) const;
 
  private:
+  using Files = std::array<std::unique_ptr<File>, 2>;
+
+  std::string get_copy_path() const { return path_ + std::string(change_file_copy_suffix); }
+  absl::StatusOr<Files> open_files() const;
   uint64_t allocate_space(uint64_t size_bytes);
   // `output` must be aligned, and have room for the aligned size.
-  absl::StatusOr<std::string_view> read_extent(File& file, const ChangeExtent& extent,
+  absl::StatusOr<std::string_view> read_extent(const Files& files, const ChangeExtent& extent,
                                                char* output) const;
 
   FileSystem& file_system_;
   std::string path_;
-  std::unique_ptr<File> file_;
+  Files files_;
   size_t unsynced_bytes_ = 0;
   std::vector<ChangeExtent> extents_;             // In the order of writing.
   std::map<uint64_t, uint64_t> allocated_sizes_;  // By offset. Includes the removed lists.

@@ -34,9 +34,10 @@ struct RocksDbOptions {
   std::string sequence_path;
   // Those of the cores on which compactions run. With none, compactions never pause.
   std::vector<CoreScheduler*> schedulers;
-  // Nearly every batch has keys from here on. They get tables of their own, so that the batch's
-  // other tables do not overlap everything in between. Empty for none.
-  std::string fixed_boundary;
+  // Nearly every batch has keys after each of these. They get tables of their own, so that the
+  // batch's other tables do not overlap everything in between, and no file holds two of those
+  // ranges.
+  std::vector<std::string> fixed_boundaries;
   // Indexes and filters may exceed `memory_bytes` by this much.
   size_t max_borrowed_bytes = 0;
   // Lets tests fail the writes of RocksDB. Null selects the default file system.

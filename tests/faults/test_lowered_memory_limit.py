@@ -62,7 +62,7 @@ def test_change_files_are_ingested_within_lower_limit(
         large_node.add_edges(batch_count=1)
         time.sleep(0.2)
     change_files = (large_node.node.data_directory / "store/changes").iterdir()
-    assert sum(path.stat().st_size for path in change_files) > 100 * 2**20
+    assert max(path.stat().st_size for path in change_files) > 100 * 2**20
     assert large_node.measure_restart_mib() <= MEMORY_MIB
 
 

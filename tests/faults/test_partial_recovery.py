@@ -1,5 +1,6 @@
 """`shard recover` with damaged tables, logs and change files."""
 
+import random
 import secrets
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -109,6 +110,42 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     cluster.run("verify")
 
 
+@expect_known_issue("a replica cannot replay past a write to its own damaged block")
+def test_list_survives_if_each_replay_stops_at_another_block(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 3, "--checkpoint-interval-ms=500")
+    # Only the blocks of the OUT list and of its index hold these IDs.
+    targets = sorted(random.Random(1).sample(range(2**62), 30_000))
+    execute_pipeline(
+        cluster.connect(),
+        [("EDGE.ADD", "follow", 1, target, "TIME", time_ms) for time_ms, target in enumerate(targets, 1)],
+    )
+    removed_targets = targets[5000::10_000]
+    wait_until(
+        lambda: all(node.connect().info()["cache_dirty_bytes"] == 0 for node in cluster.nodes),
+        "the checkpoints have started",
+    )
+    for node in cluster.nodes:
+        node.stop()
+    cluster.server_arguments[-1] = "--checkpoint-interval-ms=3600000"
+    cluster.start()
+    cluster.wait_until_healthy()
+    for target in removed_targets:
+        assert cluster.connect().execute_command("EDGE.REMOVE", "follow", 1, target) == 1
+    cluster.run("verify")  # Every replica has the removals afterwards.
+    for node in cluster.nodes:
+        node.kill()
+    for node, target in zip(cluster.nodes, removed_targets, strict=True):
+        for path in node.data_directory.glob("store/engine/*.sst"):
+            path.write_bytes(path.read_bytes().replace(target.to_bytes(8, "little"), b"?" * 8))
+    cluster.start()
+    wait_until(
+        lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
+        "every replica is damaged",
+    )
+    with detect_known_issue():
+        assert recover_shards(cluster) == 0
+
+
 @expect_known_issue("damage to a log retires the node's whole store")
 def test_shards_serve_after_damage_to_two_logs(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 3)
@@ -146,26 +183,78 @@ def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFa
     assert node.connect().execute_command("KV.GET", "z") == b"value"
 
 
-@expect_known_issue("a damaged change file makes a whole store unreadable")
-def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+def add_edges_and_kill(cluster: Cluster) -> dict[int, str]:
+    """Leaves change files on the only node. Returns the properties of each source's edges."""
     client = cluster.connect()
-    client.execute_command("KV.PUT", "key", "value")
-    for source in range(30):
-        properties = secrets.token_hex(500)
+    properties_by_source = {source: secrets.token_hex(500) for source in range(30)}
+    for source, properties in properties_by_source.items():
         commands = [
             ("EDGE.ADD", "follow", source, target, "PROPS", properties) for target in range(100)
         ]
         execute_pipeline(client, commands)
+    cluster.nodes[0].kill()
+    return properties_by_source
+
+
+def check_edges(cluster: Cluster, properties_by_source: dict[int, str]) -> None:
+    cluster.wait_until_healthy()
+    client = cluster.connect(decode_responses=True)
+    for source, properties in properties_by_source.items():
+        commands = [("EDGE.GET", "follow", source, target) for target in range(100)]
+        assert [reply[1] for reply in execute_pipeline(client, commands)] == [properties] * 100
+    cluster.run("verify")
+
+
+def overwrite_files(paths: Iterable[Path]) -> None:
+    assert sum(path.write_bytes(b"?" * path.stat().st_size) for path in paths) > 0
+
+
+def test_node_starts_from_the_copy_of_a_damaged_change_file(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    properties_by_source = add_edges_and_kill(cluster)
     node = cluster.nodes[0]
-    node.kill()
-    for path in (node.data_directory / "store/changes").iterdir():
-        path.write_bytes(b"?" * path.stat().st_size)
+    overwrite_files(node.data_directory.glob("store/changes/[0-9]"))
+    node.start()
+    assert "store is unusable" not in node.read_log()
+    check_edges(cluster, properties_by_source)
+
+
+def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
+    node = cluster.nodes[0]
+    client = cluster.connect()
+    client.execute_command("KV.PUT", "key", "value")
+    # Without a full checkpoint, the key itself would be in a change file.
+    wait_until(
+        lambda: any(b"kkey" in path.read_bytes() for path in list_tables(cluster)),
+        "a table holds the key",
+    )
+    node.stop()
+    cluster.server_arguments[-1] = "--checkpoint-log-mib=1"
+    node.start()
+    add_edges_and_kill(cluster)
+    overwrite_files(node.data_directory.glob("store/changes/*"))
     node.start()
     assert "checksum mismatch" in node.read_log()
-    recover_shards(cluster)
-    with detect_known_issue():
-        assert is_key_readable(cluster)
+    assert recover_shards(cluster) == 1
+    assert is_key_readable(cluster)
+
+
+def list_tables(cluster: Cluster) -> list[Path]:
+    return list(cluster.nodes[0].data_directory.glob("store/engine/*.sst"))
+
+
+@pytest.mark.parametrize("key_prefix", [b"xr", b"yr"], ids=["records", "copies"])
+def test_damaged_replica_records_cost_no_edge(
+    create_cluster: ClusterFactory, key_prefix: bytes
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    properties_by_source = add_edges_and_kill(cluster)
+    overwrite_files(path for path in list_tables(cluster) if key_prefix in path.read_bytes()[:16])
+    cluster.nodes[0].start()
+    assert ("store is unusable" in cluster.nodes[0].read_log()) == (key_prefix == b"xr")
+    assert recover_shards(cluster) == 0
+    check_edges(cluster, properties_by_source)
 
 
 @expect_known_issue("nodes that reach no recovered node cannot learn of the recovery")

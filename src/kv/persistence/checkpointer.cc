@@ -185,7 +185,9 @@ absl::Status Checkpointer::commit_checkpoint(const storage::DirtySet& dirty_set,
     RETURN_IF_ERROR(change_file_.sync());
   }
   if (had_extents || dirty_set.is_partial()) {
-    writes.put_change_extents(context_.reactor.get_index(), change_file_.get_extents());
+    std::vector<storage::ChangeExtent> extents = change_file_.get_extents();
+    if (!extents.empty()) extents.back().dependent_shards = writes.get_dependent_shards();
+    writes.put_change_extents(context_.reactor.get_index(), extents);
   }
   RETURN_IF_ERROR(dirty_set.write_to(batch));
   RETURN_IF_ERROR(writes.commit(batch));

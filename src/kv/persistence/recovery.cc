@@ -15,8 +15,8 @@ absl::Status read_local_record(std::string_view key, std::string_view value,
       ASSIGN_OR_RETURN(state.ancestors[shard], decode<ShardDescriptor>(value));
       return absl::OkStatus();
     }
-    case LocalKeyKind::ChangeExtents:
-      break;
+    case LocalKeyKind::ChangeExtents:  // Those of a damaged file remain in a retired store.
+      return absl::OkStatus();
     case LocalKeyKind::CopyFlag:
       state.has_copy_flag = true;
       return absl::OkStatus();
@@ -66,6 +66,28 @@ std::vector<storage::ChangeExtent> extract_groups(std::vector<storage::ChangeExt
   return result;
 }
 
+// Holds back the states of the state machines, so that they are committed with their copies.
+class ChangeBatch final : public storage::BatchWriter {
+ public:
+  explicit ChangeBatch(storage::Engine& engine) : batch_(engine.create_batch()) {}
+
+  absl::Status put(std::string_view key, std::string_view value) override {
+    if (key.front() != local_key_prefix) return batch_->put(key, value);
+    writes.put_value(key, value);
+    return absl::OkStatus();
+  }
+  absl::Status patch(std::string_view key, std::string_view patch) override {
+    return batch_->patch(key, patch);
+  }
+  absl::Status delete_range(const KeyRange& range) override { return batch_->delete_range(range); }
+  absl::Status commit() override { return writes.commit(*batch_); }
+
+  LocalWrites writes;
+
+ private:
+  std::unique_ptr<storage::BatchWriter> batch_;
+};
+
 // The previous process can have had more memory. A key is in only one group, so each step can
 // commit together with the extents that remain.
 absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& engine,
@@ -78,11 +100,10 @@ absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& en
   while (!extents.empty()) {
     const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
                                    extract_groups(extents, memory_bytes));
-    const auto batch = engine.create_batch();
-    RETURN_IF_ERROR(file.write_to(*batch));
-    LocalWrites writes;
-    writes.put_change_extents(reactor_index, extents);
-    RETURN_IF_ERROR(writes.commit(*batch));
+    ChangeBatch batch(engine);
+    RETURN_IF_ERROR(file.write_to(batch));
+    batch.writes.put_change_extents(reactor_index, extents);
+    RETURN_IF_ERROR(batch.commit());
   }
   return absl::OkStatus();
 }
@@ -90,7 +111,8 @@ absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& en
 }  // namespace
 
 absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
-                                 const std::string& directory, size_t memory_bytes) {
+                                 const std::string& directory, size_t memory_bytes,
+                                 std::vector<ShardId>* lost_shards) {
   const std::string prefix{local_key_prefix, static_cast<char>(LocalKeyKind::ChangeExtents)};
   std::vector<std::pair<std::string, std::string>> records;
   RETURN_IF_ERROR(
@@ -110,15 +132,27 @@ absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
     statuses[index] = ingest_reactor_changes(file_system, engine, directory, key, value,
                                              memory_bytes / records.size());
   });
-  for (const absl::Status& status : statuses) RETURN_IF_ERROR(status);
+  for (size_t index = 0; index < records.size(); ++index) {
+    if (statuses[index].ok()) continue;
+    if (!lost_shards || !absl::IsDataLoss(statuses[index])) return statuses[index];
+    ASSIGN_OR_RETURN(const auto extents,
+                     decode<std::vector<storage::ChangeExtent>>(records[index].second));
+    if (extents.back().dependent_shards.empty()) return statuses[index];
+    std::ranges::copy(extents.back().dependent_shards, std::back_inserter(*lost_shards));
+  }
   ASSIGN_OR_RETURN(auto unused_paths, file_system.list_directory(directory));
-  std::erase_if(unused_paths, [](const std::string& name) {
+  std::erase_if(unused_paths, [](std::string_view name) {
+    if (name.ends_with(storage::change_file_copy_suffix)) {
+      name.remove_suffix(storage::change_file_copy_suffix.size());
+    }
     return name.find_first_not_of("0123456789") != std::string::npos;
   });
   for (std::string& path : unused_paths) path = fmt::format("{}/{}", directory, path);
   // Each reactor reuses its file, because removing it can take seconds.
   for (size_t index = 0; index < runtime.get_reactor_count(); ++index) {
-    std::erase(unused_paths, get_change_file_path(directory, index));
+    const std::string path = get_change_file_path(directory, index);
+    std::erase(unused_paths, path);
+    std::erase(unused_paths, path + std::string(storage::change_file_copy_suffix));
   }
   for (const std::string& path : unused_paths) RETURN_IF_ERROR(file_system.remove_path(path));
   return absl::OkStatus();

@@ -18,9 +18,11 @@ struct RecoveredState {
 };
 
 // Moves the contents of the change files in `directory` into the engine. It holds about
-// `memory_bytes` of them at a time, or one group if that is more. Blocks.
+// `memory_bytes` of them at a time, or one group if that is more. If `lost_shards` is not null,
+// it receives the shards that need a damaged file, in place of an error. Blocks.
 absl::Status ingest_change_files(Runtime& runtime, storage::Engine& engine,
-                                 const std::string& directory, size_t memory_bytes = 8 * mebibyte);
+                                 const std::string& directory, size_t memory_bytes = 8 * mebibyte,
+                                 std::vector<ShardId>* lost_shards = nullptr);
 
 // Call it after ingest_change_files(). Blocks.
 absl::StatusOr<RecoveredState> read_checkpoints(storage::Engine& engine);

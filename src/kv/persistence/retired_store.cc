@@ -1,6 +1,8 @@
 #include "kv/persistence/retired_store.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
+#include "kv/persistence/record_copies.h"
 #include "kv/persistence/recovery.h"
 #include "kv/replica/effect_log.h"
 #include "kv/replica/log_record_format.h"
@@ -61,7 +63,10 @@ absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime,
                                                    const std::shared_ptr<storage::Engine>& engine,
                                                    const storage::LogOptions& log_options,
                                                    const std::string& change_directory) {
-  RETURN_IF_ERROR(ingest_change_files(runtime, *engine, change_directory));
+  RETURN_IF_ERROR(restore_local_records(*engine));
+  std::vector<ShardId> lost_shards;
+  RETURN_IF_ERROR(
+      ingest_change_files(runtime, *engine, change_directory, 8 * mebibyte, &lost_shards));
   ASSIGN_OR_RETURN(RecoveredState state, read_checkpoints(*engine));
   RetiredStore store{.engine = engine};
   if (const absl::Status status =
@@ -71,7 +76,10 @@ absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime,
   }
   for (auto& [shard, stored] : state.replicas) {
     ReplicaRecord& record = stored.record;
-    if (record.state) {
+    if (contains(lost_shards, shard)) {
+      log_warning("shard {} needs a damaged file in {}", shard, change_directory);
+      store.logs.add_entries(shard, record.raft.base.term, record.raft.entries);
+    } else if (record.state) {
       ShardDescriptor descriptor = record.state->descriptor;
       store.add_replica(
           {std::move(descriptor), std::move(record), std::move(stored.machine_state)});

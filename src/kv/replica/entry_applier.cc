@@ -129,6 +129,7 @@ void EntryApplier::apply_entries() {
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
     has_unsaved_changes_ = has_applied_entries_ = true;
+    may_have_dirty_keys_ |= entry.kind == raft::EntryKind::Command;
     if (apply_entry(entry) == Progress::Blocked) {
       prefetch_end_index_ =
           std::max(prefetch_end_index_, applied_index_ + prefetch_extension_entry_count);

@@ -63,7 +63,11 @@ class EntryApplier {
   void set_apply_limit(std::optional<size_t> size_bytes);
 
   bool has_applied_entries() const { return has_applied_entries_; }
-  void inherit_applied_entries() { has_applied_entries_ = true; }  // For the right half of a split.
+  // For the right half of a split.
+  void inherit_applied_entries() { has_applied_entries_ = may_have_dirty_keys_ = true; }
+  // Whether any part of a command entry was applied since mark_keys_clean().
+  bool may_have_dirty_keys() const { return may_have_dirty_keys_; }
+  void mark_keys_clean() { may_have_dirty_keys_ = false; }
   // Returns whether any part of an entry was applied since the last call.
   bool take_unsaved_changes() { return std::exchange(has_unsaved_changes_, false); }
   bool has_unsaved_changes() const { return has_unsaved_changes_; }
@@ -92,6 +96,7 @@ class EntryApplier {
   bool is_stopped_ = false;
   bool has_applied_entries_ = false;
   bool has_unsaved_changes_ = false;
+  bool may_have_dirty_keys_ = false;
 
   // The payload size of the committed entries in (applied_index_, backlog_end_index_].
   size_t backlog_size_bytes_ = 0;

@@ -81,6 +81,10 @@ void LocalWrites::put_change_extents(size_t reactor_index,
       extents.empty() ? "" : encode(extents);
 }
 
+void LocalWrites::put_value(std::string_view local_key, std::string_view value) {
+  values_[std::string(local_key)] = std::string(value);
+}
+
 void LocalWrites::add_writes(LocalWrites later) {
   for (auto& [key, value] : later.values_) values_[key] = std::move(value);
 }
@@ -90,6 +94,8 @@ absl::Cord LocalWrites::extract_machine_states() {
   std::erase_if(values_, [&](const auto& row) {
     const auto& [key, value] = row;
     if (value.empty() || LocalKeyKind{key[1]} != LocalKeyKind::StateMachine) return false;
+    const auto parsed_key = parse_local_key(key);
+    if (!parsed_key || !dependent_shards_.contains(parsed_key->second)) return false;
     storage::append_replacement(key, value, changes);
     return true;
   });
@@ -97,7 +103,11 @@ absl::Cord LocalWrites::extract_machine_states() {
 }
 
 absl::Status LocalWrites::commit(storage::BatchWriter& batch) {
-  for (const auto& [key, value] : values_) RETURN_IF_ERROR(batch.put(key, std::string(value)));
+  for (const char prefix : {local_key_prefix, record_copy_prefix}) {
+    for (const auto& [key, value] : values_) {
+      RETURN_IF_ERROR(batch.put(prefix + key.substr(1), std::string(value)));
+    }
+  }
   return batch.commit();
 }
 

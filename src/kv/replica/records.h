@@ -8,6 +8,7 @@
 #include <limits>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -74,6 +75,9 @@ struct LogRecord {
   std::vector<raft::Entry> entries;
 };
 
+// Replaces `local_key_prefix` in the key of each local record's copy. See record_copies.h.
+inline constexpr char record_copy_prefix = local_key_prefix + 1;
+
 enum class LocalKeyKind : char {
   Ancestor = 'a',      // A ShardDescriptor that ShardLineage has recorded
   CopyFlag = 'c',      // Present if the store was ever a copy. Its shard ID is zero.
@@ -103,17 +107,23 @@ class LocalWrites {
   void put_ancestor(const ShardDescriptor& descriptor);
   void remove_ancestor(ShardId shard);
   void put_change_extents(size_t reactor_index, const std::vector<storage::ChangeExtent>& extents);
+  void put_value(std::string_view local_key, std::string_view value);
   // Those of `later` take precedence.
   void add_writes(LocalWrites later);
 
-  // Removes the states of state machines, and returns them as a change list.
+  // The shards of a checkpoint that need its change file.
+  void add_dependent_shard(ShardId shard) { dependent_shards_.insert(shard); }
+  const std::set<ShardId>& get_dependent_shards() const { return dependent_shards_; }
+  // Removes the states of their state machines, and returns them as a change list.
   absl::Cord extract_machine_states();
 
-  // Adds the records to `batch`, after its replicated keys, and commits it. Blocks.
+  // Adds the records and their copies to `batch`, after its replicated keys, and commits it.
+  // Blocks.
   absl::Status commit(storage::BatchWriter& batch);
 
  private:
   std::map<std::string, absl::Cord> values_;
+  std::set<ShardId> dependent_shards_;
 };
 
 }  // namespace hivegraph::kv

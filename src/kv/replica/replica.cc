@@ -371,7 +371,9 @@ void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_s
     return;
   }
   discard_changes();
-  is_in_full_checkpoint_ = !dirty_set.is_partial();
+  if (!dirty_set.is_partial()) applier_.mark_keys_clean();
+  is_in_full_checkpoint_ = !applier_.may_have_dirty_keys();
+  if (!is_in_full_checkpoint_) writes.add_dependent_shard(name_.shard);
   writes.put_replica(export_record(),
                      is_initialized() ? get_state_machine().save_state() : absl::Cord());
 }

@@ -227,7 +227,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // As of the last process_events(). Reading their sources would take a cache miss.
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
-  bool is_in_full_checkpoint_ = false;  // The last checkpoint that saved its state was full.
+  bool is_in_full_checkpoint_ = false;  // Its last saved state needs no change file.
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   raft::Index descriptor_index_;
   // Log records up to this one belong to a predecessor of this object.

@@ -182,8 +182,8 @@ void Compactor::update_layout(const CompactionJob* finished_job) {
       std::min(min_partition_size_bytes, max_table_size_bytes_ * tables_per_partition));
   layout_ = build_layout(std::move(tables), boundaries_);
   boundaries_ = adjust_boundaries(layout_, boundaries_, partition_size_bytes);
-  if (const std::string& key = options_.fixed_boundary;
-      !key.empty() && !std::ranges::binary_search(boundaries_, key)) {
+  for (const std::string& key : options_.fixed_boundaries) {
+    if (std::ranges::binary_search(boundaries_, key)) continue;
     boundaries_.insert(std::ranges::upper_bound(boundaries_, key), key);
   }
   size_t run_count = 0;
