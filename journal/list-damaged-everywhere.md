@@ -25,3 +25,10 @@ it has read a part of that list. From that command on the replay is inexact, and
 
 `test_replicas_with_disjoint_damage_supply_every_edge` with one source. The supplied rows are held in memory, up to 64 MiB for each
 shard. Applying an edge has one more comparison, which is unmeasured.
+
+## Still open
+
+If the unapplied log writes to the damaged block of each replica, all in one list, the list stays unavailable and the command
+fails. The first replica cannot get past its own block, and the others have only later versions of it. Using one of those
+could contradict the list's header. `test_list_survives_if_each_replay_stops_at_another_block` is the expected failure.
+A replay that lacks a needed block can still reorder overlapping writes of one edge; no test shows that.

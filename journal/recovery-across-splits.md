@@ -38,6 +38,7 @@ copy. It is now saved to `superseded/` like any other replica.
 
 `tests/cluster/recovery_replay_test.cc`, `ReplayPlanTest` and `test_retired_log_supplies_the_writes_after_a_split`.
 
-The survey is a new peer message. The cluster version cannot enable it, because the metadata shard may be lost. An older node
-would ignore the pooled entries and lose writes, so the command fails until all running nodes are upgraded. Each node holds
+The survey is a new peer message. The cluster version cannot enable it, because the metadata shard may be lost. An upgraded
+node must coordinate, and uses the earlier messages for older nodes, whose entries are not pooled. The first version refused
+mixed clusters, which an independent test of upgrades found. Each node holds
 the entries of its lost shards and retired logs in memory for two hours, outside `--memory-mib`. The time is unmeasured.

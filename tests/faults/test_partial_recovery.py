@@ -111,13 +111,18 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
 
 
 @expect_known_issue("a replica cannot replay past a write to its own damaged block")
-def test_list_survives_if_each_replay_stops_at_another_block(create_cluster: ClusterFactory) -> None:
+def test_list_survives_if_each_replay_stops_at_another_block(
+    create_cluster: ClusterFactory,
+) -> None:
     cluster = start_cluster(create_cluster, 3, "--checkpoint-interval-ms=500")
     # Only the blocks of the OUT list and of its index hold these IDs.
     targets = sorted(random.Random(1).sample(range(2**62), 30_000))
     execute_pipeline(
         cluster.connect(),
-        [("EDGE.ADD", "follow", 1, target, "TIME", time_ms) for time_ms, target in enumerate(targets, 1)],
+        [
+            ("EDGE.ADD", "follow", 1, target, "TIME", time_ms)
+            for time_ms, target in enumerate(targets, 1)
+        ],
     )
     removed_targets = targets[5000::10_000]
     wait_until(

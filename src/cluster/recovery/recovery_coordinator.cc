@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/logging.h"
+#include "cluster/recovery/older_nodes.h"
 #include "cluster/recovery/recovery_service.h"
 
 namespace hivegraph::cluster {
@@ -167,27 +168,59 @@ class RecoveryCoordinator {
     }
   }
 
+  ResultTask<SurvivorReport> survey_older_node(NodeId node) {
+    CO_ASSIGN_OR_RETURN(
+        const auto retired_survivors,
+        co_await peer_client_.call_peer(node, older_nodes::retired_survey_method, {}));
+    older_nodes_.insert(node);
+    SurvivorReport report;
+    for (const kv::ShardStatus& replica : survey_[node]) {
+      report.survivors.push_back({node,
+                                  "",
+                                  {.descriptor = replica.route.descriptor,
+                                   .applied = {replica.last_position},
+                                   .source_epoch = replica.source_epoch,
+                                   .source_position = replica.last_position}});
+    }
+    for (const older_nodes::Survivor& retired : retired_survivors) {
+      report.survivors.push_back(
+          {node, retired.retired_store, {retired.descriptor, {retired.last_position}}});
+    }
+    for (Survivor& survivor : report.survivors) survivor.is_on_older_node = true;
+    co_return report;
+  }
+
+  ResultTask<std::vector<kv::ShardDescriptor>> send_steps(NodeId node,
+                                                          const std::vector<RecoveryStep>& steps) {
+    if (!older_nodes_.contains(node)) return peer_client_.call_peer(node, recover_method, steps);
+    std::vector<older_nodes::RecoveryStep> older_steps;
+    older_steps.reserve(steps.size());
+    for (const RecoveryStep& step : steps) {
+      older_steps.push_back(
+          {node, step.source.retired_store, {step.recovery.source, step.recovery.shards}});
+    }
+    return peer_client_.call_peer(node, older_nodes::recover_method, older_steps);
+  }
+
   StatusTask survey_survivors(NodeId node, const SurvivorRequest& request,
                               std::vector<Survivor>& survivors,
                               std::vector<kv::LoggedEntry>& entries) {
     auto report = co_await peer_client_.call_peer(node, survivor_survey_method, request);
-    if (absl::IsUnavailable(report.status())) {
-      co_return absl::UnavailableError(
-          fmt::format("node {} has stopped, or runs an older release and must be upgraded: {}",
-                      node, std::string(report.status().message())));
-    }
+    if (absl::IsUnavailable(report.status())) report = co_await survey_older_node(node);
     CO_RETURN_IF_ERROR(report.status());
     for (Survivor& survivor : report->survivors) {
       std::ranges::copy(tried_ranges_[{node, survivor.retired_store}],
                         std::back_inserter(survivor.excluded_ranges));
       survivors.push_back(std::move(survivor));
     }
+    if (older_nodes_.contains(node)) co_return absl::OkStatus();
     co_return co_await fetch_entries(peer_client_, node, std::nullopt, entries);
   }
 
   ResultTask<RecoveryPlan> create_plan() {
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
+    older_nodes_.clear();
     SurvivorRequest request;
     for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
     std::vector<Survivor> survivors;
@@ -220,14 +253,15 @@ class RecoveryCoordinator {
     for (const RecoveryStep& step : steps) {
       const StoreName store{step.source.node, step.source.retired_store};
       steps_by_store[store].push_back(step);
-      if (store.second.empty() || !step.recovery.is_damage_known) continue;
+      const bool is_tried_once =
+          step.recovery.is_damage_known || older_nodes_.contains(store.first);
+      if (store.second.empty() || !is_tried_once) continue;
       for (const kv::ShardDescriptor& shard : step.recovery.shards) {
         tried_ranges_[store].push_back(shard.range);
       }
     }
     for (const auto& entry : steps_by_store) {
-      CO_ASSIGN_OR_RETURN(const auto shards, co_await peer_client_.call_peer(
-                                                 entry.first.first, recover_method, entry.second));
+      CO_ASSIGN_OR_RETURN(const auto shards, co_await send_steps(entry.first.first, entry.second));
       std::ranges::copy(shards, std::back_inserter(recovered_shards_));
     }
     co_return absl::OkStatus();
@@ -256,6 +290,7 @@ class RecoveryCoordinator {
   RecoveryFence& fence_;
   Executor& executor_;
   ReplicaSurvey survey_;
+  absl::btree_set<NodeId> older_nodes_;
   // A damaged replica stays in its retired store, but has supplied all that it can of these ranges.
   absl::btree_map<StoreName, std::vector<KeyRange>> tried_ranges_;
   std::vector<kv::ShardDescriptor> recovered_shards_;

@@ -1,6 +1,7 @@
 #include "cluster/recovery/recovery_service.h"
 
 #include "base/logging.h"
+#include "cluster/recovery/older_nodes.h"
 #include "kv/persistence/replica_extractor.h"
 #include "storage/key_ranges.h"
 
@@ -20,6 +21,13 @@ Task<std::vector<kv::ShardStatus>> list_all_replicas(ReactorStores& stores) {
     std::ranges::move(store.list_replicas(), std::back_inserter(replicas));
   });
   co_return replicas;
+}
+
+// Its plan would ignore intact writes that this node has.
+ResultTask<std::vector<older_nodes::Survivor>> refuse_older_coordinator(std::string address) {
+  co_return absl::FailedPreconditionError(fmt::format(
+      "an upgraded node must coordinate the recovery: repeat the command with --address {}",
+      address));
 }
 
 }  // namespace
@@ -51,6 +59,9 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
                           [this](NodeId, std::monostate) { return survey_replicas(); });
   peer_client.set_handler(survivor_survey_method, [this](NodeId, SurvivorRequest request) {
     return run_exclusively(survey_survivors(std::move(request)));
+  });
+  peer_client.set_handler(older_nodes::retired_survey_method, [this](NodeId, std::monostate) {
+    return refuse_older_coordinator(context_.self.client_address);
   });
   peer_client.set_handler(recover_method, [this](NodeId, std::vector<RecoveryStep> steps) {
     return run_exclusively(run_steps(std::move(steps)));
