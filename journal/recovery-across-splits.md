@@ -34,6 +34,10 @@ own log position.
 A fourth lead was real too: a remnant on a node that was down during a recovery from an older copy was deleted without a
 copy. It is now saved to `superseded/` like any other replica.
 
+An independent test of this fix found two faults in it. A lagging replica that became a remnant between two attempts was
+never continued, so its keys reverted. A remnant now records its source's shard and follows that log, inexactly, unless it has
+applied an entry that was later replaced. And a retired store that supplied rows asked itself for others, which failed.
+
 ## Tests and cost
 
 `tests/cluster/recovery_replay_test.cc`, `ReplayPlanTest` and `test_retired_log_supplies_the_writes_after_a_split`.

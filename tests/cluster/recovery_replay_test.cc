@@ -96,6 +96,22 @@ TEST_F(RecoveryReplayTest, EntryOfADamagedReplicaBridgesTheGapInARetiredLog) {
   EXPECT_EQ(get_value(2, "\x09-first").value_or("error"), "damaged-value");
 }
 
+TEST_F(RecoveryReplayTest, EntriesOfOtherNodesContinueARemnant) {
+  crash_node(1);
+  put_new_keys();
+  for (const size_t index : {0, 2}) crash_node(index);
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  invalidate_store(2);
+  start_node(2);
+  simulation_.run_for(5s);
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      2, &Administration::recover_shards);
+  ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
+  start_node(1);
+  simulation_.run_for(15s);
+  restart_and_recover({});
+}
+
 TEST_F(RecoveryReplayTest, WhollyDamagedReplicaDoesNotHideARetiredCopyOnItsNode) {
   crash_node(2);
   invalidate_store(2);

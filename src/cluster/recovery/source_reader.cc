@@ -97,6 +97,11 @@ ResultTask<std::vector<kv::SuppliedRows>> SourceReader::fetch_damaged_rows(
                                             size_bytes < max_supplied_size_bytes;) {
       request.source = *next;
       request.other_sources.assign(std::next(next), other_sources.end());
+      // The source keeps its store open while it asks the others.
+      std::erase_if(request.other_sources, [&](const ReplaySource& other) {
+        return !other.range.overlaps(next->range) ||
+               (other.node == next->node && other.retired_store == next->retired_store);
+      });
       CO_ASSIGN_OR_RETURN(kv::SuppliedRows rows,
                           co_await peer_client_.call_peer(next->node, supply_method, request));
       for (const KeyRange& range : rows.ranges) storage::subtract_range(request.ranges, range);

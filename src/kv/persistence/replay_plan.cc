@@ -45,6 +45,8 @@ class ReplayPlanner {
       if (part.epoch == unassigned_epoch) {
         part.epoch = part.origin->source_epoch;
         part.position = part.origin->source_position;
+        part.shard = part.origin->source_shard;
+        if (!target_) continue_remnant(part);
       }
       plan_.parts.push_back(static_cast<const ReplayedPart&>(part));
     }
@@ -155,6 +157,17 @@ class ReplayPlanner {
       add_step(SkipMerge, part);
     }
     ++part.epoch;
+  }
+
+  // The source's log can go on after the position at which the remnant was cut.
+  void continue_remnant(Part& part) {
+    Entries entries = logs_.select_entries(part.shard, part.position, part.position);
+    remove_unproven_change(entries, part.position);
+    if (entries.empty()) return;
+    add_step(SkipMerge, part);
+    follow_log(part, part.position);
+    while (follow_absorbing_shard(part)) {
+    }
   }
 
   // For a part that was merged into a shard whose state is unavailable. Returns whether it was.

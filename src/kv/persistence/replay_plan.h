@@ -22,8 +22,9 @@ struct ReplayOrigin {
   ShardDescriptor descriptor;
   AppliedPosition applied;
   raft::Position committed;
-  uint64_t source_epoch = 0;  // See ShardState for these two.
+  uint64_t source_epoch = 0;  // See ShardState for these three.
   raft::Position source_position;
+  ShardId source_shard{};
 };
 
 // Keys whose replay ends together. Of two overlapping parts, the more recent has the greater epoch
@@ -42,7 +43,7 @@ struct ReplayStep {
     ApplyToTarget,  // The commands of the one element of `entries` that the target has applied
     Split,          // At `key`
     Merge,          // With the part that starts at `key`
-    SkipMerge,      // The shard merges with one whose state is unavailable.
+    SkipMerge,      // From now on, the log also covers keys whose state is unavailable.
   };
 
   Kind kind = Kind::Apply;

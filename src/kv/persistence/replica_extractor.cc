@@ -111,7 +111,8 @@ std::vector<ReplayOrigin> ReplicaExtractor::list_origins() const {
                         shard.get_machine().get_applied_step_count()},
                        get_committed_position(replica.record.raft),
                        state.source_epoch,
-                       state.source_position});
+                       state.source_position,
+                       state.source_shard});
   }
   return origins;
 }
@@ -157,7 +158,8 @@ Task<absl::StatusOr<ExtractedParts>> ReplicaExtractor::extract_parts(
                              .size_bytes = shard.get_state().size_bytes,
                              .is_size_measured = false,
                              .source_epoch = part.epoch,
-                             .source_position = part.position},
+                             .source_position = part.position,
+                             .source_shard = part.shard},
                             std::string(shard.get_machine().save_state())});
     add_changed_rows(shard, result.rows);
   }

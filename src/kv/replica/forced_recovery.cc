@@ -36,6 +36,7 @@ void record_source(const ReplicaRecord& source, ShardState& state) {
   const ShardState origin = source.state.value_or(ShardState{});
   const bool is_remnant = origin.descriptor.epoch == unassigned_epoch;
   state.source_epoch = is_remnant ? origin.source_epoch : origin.descriptor.epoch;
+  state.source_shard = is_remnant ? origin.source_shard : origin.descriptor.id;
   state.source_position = is_remnant ? origin.source_position : get_last_position(source);
 }
 
