@@ -46,3 +46,9 @@ The survey is a new peer message. The cluster version cannot enable it, because 
 node must coordinate, and uses the earlier messages for older nodes, whose entries are not pooled. The first version refused
 mixed clusters, which an independent test of upgrades found. Each node holds
 the entries of its lost shards and retired logs in memory for two hours, outside `--memory-mib`. The time is unmeasured.
+
+## Still open
+
+A current store offers only the entries in its memory. If its block is damaged and the other replica lags, that block's keys
+revert, although its log files can still hold the entries. A fix has to read the log while it is being written; there was no time
+to test that. `test_log_of_damaged_replica_continues_a_lagging_one` is the expected failure.

@@ -151,6 +151,32 @@ def test_list_survives_if_each_replay_stops_at_another_block(
         assert recover_shards(cluster) == 0
 
 
+@expect_known_issue("a recovery does not read applied entries from a current store's log files")
+def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 3, "--checkpoint-interval-ms=300")
+    cluster.wait_until_healthy()
+    damaged_node, lagging_node, lost_node = cluster.nodes
+    lagging_node.stop()
+    value = secrets.token_urlsafe(600)
+    damaged_node.connect().execute_command("KV.PUT", "key", value)
+    wait_until(
+        lambda: any(value[:16].encode() in path.read_bytes() for path in list_tables(cluster)),
+        "a table holds the value",
+    )
+    damaged_node.stop()
+    lost_node.kill()
+    overwrite_value(list_tables(cluster), value)
+    damaged_node.start()
+    lagging_node.start()
+    wait_until(lambda: "awaits a snapshot" in damaged_node.read_log(), "the replica is damaged")
+    segments = damaged_node.data_directory.glob("store/log/*.segment")
+    log_content = b"".join(path.read_bytes() for path in segments)
+    assert value[:16].encode() in log_content or value[-16:].encode() in log_content
+    assert recover_shards(cluster) == 0
+    with detect_known_issue():
+        assert damaged_node.connect().execute_command("KV.GET", "key") == value.encode()
+
+
 @expect_known_issue("damage to a log retires the node's whole store")
 def test_shards_serve_after_damage_to_two_logs(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 3)
