@@ -9,6 +9,9 @@ to apply, and refused one kind of healthy stream. Its author listed them.
 | It applied after one stall of 250 ms between two commands, such as a retransmission. | One idle period ended any backpressure. | After 4 s it takes three, or one of 5 s, or less input than a TCP segment. | `...IsInterruptedBetweenCommands` |
 | A block-buffered stream was refused for 30 s after a pause of 2 s. | It looked like a slow queue. | Below 4 s, it has caught up if its backlog matches its present rate. | `...StreamAfterALongPause` |
 
+An independent test then found that TLS hid the waits inside commands, because it delivers only whole records. A partly
+received record now counts as a partial command; `test_tls_backlog.py` covers that.
+
 The cost: after a backlog has expired, the next two batches on its connection can be refused too, and a block-buffered
 stream is refused until it pauses between commands.
 

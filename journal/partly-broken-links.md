@@ -7,8 +7,9 @@ By reading, heartbeats are small and pass. The stalled data connection ends its 
 at once, and the router never sees the leader down for long enough to use another node.
 
 After such a stall, `PeerManager` now neither opens nor accepts a session with that process for 2 s, doubling up to
-16 s. The link is then simply broken, which the router and Raft already handle. The delay falls to 2 s when another
-peer goes down, because a majority may then need the link.
+16 s. The link is then simply broken, which the router and Raft already handle. The delay stays at 2 s while another
+peer is down, because a majority may then need the link. An independent test found that the first version missed a
+peer that was down already, which prolonged an outage by 16 s.
 
 `tests/faults/test_partly_broken_link.py` failed before the fix.
 

@@ -12,9 +12,14 @@ Only the wall clocks show it, as a forward jump against the monotonic clock.
 
 `SuspensionDetector` asks up to eight peers after a jump of 1 s or more, and its reactor defers all requests until it
 has decided. Reads wait too, because they must include the expired writes that were already proposed. Cluster time
-advances by at most a write's lifetime. If no peer responds, the requests wait for that lifetime instead, so a
+advances by the jump, up to an hour, because a node that was suspended later has writes that expire later.
+If no peer responds, the requests wait for a write's lifetime instead, so a
 partitioned node cannot disturb its cluster later. An earlier release refuses the call, which counts as no jump, so it
 needs no cluster version.
+
+In the first version a peer reported any jump of its last 5 s. An independent test then got a late write from
+suspensions that began 6 s apart, and refusals from clocks that were corrected 2 s apart. A peer's jump now counts
+unless it was refuted, and if it fell anywhere within the asking node's suspension.
 
 `SuspensionTest` has the tests.
 

@@ -342,7 +342,12 @@ void PeerManager::close_session(Peer& peer, const absl::Status& reason) {
 // A path that drops only large packets passes every handshake, so a new session would open at once
 // and stall again. Requests and Raft bypass a peer only while it is down.
 void PeerManager::delay_reconnection(Peer& peer, uint64_t incarnation) {
-  if (current_tick_ - peer.stall_tick > stall_backoff_reset_interval) peer.stall_backoff = {};
+  const bool is_other_peer_down = std::ranges::any_of(active_peers_, [&peer](const auto& entry) {
+    return entry.second != &peer && entry.second->is_down && entry.second->watch_count > 0;
+  });
+  if (is_other_peer_down || current_tick_ - peer.stall_tick > stall_backoff_reset_interval) {
+    peer.stall_backoff = {};
+  }
   peer.stall_backoff = std::clamp(2 * peer.stall_backoff, min_stall_backoff, max_stall_backoff);
   peer.stalled_incarnation = incarnation;
   peer.stall_tick = current_tick_;

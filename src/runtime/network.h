@@ -25,6 +25,9 @@ class Stream {
   // Redirects the read in progress, which has stored nothing in its previous buffer.
   virtual void replace_read_buffer(std::span<char> buffer) = 0;
 
+  // Whether the last read left received bytes undelivered, such as a part of a TLS record.
+  virtual bool has_buffered_input() const { return false; }
+
   // Starts sending before it returns.
   virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;
 

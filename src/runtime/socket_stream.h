@@ -29,6 +29,9 @@ class SocketStream final : public Stream, public CallbackOwner {
 
   void read_some(std::span<char> buffer, Callback<absl::StatusOr<size_t>> on_read) override;
   void replace_read_buffer(std::span<char> buffer) override { read_buffer_ = buffer; }
+  bool has_buffered_input() const override {
+    return socket_->tls && socket_->tls->has_buffered_input();
+  }
   void write_all(std::string_view bytes, Callback<absl::Status> on_written) override;
   void close_output() override;
   void cork_output() override;

@@ -25,8 +25,8 @@ class SuspensionTest : public ClusterFixture {
     return result.ok();
   }
 
-  Duration get_cluster_time_offset() const {
-    return nodes_[0].node->get_endpoint(0).get_cluster_time().time_since_epoch() -
+  Duration get_cluster_time_offset(size_t node_index = 0) const {
+    return nodes_[node_index].node->get_endpoint(0).get_cluster_time().time_since_epoch() -
            simulation_.get_elapsed_time();
   }
 };
@@ -36,7 +36,7 @@ TEST_F(SuspensionTest, WriteExpiresWhileAllNodesAreSuspended) {
   const Duration offset = get_cluster_time_offset();
   EXPECT_FALSE(write_across_jump(3));
   simulation_.run_for(10s);
-  EXPECT_LT(get_cluster_time_offset() - offset, 5100ms) << "the corrections must not add up";
+  EXPECT_LT(get_cluster_time_offset() - offset, 15100ms) << "the corrections must not add up";
 }
 
 TEST_F(SuspensionTest, WriteExpiresWhileAllRunningNodesAreSuspended) {
@@ -51,6 +51,28 @@ TEST_F(SuspensionTest, WriteSurvivesAJumpOfSomeWallClocks) {
   EXPECT_TRUE(write_across_jump(2));
   simulation_.run_for(10s);
   EXPECT_LT(get_cluster_time_offset() - offset, 100ms);
+}
+
+// The last node sends its writes as soon as it resumes, so the others must already count it all.
+TEST_F(SuspensionTest, MajorityThatResumesInTurnCountsTheWholeSuspension) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset(1);
+  for (const size_t index : {0, 1}) nodes_[index].runtime->pause();
+  nodes_[2].machine.clock.jump_wall_time(20s);
+  simulation_.run_for(6s);
+  nodes_[1].machine.clock.jump_wall_time(20s);
+  nodes_[1].runtime->resume();
+  simulation_.run_for(3s);
+  EXPECT_GT(get_cluster_time_offset(1) - offset, 19900ms);
+}
+
+TEST_F(SuspensionTest, WriteSurvivesClocksThatAreCorrectedInTurn) {
+  create_cluster(3);
+  for (const size_t index : {1, 2}) {
+    nodes_[index].machine.clock.jump_wall_time(15s);
+    simulation_.run_for(1s);
+  }
+  EXPECT_TRUE(write_across_jump(1));
 }
 
 TEST_F(SuspensionTest, JumpThatNoPeerConfirmsLeavesClusterTimeUnchanged) {

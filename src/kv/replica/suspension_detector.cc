@@ -10,13 +10,15 @@
 namespace hivegraph::kv {
 namespace {
 
-// A call without a payload. The response is whether the wall clock has recently jumped forward.
+// A call without a payload. The response is the result of get_jump_age().
 constexpr rpc::MessageType jump_query_type{120};
 
 constexpr Duration check_interval = 250ms;
 constexpr Duration min_jump_duration = 1s;
 // After this much cluster time, every earlier write has expired.
 constexpr Duration max_write_lifetime = 5s;
+// A node that was suspended later than this one has writes with later expiries.
+constexpr Duration max_counted_jump_duration = 1h;
 constexpr Duration query_timeout = 500ms;
 constexpr size_t max_queried_peer_count = 8;
 
@@ -32,7 +34,7 @@ SuspensionDetector::SuspensionDetector(Reactor& reactor, rpc::Endpoint& endpoint
   endpoint.set_call_handler(jump_query_type,
                             [this](rpc::Address, std::string_view, rpc::CallResponder respond) {
                               check_cluster_time();
-                              respond(encode(has_recent_jump()));
+                              respond(encode(get_jump_age()));
                             });
   timer_->schedule_after(check_interval);
 }
@@ -48,15 +50,17 @@ bool SuspensionDetector::check_cluster_time() {
   const Duration jump_duration = offsets_.wall_offset - previous.wall_offset;
   if (jump_duration >= min_jump_duration) [[unlikely]] {
     // Based on the time before the jump, so the corrections of several reactors do not add up.
-    last_jump_ = Jump{reactor_.get_time(),
-                      previous.cluster_offset + std::min(jump_duration, max_write_lifetime)};
+    last_jump_ = Jump{reactor_.get_time(), jump_duration,
+                      previous.cluster_offset + std::min(jump_duration, max_counted_jump_duration)};
     timer_->schedule_after(Duration::zero());
   }
   return !last_jump_ || last_jump_->is_decided;
 }
 
-bool SuspensionDetector::has_recent_jump() const {
-  return last_jump_ && reactor_.get_time() - last_jump_->detection_time < max_write_lifetime;
+// Returns the time since the last jump, or the maximum if cluster time cannot lack it.
+Duration SuspensionDetector::get_jump_age() const {
+  if (!last_jump_ || last_jump_->is_refuted) return Duration::max();
+  return reactor_.get_time() - last_jump_->detection_time;
 }
 
 void SuspensionDetector::handle_tick() {
@@ -64,7 +68,7 @@ void SuspensionDetector::handle_tick() {
   timer_->schedule_after(check_interval);
   if (is_reliable) return;
   // Without a response for a write's lifetime, the earlier writes have expired in either case.
-  has_recent_jump() ? query_peers() : finish_decision(/*was_suspended=*/false);
+  get_jump_age() < max_write_lifetime ? query_peers() : finish_decision(/*was_suspended=*/false);
 }
 
 std::vector<NodeId> SuspensionDetector::choose_peers() {
@@ -92,10 +96,12 @@ void SuspensionDetector::query_peers() {
                                   peer](const absl::StatusOr<std::string_view>& response) {
       if (last_jump_->is_decided || last_jump_->detection_time != round->detection_time) return;
       // An earlier release refuses the call. Any response carries the cluster time of its sender.
-      const bool is_refuted =
-          response.ok() ? !decode_trusted<bool>(*response)
-                        : reactor_.get_time() < round->deadline && !endpoint_.is_peer_down(peer);
-      if (is_refuted) return finish_decision(/*was_suspended=*/false);
+      // Suspensions can overlap in part, so a jump at any time during the local one counts.
+      last_jump_->is_refuted =
+          response.ok()
+              ? decode_trusted<Duration>(*response) > last_jump_->duration + max_write_lifetime
+              : reactor_.get_time() < round->deadline && !endpoint_.is_peer_down(peer);
+      if (last_jump_->is_refuted) return finish_decision(/*was_suspended=*/false);
       round->is_confirmed |= response.ok();
       if (--round->pending_count == 0 && round->is_confirmed)
         finish_decision(/*was_suspended=*/true);

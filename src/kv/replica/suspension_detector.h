@@ -33,12 +33,14 @@ class SuspensionDetector {
 
   struct Jump {
     MonotonicTime detection_time;
+    Duration duration;
     Duration cluster_offset;  // The right one, if the jump was a suspension.
     bool is_decided = false;
+    bool is_refuted = false;  // A peer kept running, so cluster time lacks nothing.
   };
 
   ClockOffsets read_offsets() const;
-  bool has_recent_jump() const;
+  Duration get_jump_age() const;
   void handle_tick();
   std::vector<NodeId> choose_peers();
   void query_peers();

@@ -144,6 +144,8 @@ bool AdmissionController::is_small_memory_exhausted() const {
 size_t AdmissionController::get_window_limit() const {
   if (budget_.window_bytes < shared_window_bytes) return max_window_bytes;
   if (budget_.window_bytes >= 2 * shared_window_bytes) return min_window_bytes;
+  // Blocked requests keep their windows, so the shares must not add up to the limit above.
+  if (budget_.window_bytes >= shared_window_bytes + max_window_bytes) return shallow_window_bytes;
   // Without an equal share, the first pipelines keep their windows, and the others' writes expire.
   return std::clamp(shared_window_bytes / std::max<size_t>(budget_.deep_window_count, 1),
                     shallow_window_bytes, max_window_bytes);

@@ -165,6 +165,7 @@ bool Connection::record_read(size_t size_bytes) {
   input_.commit_read(size_bytes, {clock_.get_input_deadline(),
                                   arrival_time + DeadlineClock::request_timeout, now});
   has_parsed_command_ = false;
+  has_partial_record_ = stream_->has_buffered_input();
   const MonotonicTime previous_time = std::exchange(read_end_time_, now);
   if (state_ == State::Stalled && poll_monitor.has_long_pause_since(previous_time, now)) {
     return false;
@@ -175,9 +176,11 @@ bool Connection::record_read(size_t size_bytes) {
 ArrivalTracker::Activity Connection::get_activity() const {
   using enum ArrivalTracker::Activity;
   const std::string_view unparsed = input_.get_unparsed();
-  if (state_ != State::Reading) return unparsed.ends_with('\n') ? Busy : Partial;
+  if (state_ != State::Reading) {
+    return unparsed.ends_with('\n') && !has_partial_record_ ? Busy : Partial;
+  }
   if (!has_parsed_command_) return Receiving;
-  if (skipper_ || !unparsed.empty()) return Partial;
+  if (skipper_ || has_partial_record_ || !unparsed.empty()) return Partial;
   return replies_.get_request_count() != 0 ? Busy : Idle;
 }
 

@@ -97,11 +97,12 @@ class alignas(cache_line_size_bytes) Connection {
   bool is_resume_scheduled_ = false;
   bool is_probing_ = false;  // Withholds replies; see start_backlog_probe().
   bool is_read_pending_ = false;
-  bool has_input_ended_ = false;    // Reading ahead has found the end of the stream.
-  bool is_input_stale_ = false;     // It waited during a long pause of the node.
-  bool has_parsed_command_ = true;  // Since the last read.
-  bool is_socket_drained_ = true;   // The last read took all pending input.
-  bool is_in_transaction_ = false;  // Between a refused MULTI and its EXEC or DISCARD.
+  bool has_input_ended_ = false;     // Reading ahead has found the end of the stream.
+  bool is_input_stale_ = false;      // It waited during a long pause of the node.
+  bool has_parsed_command_ = true;   // Since the last read.
+  bool is_socket_drained_ = true;    // The last read took all pending input.
+  bool has_partial_record_ = false;  // The last read ended inside a TLS record.
+  bool is_in_transaction_ = false;   // Between a refused MULTI and its EXEC or DISCARD.
   // The size of the newest request's command, while that waits for memory in the input buffer.
   uint32_t unstarted_command_bytes_ = 0;
   uint32_t batch_command_count_ = 0;  // Parsed since the input buffer last had no command.

@@ -341,7 +341,11 @@ TEST_F(WriteExpiryTest, GivesLaterPipelinesAnEqualShareOfTheWindows) {
   constexpr size_t client_count = 8;
   for (size_t index = 0; index < client_count; ++index) {
     const std::string format = fmt::format("WRITE {{}} client{}\n", index);
-    send_commands(connect_client(), repeat_command(format, 2 * window_request_count));
+    send_commands(connect_client(), repeat_command(format, 16 * window_request_count));
+  }
+  EXPECT_LE(started_requests.size(), (5 * window_request_count) + (32 * client_count));
+  for (size_t step = 0; step < 8 * client_count; ++step) {
+    complete_requests(fmt::format("client{}", step % client_count));
   }
   EXPECT_GE(std::ranges::count(get_started_labels(), "client7"),
             4 * window_request_count / client_count);
