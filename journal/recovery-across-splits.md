@@ -52,3 +52,6 @@ the entries of its lost shards and retired logs in memory for two hours, outside
 A current store offers only the entries in its memory. If its block is damaged and the other replica lags, that block's keys
 revert, although its log files can still hold the entries. A fix has to read the log while it is being written; there was no time
 to test that. `test_log_of_damaged_replica_continues_a_lagging_one` is the expected failure.
+
+The pooled entries can exceed `--memory-mib`: an independent test saw 323 to 371 MiB with a limit of 256 and five replicas. The
+recovering node now drops duplicates, but nothing bounds the pool. `test_retired_log_is_recovered_within_limit` is the expected failure.

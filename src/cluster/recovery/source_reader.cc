@@ -79,6 +79,12 @@ ResultTask<std::vector<kv::LoggedEntry>> SourceReader::fetch_logs(const ReplaySo
   std::vector<kv::LoggedEntry> entries;
   for (const auto& [shard, node] : source.log_locations) {
     CO_RETURN_IF_ERROR(co_await fetch_entries(peer_client_, node, shard, entries));
+    // Most entries are on every node. Of each, a copy that knows its previous term stays.
+    std::ranges::sort(entries, {}, [](const kv::LoggedEntry& entry) {
+      return std::pair(entry.get_key(), entry.previous_term == 0);
+    });
+    entries.erase(std::ranges::unique(entries, {}, &kv::LoggedEntry::get_key).begin(),
+                  entries.end());
   }
   co_return entries;
 }
