@@ -16,3 +16,6 @@ peer that was down already, which prolonged an outage by 16 s.
 Each new attempt on a link that is still broken delays its requests by 3 to 4 s. A handshake with large messages
 would avoid that, but changes the peer protocol, and was not built. A link that stalls for another reason returns 2 s later
 than before, and a repaired one up to 16 s later.
+
+Still open: an independent test found that `EDGE.ADDMANY` gets `INDETERMINATE` at each stall. By reading, its lifetime of
+3 s ends before the stall is detected. The same file has the expected failure.
