@@ -99,7 +99,18 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
                                                   *options.until_ms, *options.since_ms));
   }
   ASSIGN_OR_RETURN(std::vector<PurgedList> lists, select_lists(pool.get_control_client(), options));
-  const auto losses = options.is_dry_run ? std::nullopt : read_losses(pool.get_control_client());
+  std::optional<LossSummary> losses;
+  absl::Status loss_status;
+  try {
+    if (!options.is_dry_run) losses = read_losses(pool.get_control_client());
+  } catch (const client::Error& error) {
+    if (error.get_code() != client::ErrorCode::Unavailable) throw;
+    // The removals may not need that shard.
+    loss_status = absl::UnavailableError(
+        fmt::format("removed the edges in the lists of vertex {}; purge again once every shard is "
+                    "available, to confirm that no other remains: {}",
+                    vertex, error.what()));
+  }
   std::vector<ListInterval> intervals;
   uint64_t degree_sum = 0;
   for (PurgedList& list : lists) {
@@ -126,6 +137,7 @@ absl::StatusOr<std::vector<PurgedList>> purge_vertex(ClientPool& pool, uint64_t 
         remove_links(pool.get_control_client(), vertex, interval.list, interval.self_links));
   }
   pool.get_control_client().wait_for_unanswered_writes();
+  RETURN_IF_ERROR(loss_status);
   if (losses && losses->needs_repair) {
     return absl::FailedPreconditionError(fmt::format(
         "the lists of vertex {} can lack edges after a recovery or restore; run verify --repair, "
