@@ -27,6 +27,7 @@ Recording the key ranges of each list was rejected: under load they cover every 
 `test_node_starts_from_the_copy_of_a_damaged_change_file`, `test_damaged_change_file_costs_no_other_shard` and
 `test_damaged_replica_records_cost_no_edge`. The second replaces an expected failure of that name, which wrote its key
 just before the partial checkpoints, so that the overwritten files could hold the key itself.
+`test_destroyed_change_files_cause_no_wrong_reply` keeps that workload, and accepts only the right value or `UNAVAILABLE`.
 
 This is part of store version 5. Change files take twice the writes, syncs and disk space, and each commit of the engine
 writes one more table. The effect on speed is unmeasured.

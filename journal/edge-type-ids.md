@@ -48,13 +48,14 @@ No fix is possible for a type that an earlier release created, because its name 
 Giving its index to the next new name, as that release did, is the original bug. `EDGE.CREATETYPE name INDEX n`
 lets an operator supply the missing fact. Until the cluster version has risen, older replicas must compute the same
 list, so two types that are both created below version 4 can still share an index.
+`UpgradeTest.NewNameAvoidsTheIdOfALostNameBelowVersion4` is the expected failure.
 
 Sending the cached names with every creation was tried first. An independent test drove a 128 MiB node to
 291 MiB with it, so a creation now only waits for the comparison.
 
 ## Tests and cost
 
-`tests/integration/test_edge_type_recovery.py` and
+`tests/integration/test_edge_type_recovery.py`, `tests/faults/test_edge_type_faults.py` and
 `src/cluster/name_registry_test.cc`. The metadata gains a list of IDs. Each node reads the metadata shard
 once more at its start and for each new type. `EDGE.LISTS` searches the IDs for each list; that is
 unmeasured.

@@ -49,7 +49,10 @@ quarantine with the new leader's term, and a second record aborted an export. A 
 
 A node of an earlier release recovers a shard without any record, and the repair then deleted 119 of 506 adds whose
 targets' shards had one. A recovery below cluster version 5 therefore sets no loss term on any node. A restore of a
-cluster with both releases can still be recorded by only some shards.
+cluster with both releases can still be recorded by only some shards. If only the target's shard records it, the repair
+deletes a reverse link that is the last copy of an add. `LossTest.RepairRestoresAddThatARestoreLostDuringAnUpgrade` is the
+expected failure. With one node of each release and one replica, the repair deleted 83 of 83 such edges and exited with
+status 0. With both nodes at the earlier release during the restore, it restored all 83.
 
 If a second loss precedes the repair, an edge that was removed and added again in between stays removed. The shard has lost
 that add, and its stored state is the same as without it, so no fix is possible.

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
@@ -60,6 +62,19 @@ TEST_F(LossTest, RepairRestoresAddIfBothShardsHaveLostWrites) {
   EXPECT_EQ(get_edge(edge), std::nullopt);
   expect_success(&GraphService::repair_edge, edge, time_ms);
   expect_edge_time(edge, time_ms);
+}
+
+// Expected failure: an earlier release resumes the restored index without a loss term, so the
+// repair treats it as intact. See journal/writes-before-repair.md.
+TEST_F(LossTest, RepairRestoresAddThatARestoreLostDuringAnUpgrade) {
+  network.cluster_version = loss_record_version - 1;
+  erase_forward_list();
+  report_loss(reverse_start);
+  network.cluster_version = loss_record_version;
+  ASSERT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  const bool is_deleted = !get_edge(edge) && scan_list(edge.get_reverse_list()).empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
 }
 
 TEST_F(LossTest, RepairKeepsAddThatFollowsRemoval) {

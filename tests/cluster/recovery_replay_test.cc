@@ -112,6 +112,25 @@ TEST_F(RecoveryReplayTest, EntriesOfOtherNodesContinueARemnant) {
   restart_and_recover({});
 }
 
+TEST_F(RecoveryReplayTest, RetiredStoreSuppliesRowsFromBothHalvesOfASplit) {
+  crash_node(1);
+  put_new_keys();
+  split_at("k\x10");
+  // Checkpoints release the entries that node 1 would need to apply the split.
+  crash_node(2);
+  nodes_[2].options.store.checkpoint_interval = 200ms;
+  start_node(2);
+  simulation_.run_for(5s);
+  put_new_keys();
+  simulation_.run_for(2s);
+  for (const size_t index : {0, 2}) crash_node(index);
+  get_disk(2).corrupt_rows("/data", {"k\x04", "k\x06"}, /*is_known=*/true);
+  get_disk(2).corrupt_rows("/data", {"k\x14", "k\x16"}, /*is_known=*/true);
+  get_disk(1).corrupt_rows("/data", {"k\x0c", "k\x0e"}, /*is_known=*/true);
+  for (const size_t index : {1, 2}) invalidate_store(index);
+  restart_and_recover({1, 2});
+}
+
 TEST_F(RecoveryReplayTest, WhollyDamagedReplicaDoesNotHideARetiredCopyOnItsNode) {
   crash_node(2);
   invalidate_store(2);

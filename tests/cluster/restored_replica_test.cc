@@ -1,6 +1,7 @@
 // Restored replicas whose shards have changed their members since the copy was made.
 #include <gtest/gtest-spi.h>
 
+#include "base/containers.h"
 #include "cluster/cluster_fixture.h"
 
 namespace hivegraph::cluster {
@@ -112,6 +113,60 @@ TEST_F(RestoredReplicaTest, RemnantOfAnEarlierReplicaEndsNoQuarantine) {
   ASSERT_TRUE(wait_until_healthy(30s));
   EXPECT_EQ(get_value(1, "key").value_or("error"), "new");
 }
+
+// The voters change from {A, B, C} to {C, D, E}. Only C and D get a write, and C is restored from
+// a copy that precedes the change. The parameter is whether A and B are restored too.
+class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(FormerMembersTest, RestoredVoterWaitsForTheCurrentVoters) {
+  create_cluster_with_key(7, /*replication_factor=*/3);
+  const std::vector<size_t> old_voters = list_voter_indexes(get_shard());
+  std::vector<size_t> other_nodes;
+  std::map<size_t, DiskImage> images;
+  for (size_t index = 0; index < nodes_.size(); ++index) {
+    if (contains(old_voters, index)) {
+      images[index] = nodes_[index].machine.disk.copy_image();
+    } else {
+      other_nodes.push_back(index);
+    }
+  }
+  const size_t intact_voter = other_nodes.at(2);
+  const size_t lagging_voter = other_nodes.at(3);
+  move_replica(old_voters.at(0), intact_voter);
+  move_replica(old_voters.at(1), lagging_voter);
+  crash_node(lagging_voter);
+  ASSERT_EQ(put_value(intact_voter, "key", "new"), absl::OkStatus());
+
+  crash_node(intact_voter);
+  for (const size_t index : old_voters) {
+    crash_node(index);
+    if (!GetParam() && index != old_voters.at(2)) continue;
+    nodes_[index].machine.disk.restore_image(images[index], simulation::RestoreLevel::File);
+  }
+  start_node(lagging_voter);
+  for (const size_t index : old_voters) start_node(index);
+  simulation_.run_for(15s);
+  const bool is_read_stale = get_value(lagging_voter, "key").value_or("error") == "old";
+  const bool is_acknowledged = put_value(lagging_voter, "key2", "later").ok();
+  start_node(intact_voter);
+  simulation_.run_for(15s);
+  const absl::StatusOr<std::string> value = get_value(lagging_voter, "key");
+  ASSERT_EQ(value.status(), absl::OkStatus());
+  const bool is_write_lost =
+      *value != "new" ||
+      (is_acknowledged && get_value(lagging_voter, "key2").value_or("error") != "later");
+  if (GetParam()) {
+    // Expected failures: see journal/restored-former-members.md.
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_write_lost), "is_write_lost");
+  } else {
+    EXPECT_FALSE(is_read_stale);
+    EXPECT_FALSE(is_write_lost);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Intact, FormerMembersTest, testing::Values(false));
+INSTANTIATE_TEST_SUITE_P(KnownIssueRestored, FormerMembersTest, testing::Values(true));
 
 TEST_F(RestoredReplicaTest, ReplacedDiskKeepsTheWritesThatARecoveryHasLost) {
   create_cluster_with_key(3, /*replication_factor=*/3);

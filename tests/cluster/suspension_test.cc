@@ -37,6 +37,16 @@ TEST_F(SuspensionTest, WriteExpiresWhileAllNodesAreSuspended) {
   EXPECT_FALSE(write_across_jump(3));
   simulation_.run_for(10s);
   EXPECT_LT(get_cluster_time_offset() - offset, 15100ms) << "the corrections must not add up";
+  EXPECT_GT(get_cluster_time_offset() - offset, 14900ms);
+}
+
+TEST_F(SuspensionTest, JumpAdvancesClusterTimeByAtMostOneHour) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(24h);
+  simulation_.run_for(10s);
+  EXPECT_LT(std::chrono::abs(get_cluster_time_offset() - offset - 1h), 100ms);
+  put_all_keys("value");
 }
 
 TEST_F(SuspensionTest, WriteExpiresWhileAllRunningNodesAreSuspended) {

@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "cluster/cluster_fixture.h"
 
 namespace hivegraph::cluster {
@@ -12,6 +14,29 @@ class UpgradeTest : public ClusterFixture {
     nodes_[index].options.supported_versions = versions;
     start_node(index);
     simulation_.run_for(5s);
+  }
+
+  std::optional<NameId> create_name(const std::string& name) {
+    EXPECT_EQ(administer<absl::Status>(0, &Administration::create_name, name), absl::OkStatus());
+    const std::optional<NameId> id = nodes_[0].node->get_view(reactor_count_ - 1).find_name(name);
+    EXPECT_TRUE(id.has_value()) << name;
+    return id;
+  }
+
+  // Returns whether a new name gets the ID of a name that a restore of the metadata has lost.
+  bool is_lost_name_id_reused(rpc::ClusterVersion version) {
+    options_.supported_versions = {1, version};
+    create_cluster(3);
+    std::vector<simulation::DiskImage> images(nodes_.size());
+    for (const size_t index : {0, 1, 2}) images[index] = nodes_[index].machine.disk.copy_image();
+    const std::optional<NameId> lost_id = create_name("block");
+    for (const size_t index : {0, 1, 2}) {
+      crash_node(index);
+      nodes_[index].machine.disk.restore_image(images[index], simulation::RestoreLevel::File);
+    }
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    simulation_.run_for(10s);
+    return create_name("subscribe") == lost_id;
   }
 };
 
@@ -45,6 +70,15 @@ TEST_F(UpgradeTest, DeadMemberHoldsTheClusterVersionUntilItIsRemoved) {
   EXPECT_EQ(get_status().cluster_version, 2);
   decommission_node(3);
   EXPECT_EQ(get_status().cluster_version, 3);
+}
+
+TEST_F(UpgradeTest, NewNameAvoidsTheIdOfALostName) { EXPECT_FALSE(is_lost_name_id_reused(4)); }
+
+// Expected failure: keys contain only the ID, so the new edge type gets the lost type's edges.
+// See journal/edge-type-ids.md.
+TEST_F(UpgradeTest, NewNameAvoidsTheIdOfALostNameBelowVersion4) {
+  const bool is_reused = is_lost_name_id_reused(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reused), "is_reused");
 }
 
 using UpgradeDeathTest = ClusterFixture;

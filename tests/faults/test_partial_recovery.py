@@ -268,7 +268,24 @@ def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory
     node.start()
     assert "checksum mismatch" in node.read_log()
     assert recover_shards(cluster) == 1
-    assert is_key_readable(cluster)
+    assert node.connect().execute_command("KV.GET", "key") == b"value"
+
+
+def test_destroyed_change_files_cause_no_wrong_reply(
+    create_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    node = cluster.nodes[0]
+    node.connect().execute_command("KV.PUT", "key", "value")
+    add_edges_and_kill(cluster)
+    overwrite_files(node.data_directory.glob("store/changes/*"))
+    node.start()
+    assert recover_shards(cluster) == 1
+    pipeline = node.connect().pipeline(transaction=False)
+    pipeline.execute_command("KV.GET", "key").execute_command("EDGE.DEGREE", "follow", "OUT", 0)
+    replies = pipeline.execute(raise_on_error=False)
+    for reply, expected in zip(replies, [b"value", 100], strict=True):
+        assert reply == expected or str(reply).startswith("UNAVAILABLE")
 
 
 def list_tables(cluster: Cluster) -> list[Path]:

@@ -133,6 +133,8 @@ def test_type_that_only_a_cache_has_keeps_its_edges(
     for node in (graph_node, metadata_node):
         assert execute_when_available(node, "EDGE.GET", "subscribe", 1, 2) is None
         assert list_sources(node) == {(b"block", 1), (b"subscribe", 3)}
+        assert execute_when_available(node, "EDGE.GET", "block", 1, 2) is not None
+        assert execute_when_available(node, "EDGE.GET", "block", 3, 4) is None
 
 
 def test_edges_of_a_lost_type_return_with_its_name(

@@ -1,6 +1,7 @@
 #include "bulk/edge_list/edge_list_reader.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
 
@@ -417,6 +418,20 @@ TEST_F(EdgeListReaderTest, RefusesRoundedIdsBesideExactOnes) {
   }
   EXPECT_EQ(
       read_edges("1234567890123450000,1\n" + repeat_row("123456789012345000{},1\n", 5)).size(), 6);
+}
+
+// Expected failures: each file is also a valid edge list. See journal/import-misreads.md.
+TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
+  for (const char* text : {
+           "5001,700\n5002,815\n5003,700\n",                  // Row IDs that start high
+           "1,700\n14,815\n37,700\n",                         // Row IDs with gaps
+           "1234567890123450000,1\n2234567890123456789,2\n",  // One rounded ID
+           "src,dst,date,slot\n1,2,2024-01-15,10\n",          // Hours under an unknown name
+       }) {
+    SCOPED_TRACE(text);
+    const bool is_refused = !read_text(text).errors.empty();
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
+  }
 }
 
 TEST_F(EdgeListReaderTest, IgnoresRatingsWithoutHeader) {

@@ -18,6 +18,7 @@ struct TestNetwork {
   std::map<NodeId, TestEndpoint*> endpoints;
   simulation::DelayRange delay{100us, 1ms};
   Duration cluster_time_offset{};
+  rpc::ClusterVersion cluster_version = rpc::VersionRange().max_version;
   bool drops_calls = false;
 };
 
@@ -75,9 +76,7 @@ class TestEndpoint final : public rpc::Endpoint {
   rpc::Uptime get_uptime() const override {
     return rpc::Uptime(get_cluster_time().time_since_epoch());
   }
-  rpc::ClusterVersion get_cluster_version() const override {
-    return rpc::VersionRange().max_version;
-  }
+  rpc::ClusterVersion get_cluster_version() const override { return network_.cluster_version; }
   ClusterTime get_cluster_time() const override {
     return ClusterTime(network_.scheduler.get_elapsed_time() + network_.cluster_time_offset);
   }

@@ -344,11 +344,16 @@ TEST_F(WriteExpiryTest, GivesLaterPipelinesAnEqualShareOfTheWindows) {
     send_commands(connect_client(), repeat_command(format, 16 * window_request_count));
   }
   EXPECT_LE(started_requests.size(), (5 * window_request_count) + (32 * client_count));
-  for (size_t step = 0; step < 8 * client_count; ++step) {
-    complete_requests(fmt::format("client{}", step % client_count));
+  for (size_t round = 0; round <= 8; ++round) {
+    // The first pipelines need two rounds to release what exceeds their shares.
+    const size_t min_request_count = round < 2 ? 32 : 4 * window_request_count / client_count;
+    for (size_t index = 0; index < client_count; ++index) {
+      const std::string label = fmt::format("client{}", index);
+      EXPECT_GE(std::ranges::count(get_started_labels(), label), min_request_count)
+          << label << " in round " << round;
+      complete_requests(label);
+    }
   }
-  EXPECT_GE(std::ranges::count(get_started_labels(), "client7"),
-            4 * window_request_count / client_count);
 }
 
 TEST_F(WriteExpiryTest, StopsWithholdingRepliesWhenTheBackpressureEnds) {
