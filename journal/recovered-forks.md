@@ -35,3 +35,7 @@ recoveries. `RecoveredForkTest` has the expected failures.
 **Cost.** A node that starts beside an uninformed peer serves 3 s later. If both lost nodes return at once, they
 stop a lone survivor that was restored and has restarted. The hello uses four bytes that were zero, so earlier
 releases connect, and give no such protection. Speed was not measured.
+
+**Still open.** An independent test found that a store which exits in this way is accepted at its 65th start, so a supervisor's
+restarts roll the cluster back. `ProgressFiles::add_start` keeps 64 starts. Once all are refused ones, the peers' record precedes
+them and counts as consistent. `KnownIssue/RestartedForkTest` is the expected failure.

@@ -22,3 +22,12 @@ have reported. That fix has not been attempted.
 `KnownIssueRestored/FormerMembersTest` in `tests/cluster/restored_replica_test.cc` expects the stale read and a lost
 write. In its schedule D's history prevails, so the write from D's absence is the lost one.
 `Intact/FormerMembersTest` restores only C, and loses nothing.
+
+## Former members that reach no other node
+
+The same independent test moved all three replicas, and started the three restored nodes while the four others were paused.
+They returned old values, and acknowledged writes that were then lost. If their obsolete shard split meanwhile, its
+greater epoch won, and all seven nodes returned old values.
+
+By reading, a group whose voters are all quarantined waits for no other member, unlike a sole voter. This is open too, and
+no fix has been attempted. `IsolatedFormerMembersNeitherServeNorSplit` in the same suites expects both failures.

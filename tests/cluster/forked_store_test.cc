@@ -25,6 +25,7 @@ struct ForkScenario {
   bool is_original_replaced = false;   // Likewise: node 0 gets an empty disk, and so a new ID.
   bool is_isolated_at_first = false;   // The fork starts twice before it reaches a peer.
   bool is_last_node_late = false;      // If all nodes restart, it starts 8 s after the others.
+  int recovered_write_count = 1;       // How often the test writes each key after `shard recover`.
 };
 
 class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
@@ -62,7 +63,9 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
                     0, &Administration::recover_shards)
                     .ok());
     simulation_.run_for(20s);
-    put_all_keys("from the restore test");
+    for (int count = 0; count < GetParam().recovered_write_count; ++count) {
+      put_all_keys("from the restore test");
+    }
     crash_all_nodes();
   }
 
@@ -275,6 +278,34 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, RecoveredForkTest,
                               .missing_copy_count = 2,
                               .starts_empty_nodes = false,
                               .is_last_node_late = true}}));
+
+class RestartedForkTest : public ForkedStoreTest {};
+
+// An expected failure: refused starts evict the store's records of its last 64 starts.
+// See journal/recovered-forks.md.
+TEST_P(RestartedForkTest, RefusedForkStaysRefused) {
+  start_node_on_fork();
+  int refusal_count = 0;
+  while (refusal_count < 100 && simulation_.run_until([&] { return !exit_reason_.ok(); }, 20s)) {
+    ASSERT_THAT(std::exchange(exit_reason_, {}).ToString(), HasSubstr("empty this data directory"));
+    ++refusal_count;
+    crash_node(0);
+    start_fork();
+  }
+  ASSERT_GE(refusal_count, 60);
+  const bool has_kept_history = std::ranges::all_of(get_status(1).shards, [](const auto& shard) {
+    return shard.status.route.descriptor.epoch < kv::recovery_epoch_increment;
+  });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_history), "has_kept_history");
+}
+
+INSTANTIATE_TEST_SUITE_P(KnownIssue, RestartedForkTest,
+                         testing::Values(ForkScenario{.test_level = RestoreLevel::Block,
+                                                      .restore_level = RestoreLevel::Block,
+                                                      .test_round_count = 0,
+                                                      .missing_copy_count = 2,
+                                                      .starts_empty_nodes = false,
+                                                      .recovered_write_count = 20}));
 
 class ForkedMinorityTest : public ForkedStoreTest {};
 

@@ -114,37 +114,43 @@ TEST_F(RestoredReplicaTest, RemnantOfAnEarlierReplicaEndsNoQuarantine) {
   EXPECT_EQ(get_value(1, "key").value_or("error"), "new");
 }
 
-// The voters change from {A, B, C} to {C, D, E}. Only C and D get a write, and C is restored from
-// a copy that precedes the change. The parameter is whether A and B are restored too.
-class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<bool> {};
-
-TEST_P(FormerMembersTest, RestoredVoterWaitsForTheCurrentVoters) {
-  create_cluster_with_key(7, /*replication_factor=*/3);
-  const std::vector<size_t> old_voters = list_voter_indexes(get_shard());
-  std::vector<size_t> other_nodes;
-  std::map<size_t, DiskImage> images;
-  for (size_t index = 0; index < nodes_.size(); ++index) {
-    if (contains(old_voters, index)) {
-      images[index] = nodes_[index].machine.disk.copy_image();
-    } else {
-      other_nodes.push_back(index);
+// The parameter is whether the shard's former members are restored from before its move.
+class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<bool> {
+ protected:
+  void SetUp() override {
+    create_cluster_with_key(7, /*replication_factor=*/3);
+    old_voters_ = list_voter_indexes(get_shard());
+    for (size_t index = 0; index < nodes_.size(); ++index) {
+      if (contains(old_voters_, index)) {
+        images_[index] = nodes_[index].machine.disk.copy_image();
+      } else {
+        other_nodes_.push_back(index);
+      }
     }
   }
-  const size_t intact_voter = other_nodes.at(2);
-  const size_t lagging_voter = other_nodes.at(3);
-  move_replica(old_voters.at(0), intact_voter);
-  move_replica(old_voters.at(1), lagging_voter);
+
+  std::vector<size_t> old_voters_;
+  std::vector<size_t> other_nodes_;
+  std::map<size_t, DiskImage> images_;
+};
+
+// The voters change from {A, B, C} to {C, D, E}. Only C and D get a write, and C is restored.
+TEST_P(FormerMembersTest, RestoredVoterWaitsForTheCurrentVoters) {
+  const size_t intact_voter = other_nodes_.at(2);
+  const size_t lagging_voter = other_nodes_.at(3);
+  move_replica(old_voters_.at(0), intact_voter);
+  move_replica(old_voters_.at(1), lagging_voter);
   crash_node(lagging_voter);
   ASSERT_EQ(put_value(intact_voter, "key", "new"), absl::OkStatus());
 
   crash_node(intact_voter);
-  for (const size_t index : old_voters) {
+  for (const size_t index : old_voters_) {
     crash_node(index);
-    if (!GetParam() && index != old_voters.at(2)) continue;
-    nodes_[index].machine.disk.restore_image(images[index], simulation::RestoreLevel::File);
+    if (!GetParam() && index != old_voters_.at(2)) continue;
+    nodes_[index].machine.disk.restore_image(images_[index], simulation::RestoreLevel::File);
   }
   start_node(lagging_voter);
-  for (const size_t index : old_voters) start_node(index);
+  for (const size_t index : old_voters_) start_node(index);
   simulation_.run_for(15s);
   const bool is_read_stale = get_value(lagging_voter, "key").value_or("error") == "old";
   const bool is_acknowledged = put_value(lagging_voter, "key2", "later").ok();
@@ -162,6 +168,36 @@ TEST_P(FormerMembersTest, RestoredVoterWaitsForTheCurrentVoters) {
   } else {
     EXPECT_FALSE(is_read_stale);
     EXPECT_FALSE(is_write_lost);
+  }
+}
+
+TEST_P(FormerMembersTest, IsolatedFormerMembersNeitherServeNorSplit) {
+  const ShardId shard_id = get_shard().id;
+  for (size_t index = 0; index < old_voters_.size(); ++index) {
+    move_replica(old_voters_[index], other_nodes_[index]);
+  }
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  for (const size_t index : other_nodes_) nodes_[index].runtime->pause();
+  for (const size_t index : old_voters_) {
+    crash_node(index);
+    if (!GetParam()) continue;
+    nodes_[index].machine.disk.restore_image(images_[index], simulation::RestoreLevel::File);
+  }
+  for (const size_t index : old_voters_) start_node(index);
+  simulation_.run_for(15s);
+  const bool is_read_stale = get_value(old_voters_[0], "key").value_or("error") == "old";
+  administer<absl::Status>(old_voters_[0], &Administration::split_shard, shard_id, "kkez")
+      .IgnoreError();
+  for (const size_t index : other_nodes_) nodes_[index].runtime->resume();
+  simulation_.run_for(30s);
+  const std::string value = get_value(other_nodes_[0], "key").value_or("error");
+  if (GetParam()) {
+    // Expected failures: see journal/restored-former-members.md.
+    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "Which is: \"old\"");
+  } else {
+    EXPECT_FALSE(is_read_stale);
+    EXPECT_EQ(value, "new");
   }
 }
 

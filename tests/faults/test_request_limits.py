@@ -6,25 +6,43 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster
+from known_issues import detect_known_issue, expect_known_issue
 from raw_client import RawClient
 from test_memory import read_memory_mib
 
 
-def test_lookups_of_an_unknown_type_end_at_the_deadline(
-    create_cluster: Callable[..., Cluster],
-) -> None:
-    cluster = create_cluster(3)
+def connect_without_majority(cluster: Cluster) -> RawClient:
     cluster.start()
     cluster.initialize()
     cluster.wait_until_healthy()
     for node in cluster.nodes[1:]:
         node.kill()
-    with RawClient(cluster.nodes[0]) as client:
+    return RawClient(cluster.nodes[0])
+
+
+def test_lookups_of_an_unknown_type_end_at_the_deadline(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    with connect_without_majority(create_cluster(3)) as client:
         start_time = time.monotonic()
         client.socket.sendall(b"EDGE.ADD unknown 1 2\nEDGE.GET unknown 1 2\n")
         for _ in range(2):
             assert client.read_reply().startswith(b"-UNAVAILABLE")
         assert time.monotonic() - start_time < 5.3
+
+
+@expect_known_issue("EDGE.TYPES refreshes the metadata without the request's deadline")
+def test_pipelined_type_listings_end_at_the_deadline(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    with connect_without_majority(create_cluster(3)) as client:
+        start_time = time.monotonic()
+        client.socket.sendall(b"EDGE.TYPES\nHELLO 4\nEDGE.TYPES\n")
+        for prefix in (b"-UNAVAILABLE", b"-NOPROTO", b"-UNAVAILABLE"):
+            assert client.read_reply().startswith(prefix)
+        elapsed_seconds = time.monotonic() - start_time
+    with detect_known_issue():
+        assert elapsed_seconds < 5.3
 
 
 def test_many_cursor_requests_for_a_hub_stay_within_the_memory_limit(
