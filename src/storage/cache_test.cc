@@ -266,6 +266,8 @@ TEST_F(CacheTest, RecoversFromPartialCheckpoints) {
   ASSERT_TRUE(file.write_to(*batch).ok() && batch->commit().ok());
   EXPECT_EQ(scan_engine(), model);
   ASSERT_TRUE(machine_.disk.remove_path("changes").ok());
+  EXPECT_EQ(file.write_to(*engine_->create_batch()), absl::OkStatus());
+  ASSERT_TRUE(machine_.disk.remove_path("changes" + std::string(change_file_copy_suffix)).ok());
   EXPECT_TRUE(absl::IsDataLoss(file.write_to(*engine_->create_batch())));
 }
 
