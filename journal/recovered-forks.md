@@ -36,6 +36,6 @@ recoveries. `RecoveredForkTest` has the expected failures.
 stop a lone survivor that was restored and has restarted. The hello uses four bytes that were zero, so earlier
 releases connect, and give no such protection. Speed was not measured.
 
-**Still open.** An independent test found that a store which exits in this way is accepted at its 65th start, so a supervisor's
-restarts roll the cluster back. `ProgressFiles::add_start` keeps 64 starts. Once all are refused ones, the peers' record precedes
-them and counts as consistent. `KnownIssue/RestartedForkTest` is the expected failure.
+An independent test found that a store which exits in this way was accepted at its 65th start, so a supervisor's restarts
+rolled the cluster back: the refused starts had evicted the store's records of earlier ones. The exit now leaves a mark that
+refuses every start until an operator deletes it. The test is `RestartedForkTest`.

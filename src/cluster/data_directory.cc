@@ -170,10 +170,22 @@ absl::Status DataDirectory::remove_outdated_mark() const {
 
 // A supervisor would otherwise restart the process until the node's own one is down.
 absl::Status DataDirectory::mark_duplicate(std::string_view reason) const {
-  const std::string message = fmt::format(
+  return refuse_later_starts(fmt::format(
       "{} {}. Run the node on its other data directory; only if that is lost, create the empty "
       "file store/{} in this one",
-      path_, reason, outdated_file_name);
+      path_, reason, outdated_file_name));
+}
+
+// A supervisor would otherwise restart the process until the peers can no longer refute it.
+absl::Status DataDirectory::mark_recovery_refused() const {
+  return refuse_later_starts(fmt::format(
+      "a majority of the earlier peers runs without this store's `shard recover`. If that was a "
+      "restore test, empty this data directory. Otherwise stop those nodes, delete {}, start this "
+      "node, and then start them one at a time",
+      get_path(duplicate_file_name)));
+}
+
+absl::Status DataDirectory::refuse_later_starts(const std::string& message) const {
   RETURN_IF_ERROR(file_system_.write_file(get_path(duplicate_file_name), message));
   return absl::FailedPreconditionError(message);
 }

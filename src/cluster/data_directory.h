@@ -52,6 +52,7 @@ class DataDirectory {
   // Records that the node has run on another copy of this store. Until an operator creates the
   // outdated mark, open_store() then fails with the result of this call, which is never OK.
   absl::Status mark_duplicate(std::string_view reason) const;
+  absl::Status mark_recovery_refused() const;
   // Makes the next open_store() return DataLoss, and retire_store() move the store to `superseded`.
   absl::Status mark_forked() const;
 
@@ -93,6 +94,7 @@ class DataDirectory {
   absl::Status write_identity() const;
   absl::StatusOr<bool> is_store_empty(const std::vector<std::string>& file_names) const;
   absl::Status create_store(NodeId id);
+  absl::Status refuse_later_starts(const std::string& message) const;
   absl::Status load_store(const std::vector<std::string>& file_names);
   absl::Status validate_removal(const std::string& store_path, const ClusterView& cluster) const;
   std::string get_marker_path() const;

@@ -155,6 +155,11 @@ class ClusterNode final : public Node {
         .on_store_confirmed = [this](NodeId peer) { unconfirmed_peers_.erase(peer); },
         .on_store_disputed = [this] { is_store_disputed_ = true; },
         .on_store_forked = [this] { discard_forked_store(); },
+        .on_recovery_refused =
+            [this] {
+              if (!std::exchange(is_store_marked_, true))
+                runtime_.request_stop(directory_.mark_recovery_refused());
+            },
         .on_process_duplicated =
             [this](NodeId peer) {
               stop_as_duplicate(

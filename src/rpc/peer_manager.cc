@@ -226,12 +226,7 @@ absl::Status PeerManager::check_local_store(Peer& peer, const Hello& remote) {
       options.on_store_forked();
       break;
     case HistoryDecision::LocalRecoveryIsRefused:
-      local_.get_runtime().request_stop(
-          absl::FailedPreconditionError("a majority of the earlier peers runs without this store's "
-                                        "`shard recover`. If that was a "
-                                        "restore test, empty this data directory. Otherwise stop "
-                                        "those nodes, start this one, and "
-                                        "then start them one at a time"));
+      options.on_recovery_refused();
       break;
     case HistoryDecision::Refuse:
       break;

@@ -93,6 +93,8 @@ struct TransportOptions {
   // These run on reactor 0; see HistoryChecker. No message flows to the peers that say so.
   std::function<void()> on_store_disputed = [] {};  // It must not serve before a later verdict.
   std::function<void()> on_store_forked = [] {};
+  // A majority of the known peers runs without the recovery that this store knows of.
+  std::function<void()> on_recovery_refused = [] {};
   std::function<void(NodeId)> on_process_duplicated = [](NodeId /*peer*/) {};
 
   // A connection that still has more unsent bytes when a message is added is reset, as is one that

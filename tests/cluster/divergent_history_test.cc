@@ -316,6 +316,7 @@ TEST_F(DivergentHistoryTest, RestoredSurvivorKeepsItsRecoveryBesideAReturningMaj
   ASSERT_THAT(reason.ToString(), testing::HasSubstr("start them one at a time"));
 
   for (const size_t index : {0, 1, 2}) crash_node(index);
+  ASSERT_EQ(get_disk(0).remove_path("/data/store/duplicate"), absl::OkStatus());
   for (const size_t index : {0, 1, 2}) {
     start_node(index);
     simulation_.run_for(10s);

@@ -281,25 +281,18 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, RecoveredForkTest,
 
 class RestartedForkTest : public ForkedStoreTest {};
 
-// An expected failure: refused starts evict the store's records of its last 64 starts.
-// See journal/recovered-forks.md.
 TEST_P(RestartedForkTest, RefusedForkStaysRefused) {
   start_node_on_fork();
-  int refusal_count = 0;
-  while (refusal_count < 100 && simulation_.run_until([&] { return !exit_reason_.ok(); }, 20s)) {
-    ASSERT_THAT(std::exchange(exit_reason_, {}).ToString(), HasSubstr("empty this data directory"));
-    ++refusal_count;
+  ASSERT_TRUE(simulation_.run_until([&] { return !exit_reason_.ok(); }, 20s));
+  for (int start_count = 0; start_count < 100; ++start_count) {
     crash_node(0);
-    start_fork();
+    ASSERT_THAT(try_start_node(0).ToString(), HasSubstr("empty this data directory"));
   }
-  ASSERT_GE(refusal_count, 60);
-  const bool has_kept_history = std::ranges::all_of(get_status(1).shards, [](const auto& shard) {
-    return shard.status.route.descriptor.epoch < kv::recovery_epoch_increment;
-  });
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_kept_history), "has_kept_history");
+  crash_node(0);
+  expect_all_keys("new", 1);
 }
 
-INSTANTIATE_TEST_SUITE_P(KnownIssue, RestartedForkTest,
+INSTANTIATE_TEST_SUITE_P(AttachedVolume, RestartedForkTest,
                          testing::Values(ForkScenario{.test_level = RestoreLevel::Block,
                                                       .restore_level = RestoreLevel::Block,
                                                       .test_round_count = 0,
