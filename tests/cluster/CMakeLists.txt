@@ -1,1 +1,2 @@
-add_layer(cluster_scenarios DEPENDS hivegraph_cluster hivegraph_simulated_runtime)
+add_layer(cluster_scenarios DEPENDS hivegraph_cluster hivegraph_simulated_runtime
+  TEST_SHARD_COUNT 12)
