@@ -31,3 +31,13 @@ just before the partial checkpoints, so that the overwritten files could hold th
 
 This is part of store version 5. Change files take twice the writes, syncs and disk space, and each commit of the engine
 writes one more table. The effect on speed is unmeasured.
+
+## Still open
+
+An independent test of this fix found three gaps. Their causes come from reading, and no fix has been attempted.
+
+| Symptom | Cause | Expected failure |
+|---|---|---|
+| Damage to a record's copy, and any time later in that run to the record, leaves nothing to recover. | Only a start rewrites the copies. The scrubber does not read them. | `test_damaged_record_copies_are_rewritten` |
+| An unreadable sector of a change file prevents every start. | `ChangeFile::read_extent` returns the error without trying the copy. | `test_node_starts_from_the_copy_of_an_unreadable_change_file` |
+| After `verify`, the loss of both change files costs shards that had no write. | A checksum entry counts as a write until the next full checkpoint. | `test_damaged_change_file_costs_no_other_shard` |

@@ -34,3 +34,9 @@ request, and four times a second; that was not measured.
 If the wall clocks stop too, and are corrected only later, the nodes' inputs at the resumption equal those of an execution
 without a suspension, in which the write must apply. If only some are right at once, the inputs equal those of a step
 of these clocks, which must cause no error. `WriteExpiresInASuspensionThatAlsoStopsWallClocks` is the expected failure.
+
+## Still open
+
+An independent test stepped all clocks by 2 s, and 20 s later one of them by 1 h. A peer reports only the age of its jump,
+so the first step confirmed the second, and the writes in flight on all nodes got `UNAVAILABLE`. Bounding the correction by the
+peers' durations has not been attempted. `StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged` is the expected failure.

@@ -1,4 +1,6 @@
 // Recoveries that combine the logs and the rows of several stores.
+#include <gtest/gtest-spi.h>
+
 #include "cluster/recovery_fixture.h"
 
 namespace hivegraph::cluster {
@@ -167,6 +169,39 @@ TEST_F(RecoveryTest, RemnantIsSavedAfterARecoveryFromAnOlderCopy) {
     return file.first.starts_with("/data/superseded/") &&
            file.second.content.find("acknowledged-value") != std::string::npos;
   }));
+}
+
+class SecondRecoveryTest : public RecoveryTest {
+ protected:
+  void retire_stores_and_recover() {
+    for (const size_t index : {0, 1, 2}) {
+      crash_node(index);
+      invalidate_store(index);
+    }
+    for (const size_t index : {0, 1, 2}) start_node(index);
+    EXPECT_GT(recover_shards(0), 0);
+  }
+
+  // Returns the final value of a key that is written between two recoveries.
+  std::string write_between_recoveries(Duration uptime) {
+    create_loaded_cluster();
+    EXPECT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+    retire_stores_and_recover();
+    EXPECT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+    simulation_.run_for(uptime);
+    retire_stores_and_recover();
+    return get_value(0, "key").value_or("error");
+  }
+};
+
+TEST_F(SecondRecoveryTest, UsesTheNewerStoresOfRegisteredNodes) {
+  EXPECT_EQ(write_between_recoveries(10s), "new");
+}
+
+// Expected failure: see journal/second-recovery.md.
+TEST_F(SecondRecoveryTest, UsesTheNewerStoresOfUnregisteredNodes) {
+  const std::string value = write_between_recoveries(0s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "Which is: \"old\"");
 }
 
 }  // namespace

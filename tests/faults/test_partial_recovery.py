@@ -250,7 +250,13 @@ def test_node_starts_from_the_copy_of_a_damaged_change_file(create_cluster: Clus
     check_edges(cluster, properties_by_source)
 
 
-def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory) -> None:
+@pytest.mark.parametrize(
+    "is_verified",
+    [False, pytest.param(True, marks=expect_known_issue("a checksum entry counts as a write"))],
+)
+def test_damaged_change_file_costs_no_other_shard(
+    create_cluster: ClusterFactory, is_verified: bool
+) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
     node = cluster.nodes[0]
     client = cluster.connect()
@@ -263,11 +269,15 @@ def test_damaged_change_file_costs_no_other_shard(create_cluster: ClusterFactory
     node.stop()
     cluster.server_arguments[-1] = "--checkpoint-log-mib=1"
     node.start()
+    if is_verified:
+        cluster.run("verify")
     add_edges_and_kill(cluster)
     overwrite_files(node.data_directory.glob("store/changes/*"))
     node.start()
     assert "checksum mismatch" in node.read_log()
     assert recover_shards(cluster) == 1
+    with detect_known_issue():
+        assert is_key_readable(cluster)
     assert node.connect().execute_command("KV.GET", "key") == b"value"
 
 

@@ -1,0 +1,72 @@
+"""Damage to change files and replica records that their second copies should cover."""
+
+import time
+
+import pytest
+from file_faults import FileFaults
+from harness import Cluster
+from known_issues import detect_known_issue, expect_known_issue
+from test_partial_recovery import (
+    ClusterFactory,
+    add_edges_and_kill,
+    check_edges,
+    list_tables,
+    recover_shards,
+    start_cluster,
+)
+
+
+def damage_newest_table(cluster: Cluster, key_prefix: bytes) -> None:
+    path = max(path for path in list_tables(cluster) if key_prefix in path.read_bytes()[:16])
+    with path.open("r+b") as file:
+        file.write(b"?" * 16)
+
+
+@expect_known_issue("a read error in a change file does not lead to its copy")
+def test_node_starts_from_the_copy_of_an_unreadable_change_file(
+    create_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    properties_by_source = add_edges_and_kill(cluster)
+    [node] = cluster.nodes
+    faults = FileFaults(node)
+    faults.set_rule("read", "fail", "/changes/0$")
+    try:
+        node.start()
+        cluster.run("status", "--wait-healthy", "--timeout=20")
+    finally:
+        with detect_known_issue():
+            assert node.is_running() or "changes/0': Input/output error" not in node.read_log()
+    assert faults.count_faults() > 0
+    check_edges(cluster, properties_by_source)
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [True, pytest.param(False, marks=expect_known_issue("only a start rewrites damaged copies"))],
+)
+def test_damaged_record_copies_are_rewritten(
+    create_cluster: ClusterFactory, is_restarted: bool
+) -> None:
+    cluster = start_cluster(
+        create_cluster, 1, "--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"
+    )
+    [node] = cluster.nodes
+    node.connect().execute_command("KV.PUT", "key", "value")
+    time.sleep(3)
+    node.pause()
+    node.wait_until_paused()
+    damage_newest_table(cluster, b"yr")
+    node.resume()
+    if is_restarted:
+        node.restart()
+    for index in range(20):
+        node.connect().execute_command("KV.PUT", index, "value")
+        time.sleep(0.5)
+    node.kill()
+    damage_newest_table(cluster, b"xr")
+    (node.data_directory / "store/invalid").write_text("damaged")
+    node.start()
+    with detect_known_issue():
+        assert recover_shards(cluster) == 0
+    assert node.connect().execute_command("KV.GET", "key") == b"value"
