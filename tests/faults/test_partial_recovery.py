@@ -2,6 +2,7 @@
 
 import random
 import secrets
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
@@ -223,6 +224,16 @@ def add_edges_and_kill(cluster: Cluster) -> dict[int, str]:
             ("EDGE.ADD", "follow", source, target, "PROPS", properties) for target in range(100)
         ]
         execute_pipeline(client, commands)
+
+    def have_checkpoints_finished() -> bool:
+        checkpoint_count = client.info()["partial_checkpoints_total"]
+        time.sleep(1)
+        return (
+            client.info()["partial_checkpoints_total"] == checkpoint_count >= cluster.thread_count
+        )
+
+    # A start reads a change file only if a committed checkpoint refers to it.
+    wait_until(have_checkpoints_finished, "the partial checkpoints have finished")
     cluster.nodes[0].kill()
     return properties_by_source
 
