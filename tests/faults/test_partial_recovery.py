@@ -215,7 +215,7 @@ def test_retired_log_supplies_the_writes_after_a_split(create_cluster: ClusterFa
     assert node.connect().execute_command("KV.GET", "z") == b"value"
 
 
-def add_edges_and_kill(cluster: Cluster) -> dict[int, str]:
+def add_edges_and_kill(cluster: Cluster, waits_for_checkpoints: bool = True) -> dict[int, str]:
     """Leaves change files on the only node. Returns the properties of each source's edges."""
     client = cluster.connect()
     properties_by_source = {source: secrets.token_hex(500) for source in range(30)}
@@ -233,7 +233,8 @@ def add_edges_and_kill(cluster: Cluster) -> dict[int, str]:
         )
 
     # A start reads a change file only if a committed checkpoint refers to it.
-    wait_until(have_checkpoints_finished, "the partial checkpoints have finished")
+    if waits_for_checkpoints:
+        wait_until(have_checkpoints_finished, "the partial checkpoints have finished")
     cluster.nodes[0].kill()
     return properties_by_source
 
@@ -251,9 +252,12 @@ def overwrite_files(paths: Iterable[Path]) -> None:
     assert sum(path.write_bytes(b"?" * path.stat().st_size) for path in paths) > 0
 
 
-def test_node_starts_from_the_copy_of_a_damaged_change_file(create_cluster: ClusterFactory) -> None:
+@pytest.mark.parametrize("waits_for_checkpoints", [False, True])
+def test_node_starts_from_the_copy_of_a_damaged_change_file(
+    create_cluster: ClusterFactory, waits_for_checkpoints: bool
+) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster)
+    properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
     node = cluster.nodes[0]
     overwrite_files(node.data_directory.glob("store/changes/[0-9]"))
     node.start()
@@ -314,11 +318,12 @@ def list_tables(cluster: Cluster) -> list[Path]:
 
 
 @pytest.mark.parametrize("key_prefix", [b"xr", b"yr"], ids=["records", "copies"])
+@pytest.mark.parametrize("waits_for_checkpoints", [False, True])
 def test_damaged_replica_records_cost_no_edge(
-    create_cluster: ClusterFactory, key_prefix: bytes
+    create_cluster: ClusterFactory, key_prefix: bytes, waits_for_checkpoints: bool
 ) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster)
+    properties_by_source = add_edges_and_kill(cluster, waits_for_checkpoints)
     overwrite_files(path for path in list_tables(cluster) if key_prefix in path.read_bytes()[:16])
     cluster.nodes[0].start()
     assert ("store is unusable" in cluster.nodes[0].read_log()) == (key_prefix == b"xr")
