@@ -21,7 +21,7 @@ Independent tests of the data tools collected 15 small files that were misread, 
 **What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
 valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
-ordinary files. Hours in a column with an unknown name likewise look like any other small integers.
+ordinary files. Hours or zone offsets in a column with an unknown name likewise look like any other small integers.
 `RefusesUndecidableFiles` has the expected failures.
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the

@@ -11,3 +11,4 @@ Such a checkpoint now waits for at most 1.5 s, until the garbage reaches twice t
 covers the policy. Under sustained overload the tables can now take about 2 times the live data instead of 1.65.
 
 Writes that stay faster than the compactions still reach a hard limit, where they can time out.
+`test_overwrites_succeed_during_compactions` has that as an expected failure, beside a control without the delay.

@@ -427,6 +427,7 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
            "1,700\n14,815\n37,700\n",                         // Row IDs with gaps
            "1234567890123450000,1\n2234567890123456789,2\n",  // One rounded ID
            "src,dst,date,slot\n1,2,2024-01-15,10\n",          // Hours under an unknown name
+           "src,dst,date,shift\n1,2,2024-01-15 10:30,-5\n",   // Zones under an unknown name
        }) {
     SCOPED_TRACE(text);
     const bool is_refused = !read_text(text).errors.empty();
