@@ -1,33 +1,30 @@
-# Restored former members end a current voter's quarantine
+# Restored former members of a moved shard served old data
 
-An independent test of restores found this in 3 of 3 runs. It is open, and the previous release has it too.
+**Found by** an independent test of restores, in 3 of 3 runs. The previous release has the bug too.
 
-## Symptom
+**Symptom.** Nodes A, B and C were copied while they held a shard, and restored after it had moved.
 
-Nodes A, B and C were copied while they held a shard, which then moved to C, D and E. Only C and D received 200 writes.
-With D down, A, B and C were restored. C and E elected a leader at once, and every node returned the old values. When D
-returned, its replica went to `superseded/` with those writes.
+| Current voters | Unreachable | Result |
+|---|---|---|
+| C, D and E | D | Every node returned old values. D's replica went to `superseded/` with 200 acknowledged writes. |
+| D, E and F | All three | A, B and C returned old values, and acknowledged writes that were then lost. If their obsolete shard split, its greater epoch hid the current one on all nodes. |
 
-## Cause
+**Cause.** A quarantine ended once every voter of the restored configuration had reported. If a majority of them is
+quarantined, no reporter need remember that the configuration was replaced. Only sole voters were checked for that.
 
-By reading, `Quarantine` asks the voters of the restored log's configuration. The reports of A and B, which are
-quarantined themselves, complete that set. C leaves its quarantine with the vote floor of its copy, and then votes
-under the same replica ID in the current configuration.
+**Fix.** `SoleVoterCheck` now covers every configuration with a quarantined majority. Every member must answer, and no
+newer route of the keys may name a voter outside that configuration. Three rules keep other restores automatic:
 
-## Status and test
+- The configuration is that of the most recent reported log.
+- If another voter has applied a split, only the keys that stayed in the shard count.
+- A new identity at a member's address answers for it, because an emptied node cannot register before the metadata shard serves.
 
-C's node has the newer route by then, so the quarantine could last until the voters of the newest known configuration
-have reported. That fix has not been attempted.
+Tolerating even one unreachable member is unsafe: after a single move it can hold the only current replica.
 
-`KnownIssueRestored/FormerMembersTest` in `tests/cluster/restored_replica_test.cc` expects the stale read and a lost
-write. In its schedule D's history prevails, so the write from D's absence is the lost one.
-`Intact/FormerMembersTest` restores only C, and loses nothing.
+**Tests.** `Restored/FormerMembersTest`, `MemberWithoutASnapshotDoesNotBlockARestore`, and
+`test_isolated_former_members_serve_no_old_value` on real processes. `RecoveryCoversASplitThatOnlyOneCacheHas` relied on
+service while a member was down, so that member now starts once before it returns with the lost route.
 
-## Former members that reach no other node
-
-The same independent test moved all three replicas, and started the three restored nodes while the four others were paused.
-They returned old values, and acknowledged writes that were then lost. If their obsolete shard split meanwhile, its
-greater epoch won, and all seven nodes returned old values.
-
-By reading, a group whose voters are all quarantined waits for no other member, unlike a sole voter. This is open too, and
-no fix has been attempted. `IsolatedFormerMembersNeitherServeNorSplit` in the same suites expects both failures.
+**Cost.** Such a shard resumes 2 to 3 s later, and 1 s more for each level of replayed splits. It needs `shard recover`
+if any member stays down, or if all of its restored voters precede a move and the new voters have no majority. Each waiting node fetches
+every member's replica list once a second; that was not measured on a large cluster. Formats and messages are unchanged.

@@ -87,8 +87,9 @@ class Store {
   // Gives the router `routes`. The local replicas that they supersede never serve again, and the
   // other leaders drop their leader-only state. Returns whether any replica is superseded.
   virtual bool fence_replicas(const std::vector<Route>& routes) = 0;
-  // Lists the quarantined replicas that are their shard's only voter, with the logged
-  // configurations. They stay quarantined until they are passed to confirm_shards().
+  // Lists the replicas for which raft::Quarantine::needs_confirmation() holds, with their
+  // unconfirmed configurations. confirm_shards() ends their quarantines, unless the configuration
+  // has changed.
   virtual std::vector<ShardDescriptor> list_unconfirmed_shards() = 0;
   virtual void confirm_shards(const std::vector<ShardDescriptor>& shards) = 0;
 

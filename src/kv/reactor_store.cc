@@ -205,7 +205,7 @@ std::vector<ShardDescriptor> ReactorStore::list_unconfirmed_shards() {
         !replica->get_raft().needs_confirmation())
       continue;
     shards.push_back(replica->get_descriptor());
-    shards.back().configuration = replica->get_raft().get_configuration();
+    shards.back().configuration = replica->get_raft().get_unconfirmed_configuration();
   }
   return shards;
 }
@@ -213,7 +213,10 @@ std::vector<ShardDescriptor> ReactorStore::list_unconfirmed_shards() {
 void ReactorStore::confirm_shards(const std::vector<ShardDescriptor>& shards) {
   for (const ShardDescriptor& shard : shards) {
     Replica* replica = find_replica(shard.id);
-    if (!replica || !replica->get_raft().needs_confirmation()) continue;
+    if (!replica || !replica->get_raft().needs_confirmation() ||
+        replica->get_raft().get_unconfirmed_configuration() != shard.configuration) {
+      continue;
+    }
     replica->deliver_to_raft([](raft::Raft& raft) { raft.confirm_configuration(); });
   }
 }

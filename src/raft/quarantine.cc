@@ -51,10 +51,7 @@ void Quarantine::add_report(const Message& report) {
 }
 
 bool Quarantine::needs_confirmation() const {
-  return !is_configuration_confirmed_ &&
-         std::ranges::all_of(get_configuration().members, [this](const Member& member) {
-           return member.peer == self_ || member.role == MemberRole::Learner;
-         });
+  return !is_configuration_confirmed_ && has_enough_reports() && can_majority_have_forgotten();
 }
 
 // The other voters can have left their quarantines and elected the leader of `log_term`. Only a
@@ -67,8 +64,7 @@ void Quarantine::start_round(Term log_term) {
 }
 
 std::optional<Position> Quarantine::get_vote_floor() const {
-  if (needs_confirmation()) return std::nullopt;
-  if (!has_enough_reports(VoterSet::Old) || !has_enough_reports(VoterSet::New)) return std::nullopt;
+  if (!has_enough_reports() || needs_confirmation()) return std::nullopt;
   return is_history_refuted() ? std::max(vote_floor_, conflicting_vote_floor_) : vote_floor_;
 }
 
@@ -102,6 +98,10 @@ bool Quarantine::is_report_missing(const Member& member) const {
   return member.peer != self_ && find_reporter(member.peer) == nullptr;
 }
 
+bool Quarantine::has_enough_reports() const {
+  return has_enough_reports(VoterSet::Old) && has_enough_reports(VoterSet::New);
+}
+
 // A quarantined reporter may have forgotten the same entries, so it does not help to intersect the
 // majorities. Once every voter has reported, though, there is nothing more to learn.
 bool Quarantine::has_enough_reports(VoterSet set) const {
@@ -113,9 +113,12 @@ bool Quarantine::has_enough_reports(VoterSet set) const {
 }
 
 Term Quarantine::get_loss_term() const {
-  return can_majority_have_forgotten(VoterSet::Old) || can_majority_have_forgotten(VoterSet::New)
-             ? std::max(last_log_term_, reported_loss_term_)
-             : reported_loss_term_;
+  return can_majority_have_forgotten() ? std::max(last_log_term_, reported_loss_term_)
+                                       : reported_loss_term_;
+}
+
+bool Quarantine::can_majority_have_forgotten() const {
+  return can_majority_have_forgotten(VoterSet::Old) || can_majority_have_forgotten(VoterSet::New);
 }
 
 bool Quarantine::can_majority_have_forgotten(VoterSet set) const {

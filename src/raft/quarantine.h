@@ -26,8 +26,10 @@ class Quarantine {
   // Returns the voters to which a ReportRequest is due.
   std::vector<Peer> take_due_requests(MonotonicTime now);
   void add_report(const Message& report);
-  // Whether no other voter exists that could report. The quarantine then lasts until
-  // confirm_configuration().
+  // That of the most recent log among this one and the reported ones.
+  const Configuration& get_configuration() const;
+  // Whether the reports are complete, but a majority of the voters can have forgotten a change of
+  // the configuration. The quarantine then lasts until confirm_configuration().
   bool needs_confirmation() const;
   void confirm_configuration() { is_configuration_confirmed_ = true; }
   // Returns the most recent reported position once enough voters have reported.
@@ -48,10 +50,11 @@ class Quarantine {
   };
 
   void start_round(Term log_term);
-  const Configuration& get_configuration() const;
   const Reporter* find_reporter(Peer peer) const;
   bool is_report_missing(const Member& member) const;
+  bool has_enough_reports() const;
   bool has_enough_reports(VoterSet set) const;
+  bool can_majority_have_forgotten() const;
   bool can_majority_have_forgotten(VoterSet set) const;
 
   const Log& log_;

@@ -88,6 +88,10 @@ class Raft {
   // See Quarantine. The caller of the second knows that the configuration is current.
   bool needs_confirmation() const { return quarantine_ && quarantine_->needs_confirmation(); }
   void confirm_configuration() { quarantine_->confirm_configuration(); }
+  // Requires needs_confirmation().
+  const Configuration& get_unconfirmed_configuration() const {
+    return quarantine_->get_configuration();
+  }
   // This replica votes only for a log that ends at or after the result.
   Position get_vote_threshold() const;
   // Sets HardState::is_damaged.

@@ -58,6 +58,11 @@ bool TestGroup::run_until(Duration timeout, const std::function<bool()>& is_done
 }
 
 void TestGroup::flush_output(int node) {
+  // The group has no nodes beyond its replicas, so this replaces the survey of the cluster layer.
+  if (Raft& raft = get_raft(node);
+      raft.needs_confirmation() && raft.get_unconfirmed_configuration().members.size() > 1) {
+    raft.confirm_configuration();
+  }
   const bool is_waiting = get_raft(node).is_waiting_leader();
   Output output = get_raft(node).take_output();
   EXPECT_TRUE(!is_waiting || (output.write_sequence == 0 && output.messages.empty()));

@@ -13,18 +13,20 @@ TEST_F(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
   put_all_keys("value");
   ASSERT_TRUE(wait_until_stable(30s));
   std::vector<simulation::DiskImage> images(nodes_.size());
-  for (size_t index = 0; index < 3; ++index)
+  for (size_t index = 0; index < nodes_.size(); ++index)
     images[index] = nodes_[index].machine.disk.copy_image();
   ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, find_shard("k").id, "k\x10"),
             absl::OkStatus());
   simulation_.run_for(2s);
-  images[3] = nodes_[3].machine.disk.copy_image();
+  const simulation::DiskImage image_with_split = nodes_[3].machine.disk.copy_image();
   for (size_t index = 0; index < nodes_.size(); ++index) {
     crash_node(index);
     nodes_[index].machine.disk.restore_image(images[index], simulation::RestoreLevel::File);
   }
-  for (size_t index = 0; index < 3; ++index) start_node(index);
+  for (size_t index = 0; index < nodes_.size(); ++index) start_node(index);
   simulation_.run_for(10s);
+  crash_node(3);
+  nodes_[3].machine.disk.restore_image(image_with_split, simulation::RestoreLevel::File);
   // This change has a greater version than the lost split, so no node pulls the split.
   ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, "new"), absl::OkStatus());
   start_node(3);

@@ -31,6 +31,14 @@ class RestoredReplicaTest : public ClusterFixture {
     simulation_.run_for(3s);
   }
 
+  void recover_shards() {
+    ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+                  0, &Administration::recover_shards)
+                  .status(),
+              absl::OkStatus());
+    simulation_.run_for(5s);
+  }
+
   void restore_node(size_t index, const DiskImage& image) {
     crash_node(index);
     nodes_[index].machine.disk.restore_image(image, simulation::RestoreLevel::File);
@@ -114,11 +122,27 @@ TEST_F(RestoredReplicaTest, RemnantOfAnEarlierReplicaEndsNoQuarantine) {
   EXPECT_EQ(get_value(1, "key").value_or("error"), "new");
 }
 
+TEST_F(RestoredReplicaTest, MemberWithoutASnapshotDoesNotBlockARestore) {
+  create_cluster_with_key(3, /*replication_factor=*/3);
+  add_nodes(1);
+  simulation_.run_for(5s);
+  for (const size_t index : {0, 1, 2, 3}) {
+    crash_node(index);
+    simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
+    disk.restore_image(disk.copy_image(), simulation::RestoreLevel::File);
+  }
+  nodes_[3].machine.disk.wipe_files();
+  for (const size_t index : {0, 1, 2, 3}) start_node(index);
+  simulation_.run_for(15s);
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
+}
+
 // The parameter is whether the shard's former members are restored from before its move.
 class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<bool> {
  protected:
   void SetUp() override {
     create_cluster_with_key(7, /*replication_factor=*/3);
+    shard_id_ = get_shard().id;
     old_voters_ = list_voter_indexes(get_shard());
     for (size_t index = 0; index < nodes_.size(); ++index) {
       if (contains(old_voters_, index)) {
@@ -129,6 +153,18 @@ class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamI
     }
   }
 
+  // Restarts the first `count` former members together.
+  void restart_old_voters(size_t count) {
+    for (const size_t index : std::span(old_voters_).first(count)) {
+      crash_node(index);
+      if (!GetParam()) continue;
+      nodes_[index].machine.disk.restore_image(images_[index], simulation::RestoreLevel::File);
+    }
+    for (const size_t index : std::span(old_voters_).first(count)) start_node(index);
+    simulation_.run_for(15s);
+  }
+
+  ShardId shard_id_{};
   std::vector<size_t> old_voters_;
   std::vector<size_t> other_nodes_;
   std::map<size_t, DiskImage> images_;
@@ -161,48 +197,85 @@ TEST_P(FormerMembersTest, RestoredVoterWaitsForTheCurrentVoters) {
   const bool is_write_lost =
       *value != "new" ||
       (is_acknowledged && get_value(lagging_voter, "key2").value_or("error") != "later");
-  if (GetParam()) {
-    // Expected failures: see journal/restored-former-members.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_write_lost), "is_write_lost");
-  } else {
-    EXPECT_FALSE(is_read_stale);
-    EXPECT_FALSE(is_write_lost);
-  }
+  EXPECT_FALSE(is_read_stale);
+  EXPECT_FALSE(is_write_lost);
 }
 
 TEST_P(FormerMembersTest, IsolatedFormerMembersNeitherServeNorSplit) {
-  const ShardId shard_id = get_shard().id;
   for (size_t index = 0; index < old_voters_.size(); ++index) {
     move_replica(old_voters_[index], other_nodes_[index]);
   }
   ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
   for (const size_t index : other_nodes_) nodes_[index].runtime->pause();
-  for (const size_t index : old_voters_) {
-    crash_node(index);
-    if (!GetParam()) continue;
-    nodes_[index].machine.disk.restore_image(images_[index], simulation::RestoreLevel::File);
-  }
-  for (const size_t index : old_voters_) start_node(index);
-  simulation_.run_for(15s);
+  restart_old_voters(3);
   const bool is_read_stale = get_value(old_voters_[0], "key").value_or("error") == "old";
-  administer<absl::Status>(old_voters_[0], &Administration::split_shard, shard_id, "kkez")
+  administer<absl::Status>(old_voters_[0], &Administration::split_shard, shard_id_, "kkez")
       .IgnoreError();
   for (const size_t index : other_nodes_) nodes_[index].runtime->resume();
   simulation_.run_for(30s);
   const std::string value = get_value(other_nodes_[0], "key").value_or("error");
-  if (GetParam()) {
-    // Expected failures: see journal/restored-former-members.md.
-    EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "Which is: \"old\"");
-  } else {
-    EXPECT_FALSE(is_read_stale);
-    EXPECT_EQ(value, "new");
+  EXPECT_FALSE(is_read_stale);
+  EXPECT_EQ(value, "new");
+}
+
+// The voters change from {A, B, C} to {B, C, D}, so only D remembers the write.
+TEST_P(FormerMembersTest, RestoredVotersWaitForASingleUnreachableMember) {
+  move_replica(old_voters_[0], other_nodes_[0]);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  crash_node(other_nodes_[0]);
+  restart_old_voters(3);
+  EXPECT_NE(get_value(old_voters_[0], "key").value_or("error"), "old");
+  start_node(other_nodes_[0]);
+  simulation_.run_for(15s);
+  EXPECT_NE(get_value(old_voters_[0], "key").value_or("error"), "old");
+  recover_shards();
+  EXPECT_EQ(get_value(old_voters_[0], "key").value_or("error"), "new");
+}
+
+TEST_P(FormerMembersTest, TwoFormerMembersFormNoMajorityWithOneThatMissedTheMove) {
+  crash_node(old_voters_[2]);
+  for (const size_t index : {2, 1, 0}) {
+    ASSERT_EQ(
+        administer<absl::Status>(other_nodes_[0], &Administration::move_replica, shard_id_,
+                                 get_address(old_voters_[index]), get_address(other_nodes_[index])),
+        absl::OkStatus());
+    simulation_.run_for(3s);
   }
+  ASSERT_EQ(put_value(other_nodes_[0], "key", "new"), absl::OkStatus());
+  for (const size_t index : other_nodes_) nodes_[index].runtime->pause();
+  restart_old_voters(2);
+  start_node(old_voters_[2]);
+  simulation_.run_for(15s);
+  EXPECT_NE(get_value(old_voters_[0], "key").value_or("error"), "old");
+  for (const size_t index : other_nodes_) nodes_[index].runtime->resume();
+  simulation_.run_for(15s);
+  EXPECT_EQ(get_value(old_voters_[0], "key").value_or("error"), "new");
+}
+
+TEST_P(FormerMembersTest, RestoredMajorityResumesAfterTheOtherHalfOfASplitHasMoved) {
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, shard_id_, "kkez"),
+            absl::OkStatus());
+  simulation_.run_for(3s);
+  for (const size_t index : {0, 1}) {
+    ASSERT_EQ(
+        administer<absl::Status>(0, &Administration::move_replica, find_shard("kkez").id,
+                                 get_address(old_voters_[index]), get_address(other_nodes_[index])),
+        absl::OkStatus());
+  }
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  restart_old_voters(2);
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "new");
+}
+
+TEST_P(FormerMembersTest, RecoveryEndsTheWaitForALostMember) {
+  crash_node(other_nodes_.back());
+  restart_old_voters(3);
+  recover_shards();
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
 }
 
 INSTANTIATE_TEST_SUITE_P(Intact, FormerMembersTest, testing::Values(false));
-INSTANTIATE_TEST_SUITE_P(KnownIssueRestored, FormerMembersTest, testing::Values(true));
+INSTANTIATE_TEST_SUITE_P(Restored, FormerMembersTest, testing::Values(true));
 
 TEST_F(RestoredReplicaTest, ReplacedDiskKeepsTheWritesThatARecoveryHasLost) {
   create_cluster_with_key(3, /*replication_factor=*/3);

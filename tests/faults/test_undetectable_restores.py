@@ -2,10 +2,11 @@
 
 import shutil
 import time
+from collections.abc import Callable
 
 import pytest
 import redis
-from harness import execute_pipeline, run_hivegraph, wait_until
+from harness import Cluster, execute_pipeline, run_hivegraph, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 
 FOLLOWERS = range(100, 2100)
@@ -238,3 +239,28 @@ def test_snapshots_of_all_nodes_keep_an_earlier_write(start_cluster, steps):
         writer.connect().execute_command("KV.PUT", "key", writer.name)
         for reader in cluster.nodes:
             assert reader.connect().execute_command("KV.GET", "key") == writer.name.encode()
+
+
+def test_isolated_former_members_serve_no_old_value(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(6, server_arguments=["--balancing=false"])
+    cluster.connect().execute_command("KV.PUT", "key", "old")
+    shard_id, addresses = list_placements(cluster)[b"k".hex()]
+    sources = [node for node in cluster.nodes if node.address in addresses]
+    targets = [node for node in cluster.nodes if node not in sources]
+    for node in sources:
+        node.pause()
+        node.wait_until_paused()
+        shutil.copytree(node.data_directory, node.data_directory.with_suffix(".snapshot"))
+        node.resume()
+    for source, target in zip(sources, targets, strict=True):
+        cluster.run("shard", "move", shard_id, "--from", source.address, "--to", target.address)
+    cluster.connect().execute_command("KV.PUT", "key", "new")
+
+    for node in targets:
+        node.pause()
+    switch_directories(sources, hidden_suffix=".lost", visible_suffix=".snapshot")
+    time.sleep(10)
+    assert read_key(sources[0]) is None
+    for node in targets:
+        node.resume()
+    assert wait_until(lambda: read_key(sources[0]), "the current voters serve") == b"new"

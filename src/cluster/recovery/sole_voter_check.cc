@@ -1,5 +1,6 @@
 #include "cluster/recovery/sole_voter_check.h"
 
+#include "base/containers.h"
 #include "base/logging.h"
 #include "cluster/recovery/recovery_service.h"
 #include "cluster/shard_operations.h"
@@ -10,20 +11,34 @@ namespace {
 // Members that joined after the copy was made connect within this time, if they run.
 constexpr Duration connection_delay = 2s;
 constexpr Duration retry_interval = 1s;
-// A replayed split can create another such replica.
-constexpr Duration idle_interval = 10s;
+// Limits the memory for responses.
+constexpr size_t max_concurrent_survey_count = 16;
 
-// A route that names only `node` can come from an entry in its own log, whose commit it has not
-// recorded. No other node has continued that history.
-bool has_newer_route(const kv::RouteTable& routes, const kv::ShardDescriptor& shard, NodeId node) {
+// A route that names only voters of `shard` can come from an entry in their logs, whose commit they
+// have not recorded. No other node has continued that history.
+bool has_newer_route(const kv::RouteTable& routes, const kv::ShardDescriptor& shard) {
+  const std::vector<NodeId> voters = list_voters(shard);
+  const auto is_voter = [&](NodeId node) { return contains(voters, node); };
   const auto is_newer = [&](const kv::SharedRoute& route) {
-    return route && list_voters(route->descriptor) != std::vector{node} &&
+    return route && !std::ranges::all_of(list_voters(route->descriptor), is_voter) &&
            std::pair(route->descriptor.epoch, route->descriptor.configuration.version) >
                std::pair(shard.epoch, shard.configuration.version);
   };
   // A remnant never serves.
   return shard.epoch != kv::unassigned_epoch &&
          std::ranges::any_of(routes.list_overlapping_routes(shard.range), is_newer);
+}
+
+// Another voter can have applied splits that `shard` lacks. The keys that were split off have their
+// own groups, so their moves do not concern this one.
+kv::ShardDescriptor get_newest_descriptor(const kv::RouteTable& peer_routes,
+                                          kv::ShardDescriptor shard) {
+  const kv::Route* route = peer_routes.find_route(shard.range.start);
+  if (route && route->descriptor.id == shard.id && route->descriptor.epoch > shard.epoch &&
+      route->descriptor.configuration == shard.configuration) {
+    return route->descriptor;
+  }
+  return shard;
 }
 
 }  // namespace
@@ -40,7 +55,7 @@ Task<> SoleVoterCheck::check_periodically() {
       std::ranges::move(store.list_unconfirmed_shards(), std::back_inserter(shards));
     });
     if (!shards.empty()) co_await confirm_current_shards(shards);
-    co_await sleep_for(context_.reactor, shards.empty() ? idle_interval : retry_interval);
+    co_await sleep_for(context_.reactor, retry_interval);
   }
 }
 
@@ -58,7 +73,29 @@ absl::btree_set<NodeId> SoleVoterCheck::list_peers() const {
   return peers;
 }
 
-ResultTask<std::vector<kv::Route>> SoleVoterCheck::survey_peers() {
+// A node with an empty data directory cannot register while the metadata shard is quarantined.
+Task<std::optional<NodeId>> SoleVoterCheck::find_successor(NodeId peer) {
+  const std::shared_ptr<const ClusterView> view = cache_.get_view();
+  const NodeRecord* record = view->find_node(peer);
+  if (!record) co_return std::nullopt;
+  const absl::StatusOr<NodeId> node = co_await identify_member(peer_client_, record->peer_address);
+  if (!node.ok() || view->find_node(*node)) co_return std::nullopt;
+  co_return *node;
+}
+
+StatusTask SoleVoterCheck::add_peer_routes(NodeId peer, kv::RouteTable& routes) {
+  auto replicas = co_await peer_client_.call_peer(peer, survey_method, {});
+  if (absl::IsUnavailable(replicas.status())) {
+    if (const std::optional<NodeId> successor = co_await find_successor(peer)) {
+      replicas = co_await peer_client_.call_peer(*successor, survey_method, {});
+    }
+  }
+  CO_RETURN_IF_ERROR(replicas.status());
+  for (const kv::ShardStatus& replica : *replicas) routes.update_route(replica.route);
+  co_return absl::OkStatus();
+}
+
+ResultTask<kv::RouteTable> SoleVoterCheck::survey_peers() {
   const auto identities = co_await run_concurrently<absl::StatusOr<NodeId>>(
       context_.options.join_addresses,
       [this](const std::string& address) { return identify_member(peer_client_, address); });
@@ -66,32 +103,32 @@ ResultTask<std::vector<kv::Route>> SoleVoterCheck::survey_peers() {
   for (const absl::StatusOr<NodeId>& node : identities) {
     if (node.ok() && *node != context_.self.id) peers.insert(*node);
   }
-  const auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
-      std::vector(peers.begin(), peers.end()),
-      [this](NodeId node) { return peer_client_.call_peer(node, survey_method, {}); });
-  std::vector<kv::Route> routes;
-  for (const auto& response : responses) {
-    CO_RETURN_IF_ERROR(response.status());
-    for (const kv::ShardStatus& replica : *response) routes.push_back(replica.route);
+  kv::RouteTable routes;
+  for (auto peer = peers.begin(); peer != peers.end();) {
+    std::vector<NodeId> batch;
+    while (peer != peers.end() && batch.size() < max_concurrent_survey_count)
+      batch.push_back(*peer++);
+    const auto statuses = co_await run_concurrently<absl::Status>(
+        batch, [&](NodeId node) { return add_peer_routes(node, routes); });
+    for (const absl::Status& status : statuses) CO_RETURN_IF_ERROR(status);
   }
   if (std::ranges::includes(peers, list_peers())) co_return routes;
   co_return absl::UnavailableError("another peer has connected");
 }
 
 Task<> SoleVoterCheck::confirm_current_shards(std::vector<kv::ShardDescriptor> shards) {
-  const absl::StatusOr<std::vector<kv::Route>> routes = co_await survey_peers();
+  const absl::StatusOr<kv::RouteTable> routes = co_await survey_peers();
   if (!routes.ok()) {
     if (std::exchange(last_failure_, routes.status()) != routes.status()) {
-      log_warning("{} restored shards of one voter wait until every member has answered: {}",
+      log_warning("{} shards with a restored majority wait until every member has answered: {}",
                   shards.size(), routes.status().ToString());
     }
     co_return;
   }
-  kv::RouteTable peer_routes;
-  for (const kv::Route& route : *routes) peer_routes.update_route(route);
-  std::erase_if(shards, [&](const kv::ShardDescriptor& shard) {
-    return has_newer_route(peer_routes, shard, context_.self.id) ||
-           has_newer_route(stores_.get_router().get_routes(), shard, context_.self.id);
+  std::erase_if(shards, [&](const kv::ShardDescriptor& local) {
+    const kv::ShardDescriptor shard = get_newest_descriptor(*routes, local);
+    return has_newer_route(*routes, shard) ||
+           has_newer_route(stores_.get_router().get_routes(), shard);
   });
   co_await stores_.visit_stores([&](kv::Store& store) { store.confirm_shards(shards); });
 }

@@ -6,10 +6,12 @@
 
 namespace hivegraph::cluster {
 
-// Ends the quarantine of restored replicas that are the only voter of their configuration.
+// Ends the quarantine of restored replicas that are the only voter of their configuration, or
+// whose configuration has a majority of quarantined voters.
 //
-// No other voter can tell such a replica that its shard has since gained voters or moved. It may
-// lead only once every member has answered, and none has a newer replica of its keys.
+// No intact voter is certain to know that such a shard has since gained voters or moved. Its
+// replicas may vote only once every member has answered, and no newer route of its keys names
+// another voter.
 class SoleVoterCheck {
  public:
   SoleVoterCheck(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
@@ -19,8 +21,11 @@ class SoleVoterCheck {
 
  private:
   absl::btree_set<NodeId> list_peers() const;
-  // Fails unless every member answers.
-  ResultTask<std::vector<kv::Route>> survey_peers();
+  // Returns the routes of all replicas of the peers. Fails unless every member answers.
+  ResultTask<kv::RouteTable> survey_peers();
+  StatusTask add_peer_routes(NodeId peer, kv::RouteTable& routes);
+  // Returns the unregistered identity that answers at the address of `peer`, if there is one.
+  Task<std::optional<NodeId>> find_successor(NodeId peer);
   Task<> confirm_current_shards(std::vector<kv::ShardDescriptor> shards);
 
   NodeContext& context_;
