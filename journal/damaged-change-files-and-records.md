@@ -32,12 +32,15 @@ just before the partial checkpoints, so that the overwritten files could hold th
 This is part of store version 5. Change files take twice the writes, syncs and disk space, and each commit of the engine
 writes one more table. The effect on speed is unmeasured.
 
-## Still open
+## Gaps in the first fix
 
-An independent test of this fix found three gaps. Their causes come from reading, and no fix has been attempted.
+An independent test of that fix found the first three, and reading the code found the last.
 
-| Symptom | Cause | Expected failure |
-|---|---|---|
-| Damage to a record's copy, and any time later in that run to the record, leaves nothing to recover. | Only a start rewrites the copies. The scrubber does not read them. | `test_damaged_record_copies_are_rewritten` |
-| An unreadable sector of a change file prevents every start. | `ChangeFile::read_extent` returns the error without trying the copy. | `test_node_starts_from_the_copy_of_an_unreadable_change_file` |
-| After `verify`, the loss of both change files costs shards that had no write. | A checksum entry counts as a write until the next full checkpoint. | `test_damaged_change_file_costs_no_other_shard` |
+| Symptom | Cause | Fix | Test |
+|---|---|---|---|
+| Damage to a record's copy, and later in that run to the record, left nothing to recover. | Only a start rewrote the copies, and the scrubber did not read them. | The scrubber reads them, and a running node rewrites them once the engine reports damage. | `test_damaged_record_copies_are_rewritten` |
+| An unreadable sector of a change file prevented every start. | A read error did not lead to the copy. | It does, and both files are removed after their ingestion. If the copy fails too, the result is the read error, which discards nothing. | `test_node_starts_from_the_copy_of_an_unreadable_change_file`, `test_change_file_with_bad_sector_is_not_reused` |
+| After `verify`, the loss of both change files cost shards that had no write. | Every control entry counted as a write. | Only splits and merges do. | `test_damaged_change_file_costs_no_other_shard` |
+| With the page engine, one damaged page left nothing to recover. | A record and its copy shared a page. | The copies get their own slices and runs. Older runs stay shared until their next rewrite. | `test_page_engine_stores_record_copies_in_separate_pages` |
+
+A rewrite of the copies waits for the running checkpoints of all reactors, and delays their next commits meanwhile.

@@ -181,13 +181,13 @@ class Server {
                      storage::detect_page_engine(runtime_.get_file_system(), directory));
     if (is_page_engine.value_or(options_.uses_page_engine)) {
       log_info("{} uses the experimental page engine", directory);
-      return storage::open_page_engine(runtime_,
-                                       {.directory = directory,
-                                        .max_resident_delta_bytes = budget_.cache_bytes / 8,
-                                        .uses_async_reads = true,
-                                        .uses_background_rewrites = !node_,
-                                        .sequence_path = sequence_path,
-                                        .fixed_boundary = {kv::local_key_prefix}});
+      return storage::open_page_engine(
+          runtime_, {.directory = directory,
+                     .max_resident_delta_bytes = budget_.cache_bytes / 8,
+                     .uses_async_reads = true,
+                     .uses_background_rewrites = !node_,
+                     .sequence_path = sequence_path,
+                     .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}}});
     }
     if (options_.uses_page_engine)
       log_warning("ignoring --engine pages: {} holds a RocksDB database", directory);

@@ -116,18 +116,22 @@ absl::Status ChangeFile::remove_file() {
 }
 
 absl::StatusOr<std::string_view> ChangeFile::read_extent(const Files& files,
-                                                         const ChangeExtent& extent,
-                                                         char* output) const {
+                                                         const ChangeExtent& extent, char* output) {
+  absl::Status read_status;
   for (size_t attempt = 0; attempt < 2 * files.size(); ++attempt) {
-    ASSIGN_OR_RETURN(const bool is_intact,
-                     read_parts(*files[attempt % files.size()], extent, output));
-    if (is_intact) return std::string_view(output, extent.size_bytes);
+    const absl::StatusOr<bool> is_intact =
+        read_parts(*files[attempt % files.size()], extent, output);
+    if (is_intact.value_or(false)) return std::string_view(output, extent.size_bytes);
+    read_status.Update(is_intact.status());
+    has_read_error_ |= !is_intact.ok();
     if (attempt == 0) log_warning("reading a damaged change list of {} from its copy", path_);
   }
+  // A read error can be transient, so it takes precedence over a checksum mismatch.
+  RETURN_IF_ERROR(read_status);
   return absl::DataLossError(fmt::format("checksum mismatch in {}", path_));
 }
 
-absl::Status ChangeFile::write_to(BatchWriter& batch) const {
+absl::Status ChangeFile::write_to(BatchWriter& batch) {
   if (extents_.empty()) return absl::OkStatus();
   ASSIGN_OR_RETURN(const Files files, open_files());
   size_t total_size_bytes = File::alignment_bytes;

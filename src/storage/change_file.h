@@ -51,7 +51,9 @@ class ChangeFile {
   absl::Status remove_file();
 
   // Adds all changes to `batch`. Returns DataLoss if a list is damaged or missing in both files.
-  absl::Status write_to(BatchWriter& batch) const;
+  absl::Status write_to(BatchWriter& batch);
+  // Whether a read of either file has returned an error.
+  bool has_read_error() const { return has_read_error_; }
 
  private:
   using Files = std::array<std::unique_ptr<File>, 2>;
@@ -61,12 +63,13 @@ class ChangeFile {
   uint64_t allocate_space(uint64_t size_bytes);
   // `output` must be aligned, and have room for the aligned size.
   absl::StatusOr<std::string_view> read_extent(const Files& files, const ChangeExtent& extent,
-                                               char* output) const;
+                                               char* output);
 
   FileSystem& file_system_;
   std::string path_;
   Files files_;
   size_t unsynced_bytes_ = 0;
+  bool has_read_error_ = false;
   std::vector<ChangeExtent> extents_;             // In the order of writing.
   std::map<uint64_t, uint64_t> allocated_sizes_;  // By offset. Includes the removed lists.
 };

@@ -20,10 +20,10 @@ TEST(ChangeFileTest, ReadsScatteredPartsOfStoreVersion1) {
   simulation::SimulatedDisk& disk = simulation.add_machine("node").disk;
   ASSERT_EQ(disk.write_file("changes", content), absl::OkStatus());
 
-  const ChangeFile file(disk, "changes",
-                        {{.size_bytes = changes.size(),
-                          .checksum = XXH3_64bits(changes.view().data(), changes.size()),
-                          .part_offsets = {part_size_bytes, 0}}});
+  ChangeFile file(disk, "changes",
+                  {{.size_bytes = changes.size(),
+                    .checksum = XXH3_64bits(changes.view().data(), changes.size()),
+                    .part_offsets = {part_size_bytes, 0}}});
   const auto engine = simulation::open_memory_engine(disk, "engine").value();
   const auto batch = engine->create_batch();
   ASSERT_EQ(file.write_to(*batch), absl::OkStatus());

@@ -239,7 +239,7 @@ class PageEngine final : public RocksDbEngine {
       const std::scoped_lock lock(engine_.write_mutex_);
       const auto slices = std::make_shared<SliceMap>(*engine_.get_slices());
       for (const KeyRange& range : deleted_ranges_) slices->delete_range(range);
-      slices->split_at(engine_.options_.fixed_boundary);
+      for (const std::string& key : engine_.options_.fixed_boundaries) slices->split_at(key);
       slices->record_commit();
       for (const RunPointer& run : std::exchange(runs_, {})) {
         slices->add_run(run, engine_.options_.slice_size_bytes / 4);
@@ -263,8 +263,10 @@ class PageEngine final : public RocksDbEngine {
           return absl::InvalidArgumentError(fmt::format("key {:?} is in no key space", row.key));
         }
         const SlicePointer slice = engine_.find_slice(row.key);
-        const std::string& boundary = engine_.options_.fixed_boundary;
-        end_key_ = row.key < boundary ? std::min(slice->range.end, boundary) : slice->range.end;
+        end_key_ = slice->range.end;
+        for (const std::string& boundary : engine_.options_.fixed_boundaries) {
+          if (row.key < boundary) end_key_ = std::min(end_key_, boundary);
+        }
         // A follower's slices have few lookups, so their deltas take no memory.
         const size_t page_count =
             slice->runs.size() > 1 ? slice->runs.back()->get_index().pages.size() : 0;

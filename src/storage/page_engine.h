@@ -19,7 +19,7 @@ struct PageEngineOptions {
   bool uses_background_rewrites = true;
   // These two are as in RocksDbOptions.
   std::string sequence_path;
-  std::string fixed_boundary;
+  std::vector<std::string> fixed_boundaries;
 };
 
 // Returns whether the files in `directory` are those of a page engine, or nullopt if it has none.

@@ -265,10 +265,7 @@ def test_node_starts_from_the_copy_of_a_damaged_change_file(
     check_edges(cluster, properties_by_source)
 
 
-@pytest.mark.parametrize(
-    "is_verified",
-    [False, pytest.param(True, marks=expect_known_issue("a checksum entry counts as a write"))],
-)
+@pytest.mark.parametrize("is_verified", [False, True])
 def test_damaged_change_file_costs_no_other_shard(
     create_cluster: ClusterFactory, is_verified: bool
 ) -> None:
@@ -291,8 +288,7 @@ def test_damaged_change_file_costs_no_other_shard(
     node.start()
     assert "checksum mismatch" in node.read_log()
     assert recover_shards(cluster) == 1
-    with detect_known_issue():
-        assert is_key_readable(cluster)
+    assert is_key_readable(cluster)
     assert node.connect().execute_command("KV.GET", "key") == b"value"
 
 

@@ -5,7 +5,6 @@ import time
 import pytest
 from file_faults import FileFaults
 from harness import Cluster
-from known_issues import detect_known_issue, expect_known_issue
 from test_partial_recovery import (
     ClusterFactory,
     add_edges_and_kill,
@@ -22,7 +21,6 @@ def damage_newest_table(cluster: Cluster, key_prefix: bytes) -> None:
         file.write(b"?" * 16)
 
 
-@expect_known_issue("a read error in a change file does not lead to its copy")
 def test_node_starts_from_the_copy_of_an_unreadable_change_file(
     create_cluster: ClusterFactory,
 ) -> None:
@@ -35,16 +33,12 @@ def test_node_starts_from_the_copy_of_an_unreadable_change_file(
         node.start()
         cluster.run("status", "--wait-healthy", "--timeout=20")
     finally:
-        with detect_known_issue():
-            assert node.is_running() or "changes/0': Input/output error" not in node.read_log()
+        assert node.is_running() or "changes/0': Input/output error" not in node.read_log()
     assert faults.count_faults() > 0
     check_edges(cluster, properties_by_source)
 
 
-@pytest.mark.parametrize(
-    "is_restarted",
-    [True, pytest.param(False, marks=expect_known_issue("only a start rewrites damaged copies"))],
-)
+@pytest.mark.parametrize("is_restarted", [True, False])
 def test_damaged_record_copies_are_rewritten(
     create_cluster: ClusterFactory, is_restarted: bool
 ) -> None:
@@ -67,6 +61,55 @@ def test_damaged_record_copies_are_rewritten(
     damage_newest_table(cluster, b"xr")
     (node.data_directory / "store/invalid").write_text("damaged")
     node.start()
-    with detect_known_issue():
-        assert recover_shards(cluster) == 0
+    assert recover_shards(cluster) == 0
+    assert node.connect().execute_command("KV.GET", "key") == b"value"
+
+
+def test_change_file_with_bad_sector_is_not_reused(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    properties_by_source = add_edges_and_kill(cluster)
+    [node] = cluster.nodes
+    faults = FileFaults(node)
+    faults.fail_sector(node.data_directory / "store/changes/0", offset=-1)
+    node.start()
+    node.restart()
+    assert faults.count_faults() > 0
+    assert "are unreadable" not in node.read_log()
+    check_edges(cluster, properties_by_source)
+
+
+def test_transient_read_error_in_both_change_files_keeps_store(
+    create_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
+    properties_by_source = add_edges_and_kill(cluster)
+    [node] = cluster.nodes
+    faults = FileFaults(node)
+    faults.set_rule("read", "fail", "/changes/0")
+    faults.launch_node()
+    assert node.process.wait(timeout=60) == 1
+    faults.clear_rule()
+    node.start()
+    assert "store is unusable" not in node.read_log()
+    check_edges(cluster, properties_by_source)
+
+
+def test_page_engine_stores_record_copies_in_separate_pages(create_cluster: ClusterFactory) -> None:
+    cluster = start_cluster(create_cluster, 1, "--engine=pages", "--checkpoint-interval-ms=200")
+    [node] = cluster.nodes
+    node.connect().execute_command("KV.PUT", "key", "value")
+    time.sleep(3)
+    node.kill()
+    path = node.data_directory / "store/engine/pages"
+    # Matches the first row of each page that starts with a replica's record, and no run index.
+    content = bytearray(path.read_bytes())
+    offsets = [
+        offset for offset in range(0, len(content), 4096) if b"xr" in content[offset : offset + 8]
+    ]
+    for offset in offsets:
+        content[offset + 16] ^= 0xFF
+    path.write_bytes(content)
+    node.start()
+    assert "store is unusable" in node.read_log()
+    assert recover_shards(cluster) == 0
     assert node.connect().execute_command("KV.GET", "key") == b"value"

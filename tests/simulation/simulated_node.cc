@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "graph/layout/cache_hints.h"
+#include "kv/replica/records.h"
 #include "server/commands/commands.h"
 #include "simulated_runtime/simulation.h"
 #include "storage/page_engine.h"
@@ -66,7 +67,7 @@ absl::StatusOr<std::unique_ptr<storage::Engine>> SimulatedNode::open_engine(
        .max_resident_delta_bytes = draw_choice<size_t>(machine_.scheduler, {0, 16}) * kibibyte,
        .uses_background_rewrites = !node_,
        .sequence_path = directory + "/../log/ENGINE_SEQUENCE",
-       .fixed_boundary = {kv::local_key_prefix}});
+       .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}}});
 }
 
 void SimulatedNode::start_process() {

@@ -1,5 +1,8 @@
 #include "kv/persistence/damage_monitor.h"
 
+#include "base/logging.h"
+#include "kv/persistence/record_copies.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -15,9 +18,27 @@ DamageMonitor::DamageMonitor(StoreContext& context, ReplicaSet& replicas)
 
 Task<> DamageMonitor::check_periodically() {
   spawn_task(scrubber_.scrub_periodically());
+  if (context_.reactor.get_index() == 0) spawn_task(repair_record_copies());
   while (true) {
     check_engine();
     co_await sleep_for(context_.reactor, check_interval);
+  }
+}
+
+Task<> DamageMonitor::repair_record_copies() {
+  const auto overlaps_copies = [](const KeyRange& range) {
+    return range.overlaps(get_key_space_range(record_copy_prefix));
+  };
+  while (true) {
+    co_await sleep_for(context_.reactor, check_interval);
+    if (std::ranges::none_of(context_.engine.get_damaged_ranges(), overlaps_copies)) continue;
+    const absl::Status status =
+        co_await context_.run_read_job(context_.bulk_executor, std::nullopt, [this] {
+          // The rewrite would replace the copies of a concurrent commit with older records.
+          const absl::WriterMutexLock lock(context_.commit_mutex.get());
+          return restore_record_copies(context_.engine);
+        });
+    if (status.ok()) log_warning("rewrote the damaged copies of the replicas' records");
   }
 }
 

@@ -17,6 +17,8 @@ class DamageMonitor {
   Task<> check_periodically();
 
  private:
+  // Rewrites the copies of the local records whenever the engine reports damage in them.
+  Task<> repair_record_copies();
   void check_engine();
 
   StoreContext& context_;

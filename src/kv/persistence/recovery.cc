@@ -97,13 +97,16 @@ absl::Status ingest_reactor_changes(FileSystem& file_system, storage::Engine& en
   if (!parsed_key) return absl::InternalError("the engine holds a malformed local key");
   const auto reactor_index = static_cast<size_t>(parsed_key->second);
   ASSIGN_OR_RETURN(auto extents, decode<std::vector<storage::ChangeExtent>>(value));
-  while (!extents.empty()) {
-    const storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
-                                   extract_groups(extents, memory_bytes));
+  for (bool has_read_error = false; !extents.empty();) {
+    storage::ChangeFile file(file_system, get_change_file_path(directory, reactor_index),
+                             extract_groups(extents, memory_bytes));
     ChangeBatch batch(engine);
     RETURN_IF_ERROR(file.write_to(batch));
     batch.writes.put_change_extents(reactor_index, extents);
     RETURN_IF_ERROR(batch.commit());
+    // A reused file would keep its bad sector, for which the next start would retire the store.
+    has_read_error |= file.has_read_error();
+    if (has_read_error && extents.empty()) RETURN_IF_ERROR(file.remove_file());
   }
   return absl::OkStatus();
 }

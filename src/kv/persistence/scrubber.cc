@@ -29,7 +29,9 @@ Task<> Scrubber::scrub_periodically() {
 
 Task<> Scrubber::run_pass() {
   std::vector<KeyRange> ranges;
-  if (context_.reactor.get_index() == 0) ranges.push_back(get_key_space_range(local_key_prefix));
+  if (context_.reactor.get_index() == 0) {
+    ranges = {get_key_space_range(local_key_prefix), get_key_space_range(record_copy_prefix)};
+  }
   uint64_t cost_bytes = seek_cost_bytes;
   for (const Replica* replica : replicas_.list_replicas()) {
     if (!replica->is_initialized()) continue;

@@ -129,7 +129,6 @@ void EntryApplier::apply_entries() {
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
     has_unsaved_changes_ = has_applied_entries_ = true;
-    may_have_dirty_keys_ |= entry.kind == raft::EntryKind::Command;
     if (apply_entry(entry) == Progress::Blocked) {
       prefetch_end_index_ =
           std::max(prefetch_end_index_, applied_index_ + prefetch_extension_entry_count);
@@ -155,8 +154,12 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
                   static_cast<int>(payload.kind));
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind == PayloadKind::Control) {
-    return owner_.apply_control(decode_trusted<ControlCommand>(payload.body));
+    const auto command = decode_trusted<ControlCommand>(payload.body);
+    may_have_dirty_keys_ |=
+        command.kind == ControlKind::Split || command.kind == ControlKind::CommitMerge;
+    return owner_.apply_control(command);
   }
+  may_have_dirty_keys_ = true;
   const int64_t old_written_bytes = context_.cache.get_statistics().net_written_bytes;
   const Progress progress = apply_command_entry(entry.position, payload.body);
   const int64_t growth_bytes =

@@ -65,7 +65,7 @@ class EntryApplier {
   bool has_applied_entries() const { return has_applied_entries_; }
   // For the right half of a split.
   void inherit_applied_entries() { has_applied_entries_ = may_have_dirty_keys_ = true; }
-  // Whether any part of a command entry was applied since mark_keys_clean().
+  // Whether any part of a command, split or merge was applied since mark_keys_clean().
   bool may_have_dirty_keys() const { return may_have_dirty_keys_; }
   void mark_keys_clean() { may_have_dirty_keys_ = false; }
   // Returns whether any part of an entry was applied since the last call.

@@ -16,6 +16,7 @@ Task<> StoreContext::run_storage_job(Executor& executor,
                                      absl::AnyInvocable<absl::Status()> job) const {
   if (&executor == &commit_executor) {
     job = [this, commit = std::move(job)]() mutable {
+      const absl::ReaderMutexLock lock(commit_mutex.get());
       if (commit_status.ok()) commit_status = commit();
       return commit_status;
     };

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/synchronization/mutex.h>
+
 #include <algorithm>
 
 #include "kv/node_store.h"
@@ -26,6 +28,9 @@ struct NodeResources {
   VoteEpochs& vote_epochs;
   // The store is never started. It saves its committed entries' changes, and stops the runtime.
   bool is_offline = false;
+  // Shared by the jobs of all commit executors. A rewrite of the record copies locks it
+  // exclusively.
+  std::shared_ptr<absl::Mutex> commit_mutex = std::make_shared<absl::Mutex>();
 };
 
 // The lifecycle of one reactor's store, in order.
