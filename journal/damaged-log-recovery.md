@@ -24,7 +24,7 @@ A retired log was read by the code of a restart, which ends at the first damaged
 ## Tests and cost
 
 `RecoveryTest.DamagedLogsTogetherSupplyEveryWrite`. There is one new peer message, sent only to a node that
-has reported detached entries. That node holds them in memory for two hours, outside `--memory-mib`.
+has reported detached entries.
 
 ## Still open
 

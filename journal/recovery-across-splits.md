@@ -44,14 +44,6 @@ applied an entry that was later replaced. And a retired store that supplied rows
 
 The survey is a new peer message. The cluster version cannot enable it, because the metadata shard may be lost. An upgraded
 node must coordinate, and uses the earlier messages for older nodes, whose entries are not pooled. The first version refused
-mixed clusters, which an independent test of upgrades found. Each node holds
-the entries of its lost shards and retired logs in memory for two hours, outside `--memory-mib`. The time is unmeasured.
+mixed clusters, which an independent test of upgrades found.
 
-## Still open
-
-A current store offers only the entries in its memory. If its block is damaged and the other replica lags, that block's keys
-revert, although its log files can still hold the entries. A fix has to read the log while it is being written; there was no time
-to test that. `test_log_of_damaged_replica_continues_a_lagging_one` is the expected failure.
-
-The pooled entries can exceed `--memory-mib`: an independent test saw 323 to 371 MiB with a limit of 256 and five replicas. The
-recovering node now drops duplicates, but nothing bounds the pool. `test_retired_log_is_recovered_within_limit` is the expected failure.
+Later fixes cover [the log files of current stores](current-log-recovery.md) and [the pool's memory](recovery-memory.md).

@@ -255,14 +255,19 @@ absl::Status DataDirectory::validate_removal(const std::string& store_path,
     if (node->state == NodeState::Removed) return absl::OkStatus();
     return absl::FailedPreconditionError(fmt::format("node {} is still a member", node->id));
   }
+  ASSIGN_OR_RETURN(const bool is_of_cluster, has_cluster_id(store_path, cluster));
+  if (is_of_cluster) return absl::OkStatus();
+  return absl::FailedPreconditionError("it may hold the data of another cluster");
+}
+
+absl::StatusOr<bool> DataDirectory::has_cluster_id(const std::string& store_path,
+                                                   const ClusterView& cluster) const {
   ASSIGN_OR_RETURN(
       const auto metadata,
       read_record_file<ChangePage>(file_system_, join_path(store_path, metadata_file_name)));
-  const bool is_of_cluster = std::ranges::any_of(metadata.changes, [&](const auto& change) {
+  return std::ranges::any_of(metadata.changes, [&](const auto& change) {
     return change->settings && change->settings->cluster_id == cluster.cluster_id;
   });
-  if (is_of_cluster) return absl::OkStatus();
-  return absl::FailedPreconditionError("it may hold the data of another cluster");
 }
 
 absl::Status DataDirectory::remove_retired_stores(const ClusterView& cluster) const {

@@ -62,6 +62,9 @@ class DataDirectory {
   absl::Status retire_store();
   // Returns the paths.
   absl::StatusOr<std::vector<std::string>> list_retired_stores() const;
+  // Whether the metadata file of the store at `store_path` is that of `cluster`.
+  absl::StatusOr<bool> has_cluster_id(const std::string& store_path,
+                                      const ClusterView& cluster) const;
   // Removes only directories that retire_store() made. Keeps a store that is not known to be of
   // `cluster`, or whose node is still a member, because it can be the last copy of its data.
   absl::Status remove_retired_stores(const ClusterView& cluster) const;

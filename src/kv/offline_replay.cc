@@ -21,6 +21,9 @@ class ReadOnlyLog final : public storage::Log {
   storage::LogPosition get_durable_position() const override { return 0; }
   void release(Reactor& /*reactor*/, storage::LogPosition /*position*/) override {}
   const std::string& get_directory() const override { return directory_; }
+  absl::Status salvage_records(storage::ReplayFunction /*replay*/) const override {
+    return absl::FailedPreconditionError("an offline store is no source of a recovery");
+  }
 
  private:
   const std::string directory_;

@@ -76,6 +76,9 @@ class SegmentedLog final : public Log {
   LogPosition get_end_position() const override { return end_position_; }
   LogPosition get_durable_position() const override { return durable_position_; }
   const std::string& get_directory() const override { return directory_.get_path(); }
+  absl::Status salvage_records(ReplayFunction replay) const override {
+    return salvage_log(directory_, replay);
+  }
 
   void release(Reactor& reactor, LogPosition position) override {
     std::unique_lock lock(mutex_);

@@ -20,6 +20,8 @@ struct LogOptions {
   size_t segment_size_bytes = 8 * mebibyte;  // A multiple of 4 KiB. Applies to a new log only.
 };
 
+using ReplayFunction = absl::FunctionRef<absl::Status(std::string_view record)>;
+
 // The write-ahead log that all reactors of a node share: checksummed, with group commit and
 // recycled segments. Thread-safe. A crash keeps a prefix of the records that includes every durable
 // one. A failed write or sync stops the node.
@@ -39,11 +41,12 @@ class Log {
   // reactor needs a record that it appended there. Recovered records count for every reactor.
   virtual void release(Reactor& reactor, LogPosition position) = 0;
 
+  // Passes `replay` every intact record that the files still hold, released or not. Blocks.
+  virtual absl::Status salvage_records(ReplayFunction replay) const = 0;
+
   // The log ignores the files of a Spool in it.
   virtual const std::string& get_directory() const = 0;
 };
-
-using ReplayFunction = absl::FunctionRef<absl::Status(std::string_view record)>;
 
 // Opens or creates a log and passes each retained record to `replay`, oldest first; released
 // records can be among them. Blocks. Returns DataLoss if a durable record is damaged or missing,

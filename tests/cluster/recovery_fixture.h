@@ -48,6 +48,13 @@ class RecoveryTest : public ClusterFixture {
     ASSERT_EQ(get_disk(index).write_file("/data/store/invalid", "damaged"), absl::OkStatus());
   }
 
+  bool is_value_logged(size_t index, const std::string& value) {
+    return std::ranges::any_of(get_disk(index).copy_image(), [&](const auto& file) {
+      return file.first.ends_with(".segment") &&
+             file.second.content.find(value) != std::string::npos;
+    });
+  }
+
   void overwrite_logged_value(size_t index, const std::string& value) {
     size_t match_count = 0;
     for (const std::string& name :

@@ -1,6 +1,4 @@
 // Recoveries that combine the logs and the rows of several stores.
-#include <gtest/gtest-spi.h>
-
 #include "cluster/recovery_fixture.h"
 
 namespace hivegraph::cluster {
@@ -114,6 +112,86 @@ TEST_F(RecoveryReplayTest, EntriesOfOtherNodesContinueARemnant) {
   restart_and_recover({});
 }
 
+class CheckpointedLogRecoveryTest : public RecoveryReplayTest {
+ protected:
+  CheckpointedLogRecoveryTest() { options_.log.segment_size_bytes = 8 * mebibyte; }
+
+  // After a start, only the node's log files will hold the entries of the new keys.
+  void save_checkpoint_and_crash(size_t index) {
+    crash_node(index);
+    nodes_[index].options.store.checkpoint_interval = 200ms;
+    start_node(index);
+    simulation_.run_for(5s);
+    crash_node(index);
+    ASSERT_TRUE(is_value_logged(index, keys_.front()));
+  }
+};
+
+TEST_F(CheckpointedLogRecoveryTest, LogFilesOfADamagedReplicaContinueALaggingOne) {
+  crash_node(1);
+  put_new_keys();
+  split_at("k\x10");
+  put_new_keys();
+  save_checkpoint_and_crash(2);
+  crash_node(0);
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x12"}, /*is_known=*/true);
+  restart_and_recover({1, 2});
+}
+
+TEST_F(CheckpointedLogRecoveryTest, LogOfAHealthyLeftHalfContinuesTheLostRightHalf) {
+  add_nodes(1);
+  crash_node(2);
+  put_new_keys();
+  split_at("k\x10");
+  move_replica("k", 0, 3);
+  put_new_keys();
+  const KeyRange right_range = find_shard("k\x10").range;
+  save_checkpoint_and_crash(1);
+  crash_node(0);
+  get_disk(1).corrupt_rows("/data", right_range, /*is_known=*/true);
+  invalidate_store(2);
+  restart_and_recover({1, 2});
+}
+
+TEST_F(RecoveryTest, RetainedLogOfADamagedReplicaContinuesALaggingOne) {
+  options_.store.checkpoint_interval = 200ms;
+  options_.log.segment_size_bytes = 64 * kibibyte;
+  create_loaded_cluster();
+  crash_node(1);
+  simulation_.run_for(5s);
+  ASSERT_EQ(put_value(0, "\x09", "retained-value"), absl::OkStatus());
+  do {
+    put_all_keys("new");
+    simulation_.run_for(3s);
+  } while (is_value_logged(2, "retained-value"));
+  crash_node(0);
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  invalidate_store(1);
+  start_node(1);
+  ASSERT_GT(recover_shards(2), 0);
+  EXPECT_EQ(get_value(2, "\x09").value_or("error"), "retained-value");
+  expect_all_keys("new", 2);
+}
+
+TEST_F(RecoveryReplayTest, EntriesOfARemovedReplicaOutlastARestartBetweenAttempts) {
+  crash_node(1);
+  put_new_keys();
+  for (const size_t index : {0, 2}) crash_node(index);
+  get_disk(2).corrupt_rows("/data", {"k\x08", "k\x10"}, /*is_known=*/true);
+  nodes_[2].options.store.checkpoint_interval = 200ms;
+  start_node(2);
+  simulation_.run_for(5s);
+  const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+      2, &Administration::recover_shards);
+  ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
+  while (is_value_logged(2, keys_[1])) {
+    ASSERT_EQ(put_value(2, "filler", std::string(64 * kibibyte, 'x')), absl::OkStatus());
+    simulation_.run_for(1s);
+  }
+  crash_node(2);
+  restart_and_recover({1, 2});
+}
+
 TEST_F(RecoveryReplayTest, RetiredStoreSuppliesRowsFromBothHalvesOfASplit) {
   crash_node(1);
   put_new_keys();
@@ -198,10 +276,8 @@ TEST_F(SecondRecoveryTest, UsesTheNewerStoresOfRegisteredNodes) {
   EXPECT_EQ(write_between_recoveries(10s), "new");
 }
 
-// Expected failure: see journal/second-recovery.md.
 TEST_F(SecondRecoveryTest, UsesTheNewerStoresOfUnregisteredNodes) {
-  const std::string value = write_between_recoveries(0s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "new"), "Which is: \"old\"");
+  EXPECT_EQ(write_between_recoveries(0s), "new");
 }
 
 }  // namespace

@@ -122,7 +122,6 @@ def test_bulk_load_is_replayed_within_lower_limit(create_cluster: Callable[..., 
         assert peak_mib <= MEMORY_MIB
 
 
-@expect_known_issue("a recovery holds the retired logs in memory")
 def test_retired_log_is_recovered_within_limit(create_cluster: Callable[..., Cluster]) -> None:
     large_node = LargeNode(create_cluster, thread_count=2, checkpoint_log_mib=224)
     large_node.add_edges(batch_count=60)
@@ -131,5 +130,4 @@ def test_retired_log_is_recovered_within_limit(create_cluster: Callable[..., Clu
     large_node.cluster.memory_mib = MEMORY_MIB
     large_node.node.start()
     large_node.cluster.run("shard", "recover", "--accept-data-loss")
-    with detect_known_issue():
-        assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
+    assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB

@@ -152,7 +152,6 @@ def test_list_survives_if_each_replay_stops_at_another_block(
         assert recover_shards(cluster) == 0
 
 
-@expect_known_issue("a recovery does not read applied entries from a current store's log files")
 def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 3, "--checkpoint-interval-ms=300")
     cluster.wait_until_healthy()
@@ -174,8 +173,7 @@ def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterF
     log_content = b"".join(path.read_bytes() for path in segments)
     assert value[:16].encode() in log_content or value[-16:].encode() in log_content
     assert recover_shards(cluster) == 0
-    with detect_known_issue():
-        assert damaged_node.connect().execute_command("KV.GET", "key") == value.encode()
+    assert damaged_node.connect().execute_command("KV.GET", "key") == value.encode()
 
 
 @expect_known_issue("damage to a log retires the node's whole store")

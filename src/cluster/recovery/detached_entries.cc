@@ -1,67 +1,87 @@
 #include "cluster/recovery/detached_entries.h"
 
+#include "base/logging.h"
 #include "cluster/message_types.h"
-#include "kv/replica/entry_format.h"
 
 namespace hivegraph::cluster {
 namespace {
 
 using Entries = std::vector<kv::LoggedEntry>;
-
-struct EntryRequest {
-  kv::EntryKey previous_key;
-  bool is_for_one_shard = false;
-};
+using EntryRequest = DetachedEntries::EntryRequest;
 
 // Needs no cluster version: it is sent only to a node that has answered the survey of survivors.
-constexpr PeerMethod<EntryRequest, Entries> read_method{message_types::read_detached_entries, 30s};
+constexpr PeerMethod<EntryRequest, Entries> read_method{message_types::read_detached_entries,
+                                                        10min};
 constexpr Duration retention_duration = 2h;
 constexpr size_t max_response_size_bytes = mebibyte;
 
-ResultTask<Entries> read_entries(std::shared_ptr<const kv::ShardLogs> logs, EntryRequest request) {
-  if (!logs) co_return absl::UnavailableError("a node has restarted during the recovery");
+Entries read_outline(const kv::ShardLogs& outline, const kv::EntryKey& previous_key) {
   Entries entries;
   size_t size_bytes = 0;
-  for (auto next = logs->get_entries().upper_bound(request.previous_key);
-       next != logs->get_entries().end() && size_bytes < max_response_size_bytes; ++next) {
-    if (request.is_for_one_shard && next->first.shard != request.previous_key.shard) break;
-    raft::Entry& entry = entries.emplace_back(next->second).entry;
-    if (!request.is_for_one_shard && entry.kind == raft::EntryKind::Command &&
-        !kv::is_control_entry(entry)) {
-      entry.payload = kv::format_entry_payload({ClusterTime(), kv::PayloadKind::Commands, ""});
-    }
-    size_bytes += sizeof(kv::LoggedEntry) + (entry.payload ? entry.payload->size() : 0);
+  for (auto next = outline.get_entries().upper_bound(previous_key);
+       next != outline.get_entries().end() && size_bytes < max_response_size_bytes; ++next) {
+    size_bytes += entries.emplace_back(next->second).get_size_bytes();
   }
-  co_return entries;
+  return entries;
 }
 
 }  // namespace
 
-DetachedEntries::DetachedEntries(PeerClient& peer_client, Executor& executor)
+DetachedEntries::DetachedEntries(PeerClient& peer_client, NodeFiles& node_files,
+                                 const kv::StoreOptions& options, Executor& executor)
     : reactor_(peer_client.reactor),
+      file_system_(node_files.file_system),
+      directory_(node_files.directory.get_path("pooled-entries")),
+      options_(options),
       executor_(executor),
-      expiry_timer_(reactor_.create_timer([this] { logs_.reset(); })) {
-  peer_client.set_handler(
-      read_method, [this](NodeId, EntryRequest request) { return read_entries(logs_, request); });
-}
-
-Task<> DetachedEntries::add_logs(std::vector<kv::ShardLogs> logs) {
-  logs_ = co_await run_job(executor_, reactor_, [&logs, previous_logs = logs_] {
-    auto all_logs = std::make_shared<kv::ShardLogs>();
-    if (previous_logs) all_logs->add_logs(*previous_logs);
-    for (; !logs.empty(); logs.pop_back()) all_logs->add_logs(logs.back());
-    return all_logs;
+      expiry_timer_(
+          reactor_.create_timer([this] { executor_.submit([this] { remove_pool(); }); })) {
+  peer_client.set_handler(read_method, [this](NodeId, EntryRequest request) {
+    return run_job(executor_, reactor_, [this, request] { return read_entries(request); });
   });
-  expiry_timer_->schedule_after(retention_duration);
+  expiry_timer_->schedule_after(retention_duration);  // For the files of an earlier process.
 }
 
-StatusTask fetch_entries(PeerClient& peer_client, NodeId node, std::optional<ShardId> shard,
-                         Entries& entries) {
-  for (EntryRequest request{{shard.value_or(ShardId{})}, shard.has_value()};;) {
+Task<> DetachedEntries::add_entries(std::function<void(EntryPool&)> fill_pool) {
+  expiry_timer_->schedule_after(retention_duration);
+  co_await run_job(executor_, reactor_, [&] {
+    fill_pool(open_pool());
+    pool_->flush_entries();
+    return std::monostate();
+  });
+}
+
+EntryPool& DetachedEntries::open_pool() {
+  if (!pool_) pool_ = std::make_unique<EntryPool>(file_system_, directory_, options_);
+  return *pool_;
+}
+
+absl::StatusOr<Entries> DetachedEntries::read_entries(const EntryRequest& request) {
+  if (!pool_)
+    return absl::UnavailableError("a node has restarted or failed a read during the recovery");
+  if (!request.is_for_one_shard) return read_outline(pool_->get_outline(), request.previous_key);
+  absl::StatusOr<Entries> entries =
+      pool_->read_entries(request.previous_key, max_response_size_bytes);
+  if (entries.ok()) return entries;
+  pool_.reset();  // The next survey omits the damaged block, and copies its entries again.
+  return absl::UnavailableError(
+      fmt::format("{}; repeat the command", std::string(entries.status().message())));
+}
+
+void DetachedEntries::remove_pool() {
+  pool_.reset();
+  const absl::Status status = file_system_.remove_path(directory_);
+  if (!status.ok()) log_warning("cannot remove the pooled log entries: {}", status.ToString());
+}
+
+StatusTask fetch_entries(PeerClient& peer_client, NodeId node,
+                         std::optional<kv::EntryKey> previous_key,
+                         std::function<void(kv::LoggedEntry)> visit) {
+  for (EntryRequest request{previous_key.value_or(kv::EntryKey{}), previous_key.has_value()};;) {
     CO_ASSIGN_OR_RETURN(Entries page, co_await peer_client.call_peer(node, read_method, request));
     if (page.empty()) co_return absl::OkStatus();
     request.previous_key = page.back().get_key();
-    std::ranges::move(page, std::back_inserter(entries));
+    for (kv::LoggedEntry& logged : page) visit(std::move(logged));
   }
 }
 

@@ -1,11 +1,13 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
 
+#include "cluster/node_files.h"
 #include "cluster/peer_client.h"
-#include "kv/persistence/shard_logs.h"
+#include "cluster/recovery/entry_pool.h"
 
 namespace hivegraph::cluster {
 
@@ -13,21 +15,37 @@ namespace hivegraph::cluster {
 // of all nodes, so it needs only one intact copy of each entry.
 class DetachedEntries {
  public:
-  DetachedEntries(PeerClient& peer_client, Executor& executor);
+  struct EntryRequest {
+    kv::EntryKey previous_key;
+    bool is_for_one_shard = false;
+  };
 
-  // Offers `logs` to all nodes, for as long as a recovery can take. Calls must not overlap.
-  Task<> add_logs(std::vector<kv::ShardLogs> logs);
+  DetachedEntries(PeerClient& peer_client, NodeFiles& node_files, const kv::StoreOptions& options,
+                  Executor& executor);
+
+  // Runs `fill_pool` on the executor, and offers the entries to all nodes for as long as a recovery
+  // can take.
+  Task<> add_entries(std::function<void(EntryPool&)> fill_pool);
 
  private:
+  // These run on `executor_`.
+  EntryPool& open_pool();
+  absl::StatusOr<std::vector<kv::LoggedEntry>> read_entries(const EntryRequest& request);
+  void remove_pool();
+
   Reactor& reactor_;
-  Executor& executor_;
-  std::shared_ptr<const kv::ShardLogs> logs_;
+  FileSystem& file_system_;
+  const std::string directory_;
+  const kv::StoreOptions& options_;
+  Executor& executor_;  // Has one thread. Only its jobs use `pool_`.
+  std::unique_ptr<EntryPool> pool_;
   std::unique_ptr<Timer> expiry_timer_;
 };
 
-// Appends the entries of `shard` that `node` offers to `entries`. Without `shard`, appends those of
-// all shards without their state machine commands, which suffices to plan a replay.
-StatusTask fetch_entries(PeerClient& peer_client, NodeId node, std::optional<ShardId> shard,
-                         std::vector<kv::LoggedEntry>& entries);
+// Passes `visit` the entries that `node` offers after `previous_key` in its shard, in key order.
+// Without `previous_key`, passes the outline of all shards; see ShardLogs::add_outline_entry().
+StatusTask fetch_entries(PeerClient& peer_client, NodeId node,
+                         std::optional<kv::EntryKey> previous_key,
+                         std::function<void(kv::LoggedEntry)> visit);
 
 }  // namespace hivegraph::cluster

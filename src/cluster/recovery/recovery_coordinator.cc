@@ -214,14 +214,16 @@ class RecoveryCoordinator {
       survivors.push_back(std::move(survivor));
     }
     if (older_nodes_.contains(node)) co_return absl::OkStatus();
-    co_return co_await fetch_entries(peer_client_, node, std::nullopt, entries);
+    co_return co_await fetch_entries(peer_client_, node, std::nullopt, [&](kv::LoggedEntry logged) {
+      entries.push_back(std::move(logged));
+    });
   }
 
   ResultTask<RecoveryPlan> create_plan() {
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
     older_nodes_.clear();
-    SurvivorRequest request;
+    SurvivorRequest request{.accepts_outline = true};
     for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
     std::vector<Survivor> survivors;
     std::map<NodeId, std::vector<kv::LoggedEntry>> entries_by_node;

@@ -136,9 +136,13 @@ void add_source_groups(const std::vector<const Survivor*>& survivors, const LogS
   for (const kv::ReplayedPart& part : plan.parts)
     find_group(part.range.start).parts.push_back(part);
   for (const kv::ReplayStep& step : plan.steps) {
+    ReplaySource& source = find_group(step.part_start).source;
+    raft::Index& first_index =
+        source.first_log_indexes.emplace(step.shard, step.index).first->second;
+    first_index = std::min(first_index, step.index);
     for (auto location = log_survey.locations.lower_bound({step.shard, NodeId{}});
          location != log_survey.locations.end() && location->first == step.shard; ++location) {
-      find_group(step.part_start).source.log_locations.insert(*location);
+      source.log_locations.insert(*location);
     }
   }
 }

@@ -5,6 +5,7 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -47,6 +48,7 @@ struct ReplaySource {
   KeyRange range;
   Lane lane{};
   absl::btree_set<std::pair<ShardId, NodeId>> log_locations;  // Of the entries that it needs.
+  std::map<ShardId, raft::Index> first_log_indexes;           // It needs no earlier entries.
 };
 
 struct RecoveryStep {

@@ -2,6 +2,7 @@
 
 #include "base/logging.h"
 #include "cluster/recovery/older_nodes.h"
+#include "kv/persistence/logged_entry_reader.h"
 #include "kv/persistence/replica_extractor.h"
 #include "storage/key_ranges.h"
 
@@ -12,6 +13,21 @@ bool is_replica_of_cluster(const kv::RetiredReplica& replica, const ClusterView&
   return std::ranges::any_of(
       replica.descriptor.configuration.members,
       [&](const raft::Member& member) { return view.find_node(member.peer.node) != nullptr; });
+}
+
+void add_shard_logs(const kv::ShardLogs& logs, EntryPool& pool) {
+  for (const auto& [key, logged] : logs.get_entries()) pool.add_entry(logged);
+}
+
+void add_log_files(absl::FunctionRef<absl::Status(storage::ReplayFunction)> salvage_records,
+                   const std::set<ShardId>& excluded_shards, EntryPool& pool) {
+  kv::LoggedEntryReader reader;
+  const absl::Status status = salvage_records([&](std::string_view record) {
+    return reader.visit_entries(record, [&](const kv::LoggedEntry& logged) {
+      if (!excluded_shards.contains(logged.shard)) pool.add_entry(logged);
+    });
+  });
+  if (!status.ok()) log_warning("ignoring the rest of a log: {}", status.ToString());
 }
 
 // Lists each reactor's replicas in one step, so that a merge cannot hide a key range.
@@ -53,7 +69,7 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
       cache_(cache),
       fence_(fence),
       executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)),
-      detached_entries_(peer_client, executor_),
+      detached_entries_(peer_client, node_files, context.options.store, executor_),
       source_reader_(context, peer_client, node_files, stores, executor_) {
   peer_client.set_handler(survey_method,
                           [this](NodeId, std::monostate) { return survey_replicas(); });
@@ -79,39 +95,101 @@ ResultTask<std::vector<kv::ShardStatus>> RecoveryService::survey_replicas() {
 }
 
 ResultTask<SurvivorReport> RecoveryService::survey_survivors(SurvivorRequest request) {
+  if (!request.accepts_outline) {
+    co_return (co_await refuse_older_coordinator(context_.self.client_address)).status();
+  }
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> paths,
       co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));
   SurvivorReport report;
-  std::vector<kv::RetiredStore> current_stores;
-  co_await stores_.visit_stores(
-      [&](kv::Store& store) { current_stores.push_back(store.export_replicas(request.ranges)); });
-  std::vector<kv::ShardLogs> logs;
-  for (kv::RetiredStore& store : current_stores) {
-    add_survivors(store, "", {}, report);
-    logs.push_back(std::move(store.logs));
-  }
+  co_await survey_current_store(request, report);
   // The current store received these keys after the others were retired.
   std::vector<KeyRange> current_ranges;
   for (const kv::ShardStatus& current : co_await list_all_replicas(stores_)) {
     current_ranges.push_back(current.route.descriptor.range);
   }
   for (const std::string& path : paths) {
-    absl::StatusOr<kv::RetiredStore> store = co_await source_reader_.open_retired_store(path);
-    if (absl::IsAlreadyExists(store.status())) co_return store.status();
-    if (!store.ok()) {
-      log_warning("cannot recover from {}: {}", path, store.status().ToString());
-      continue;
-    }
-    std::erase_if(store->replicas, [this](const kv::RetiredReplica& replica) {
-      return !is_replica_of_cluster(replica, *cache_.get_view());
-    });
-    add_survivors(*store, path, current_ranges, report);
-    if (!store->replicas.empty()) logs.push_back(std::move(store->logs));
-    co_await source_reader_.close_retired_store(path, *std::move(store));
+    CO_RETURN_IF_ERROR(co_await survey_retired_store(path, current_ranges, report));
   }
-  co_await detached_entries_.add_logs(std::move(logs));
   co_return report;
+}
+
+Task<> RecoveryService::survey_current_store(const SurvivorRequest& request,
+                                             SurvivorReport& report) {
+  std::vector<kv::RetiredStore> stores;
+  co_await stores_.visit_stores(
+      [&](kv::Store& store) { stores.push_back(store.export_replicas(request.ranges)); });
+  std::set<ShardId> divergent_shards;
+  for (kv::RetiredStore& store : stores) {
+    add_survivors(store, "", {}, report);
+    divergent_shards.merge(store.divergent_shards);
+  }
+  const storage::Log& log = stores_.node_store.get_log();
+  co_await detached_entries_.add_entries([&](EntryPool& pool) {
+    for (kv::RetiredStore& store : stores) add_shard_logs(std::exchange(store.logs, {}), pool);
+    add_log_files([&](storage::ReplayFunction replay) { return log.salvage_records(replay); },
+                  divergent_shards, pool);
+  });
+  for (size_t index = 0; index < stores.size(); ++index) {
+    for (kv::ExportedLog& retained : stores[index].retained_logs) {
+      co_await add_retained_log(context_.runtime.get_reactor(index), std::move(retained));
+    }
+  }
+}
+
+Task<> RecoveryService::add_retained_log(Reactor& spool_reactor, kv::ExportedLog log) {
+  constexpr size_t batch_size_bytes = 2 * mebibyte;
+  for (auto next = log.blocks.begin(); next != log.blocks.end();) {
+    std::vector<std::string> blocks;
+    co_await switch_to(spool_reactor);
+    for (size_t size_bytes = 0; next != log.blocks.end() && size_bytes < batch_size_bytes; ++next) {
+      size_bytes += next->size_bytes;
+      auto contents = co_await log.spool->read_blocks(std::vector(1, *next));
+      if (contents.ok()) blocks.push_back(std::move(contents->front()));
+    }
+    co_await switch_to(context_.reactor);
+    co_await detached_entries_.add_entries([&](EntryPool& pool) {
+      for (const std::string& block : blocks) {
+        const kv::RetainedEntries retained =
+            kv::RetainedBlockReader(block).read_entries(block.size());
+        kv::ShardLogs logs;
+        logs.add_entries(log.shard, retained.previous_position.term, retained.entries);
+        add_shard_logs(logs, pool);
+      }
+    });
+  }
+}
+
+StatusTask RecoveryService::survey_retired_store(const std::string& path,
+                                                 const std::vector<KeyRange>& excluded_ranges,
+                                                 SurvivorReport& report) {
+  absl::StatusOr<kv::RetiredStore> store = co_await source_reader_.open_retired_store(path);
+  if (absl::IsAlreadyExists(store.status())) co_return store.status();
+  if (!store.ok()) {
+    log_warning("cannot recover from {}: {}", path, store.status().ToString());
+    co_return absl::OkStatus();
+  }
+  const std::shared_ptr<const ClusterView> view = cache_.get_view();
+  // A recovered shard takes writes before the identities of its nodes are in the metadata.
+  const bool has_cluster_id = co_await run_job(executor_, context_.reactor, [&] {
+    return node_files_.directory.has_cluster_id(path, *view).value_or(false);
+  });
+  std::erase_if(store->replicas, [&](const kv::RetiredReplica& replica) {
+    return !has_cluster_id && !is_replica_of_cluster(replica, *view);
+  });
+  add_survivors(*store, path, excluded_ranges, report);
+  if (has_cluster_id || !store->replicas.empty()) {
+    const auto salvage_records = [&](storage::ReplayFunction replay) {
+      return kv::salvage_retired_log(node_files_.file_system,
+                                     source_reader_.get_retired_log_options(path), replay);
+    };
+    co_await detached_entries_.add_entries([&](EntryPool& pool) {
+      add_shard_logs(std::exchange(store->logs, {}), pool);
+      add_log_files(salvage_records, {}, pool);
+    });
+  }
+  co_await source_reader_.close_retired_store(path, *std::move(store));
+  co_return absl::OkStatus();
 }
 
 void RecoveryService::add_survivors(const kv::RetiredStore& store, const std::string& path,
@@ -131,15 +209,26 @@ void RecoveryService::add_survivors(const kv::RetiredStore& store, const std::st
 Task<std::vector<absl::Status>> RecoveryService::run_store_steps(
     const std::vector<RecoveryStep>& steps, const kv::RetiredStore* retired_store) {
   // Concurrent steps share their checkpoints, but the others hold rows in memory or open stores.
-  std::vector<const RecoveryStep*> concurrent_steps;
-  for (const RecoveryStep& step : steps) {
-    if (retired_store || step.recovery.is_damage_known) break;
-    concurrent_steps.push_back(&step);
-  }
-  std::vector<absl::Status> statuses = co_await run_concurrently<absl::Status>(
-      concurrent_steps, [this](const RecoveryStep* step) { return run_step(*step, nullptr); });
+  constexpr size_t max_concurrent_log_bytes = 8 * mebibyte;
+  const auto is_concurrent = [&](size_t index) {
+    return index < steps.size() && !retired_store && !steps[index].recovery.is_damage_known;
+  };
+  std::vector<absl::Status> statuses;
+  std::vector<absl::StatusOr<std::vector<kv::LoggedEntry>>> logs(steps.size());
   while (statuses.size() < steps.size()) {
-    statuses.push_back(co_await run_step(steps[statuses.size()], retired_store));
+    std::vector<size_t> indexes;
+    size_t size_bytes = 0;
+    do {
+      const size_t index = indexes.emplace_back(statuses.size() + indexes.size());
+      logs[index] = co_await source_reader_.fetch_logs(steps[index].source);
+      if (!logs[index].ok()) break;
+      for (const kv::LoggedEntry& logged : *logs[index]) size_bytes += logged.get_size_bytes();
+    } while (size_bytes < max_concurrent_log_bytes && is_concurrent(indexes.back() + 1));
+    const auto run_indexed_step = [&](size_t index) {
+      return run_step(steps[index], std::move(logs[index]), retired_store);
+    };
+    const auto results = co_await run_concurrently<absl::Status>(indexes, run_indexed_step);
+    statuses.insert(statuses.end(), results.begin(), results.end());
   }
   co_return statuses;
 }
@@ -181,9 +270,10 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
 }
 
 StatusTask RecoveryService::run_step(const RecoveryStep& step,
+                                     absl::StatusOr<std::vector<kv::LoggedEntry>> entries,
                                      const kv::RetiredStore* retired_store) {
   kv::ForcedRecovery recovery = step.recovery;
-  CO_ASSIGN_OR_RETURN(recovery.entries, co_await source_reader_.fetch_logs(step.source));
+  CO_ASSIGN_OR_RETURN(recovery.entries, std::move(entries));
   kv::RetiredStore source;
   if (retired_store) {
     source = co_await run_job(executor_, context_.reactor, [&] {

@@ -20,6 +20,7 @@ inline constexpr PeerMethod<std::monostate, std::vector<kv::ShardStatus>> survey
 
 struct SurvivorRequest {
   std::vector<KeyRange> ranges;
+  bool accepts_outline = false;  // The coordinator knows kv::LoggedEntry::omitted_count.
 };
 struct SurvivorReport {
   std::vector<Survivor> survivors;
@@ -44,13 +45,20 @@ class RecoveryService {
  private:
   ResultTask<std::vector<kv::ShardStatus>> survey_replicas();
   ResultTask<SurvivorReport> survey_survivors(SurvivorRequest request);
+  Task<> survey_current_store(const SurvivorRequest& request, SurvivorReport& report);
+  Task<> add_retained_log(Reactor& spool_reactor, kv::ExportedLog log);
+  StatusTask survey_retired_store(const std::string& path,
+                                  const std::vector<KeyRange>& excluded_ranges,
+                                  SurvivorReport& report);
   void add_survivors(const kv::RetiredStore& store, const std::string& path,
                      const std::vector<KeyRange>& excluded_ranges, SurvivorReport& report);
   ResultTask<std::vector<kv::ShardDescriptor>> run_steps(std::vector<RecoveryStep> steps);
   // `retired_store` is null for the current store.
   Task<std::vector<absl::Status>> run_store_steps(const std::vector<RecoveryStep>& steps,
                                                   const kv::RetiredStore* retired_store);
-  StatusTask run_step(const RecoveryStep& step, const kv::RetiredStore* retired_store);
+  StatusTask run_step(const RecoveryStep& step,
+                      absl::StatusOr<std::vector<kv::LoggedEntry>> entries,
+                      const kv::RetiredStore* retired_store);
   // A retired store can be open only once.
   template <typename Result>
   ResultTask<Result> run_exclusively(ResultTask<Result> operation);

@@ -50,12 +50,17 @@ ResultTask<kv::RetiredStore> SourceReader::open_retired_store(std::string path) 
     RETURN_IF_ERROR(node_files_.file_system.list_directory(path + "/engine").status());
     ASSIGN_OR_RETURN(const std::shared_ptr<storage::Engine> engine,
                      context_.options.open_engine(path + "/engine"));
-    storage::LogOptions log_options = context_.options.log;
-    log_options.directory = path + "/log";
-    return kv::read_retired_replicas(context_.runtime, engine, log_options, path + "/changes");
+    return kv::read_retired_replicas(context_.runtime, engine, get_retired_log_options(path),
+                                     path + "/changes");
   });
   if (!store.ok()) open_paths_.erase(path);
   co_return store;
+}
+
+storage::LogOptions SourceReader::get_retired_log_options(const std::string& path) const {
+  storage::LogOptions log_options = context_.options.log;
+  log_options.directory = path + "/log";
+  return log_options;
 }
 
 Task<> SourceReader::close_retired_store(std::string path, kv::RetiredStore store) {
@@ -78,13 +83,21 @@ Task<kv::RetiredStore> SourceReader::read_current_store(const ReplaySource& sour
 ResultTask<std::vector<kv::LoggedEntry>> SourceReader::fetch_logs(const ReplaySource& source) {
   std::vector<kv::LoggedEntry> entries;
   for (const auto& [shard, node] : source.log_locations) {
-    CO_RETURN_IF_ERROR(co_await fetch_entries(peer_client_, node, shard, entries));
     // Most entries are on every node. Of each, a copy that knows its previous term stays.
-    std::ranges::sort(entries, {}, [](const kv::LoggedEntry& entry) {
-      return std::pair(entry.get_key(), entry.previous_term == 0);
-    });
-    entries.erase(std::ranges::unique(entries, {}, &kv::LoggedEntry::get_key).begin(),
-                  entries.end());
+    const auto add_entry = [&entries, sorted_count = entries.size()](kv::LoggedEntry logged) {
+      const std::span sorted_entries(entries.data(), sorted_count);
+      const auto copy =
+          std::ranges::lower_bound(sorted_entries, logged.get_key(), {}, &kv::LoggedEntry::get_key);
+      if (copy == sorted_entries.end() || copy->get_key() != logged.get_key()) {
+        entries.push_back(std::move(logged));
+      } else if (copy->previous_term == 0) {
+        copy->previous_term = logged.previous_term;
+      }
+    };
+    const kv::EntryKey previous_key{
+        shard, source.first_log_indexes.contains(shard) ? source.first_log_indexes.at(shard) : 0};
+    CO_RETURN_IF_ERROR(co_await fetch_entries(peer_client_, node, previous_key, add_entry));
+    std::ranges::sort(entries, {}, &kv::LoggedEntry::get_key);
   }
   co_return entries;
 }
@@ -135,9 +148,9 @@ ResultTask<kv::SuppliedRows> SourceReader::supply_rows(RowRequest request) {
 
 ResultTask<kv::SuppliedRows> SourceReader::reproduce_rows(const RowRequest& request,
                                                           kv::RetiredStore& store) {
-  CO_ASSIGN_OR_RETURN(const auto entries, co_await fetch_logs(request.source));
+  CO_ASSIGN_OR_RETURN(auto entries, co_await fetch_logs(request.source));
   co_await run_job(executor_, context_.reactor, [&] {
-    store = store.select_replicas(request.source.range, entries);
+    store = store.select_replicas(request.source.range, std::move(entries));
     return std::monostate();
   });
   CO_ASSIGN_OR_RETURN(const auto supplied_rows,

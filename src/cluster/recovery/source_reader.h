@@ -30,6 +30,7 @@ class SourceReader {
   // Returns AlreadyExists if the store is open. Pass the result to close_retired_store(), once its
   // engine has no other owner.
   ResultTask<kv::RetiredStore> open_retired_store(std::string path);
+  storage::LogOptions get_retired_log_options(const std::string& path) const;
   Task<> close_retired_store(std::string path, kv::RetiredStore store);
   // Returns the replicas of `source` in the current store, with a snapshot of their keys.
   Task<kv::RetiredStore> read_current_store(const ReplaySource& source);

@@ -68,7 +68,8 @@ class ReplayPlanner {
   bool is_target_shard(ShardId shard) const { return target_ && target_->descriptor.id == shard; }
 
   ReplayStep& add_step(ReplayStep::Kind kind, const Part& part) {
-    return plan_.steps.emplace_back(ReplayStep{kind, part.range.start, part.shard});
+    return plan_.steps.emplace_back(
+        ReplayStep{kind, part.range.start, part.shard, part.position.index});
   }
 
   // A greater epoch outranks every position, so the log ends before a change of the epoch that may
@@ -99,6 +100,7 @@ class ReplayPlanner {
     const auto apply_pending_entries = [&] {
       add_step(Apply, part).entries = std::exchange(pending_entries, {});
     };
+    add_step(Apply, part);  // Records where the needed entries start.
     auto next = entries.begin();
     for (; next != entries.end(); ++next) {
       if (is_target && part.position.index >= target_->applied.entry.index) break;

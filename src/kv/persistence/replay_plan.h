@@ -48,7 +48,8 @@ struct ReplayStep {
 
   Kind kind = Kind::Apply;
   std::string part_start;
-  ShardId shard{};  // Whose log the step needs.
+  ShardId shard{};        // Whose log the step needs.
+  raft::Index index = 0;  // The replay needs no entry of `shard` before the least of these.
   std::vector<const raft::Entry*> entries;
   std::string key;
 };

@@ -79,6 +79,35 @@ TEST_F(ReplayPlanTest, CommittedEntryWinsOverAnUncommittedOneOfALaterTerm) {
   EXPECT_EQ(entries[1]->position.term, 2);
 }
 
+TEST_F(ReplayPlanTest, OutlinesOfOverlappingLogsContinueEachOther) {
+  const auto add_outline = [&](raft::Term term, raft::Index first_index, raft::Index last_index) {
+    ShardLogs outline;
+    for (raft::Index index = first_index; index <= last_index; ++index) {
+      const LoggedEntry logged{
+          ShardId{1},
+          {{term, index},
+           raft::EntryKind::Command,
+           format_entry_payload({ClusterTime(), PayloadKind::Commands, "write"})}};
+      EXPECT_TRUE(outline.add_outline_entry(logged));
+      EXPECT_FALSE(outline.add_outline_entry(logged));
+    }
+    ASSERT_EQ(outline.get_entries().size(), 1);
+    logs_.add_entry(outline.get_entries().begin()->second);
+  };
+  ReplayOrigin origin = make_origin(1, {"a", "z"});
+  origin.applied.entry = {2, 10};
+  add_outline(2, 3, 20);
+  add_outline(2, 31, 90);
+  EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 2.20"));
+  add_outline(2, 15, 30);
+  EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 2.90"));
+  add_term_start(1, {3, 50});
+  add_outline(3, 51, 60);
+  EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 3.60"));
+  origin.committed = {2, 55};
+  EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 2.90"));
+}
+
 TEST_F(ReplayPlanTest, SplitRaisesTheEpochOnlyIfItHasCommitted) {
   add_term_start(1, {2, 2});
   add_control(1, {2, 3}, {ControlKind::Split, "m", ShardId{2}});

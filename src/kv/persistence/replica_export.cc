@@ -35,11 +35,19 @@ RetiredStore export_recovery_sources(storage::Engine& engine, ReplicaSet& replic
                                      const std::vector<KeyRange>& ranges) {
   RetiredStore store = export_detached_logs(engine, replicas);
   for (Replica* replica : replicas.list_replicas()) {
+    if (replica->is_damaged() && replica->is_divergent()) {
+      store.divergent_shards.insert(replica->get_name().shard);
+    }
     if (!is_recovery_source(*replica)) continue;
     const KeyRange& range = replica->get_descriptor().range;
     if (replica->is_damaged() || replica->get_state().merge_phase != MergePhase::None ||
         std::ranges::any_of(ranges, std::bind_front(&KeyRange::overlaps, &range))) {
       export_replica(*replica, store);
+      if (const auto& log = replica->get_retained_log();
+          log && !log->is_abandoned() && log->get_base().index < log->get_last_index()) {
+        store.retained_logs.push_back({replica->get_name().shard, &log->get_spool(),
+                                       log->get_excerpt(log->get_base().index, SIZE_MAX).blocks});
+      }
     }
   }
   return store;

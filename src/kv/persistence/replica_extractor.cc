@@ -7,12 +7,6 @@
 namespace hivegraph::kv {
 namespace {
 
-raft::Position get_committed_position(const raft::PersistentState& raft) {
-  if (raft.commit_index <= raft.base.index || raft.entries.empty()) return raft.base;
-  const size_t count = std::min<size_t>(raft.commit_index - raft.base.index, raft.entries.size());
-  return raft.entries[count - 1].position;
-}
-
 // Makes a shard of each intact part of `ranges`, and returns those parts.
 Task<absl::StatusOr<std::vector<ReplayedPart>>> replay_and_split(
     DetachedReplay& replay, const ReplayPlan& plan, const std::vector<KeyRange>& ranges) {
@@ -109,7 +103,7 @@ std::vector<ReplayOrigin> ReplicaExtractor::list_origins() const {
     origins.push_back({replica.descriptor,
                        {replica.record.raft.base, state.applied_command_count,
                         shard.get_machine().get_applied_step_count()},
-                       get_committed_position(replica.record.raft),
+                       replica.committed,
                        state.source_epoch,
                        state.source_position,
                        state.source_shard});

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "kv/persistence/shard_logs.h"
 #include "kv/replica/records.h"
+#include "kv/replica/retained_log.h"
 #include "runtime/runtime.h"
 #include "storage/log.h"
 
@@ -17,6 +19,14 @@ struct RetiredReplica {
   ShardDescriptor descriptor;
   ReplicaRecord record;  // Initialized.
   std::string machine_state;
+  raft::Position committed;  // Set by RetiredStore::add_replica().
+};
+
+// The blocks of a RetainedLog, which stay readable if it is discarded.
+struct ExportedLog {
+  ShardId shard{};
+  storage::Spool* spool = nullptr;  // Only its reactor may use it.
+  std::vector<storage::Spool::Block> blocks;
 };
 
 // Some or all replicas of one store, which can also be the current one.
@@ -26,15 +36,23 @@ struct RetiredStore {
   std::shared_ptr<storage::Engine> engine;
   // Holds the replicas' keys. If it is null, the engine does.
   std::shared_ptr<const storage::EngineSnapshot> snapshot;
+  // Only Store::export_replicas() sets these two.
+  std::vector<ExportedLog> retained_logs;
+  std::set<ShardId> divergent_shards;  // Their logged history has given way to another.
 
   // Also adds its entries to `logs`.
   void add_replica(RetiredReplica replica);
-  // Returns the replicas that overlap `range`, with their own entries and `other_entries`.
-  RetiredStore select_replicas(const KeyRange& range,
-                               std::span<const LoggedEntry> other_entries) const;
+  // Returns the replicas that overlap `range`, with the entries of their records and
+  // `other_entries`.
+  RetiredStore select_replicas(const KeyRange& range, std::vector<LoggedEntry> other_entries) const;
 };
 
-// Returns the checkpointed replicas, and all intact entries of the log. Blocks.
+// Like storage::Log::salvage_records(), for a log that is not open.
+absl::Status salvage_retired_log(FileSystem& file_system, const storage::LogOptions& options,
+                                 storage::ReplayFunction replay);
+
+// Returns the checkpointed replicas, whose records have no entries. `logs` has only the entries of
+// the checkpoint; salvage_retired_log() reads the later ones. Blocks.
 absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime,
                                                    const std::shared_ptr<storage::Engine>& engine,
                                                    const storage::LogOptions& log_options,

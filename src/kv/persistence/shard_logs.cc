@@ -25,7 +25,10 @@ void ShardLogs::add_entry(LoggedEntry logged) {
       merges_by_right_shard_.emplace(command.right_shard, stored->first);
     }
   }
-  if (stored->second.previous_term == 0) stored->second = std::move(logged);
+  const auto get_rank = [](const LoggedEntry& copy) {
+    return std::pair(copy.omitted_count, copy.previous_term != 0);
+  };
+  if (is_new || get_rank(logged) > get_rank(stored->second)) stored->second = std::move(logged);
 }
 
 void ShardLogs::add_entries(ShardId shard, raft::Term previous_term,
@@ -35,8 +38,34 @@ void ShardLogs::add_entries(ShardId shard, raft::Term previous_term,
   }
 }
 
-void ShardLogs::add_logs(const ShardLogs& other) {
-  for (const auto& [key, logged] : other.entries_) add_entry(logged);
+bool ShardLogs::add_outline_entry(const LoggedEntry& logged) {
+  if (logged.entry.kind != raft::EntryKind::Command || is_control_entry(logged.entry)) {
+    const auto stored = entries_.find(logged.get_key());
+    const bool is_known = stored != entries_.end() &&
+                          (stored->second.previous_term != 0 || logged.previous_term == 0);
+    if (!is_known) add_entry(logged);
+    return !is_known;
+  }
+  const ShardId shard = logged.shard;
+  const auto [term, index] = logged.entry.position;
+  if (const auto end = run_ends_.lower_bound({shard, {term, index}});
+      end != run_ends_.end() && end->first == shard && end->second.term == term &&
+      entries_.at({shard, end->second.index, term}).get_first_index() <= index) {
+    return false;
+  }
+  LoggedEntry run{shard,
+                  {{term, index},
+                   raft::EntryKind::Command,
+                   format_entry_payload({ClusterTime(), PayloadKind::Commands, ""})},
+                  logged.previous_term};
+  if (run_ends_.erase({shard, {term, index - 1}}) > 0) {
+    const auto previous_run = entries_.extract({shard, index - 1, term});
+    run.previous_term = previous_run.mapped().previous_term;
+    run.omitted_count = previous_run.mapped().omitted_count + 1;
+  }
+  run_ends_.emplace(shard, run.entry.position);
+  add_entry(std::move(run));
+  return true;
 }
 
 bool ShardLogs::contains_shard(ShardId shard) const {
@@ -46,30 +75,51 @@ bool ShardLogs::contains_shard(ShardId shard) const {
 
 std::vector<const raft::Entry*> ShardLogs::select_entries(ShardId shard, raft::Position base,
                                                           raft::Position committed) const {
-  // The tree of the entries that can follow `base`, ordered by index and term.
+  std::vector<const LoggedEntry*> candidates;
+  for (auto next = entries_.lower_bound({shard, base.index + 1});
+       next != entries_.end() && next->first.shard == shard; ++next) {
+    candidates.push_back(&next->second);
+  }
+  std::ranges::sort(candidates, {}, [](const LoggedEntry* logged) {
+    return std::pair(logged->get_first_index(), logged->get_key());
+  });
+  // The tree of the entries that can follow `base`.
   struct Node {
     raft::Position position;
+    raft::Index first_index = 0;
     const raft::Entry* entry = nullptr;
     size_t parent_index = 0;
   };
-  std::vector<Node> nodes = {{base}};
+  std::vector<Node> nodes = {{base, base.index}};
   const auto get_rank = [&](const Node& node) {
     return std::pair(node.position.index >= committed.index, node.position);
   };
+  std::vector<size_t> open_nodes = {0};  // Those that the remaining candidates can still follow.
   size_t last_index = 0;
-  for (auto next = entries_.lower_bound({shard, base.index + 1});
-       next != entries_.end() && next->first.shard == shard; ++next) {
-    const LoggedEntry& logged = next->second;
-    const raft::Position position = logged.entry.position;
-    if (position.index == committed.index && position != committed) continue;
-    for (size_t index = nodes.size(); index-- > 0;) {
-      const raft::Position previous = nodes[index].position;
-      if (previous.index + 1 < position.index) break;
-      if (previous.index == position.index || !can_follow_term(logged, previous.term)) continue;
-      nodes.push_back({position, &logged.entry, index});
-      if (get_rank(nodes.back()) > get_rank(nodes[last_index])) last_index = nodes.size() - 1;
-      break;
+  for (const LoggedEntry* logged : candidates) {
+    const raft::Index first_index = std::max(logged->get_first_index(), base.index + 1);
+    raft::Position position = logged->entry.position;
+    if (position.term != committed.term && first_index <= committed.index) {
+      position.index = std::min(position.index, committed.index - 1);
     }
+    if (position.index < first_index) continue;
+    std::erase_if(open_nodes,
+                  [&](size_t index) { return nodes[index].position.index + 1 < first_index; });
+    std::optional<size_t> parent_index;
+    for (const size_t index : open_nodes) {
+      const raft::Term term = nodes[index].position.term;
+      const bool can_follow = first_index == logged->get_first_index()
+                                  ? can_follow_term(*logged, term)
+                                  : term == position.term;
+      if (can_follow && nodes[index].first_index < first_index &&
+          (!parent_index || term > nodes[*parent_index].position.term)) {
+        parent_index = index;
+      }
+    }
+    if (!parent_index) continue;
+    open_nodes.push_back(nodes.size());
+    nodes.push_back({position, first_index, &logged->entry, *parent_index});
+    if (get_rank(nodes.back()) > get_rank(nodes[last_index])) last_index = nodes.size() - 1;
   }
   std::vector<const raft::Entry*> entries;
   for (size_t index = last_index; index != 0; index = nodes[index].parent_index) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -22,8 +23,14 @@ struct LoggedEntry {
   ShardId shard{};
   raft::Entry entry;
   raft::Term previous_term = 0;  // Of the preceding entry. Zero if unknown.
+  // In an outline, `entry` also stands for this many entries before it, which have its term.
+  raft::Index omitted_count = 0;
 
   EntryKey get_key() const { return {shard, entry.position.index, entry.position.term}; }
+  raft::Index get_first_index() const { return entry.position.index - omitted_count; }
+  size_t get_size_bytes() const {
+    return sizeof(LoggedEntry) + (entry.payload ? entry.payload->size() : 0);
+  }
 };
 
 // The entries of a shard can have gaps, and several terms at one index.
@@ -32,7 +39,9 @@ class ShardLogs {
   void add_entry(LoggedEntry logged);
   // `entries` must be consecutive.
   void add_entries(ShardId shard, raft::Term previous_term, std::span<const raft::Entry> entries);
-  void add_logs(const ShardLogs& other);
+  // Builds an outline, which suffices to plan a replay: one entry without commands replaces each
+  // run of entries with state machine commands. Returns false if `logged` adds no information.
+  bool add_outline_entry(const LoggedEntry& logged);
 
   const std::map<EntryKey, LoggedEntry>& get_entries() const { return entries_; }
   bool contains_shard(ShardId shard) const;
@@ -46,6 +55,8 @@ class ShardLogs {
 
  private:
   std::map<EntryKey, LoggedEntry> entries_;
+  // The runs of an outline, by shard, term and last index.
+  std::set<std::pair<ShardId, raft::Position>> run_ends_;
   std::multimap<ShardId, EntryKey> merges_by_right_shard_;
 };
 

@@ -76,6 +76,7 @@ class RetainedLog {
   void release_pin() { pin_expiry_time_ = MonotonicTime::min(); }
   bool is_pinned(MonotonicTime now) const { return now < pin_expiry_time_; }
 
+  storage::Spool& get_spool() { return spool_; }
   raft::Position get_base() const { return base_; }
   raft::Index get_last_index() const { return last_position_.index; }
   MonotonicTime get_start_time() const { return start_time_; }

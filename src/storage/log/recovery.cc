@@ -114,7 +114,7 @@ class LogReader {
 
   // Reads at most `size_bytes` from `start` to the same offset of `segment_`.
   absl::StatusOr<std::string_view> read_segment(FrameLocation start, size_t size_bytes) {
-    ASSIGN_OR_RETURN(const auto file, directory_.open_segment(start.segment_number));
+    ASSIGN_OR_RETURN(const auto file, directory_.open_existing_segment(start.segment_number));
     // A killed process can leave a complete frame that a power loss would still take.
     RETURN_IF_ERROR(file->sync());
     const std::span buffer(segment_.data() + start.offset,

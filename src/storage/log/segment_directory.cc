@@ -83,6 +83,13 @@ absl::StatusOr<std::unique_ptr<File>> SegmentDirectory::open_segment(uint32_t nu
   return file;
 }
 
+absl::StatusOr<std::unique_ptr<File>> SegmentDirectory::open_existing_segment(
+    uint32_t number) const {
+  const std::lock_guard lock(*removal_mutex_);
+  RETURN_IF_ERROR(file_system_->get_identity(get_segment_path(number)).status());
+  return open_segment(number);
+}
+
 absl::Status SegmentDirectory::create_segment(uint32_t number) const {
   const std::string staging_path = options_.directory + staging_file_name;
   ASSIGN_OR_RETURN(const auto file, file_system_->open_file(staging_path));
@@ -91,10 +98,12 @@ absl::Status SegmentDirectory::create_segment(uint32_t number) const {
 }
 
 absl::Status SegmentDirectory::recycle_segment(uint32_t old_number, uint32_t new_number) const {
+  const std::lock_guard lock(*removal_mutex_);
   return file_system_->rename_path(get_segment_path(old_number), get_segment_path(new_number));
 }
 
 absl::Status SegmentDirectory::remove_segment(uint32_t number) const {
+  const std::lock_guard lock(*removal_mutex_);
   return file_system_->remove_path(get_segment_path(number));
 }
 

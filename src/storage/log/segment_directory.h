@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <string>
 #include <vector>
 
@@ -28,6 +29,9 @@ class SegmentDirectory {
   // Returns DataLoss if the file has the wrong size.
   absl::StatusOr<std::unique_ptr<File>> open_segment(uint32_t number) const;
 
+  // The same, but returns NotFound if the segment has been recycled or removed.
+  absl::StatusOr<std::unique_ptr<File>> open_existing_segment(uint32_t number) const;
+
   absl::Status create_segment(uint32_t number) const;
   absl::Status recycle_segment(uint32_t old_number, uint32_t new_number) const;
   absl::Status remove_segment(uint32_t number) const;
@@ -44,6 +48,8 @@ class SegmentDirectory {
 
   FileSystem* file_system_;
   LogOptions options_;
+  // Opening a segment that has just lost its name would create an empty one.
+  std::shared_ptr<std::mutex> removal_mutex_ = std::make_shared<std::mutex>();
 };
 
 // Writes zeros to [start_offset, end_offset) and syncs the file.
