@@ -143,6 +143,8 @@ class AsioConnection final : public Connection {
     asio::async_connect(socket_, endpoints, start_operation());
     wait_for_operation(deadline);
     socket_.set_option(tcp::no_delay(true), error_);
+    // After a graceful close, the kernel would keep retransmitting abandoned writes.
+    socket_.set_option(tcp::socket::linger(true, 0), error_);
   }
 
   // Only a packet reveals that the node's machine has restarted, or a firewall dropped the flow.

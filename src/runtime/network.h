@@ -38,6 +38,10 @@ class Stream {
   // Whether written bytes have yet to reach the remote host, so that a reset would discard them.
   virtual bool has_unacknowledged_output() const { return false; }
 
+  // Probes the remote host, and ends the stream once it has not answered for `timeout`, which must
+  // exceed 2 s. Input that arrives later is rejected. The stream cannot be transferred afterwards.
+  virtual void set_remote_host_timeout(Duration /*timeout*/) {}
+
   // The shortest round trip that the transport protocol has measured recently; zero if unknown.
   virtual Duration get_min_round_trip_time() const { return {}; }
   // The time since data or an acknowledgment last arrived from the remote host; zero if unknown.

@@ -16,6 +16,9 @@
 namespace hivegraph {
 namespace {
 
+constexpr Duration keepalive_idle_time = 2s;
+constexpr Duration keepalive_interval = 1s;
+
 IoResult get_socket_result(ssize_t size_bytes, IoResult::Wait wait) {
   if (size_bytes > 0) return {.size_bytes = static_cast<size_t>(size_bytes)};
   if (size_bytes == 0) return {.status = absl::OutOfRangeError("the connection was closed")};
@@ -31,7 +34,8 @@ DetachedSocket::~DetachedSocket() {
 }
 
 SocketStream::SocketStream(SystemReactor& reactor, std::unique_ptr<DetachedSocket> socket)
-    : socket_(std::move(socket)),
+    : reactor_(reactor),
+      socket_(std::move(socket)),
       registration_(reactor.get_io_context(), socket_->descriptor),
       read_event_(reactor, [this] { continue_read(); }),
       write_event_(reactor, [this] { handle_write_event(); }) {
@@ -59,6 +63,32 @@ void SocketStream::cork_output() {
 bool SocketStream::has_unacknowledged_output() const {
   int size_bytes = 0;
   return ioctl(socket_->descriptor, SIOCOUTQ, &size_bytes) == 0 && size_bytes > 0;
+}
+
+void SocketStream::set_remote_host_timeout(Duration timeout) {
+  const auto set_option = [this](int level, int name, int64_t value) {
+    const int option = static_cast<int>(value);
+    setsockopt(socket_->descriptor, level, name, &option, sizeof(option));
+  };
+  set_option(IPPROTO_TCP, TCP_KEEPIDLE, keepalive_idle_time / 1s);
+  set_option(IPPROTO_TCP, TCP_KEEPINTVL, keepalive_interval / 1s);
+  set_option(IPPROTO_TCP, TCP_KEEPCNT, (timeout - keepalive_idle_time) / keepalive_interval);
+  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
+  remote_host_timer_ = reactor_.create_timer([this, timeout] { check_remote_host(timeout); });
+  remote_host_timer_->schedule_after(timeout);
+}
+
+// Pending output suspends the keepalive probes. TCP_USER_TIMEOUT would cover that, but it also
+// disconnects a reachable host whose receive window stays closed.
+void SocketStream::check_remote_host(Duration timeout) {
+  const Duration idle_time = get_receive_idle_time();
+  if (idle_time < timeout) {
+    remote_host_timer_->schedule_after(timeout - idle_time);
+  } else if (is_retransmitting(socket_->descriptor)) {
+    shutdown(socket_->descriptor, SHUT_RDWR);
+  } else {
+    remote_host_timer_->schedule_after(keepalive_interval);
+  }
 }
 
 Duration SocketStream::get_min_round_trip_time() const {

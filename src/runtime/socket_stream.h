@@ -36,6 +36,7 @@ class SocketStream final : public Stream, public CallbackOwner {
   void close_output() override;
   void cork_output() override;
   bool has_unacknowledged_output() const override;
+  void set_remote_host_timeout(Duration timeout) override;
   Duration get_min_round_trip_time() const override;
   Duration get_receive_idle_time() const override;
   std::string get_remote_address() const override { return socket_->remote_address; }
@@ -63,9 +64,12 @@ class SocketStream final : public Stream, public CallbackOwner {
   // Returns whether the write or handshake has finished.
   bool continue_write();
   void handle_write_event();
+  void check_remote_host(Duration timeout);
 
+  SystemReactor& reactor_;
   std::unique_ptr<DetachedSocket> socket_;
   Registration registration_;
+  std::unique_ptr<Timer> remote_host_timer_;
 
   IoEvent read_event_;
   std::span<char> read_buffer_;

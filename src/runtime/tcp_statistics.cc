@@ -27,4 +27,9 @@ Duration read_receive_idle_time(int descriptor) {
   return std::chrono::milliseconds(std::min(info.tcpi_last_data_recv, info.tcpi_last_ack_recv));
 }
 
+bool is_retransmitting(int descriptor) {
+  const tcp_info info = read_tcp_info(descriptor);
+  return info.tcpi_retransmits > 0 || info.tcpi_probes > 1;
+}
+
 }  // namespace hivegraph

@@ -9,5 +9,7 @@ namespace hivegraph {
 Duration read_min_round_trip_time(int descriptor);
 // Returns the time since the TCP socket `descriptor` last received data or an acknowledgment.
 Duration read_receive_idle_time(int descriptor);
+// Returns whether the TCP socket `descriptor` is repeating data or a probe that got no answer.
+bool is_retransmitting(int descriptor);
 
 }  // namespace hivegraph

@@ -9,6 +9,8 @@ namespace hivegraph::server {
 namespace {
 
 constexpr Duration check_interval = 1s;
+// A write that a client's kernel retransmits after a longer partition would look new.
+constexpr Duration client_host_timeout = 5s;
 constexpr size_t max_log_count_per_check = 5;
 
 }  // namespace
@@ -60,6 +62,7 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, AcceptTimes accept
     --assigned_connection_count_;
     return;
   }
+  stream->set_remote_host_timeout(client_host_timeout);
   const Session session{.id = ++node_state_.accepted_count, .role = options_.initial_role};
   const auto& connection = connections_[session.id] =
       std::make_unique<Connection>(*this, std::move(stream), session, accept.earliest_input_time);
