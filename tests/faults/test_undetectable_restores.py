@@ -6,10 +6,20 @@ from collections.abc import Callable
 
 import pytest
 import redis
-from harness import Cluster, execute_pipeline, run_hivegraph, wait_until
+from harness import Cluster, Node, execute_pipeline, run_hivegraph, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 
 FOLLOWERS = range(100, 2100)
+# Maps the printed line of each written row to that of the log entry that writes it.
+ENTRIES_BY_ROW = {"key\tkey\tnew": "put\tkey\tnew"} | {
+    f"{kind}\tfollow\t{source}\t7\t{row_fields}": f"add\tfollow\t{source}\t7\t5\t{properties}"
+    for kind, row_fields, properties in [
+        ("out", "5\t", "p"),
+        ("properties", "0\tp", "p"),
+        ("in", "5\t", ""),
+    ]
+    for source in FOLLOWERS
+}
 
 
 @pytest.fixture
@@ -29,6 +39,18 @@ def read_key(cluster):
         return cluster.connect().execute_command("KV.GET", "key") or b"absent"
     except (redis.ResponseError, redis.ConnectionError):
         return None
+
+
+def read_superseded_lines(node: Node) -> set[str]:
+    lines: set[str] = set()
+    for path in node.data_directory.glob("superseded/*/replica"):
+        lines.update(run_hivegraph("print-superseded", path.parent).stdout.splitlines())
+    return lines
+
+
+def add_followers(cluster: Cluster) -> None:
+    commands = [("EDGE.ADD", "follow", source, 7, "TIME", 5, "PROPS", "p") for source in FOLLOWERS]
+    execute_pipeline(cluster.connect(), commands)
 
 
 def take_block_snapshot(node, link_directory):
@@ -65,8 +87,7 @@ def rolled_back_cluster(start_cluster, tmp_path, request):
     if getattr(request, "param", None) == "split":
         shard_id, _ = list_placements(cluster)[b"k".hex()]
         cluster.run("shard", "split", shard_id, "--key", b"ka".hex())
-    commands = [("EDGE.ADD", "follow", source, 7, "TIME", 5, "PROPS", "p") for source in FOLLOWERS]
-    execute_pipeline(cluster.connect(), commands)
+    add_followers(cluster)
     time.sleep(0.5)  # Node 0 logs that the edges are committed, but not that the key is.
     cluster.connect().execute_command("KV.PUT", "key", "new")
     for node in cluster.nodes:
@@ -110,15 +131,11 @@ def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
         lambda: "superseded histories" in cluster.run("status", check=False).stdout,
         "status reports it",
     )
-    expected_lines = {f"properties\tfollow\t{source}\t7\t0\tp" for source in FOLLOWERS} | {
-        f"{kind}\tfollow\t{source}\t7\t5\t" for kind in ("in", "out") for source in FOLLOWERS
-    }
 
     def are_all_writes_saved():
-        lines = set()
-        for path in cluster.nodes[0].data_directory.glob("superseded/*/replica"):
-            lines.update(run_hivegraph("print-superseded", path.parent).stdout.splitlines())
-        return lines >= expected_lines and lines & {"key\tkey\tnew", "put\tkey\tnew"}
+        lines = read_superseded_lines(cluster.nodes[0])
+        # Node 0 stops applying a log as soon as it detects the conflict, even during its replay.
+        return all(row in lines or entry in lines for row, entry in ENTRIES_BY_ROW.items())
 
     wait_until(are_all_writes_saved, "node 0 has saved every lost write")
     cluster.wait_until_healthy()
@@ -128,6 +145,25 @@ def test_writes_that_a_block_rollback_loses_can_be_printed(rolled_back_cluster):
     result = run_hivegraph("print-superseded", rows_path.parent, check=False)
     assert result.returncode == 1
     assert "rows-0" in result.stderr
+
+
+def test_applied_writes_are_printed_as_rows(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster()
+    add_followers(cluster)
+    cluster.connect().execute_command("KV.PUT", "key", "new")
+    cluster.run("verify")  # Every replica applies its log before it reports a checksum.
+    cluster.nodes[1].kill()
+    cluster.nodes[2].pause()
+    wait_until(
+        lambda: sum(node["live"] for node in cluster.run_json("status", check=False)["nodes"]) == 1,
+        "only node 0 is live",
+    )
+    cluster.run("shard", "recover", "--accept-data-loss")
+    cluster.nodes[2].resume()
+    wait_until(
+        lambda: read_superseded_lines(cluster.nodes[2]) >= ENTRIES_BY_ROW.keys(),
+        "node 2 has saved every row",
+    )
 
 
 @pytest.mark.parametrize("rolled_back_cluster", ["split"], indirect=True)
