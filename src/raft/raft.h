@@ -80,7 +80,8 @@ class Raft {
   // Starts no pre-vote on a timeout within `delay`, so that a preferred replica can win.
   void postpone_election(Duration delay);
   // The state was read from a disk, which can have been rolled back without a trace. Until it has
-  // committed a new entry, an election that needs this replica waits for the other live voters.
+  // committed a new entry of its leader's term, an election that needs this replica waits for the
+  // other live voters.
   void mark_restarted();
   bool is_restarted() const { return commit_index_ < restart_end_index_; }
   // The caller knows that this quarantined replica has forgotten nothing.

@@ -40,6 +40,29 @@ TEST_P(DivergenceTest, ReplicaThatRepeatsAnElectionGetsAnotherTerm) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, DivergenceTest, testing::Range<uint64_t>(1, 9));
 
+TEST(RestartTest, MarkLastsUntilAnEntryOfTheCurrentTermCommits) {
+  TestGroup group(3, 3);
+  group.elect_first_node();
+  Raft& raft = group.get_raft(1);
+  raft.mark_restarted();
+  const auto members = raft.get_configuration().members;
+  const Term old_term = raft.get_hard_state().term;
+  const Term new_term = make_next_term(old_term, /*random_bits=*/0, /*is_unconfirmed=*/false);
+  for (const Term entry_term : {old_term, new_term}) {
+    const Index index = raft.get_last_index() + 1;
+    Message request{.kind = MessageKind::Append};
+    request.from = members[0].peer;
+    request.to = members[1].peer;
+    request.term = new_term;
+    request.position = raft.get_last_position();
+    request.commit_index = index;
+    request.entries.push_back({.position = {entry_term, index}});
+    raft.receive_message(std::move(request));
+    ASSERT_EQ(raft.get_commit_index(), index);
+    EXPECT_EQ(raft.is_restarted(), entry_term == old_term);
+  }
+}
+
 TEST(ForkTest, VotersElectNoLogThatLacksTheirCommittedEntries) {
   TestGroup group(3, 3);
   group.allow_divergence();

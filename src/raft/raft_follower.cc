@@ -60,6 +60,10 @@ void Raft::handle_append(Message& request) {
   // An Append alone does not show that the leader receives anything, but a new commit index does.
   const Index commit_index = std::min(request.commit_index, state.accepted_index);
   if (commit_index > commit_index_) {
+    // The leader's log can have further entries of earlier terms that this replica has forgotten.
+    if (is_restarted() && log_.get_position(commit_index).term != request.term) [[unlikely]] {
+      restart_end_index_ = std::max(restart_end_index_, commit_index + 1);
+    }
     commit_index_ = commit_index;
     record_leader_contact();
   }
