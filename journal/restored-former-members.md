@@ -28,3 +28,11 @@ service while a member was down, so that member now starts once before it return
 **Cost.** Such a shard resumes 2 to 3 s later, and 1 s more for each level of replayed splits. It needs `shard recover`
 if any member stays down, or if all of its restored voters precede a move and the new voters have no majority. Each waiting node fetches
 every member's replica list once a second; that was not measured on a large cluster. Formats and messages are unchanged.
+
+The first version also waited because of the route of a lost split, although the shard had moved after the loss. A route
+with a lower configuration version now counts only after a merge. `LostShardIsSavedAlthoughItsLogEndsWithAFreeze` showed this.
+
+**What cannot be fixed.** A copy does not know the members that joined after it. If all of those are unreachable and no running
+node knows of them, the running nodes have the same bytes and inputs as after a restore of the whole cluster, in which they
+must serve. `KnownIssueFormerMembersServeOldData` is the expected failure. If they then split the shard, the later members
+[save their replicas](hidden-intact-replicas.md).

@@ -16,6 +16,5 @@ of its own last merge for evidence against itself.
 **Cost.** Such a shard is unavailable for 2 s after a restore. If a member is lost, it needs `shard recover`.
 
 **Limit.** A copy cannot know of members that joined later. If all of those are unreachable and no earlier member has a
-newer route, the state equals a restore of all nodes, and the copy serves. If one answers, a copy that has the only metadata replica
-still does not take it for a member, so the moved shard is unavailable through the copy. Adopting that node would undo a
-deliberate restore of all earlier nodes.
+newer route, the state equals a restore of all nodes, and the copy serves. One that answers
+is [registered again](unregistered-later-members.md).

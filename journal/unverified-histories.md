@@ -14,12 +14,11 @@ was merged away meanwhile, its replica was deleted without a copy.
 | The leader's terms include its committed position. | Terms are [unique](repeated-terms.md). |
 | So do the terms of its merged shard, of which the absorbing shard keeps eight. | The same |
 | It has logged its own removal. | It has followed the group to its end. |
-| Its last control entry is a freeze. | Every member logs that entry before a merge, and no write follows it. |
 
 A replica that hears of its removal without having logged it now asks the leader first. An unbounded list of terms was
 rejected, because every checkpoint writes it.
 
-The last proof would be wrong for a lost history that itself ends with a freeze. Terms that an earlier release never recorded count as shared, or
+A final freeze is [no proof](lost-frozen-histories.md). Terms that an earlier release never recorded count as shared, or
 each snapshot during an upgrade would leave a copy.
 
 **Tests.** `SnapshotSavesAReplicaWhoseTermItHasForgotten`, `RemovedReplicaIsSavedIfItsLeaderHasForgottenItsTerm`,

@@ -68,6 +68,16 @@ StatusTask Gossip::pull_changes(NodeId peer) {
   }
 }
 
+ResultTask<Metadata> Gossip::fetch_metadata(NodeId peer) {
+  Metadata metadata;
+  while (true) {
+    CO_ASSIGN_OR_RETURN(const ChangePage page,
+                        co_await peer_client_.call_peer(peer, pull_method, metadata.get_version()));
+    for (const SharedChange& change : page.changes) metadata.apply_change(change);
+    if (!page.has_more) co_return metadata;
+  }
+}
+
 Task<> Gossip::pull_periodically(Callback<const NodeRecord&> on_unreachable) {
   size_t failure_count = 0;
   for (size_t round = 0;; ++round) {

@@ -24,6 +24,8 @@ class Gossip {
   void start(Callback<const NodeRecord&> on_unreachable);
   // Applies the changes that the member `peer` has and the cache lacks.
   StatusTask pull_changes(NodeId peer);
+  // Returns the cache of `peer`, and leaves the local one unchanged.
+  ResultTask<Metadata> fetch_metadata(NodeId peer);
 
  private:
   void observe_version(NodeId peer, MetadataVersion version);

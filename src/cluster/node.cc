@@ -44,7 +44,7 @@ struct Components {
   DiskMonitor disk_monitor{context, node_files, stores, [this] { membership.publish_record(); }};
   RecoveryFence fence{context, peer_client, node_files, stores, cache, client};
   RecoveryService recovery{context, peer_client, node_files, stores, cache, fence};
-  SoleVoterCheck sole_voter_check{context, peer_client, stores, cache};
+  SoleVoterCheck sole_voter_check{context, peer_client, stores, cache, client, gossip};
   Administrator administrator{context, peer_client, node_files, stores,    shard_client,
                               cache,   client,      discovery,  collector, fence};
   ProgressRecorder recorder{context, peer_client, node_files, stores, progress_files};
@@ -144,11 +144,11 @@ class ClusterNode final : public Node {
               return record && record->state == NodeState::Removed;
             },
         .get_recovery_level =
-            [this] {
+            [this](uint32_t peer_level) {
               // A new member learns of the recoveries before it serves.
               const bool is_informed = components_->context.is_serving ||
                                        transport_->get_start_record().log_position > 0;
-              return is_informed ? components_->fence.get_recovery_level() : 0;
+              return is_informed ? components_->fence.get_recovery_level(peer_level) : 0;
             },
         .get_initial_recovery_level = [this] { return initial_recovery_level_; },
         .on_store_old = std::bind_front(&ClusterNode::restart_in_quarantine, this),

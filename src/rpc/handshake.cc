@@ -137,7 +137,10 @@ void Handshake::prepare_hello() {
            .stamp = local_.create_stamp(local_.get_control_reactor()),
            .purpose = purpose_,
            .receiver = local_.get_peer_record(receiver_)};
-  if (hello.cluster_version != 0) hello.recovery_level = local_.get_options().get_recovery_level();
+  if (hello.cluster_version != 0) {
+    hello.recovery_level = local_.get_options().get_recovery_level(
+        history_checker_ ? history_checker_->get_recovery_level(receiver_) : 0);
+  }
   local_.get_options().advertised_address.copy(hello.address.data(), max_address_length);
   if (history_checker_) hello.history = history_checker_->create_report(receiver_);
   local_hello_.signature = compute_signature(hello, is_initiator_);

@@ -61,6 +61,11 @@ HistoryReport HistoryChecker::create_report(NodeId peer) const {
           .incarnation_tag = make_incarnation_tag(assessment.incarnation)};
 }
 
+uint32_t HistoryChecker::get_recovery_level(NodeId peer) const {
+  const auto entry = assessments_.find(peer);
+  return entry == assessments_.end() ? 0 : entry->second.recovery_level;
+}
+
 HistoryVerdict HistoryChecker::judge_record(const PeerRecord& remembered) const {
   const TransportOptions& options = local_.get_options();
   const bool is_void = remembered.generation < options.generation;
@@ -143,7 +148,11 @@ std::optional<HistoryDecision> HistoryChecker::check_one_sided_evidence(const He
 // to such a majority only on the store that the majority knows, or with a majority of its own.
 std::optional<HistoryDecision> HistoryChecker::check_unknown_recovery(const Hello& remote) {
   const TransportOptions& options = local_.get_options();
-  if (remote.recovery_level == 0 || remote.recovery_level >= options.get_initial_recovery_level() ||
+  const uint32_t level = options.get_initial_recovery_level();
+  // A peer with a later recovery reports whether it knows this one only after it has seen a hello.
+  const bool is_level_pending =
+      level > 1 && remote.recovery_level > level && get_remote_verdict(remote) == Pending;
+  if (remote.recovery_level == 0 || (remote.recovery_level >= level && !is_level_pending) ||
       remote.receiver.node != options.node) {
     return std::nullopt;
   }
@@ -154,6 +163,7 @@ std::optional<HistoryDecision> HistoryChecker::check_unknown_recovery(const Hell
   const bool is_known_store =
       !is_generation_unseen(remote) && judge_record(remote.receiver) == Consistent;
   if (is_known_store && remote.receiver.incarnation != 0) return std::nullopt;
+  if (is_level_pending) return HistoryDecision::AwaitVerdict;
   if (!is_known_store && !remote.history.is_sender_unconfirmed) refusing_peers_.insert(remote.node);
   if (is_starting()) {
     options.on_store_disputed();
@@ -194,6 +204,7 @@ HistoryDecision HistoryChecker::check_hello(const Hello& remote, bool has_peer_m
     assessment = {.incarnation = remote.incarnation};
   }
   assessment.has_peer_moved = has_peer_moved;
+  assessment.recovery_level = remote.recovery_level;
   if (remote.receiver.node == options.node) {
     // The peer can replace its record before it has received this verdict.
     const HistoryVerdict verdict = judge_record(remote.receiver);

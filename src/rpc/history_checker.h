@@ -29,6 +29,8 @@ class HistoryChecker {
 
   // For the next hello to `peer`.
   HistoryReport create_report(NodeId peer) const;
+  // Returns that of the last hello from `peer`, or 0.
+  uint32_t get_recovery_level(NodeId peer) const;
   // `has_peer_moved` tells that the peer is registered at another address than that of `remote`.
   HistoryDecision check_hello(const Hello& remote, bool has_peer_moved);
   // For a hello whose decision is LocalStoreIsOld.
@@ -43,6 +45,7 @@ class HistoryChecker {
     uint64_t incarnation = 0;
     HistoryVerdict verdict = HistoryVerdict::Pending;
     bool has_peer_moved = false;
+    uint32_t recovery_level = 0;
   };
 
   HistoryVerdict judge_record(const PeerRecord& remembered) const;

@@ -80,8 +80,11 @@ struct TransportOptions {
   std::function<bool(NodeId)> is_removed = [](NodeId /*node*/) { return false; };
 
   // Runs on reactor 0. Returns 1 for a store that knows of no forced recovery, more with each one,
-  // and 0 if the store does not know its cluster yet.
-  std::function<uint32_t()> get_recovery_level = [] { return 0; };
+  // and 0 if the store does not know its cluster yet. Returns 1 if `peer_level` is that of an
+  // earlier recovery that the store does not know.
+  std::function<uint32_t(uint32_t peer_level)> get_recovery_level = [](uint32_t /*peer_level*/) {
+    return 0;
+  };
   // Likewise, for the store as it was opened.
   std::function<uint32_t()> get_initial_recovery_level = [] { return 0; };
 

@@ -199,4 +199,11 @@ void ClusterFixture::expect_all_keys(const std::string& expected_value, size_t i
   }
 }
 
+bool ClusterFixture::has_superseded_value(size_t index, std::string_view value) const {
+  return std::ranges::any_of(nodes_[index].machine.disk.copy_image(), [&](const auto& file) {
+    return file.first.starts_with("/data/superseded/") &&
+           file.second.content.find(value) != std::string::npos;
+  });
+}
+
 }  // namespace hivegraph::cluster

@@ -78,6 +78,9 @@ class ClusterFixture : public testing::Test {
   void put_all_keys(const std::string& value, size_t index = 0);
   void expect_all_keys(const std::string& expected_value, size_t index = 0);
 
+  // Whether a file under the node's superseded/ directory contains `value`.
+  bool has_superseded_value(size_t index, std::string_view value) const;
+
   simulation::Simulation simulation_{1};
   NodeOptions options_;  // For the nodes added from now on, as are the next two.
   size_t reactor_count_ = 2;

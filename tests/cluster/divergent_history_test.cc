@@ -69,6 +69,27 @@ class DivergentHistoryTest : public ClusterFixture {
     simulation_.run_for(30s);
   }
 
+  // Returns zero if node 0 has no replica whose range starts at `start_key`.
+  raft::Index get_last_log_index(std::string_view start_key) {
+    for (size_t index = 0; index < reactor_count_; ++index) {
+      for (const kv::ShardStatus& replica : nodes_[0].node->get_store(index).list_replicas()) {
+        if (replica.route.descriptor.range.start == start_key) return replica.last_position.index;
+      }
+    }
+    return 0;
+  }
+
+  void crash_first_node_after_freeze(ShardId left_shard) {
+    simulation_.run_for(3s);
+    const std::string start_key = find_shard("kk").range.start;
+    // CommitMerge follows BeginMerge, once every replica has logged the Freeze.
+    const raft::Index commit_merge_index = get_last_log_index(start_key) + 2;
+    nodes_[1].node->get_administration(0).merge_shard(left_shard, [](const absl::Status&) {});
+    ASSERT_TRUE(simulation_.run_until(
+        [&] { return get_last_log_index(start_key) >= commit_merge_index; }, 1s));
+    crash_node(0);
+  }
+
   void expect_lost_split_to_give_way() {
     ASSERT_EQ(put_value(1, "key", "later"), absl::OkStatus());
     put_all_keys("later", 1);
@@ -96,13 +117,6 @@ class DivergentHistoryTest : public ClusterFixture {
     simulation_.run_for(crash_delay);
     for (const size_t index : {0, 1}) crash_node(index);
     get_disk(1).restore_image(image, RestoreLevel::Block);
-  }
-
-  bool has_superseded_value(size_t index, std::string_view value) {
-    return std::ranges::any_of(get_disk(index).copy_image(), [&](const auto& file) {
-      return file.first.starts_with("/data/superseded/") &&
-             file.second.content.find(value) != std::string::npos;
-    });
   }
 
   void restart_with_image(size_t index, const DiskImage& image, RestoreLevel level) {
@@ -257,6 +271,65 @@ TEST_F(DivergentHistoryTest, ReplicaIsSavedIfItsShardWasMergedAwayWithoutIt) {
   for (const size_t index : {1, 2}) start_node(index);
   merge_before_first_node_returns(left_shard);
   EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, LostShardIsSavedAlthoughItsLogEndsWithAFreeze) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  const ShardId left_shard = find_shard("kkey").id;
+  simulation_.run_for(2s);
+  const std::array images = {get_disk(1).copy_image(), get_disk(2).copy_image()};
+  split_at_key(0, "ka");
+  ASSERT_EQ(put_value(0, "key", "acknowledged"), absl::OkStatus());
+  ASSERT_NO_FATAL_FAILURE(crash_first_node_after_freeze(left_shard));
+  for (const size_t index : {1, 2}) crash_node(index);
+  for (const size_t index : {1, 2})
+    restart_with_image(index, images[index - 1], RestoreLevel::Block);
+  add_nodes(1);
+  simulation_.run_for(100s);
+  start_node(0);
+  simulation_.run_for(30s);
+  ASSERT_EQ(get_last_log_index("kka"), 0);
+  EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
+}
+
+TEST_F(DivergentHistoryTest, NodeThatCrashedDuringAMergeSavesNothing) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  const ShardId left_shard = find_shard("kkey").id;
+  split_at_key(0, "ka");
+  ASSERT_NO_FATAL_FAILURE(crash_first_node_after_freeze(left_shard));
+  add_nodes(1);
+  simulation_.run_for(100s);
+  start_node(0);
+  simulation_.run_for(30s);
+  ASSERT_EQ(find_shard("kkey").id, left_shard);
+  ASSERT_EQ(get_last_log_index("kka"), 0);
+  EXPECT_FALSE(has_superseded_value(0, ""));
+}
+
+TEST_F(DivergentHistoryTest, ShardElectsALeaderBesideTheRouteOfALostMerge) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  add_nodes(1);
+  const ShardId left_shard = find_shard("kkey").id;
+  split_at_key(0, "ka");
+  ASSERT_EQ(put_value(0, "key", "old"), absl::OkStatus());
+  simulation_.run_for(5s);
+  std::vector images = {get_disk(0).copy_image(), get_disk(1).copy_image(),
+                        get_disk(2).copy_image()};
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::merge_shard, left_shard),
+            absl::OkStatus());
+  simulation_.run_for(3s);
+  images.push_back(get_disk(3).copy_image());
+  for (const size_t index : {0, 1, 2, 3}) {
+    crash_node(index);
+    get_disk(index).restore_image(images[index], RestoreLevel::File);
+  }
+  for (const size_t index : {0, 1, 2, 3}) start_node(index);
+  simulation_.run_for(30s);
+  EXPECT_EQ(get_value(3, "key").value_or("unavailable"), "old");
+  EXPECT_TRUE(wait_until_healthy(10s));
 }
 
 TEST_F(DivergentHistoryTest, NodeThatMissedAMergeSavesNothing) {

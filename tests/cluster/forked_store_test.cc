@@ -26,6 +26,9 @@ struct ForkScenario {
   bool is_isolated_at_first = false;   // The fork starts twice before it reaches a peer.
   bool is_last_node_late = false;      // If all nodes restart, it starts 8 s after the others.
   int recovered_write_count = 1;       // How often the test writes each key after `shard recover`.
+  std::vector<size_t>
+      twice_restored_indexes;       // Nodes that restore one backup twice after the test.
+  bool has_later_recovery = false;  // The cluster recovers some shards after the test.
 };
 
 class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterface<ForkScenario> {
@@ -109,6 +112,28 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
         [this](const absl::Status& status) { exit_reason_ = status; });
   }
 
+  void restore_node_twice(size_t index) {
+    const DiskImage image = nodes_[index].machine.disk.copy_image();
+    for (int count = 0; count < 2; ++count) {
+      crash_node(index);
+      nodes_[index].machine.disk.restore_image(image, RestoreLevel::File);
+      start_node(index);
+      simulation_.run_for(8s);
+      for (int round = 0; round < 4; ++round) put_all_keys("new", 1);
+      simulation_.run_for(2s);
+    }
+  }
+
+  void recover_without_last_two_nodes() {
+    for (const size_t offset : {1, 2}) crash_node(nodes_.size() - offset);
+    simulation_.run_for(5s);
+    const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+        1, &Administration::recover_shards);
+    EXPECT_TRUE(shards.ok() && !shards->empty());
+    start_nodes_from(nodes_.size() - 2);
+    simulation_.run_for(30s);
+  }
+
   void start_node_on_fork() {
     create_cluster(GetParam().node_count);
     fork_id_ = nodes_[0].node->get_id();
@@ -117,6 +142,8 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     if (GetParam().is_last_disk_replaced) nodes_.back().machine.disk.wipe_files();
     if (GetParam().is_original_replaced) nodes_[0].machine.disk.wipe_files();
     start_nodes_from(GetParam().is_original_lost_early ? 1 : 0);
+    for (const size_t index : GetParam().twice_restored_indexes) restore_node_twice(index);
+    if (GetParam().has_later_recovery) recover_without_last_two_nodes();
     put_all_keys("new", 1);
     simulation_.run_for(2s);
 
@@ -249,6 +276,35 @@ INSTANTIATE_TEST_SUITE_P(Scenarios, UnrecognizedForkTest,
                                                       .restore_level = RestoreLevel::Block,
                                                       .test_round_count = 4,
                                                       .is_original_lost_early = true}));
+
+// The cluster has been restored or recovered in part since the restore test.
+class ForkBesideLaterRepairsTest : public ForkedStoreTest {};
+
+TEST_P(ForkBesideLaterRepairsTest, ClusterKeepsItsWrites) {
+  start_node_on_fork();
+  simulation_.run_for(30s);
+  expect_all_keys("new", 1);
+}
+
+std::vector<ForkScenario> list_later_repair_scenarios() {
+  std::vector<ForkScenario> scenarios;
+  for (const RestoreLevel restore_level : {RestoreLevel::File, RestoreLevel::Block}) {
+    for (ForkScenario scenario : std::vector<ForkScenario>{{.is_original_replaced = true},
+                                                           {.is_isolated_at_first = true}}) {
+      scenario.restore_level = restore_level;
+      scenario.test_round_count = 0;
+      scenario.missing_copy_count = 2;
+      scenario.starts_empty_nodes = false;
+      scenarios.emplace_back(scenario).twice_restored_indexes = {1, 2};
+      scenario.node_count = 5;
+      scenarios.emplace_back(scenario).has_later_recovery = true;
+    }
+  }
+  return scenarios;
+}
+
+INSTANTIATE_TEST_SUITE_P(Scenarios, ForkBesideLaterRepairsTest,
+                         testing::ValuesIn(list_later_repair_scenarios()));
 
 class RecoveredForkTest : public ForkedStoreTest {};
 

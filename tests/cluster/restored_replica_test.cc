@@ -84,9 +84,11 @@ TEST_F(RestoredReplicaTest, FormerSoleVoterAsksMembersThatJoinedAfterItsCopy) {
     EXPECT_NE(get_value(0, "key").value_or("error"), "old");
     simulation_.run_for(1s);
   }
-  // Known issue: the restored metadata shard does not learn of the later member.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_value(0, "key").value_or("error"), "new"),
-                          "Which is: \"error\"");
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "new");
+  EXPECT_EQ(get_status().nodes.size(), 2);
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, "later"), absl::OkStatus());
+  simulation_.run_for(2s);
+  EXPECT_TRUE(nodes_[1].node->get_view(0).find_name("later"));
 }
 
 TEST_F(RestoredReplicaTest, SoleVoterThatWasCopiedJustAfterAMergeServes) {
@@ -136,6 +138,49 @@ TEST_F(RestoredReplicaTest, MemberWithoutASnapshotDoesNotBlockARestore) {
   simulation_.run_for(15s);
   EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
 }
+
+// Nodes 0 to 2 are restored from before nodes 3 to 5 joined and took over the shard. Those are
+// down. The parameter is the number of additional elections among them.
+class LaterMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<int> {
+ protected:
+  void SetUp() override {
+    create_cluster_with_key(3, /*replication_factor=*/3);
+    std::array<DiskImage, 3> images;
+    for (const size_t index : {0, 1, 2}) images[index] = nodes_[index].machine.disk.copy_image();
+    add_nodes(3);
+    simulation_.run_for(5s);
+    for (const size_t index : {0, 1, 2}) move_replica(index, index + 3);
+    for (int count = 0; count < GetParam(); ++count) {
+      for (const size_t index : {3, 4, 5}) crash_node(index);
+      for (const size_t index : {3, 4, 5}) start_node(index);
+      simulation_.run_for(5s);
+    }
+    ASSERT_EQ(put_value(0, "key", "acknowledged"), absl::OkStatus());
+    for (size_t index = 0; index < nodes_.size(); ++index) crash_node(index);
+    for (const size_t index : {0, 1, 2}) restore_node(index, images[index]);
+    simulation_.run_for(10s);
+  }
+};
+
+// An expected failure: the running nodes have the same state as after a restore of the whole
+// cluster.
+TEST_P(LaterMembersTest, KnownIssueFormerMembersServeOldData) {
+  const bool is_read_stale = get_value(0, "key").value_or("error") == "old";
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_read_stale), "is_read_stale");
+}
+
+TEST_P(LaterMembersTest, ReplicasThatASplitOfTheFormerMembersSupersedesAreSaved) {
+  add_nodes(1);
+  simulation_.run_for(5s);
+  move_replica(0, 6);  // Reuses the replica ID of node 3.
+  ASSERT_EQ(administer<absl::Status>(0, &Administration::split_shard, get_shard().id, "kkez"),
+            absl::OkStatus());
+  for (const size_t index : {3, 4, 5}) start_node(index);
+  simulation_.run_for(60s);
+  for (const size_t index : {3, 4, 5}) EXPECT_TRUE(has_superseded_value(index, "acknowledged"));
+}
+
+INSTANTIATE_TEST_SUITE_P(ElectionCounts, LaterMembersTest, testing::Values(0, 4));
 
 // The parameter is whether the shard's former members are restored from before its move.
 class FormerMembersTest : public RestoredReplicaTest, public testing::WithParamInterface<bool> {

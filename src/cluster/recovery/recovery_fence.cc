@@ -57,12 +57,22 @@ RecoveryFence::RecoveryFence(NodeContext& context, PeerClient& peer_client, Node
 }
 
 bool RecoveryFence::record_route(const kv::Route& route) {
-  max_epoch_ = std::max(max_epoch_, route.descriptor.epoch);
-  return routes_.update_route(route);
+  const auto level =
+      static_cast<uint32_t>(1 + (route.descriptor.epoch / kv::recovery_epoch_increment));
+  const bool is_level_new = routes_by_level_.try_emplace(level, route).second;
+  return routes_.update_route(route) || is_level_new;
 }
 
-uint32_t RecoveryFence::get_recovery_level() const {
-  return static_cast<uint32_t>(1 + (max_epoch_ / kv::recovery_epoch_increment));
+Routes RecoveryFence::list_recorded_routes() const {
+  Routes routes = routes_.list_routes();
+  for (const auto& [level, route] : routes_by_level_) routes.push_back(route);
+  return routes;
+}
+
+uint32_t RecoveryFence::get_recovery_level(uint32_t peer_level) const {
+  if (routes_by_level_.empty()) return 1;
+  const uint32_t level = routes_by_level_.rbegin()->first;
+  return peer_level > 1 && peer_level < level && !routes_by_level_.contains(peer_level) ? 1 : level;
 }
 
 void RecoveryFence::start_exchanges() {
@@ -100,7 +110,7 @@ StatusTask RecoveryFence::exchange_with_address(std::string address) {
 
 StatusTask RecoveryFence::exchange_routes(NodeId node) {
   if (node == context_.self.id) co_return absl::OkStatus();
-  const ExchangeRequest request{cache_.get_view()->cluster_id, routes_.list_routes()};
+  const ExchangeRequest request{cache_.get_view()->cluster_id, list_recorded_routes()};
   CO_ASSIGN_OR_RETURN(Routes routes,
                       co_await peer_client_.call_peer(node, exchange_method, request));
   co_await add_routes(std::move(routes));
@@ -112,7 +122,7 @@ ResultTask<Routes> RecoveryFence::serve_exchange(rpc::ClusterId cluster_id, Rout
     co_return absl::UnavailableError(fmt::format("the node is not in cluster {}", cluster_id));
   }
   co_await add_routes(std::move(routes));
-  co_return routes_.list_routes();
+  co_return list_recorded_routes();
 }
 
 Task<> RecoveryFence::add_routes(Routes routes) {
@@ -159,7 +169,7 @@ Task<> RecoveryFence::apply_routes(Routes routes) {
 }
 
 Task<> RecoveryFence::save_record() {
-  const Record record{routes_.list_routes(), needs_reconciliation_ || is_reconciling_};
+  const Record record{list_recorded_routes(), needs_reconciliation_ || is_reconciling_};
   absl::Status status;
   // The store can be retired before it has saved those replicas. Its record would then show that it
   // knew of the recovery, so keep_stores_retired_before() would skip it.

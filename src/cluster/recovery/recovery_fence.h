@@ -34,7 +34,7 @@ class RecoveryFence {
   // Does the same on `node` with all known routes, and adds those that it knows.
   StatusTask exchange_routes(NodeId node);
   // See rpc::TransportOptions.
-  uint32_t get_recovery_level() const;
+  uint32_t get_recovery_level(uint32_t peer_level = 0) const;
 
  private:
   struct Record {
@@ -45,6 +45,7 @@ class RecoveryFence {
 
   // Returns whether `route` is new.
   bool record_route(const kv::Route& route);
+  std::vector<kv::Route> list_recorded_routes() const;
   Task<> apply_routes(std::vector<kv::Route> routes);
   Task<> save_record();
   Task<> keep_stores_retired_before(std::vector<kv::Route> routes);
@@ -61,7 +62,8 @@ class RecoveryFence {
   MetadataCache& cache_;
   MetadataClient& client_;
   kv::RouteTable routes_;
-  uint64_t max_epoch_ = 0;  // Of `routes_`.
+  // One route of each known recovery, even if later ones have superseded all of its routes.
+  absl::btree_map<uint32_t, kv::Route> routes_by_level_;
   size_t pending_exchange_count_ = 0;
   MonotonicTime last_exchange_start_time_;
   bool has_superseded_replica_ = false;

@@ -19,7 +19,14 @@ constexpr size_t max_concurrent_survey_count = 16;
 bool has_newer_route(const kv::RouteTable& routes, const kv::ShardDescriptor& shard) {
   const std::vector<NodeId> voters = list_voters(shard);
   const auto is_voter = [&](NodeId node) { return contains(voters, node); };
+  const kv::Route* first_route = routes.find_route(shard.range.start);
+  const bool is_unmerged = first_route && first_route->descriptor.id == shard.id;
   const auto is_newer = [&](const kv::SharedRoute& route) {
+    // A split inherits the version, so this route is of a history that lacks the shard's last move.
+    if (route && is_unmerged &&
+        route->descriptor.configuration.version < shard.configuration.version) {
+      return false;
+    }
     return route && !std::ranges::all_of(list_voters(route->descriptor), is_voter) &&
            std::pair(route->descriptor.epoch, route->descriptor.configuration.version) >
                std::pair(shard.epoch, shard.configuration.version);
@@ -44,8 +51,13 @@ kv::ShardDescriptor get_newest_descriptor(const kv::RouteTable& peer_routes,
 }  // namespace
 
 SoleVoterCheck::SoleVoterCheck(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                               MetadataCache& cache)
-    : context_(context), peer_client_(peer_client), stores_(stores), cache_(cache) {}
+                               MetadataCache& cache, MetadataClient& client, Gossip& gossip)
+    : context_(context),
+      peer_client_(peer_client),
+      stores_(stores),
+      cache_(cache),
+      client_(client),
+      gossip_(gossip) {}
 
 Task<> SoleVoterCheck::check_periodically() {
   co_await sleep_for(context_.reactor, connection_delay);
@@ -55,6 +67,10 @@ Task<> SoleVoterCheck::check_periodically() {
       std::ranges::move(store.list_unconfirmed_shards(), std::back_inserter(shards));
     });
     if (!shards.empty()) co_await confirm_current_shards(shards);
+    for (auto& [node, routes] : std::exchange(unregistered_voters_, {})) {
+      if (!(co_await register_voter(node, routes)).ok())
+        unregistered_voters_[node] = std::move(routes);
+    }
     co_await sleep_for(context_.reactor, retry_interval);
   }
 }
@@ -116,6 +132,37 @@ ResultTask<kv::RouteTable> SoleVoterCheck::survey_peers() {
   co_return absl::UnavailableError("another peer has connected");
 }
 
+// A shard that has a majority on such nodes serves there, while its restored replicas stay
+// quarantined. Without their records it would be unreachable, and `shard recover` would supersede
+// it.
+void SoleVoterCheck::record_unregistered_voters(const kv::RouteTable& peer_routes) {
+  const auto is_unregistered = [this](NodeId node) {
+    return cache_.get_view()->find_node(node) == nullptr;
+  };
+  unregistered_voters_.clear();
+  for (const kv::SharedRoute& route : peer_routes.list_shared_routes()) {
+    if (route->leader == NodeId{} || !has_majority(route->descriptor, is_unregistered)) continue;
+    const kv::Route* known =
+        stores_.get_router().get_routes().find_route(route->descriptor.range.start);
+    if (known && kv::Route{known->descriptor}.is_newer_than(*route)) continue;
+    for (const NodeId voter : list_voters(route->descriptor)) {
+      if (is_unregistered(voter)) unregistered_voters_[voter].push_back(*route);
+    }
+  }
+}
+
+StatusTask SoleVoterCheck::register_voter(NodeId node, std::vector<kv::Route> routes) {
+  if (cache_.get_view()->find_node(node)) co_return absl::OkStatus();
+  CO_ASSIGN_OR_RETURN(const Metadata metadata, co_await gossip_.fetch_metadata(node));
+  // The version of the node's cache would hide the changes of the restored metadata shard.
+  MetadataUpdate update{.routes = std::move(routes),
+                        .renumber_after_version = metadata.get_version()};
+  update.replaceable_nodes.emplace();
+  const ClusterView view = metadata.create_view();
+  if (const NodeRecord* record = view.find_node(node)) update.nodes = {*record};
+  co_return co_await client_.send_update(std::move(update));
+}
+
 Task<> SoleVoterCheck::confirm_current_shards(std::vector<kv::ShardDescriptor> shards) {
   const absl::StatusOr<kv::RouteTable> routes = co_await survey_peers();
   if (!routes.ok()) {
@@ -125,6 +172,7 @@ Task<> SoleVoterCheck::confirm_current_shards(std::vector<kv::ShardDescriptor> s
     }
     co_return;
   }
+  record_unregistered_voters(*routes);
   std::erase_if(shards, [&](const kv::ShardDescriptor& local) {
     const kv::ShardDescriptor shard = get_newest_descriptor(*routes, local);
     return has_newer_route(*routes, shard) ||

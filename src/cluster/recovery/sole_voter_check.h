@@ -2,7 +2,8 @@
 
 #include <absl/container/btree_set.h>
 
-#include "cluster/metadata_cache.h"
+#include "cluster/gossip.h"
+#include "cluster/metadata_client.h"
 
 namespace hivegraph::cluster {
 
@@ -15,7 +16,7 @@ namespace hivegraph::cluster {
 class SoleVoterCheck {
  public:
   SoleVoterCheck(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                 MetadataCache& cache);
+                 MetadataCache& cache, MetadataClient& client, Gossip& gossip);
 
   Task<> check_periodically();
 
@@ -27,11 +28,17 @@ class SoleVoterCheck {
   // Returns the unregistered identity that answers at the address of `peer`, if there is one.
   Task<std::optional<NodeId>> find_successor(NodeId peer);
   Task<> confirm_current_shards(std::vector<kv::ShardDescriptor> shards);
+  void record_unregistered_voters(const kv::RouteTable& peer_routes);
+  StatusTask register_voter(NodeId node, std::vector<kv::Route> routes);
 
   NodeContext& context_;
   PeerClient& peer_client_;
   ReactorStores& stores_;
   MetadataCache& cache_;
+  MetadataClient& client_;
+  Gossip& gossip_;
+  // Nodes that joined after the metadata shard's copy, with the shards that depend on them.
+  absl::btree_map<NodeId, std::vector<kv::Route>> unregistered_voters_;
   absl::Status last_failure_;
 };
 

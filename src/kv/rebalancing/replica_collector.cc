@@ -12,6 +12,12 @@ bool can_change_range(Replica* replica) {
   return replica != nullptr && !replica->is_damaged() && has_logged_range_change(*replica);
 }
 
+// Another history of the shard can have given the replica ID to another node.
+bool has_member(const raft::Configuration& configuration, raft::Peer peer) {
+  const raft::Member* member = configuration.find_member(peer.replica);
+  return member != nullptr && member->peer == peer;
+}
+
 }  // namespace
 
 Task<> ReplicaCollector::check_periodically() {
@@ -115,9 +121,10 @@ Task<> ReplicaCollector::destroy_if_obsolete(ReplicaName name, ShardDescriptor d
   const bool is_same_shard = current->id == name.shard;
   if (is_same_shard) {
     const raft::Configuration& configuration = current->configuration;
-    if (configuration.find_member(name.replica) || configuration.last_replica_id < name.replica) {
-      co_return;
-    }
+    // The reply can precede this replica's addition, but not if it has a greater epoch.
+    const bool may_be_stale =
+        configuration.last_replica_id < name.replica && current->epoch <= descriptor.epoch;
+    if (has_member(configuration, {name.replica, node_}) || may_be_stale) co_return;
   } else if (current->epoch < descriptor.epoch ||
              co_await is_needed_for_merge(descriptor.range.start)) {
     co_return;
@@ -157,7 +164,7 @@ Task<std::optional<ShardDescriptor>> ReplicaCollector::read_descriptor(std::stri
   // A removed replica receives no Append that could reveal a conflict.
   const ShardDescriptor& descriptor = status->route.descriptor;
   Replica* replica = replicas_.find_replica(descriptor.id);
-  if (replica && !descriptor.configuration.find_member(replica->get_name().replica)) {
+  if (replica && !has_member(descriptor.configuration, {replica->get_name().replica, node_})) {
     compare_history(*replica, status->history);
   }
   for (const auto& [shard, history] : status->merged_histories) {

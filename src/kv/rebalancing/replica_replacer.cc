@@ -11,18 +11,6 @@
 namespace hivegraph::kv {
 namespace {
 
-// Every member logs this entry before its shard is merged away, and no write follows it.
-bool has_logged_freeze(Replica& replica) {
-  const raft::Raft& raft = replica.get_raft();
-  for (raft::Index index = raft.get_last_index(); index >= replica.get_applying_index(); --index) {
-    const raft::Entry& entry = raft.get_entry(index);
-    if (!is_control_entry(entry)) continue;
-    return decode_trusted<ControlCommand>(parse_entry_payload(*entry.payload).body).kind ==
-           ControlKind::Freeze;
-  }
-  return replica.get_state().merge_phase == MergePhase::Frozen;
-}
-
 StoredReplica create_part_replica(ExtractedParts::Part part, ShardDescriptor descriptor) {
   ReplicaRecord record{
       .name = {descriptor.id, descriptor.configuration.last_replica_id, descriptor.lane}};
@@ -172,9 +160,11 @@ bool ReplicaReplacer::is_superseded_by_recovery(const ShardState& state) const {
 void ReplicaReplacer::compare_history(Replica& replica, const raft::TermHistory& history) {
   if (!replica.is_initialized() || replica.is_suspended()) return;
   const raft::Raft& raft = replica.get_raft();
+  const raft::Position committed = raft.get_committed_history().last_position;
   if (raft.conflicts_with_history(history)) {
     replica.mark_divergent();
-  } else if (!history.has_forgotten_term(raft.get_committed_history().last_position)) {
+  } else if (committed.term <= history.last_position.term &&
+             !history.has_forgotten_term(committed)) {
     verified_shards_.insert(replica.get_name().shard);
   }
 }
@@ -188,8 +178,7 @@ void ReplicaReplacer::retire_replica(Replica& replica, Replacement& replacement)
   replacement.may_have_dirty_keys |= replica.has_unsaved_state();
   // The replica from which a remnant was cut has passed this check.
   const bool is_verified = verified_shards_.erase(replica.get_name().shard) > 0 ||
-                           replica.get_descriptor().epoch == unassigned_epoch ||
-                           has_logged_freeze(replica);
+                           replica.get_descriptor().epoch == unassigned_epoch;
   if (!is_verified || replica.is_divergent() || is_superseded_by_recovery(replica.get_state())) {
     // A checkpoint that has taken the replica's changes may not have committed yet.
     replacement.may_have_dirty_keys |= replica.has_applied_entries();

@@ -14,6 +14,17 @@ namespace {
 // a restart. A busy shard logs it with its next entry.
 constexpr Duration commit_record_delay = 100ms;
 
+// A shard is frozen on all members before a merge absorbs it. Otherwise only a forced recovery
+// supersedes it, and its leader must replace any other route; see
+// Leader::supersede_conflicting_routes().
+bool may_have_route_of_lost_merge(const Replica& replica, const RouteTable& routes) {
+  const ShardDescriptor& local = replica.get_descriptor();
+  const Route* route = routes.find_route(local.range.start);
+  return route && !replica.is_fenced() && local.epoch != unassigned_epoch &&
+         replica.get_state().merge_phase != MergePhase::Frozen &&
+         route->descriptor.epoch < local.epoch + (recovery_epoch_increment / 2);
+}
+
 }  // namespace
 
 Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
@@ -250,7 +261,8 @@ void Replica::update_leadership() {
     resign_leadership();
   }
   if (!leader_ && raft_.is_leader() && get_applied_index() >= raft_.get_term_start_index() &&
-      !fence_if_superseded()) {
+      (may_have_route_of_lost_merge(*this, context_.router.get_routes()) ||
+       !fence_if_superseded())) {
     log_debug("shard {}: leading in term {}", name_.shard, raft_.get_hard_state().term);
     ++context_.statistics.election_count;
     leader_ = std::make_unique<Leader>(context_, host_, *this);
