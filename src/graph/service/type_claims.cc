@@ -42,13 +42,28 @@ void send_to_range(const std::shared_ptr<Broadcast>& broadcast, const KeyRange& 
       {kv::RequestKind::Write, kv::Priority::Interactive, broadcast->deadline}, on_reply);
 }
 
+// Divides `key_space` into ranges with equally many known shards. Equal ranges of vertex hashes
+// would put all sub-partitions of a hub into one.
+std::vector<std::string> select_range_boundaries(const kv::RouteTable& routes,
+                                                 const KeyRange& key_space) {
+  std::vector<std::string> keys;
+  const std::vector<kv::SharedRoute> known_routes = routes.list_overlapping_routes(key_space);
+  const size_t stride = (known_routes.size() / max_concurrent_request_count) + 1;
+  for (size_t index = stride; index < known_routes.size(); index += stride) {
+    if (!known_routes[index]) continue;
+    const std::string& key = known_routes[index]->descriptor.range.start;
+    if (key > (keys.empty() ? key_space.start : keys.back())) keys.push_back(key);
+  }
+  return keys;
+}
+
 void start_broadcast(Broadcast parameters) {
   const auto broadcast = std::make_shared<Broadcast>(std::move(parameters));
   const KeyRange key_space = kv::get_key_space_range(key_space_prefix);
-  broadcast->pending_range_count = std::clamp<size_t>(
-      broadcast->router.get_routes().get_interval_count(), 1, max_concurrent_request_count);
+  const auto boundaries = select_range_boundaries(broadcast->router.get_routes(), key_space);
+  broadcast->pending_range_count = boundaries.size() + 1;
   std::string start_key = key_space.start;
-  for (const std::string& key : get_initial_split_keys(broadcast->pending_range_count)) {
+  for (const std::string& key : boundaries) {
     send_to_range(broadcast, {std::exchange(start_key, key), key});
   }
   send_to_range(broadcast, {start_key, key_space.end});
