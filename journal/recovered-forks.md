@@ -29,6 +29,16 @@ A starting node now waits up to 2 s for any accuser to have a majority.
 must accept it, so an intact node without a majority accepts the fork, unless that is a new copy. So does every node if
 the test left no trace but the recovery. The superseded replicas stay on disk.
 
+Each expected failure has a twin with the same disks, starts and messages that requires the opposite result, so no rule passes both.
+
+| Case of `RecoveredForkTest` | Twin |
+|---|---|
+| The test ran on an unmarked volume, and its node has stayed down. | The node was cut off and recovered on its own disk. Its acknowledged writes must prevail when the others return. |
+| One intact node restarts beside the fork before its peer. | A restored survivor recovered, and the lost nodes return one at a time, as the manual prescribes. |
+
+Refusing the second fork until the intact nodes have a majority would let every real lost majority reassemble and serve old
+data. A flag that marks a recovery as a test would protect only operators who remember it, as deleting the directory does.
+
 **Tests.** `ForkedStoreTest`, `ForkedMinorityTest`, `UnrecognizedForkTest`, and `test_returning_nodes.py` for real
 recoveries. `RecoveredForkTest` has the expected failures.
 
