@@ -206,11 +206,23 @@ absl::Status run_transfer_leader(const AdminOptions& options) {
   return change_shard(options, {"ADMIN.TRANSFER", options.shard, options.target_node});
 }
 
-absl::Status run_recover(const AdminOptions& options) {
-  client::ClientOptions connection = options.connection;
+// A node that has lost its disk cannot coordinate, so the command moves on to the next address.
+Json request_recovery(client::ClientOptions connection) {
   connection.reply_timeout = 24h;  // Nodes can have to copy whole retired stores.
-  client::Client client(std::move(connection));
-  const Json shards = fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"});
+  for (;; connection.addresses.erase(connection.addresses.begin())) {
+    try {
+      client::Client client(connection);
+      return fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"});
+    } catch (const client::Error& error) {
+      const bool is_wiped =
+          std::string_view(error.what()).find("belongs to no cluster") != std::string_view::npos;
+      if (!is_wiped || connection.addresses.size() == 1) throw;
+    }
+  }
+}
+
+absl::Status run_recover(const AdminOptions& options) {
+  const Json shards = request_recovery(options.connection);
   if (options.prints_json) {
     print_json(shards);
   } else if (shards.empty()) {

@@ -18,11 +18,11 @@ kv::ShardDescriptor make_shard(uint64_t id, KeyRange range, uint64_t epoch) {
 }
 
 RecoveryPlan create_plan(const std::vector<kv::ShardDescriptor>& lost_shards,
-                         const std::vector<Survivor>& survivors) {
+                         const std::vector<Survivor>& survivors, const LogSurvey& log_survey = {}) {
   std::vector<LostRange> lost_ranges;
   lost_ranges.reserve(lost_shards.size());
   for (const kv::ShardDescriptor& shard : lost_shards) lost_ranges.push_back({shard.range, shard});
-  return plan_recovery(lost_ranges, survivors, LogSurvey(), /*min_epoch=*/0,
+  return plan_recovery(lost_ranges, survivors, log_survey, /*min_epoch=*/0,
                        [] { return ShardId{100}; });
 }
 
@@ -91,6 +91,20 @@ TEST(RecoveryPlanTest, SurvivorFromBeforeSplitsSuppliesOnlyTheLostRanges) {
       {{NodeId{1}, "", {make_shard(1, {"a", "e"}, 1)}}});
   ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-c d-e"));
   EXPECT_GT(plan.steps.front().recovery.shards.front().epoch, recovery_epoch_increment);
+}
+
+TEST(RecoveryPlanTest, ExactCopyOutranksARemnantThatMustReplayToItsPosition) {
+  const kv::ShardDescriptor shard = make_shard(1, {"a", "e"}, 3);
+  const kv::ReplayOrigin remnant{.descriptor = make_shard(2, {"a", "c"}, kv::unassigned_epoch),
+                                 .source_epoch = 3,
+                                 .source_position = {2, 5},
+                                 .source_shard = shard.id};
+  LogSurvey log_survey;
+  log_survey.logs.add_entry({shard.id, {{2, 6}}});
+  const RecoveryPlan plan =
+      create_plan({shard}, {{NodeId{1}, "", remnant}, {NodeId{2}, "/retired-1", {shard, {{2, 6}}}}},
+                  log_survey);
+  EXPECT_THAT(format_steps(plan), ElementsAre("node 2/retired-1: a-e"));
 }
 
 TEST(RecoveryPlanTest, EachKeyComesFromItsMostRecentSurvivor) {

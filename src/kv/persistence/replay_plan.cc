@@ -67,9 +67,10 @@ class ReplayPlanner {
 
   bool is_target_shard(ShardId shard) const { return target_ && target_->descriptor.id == shard; }
 
-  ReplayStep& add_step(ReplayStep::Kind kind, const Part& part) {
+  ReplayStep& add_step(ReplayStep::Kind kind, Part& part) {
+    part.is_exact &= kind != SkipMerge;
     return plan_.steps.emplace_back(
-        ReplayStep{kind, part.range.start, part.shard, part.position.index});
+        ReplayStep{kind, part.range.start, part.range.end, part.shard, part.position.index});
   }
 
   // A greater epoch outranks every position, so the log ends before a change of the epoch that may
@@ -154,6 +155,7 @@ class ReplayPlanner {
       merged_starts_.insert(right->first);
       part.range.end = right->second.range.end;
       part.epoch = std::max(part.epoch, right->second.epoch);
+      part.is_exact &= right->second.is_exact;
       parts_.erase(right);
     } else {
       add_step(SkipMerge, part);

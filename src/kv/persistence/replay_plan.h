@@ -35,6 +35,7 @@ struct ReplayedPart {
   uint64_t epoch = 0;
   raft::Position position;
   bool is_at_target = false;
+  bool is_exact = true;  // False after a SkipMerge.
 };
 
 struct ReplayStep {
@@ -48,6 +49,7 @@ struct ReplayStep {
 
   Kind kind = Kind::Apply;
   std::string part_start;
+  std::string part_end;
   ShardId shard{};        // Whose log the step needs.
   raft::Index index = 0;  // The replay needs no entry of `shard` before the least of these.
   std::vector<const raft::Entry*> entries;
