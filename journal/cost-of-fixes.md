@@ -11,4 +11,8 @@ turn, on an otherwise idle 32-vCPU AMD EPYC virtual machine. The table has media
 | Disk bytes per edge and replica right after the load, with logs | 118 (118 to 120) | 209 (207 to 217) |
 
 The servers used 17 of their 18 cores in every run, so the CPU figure says little about the greatest rate, which was not
-measured. The cause of the larger disk use was not isolated; change files now have a second copy.
+measured.
+
+The copies of the change files cause the larger disk use. After a load of 3.2M edges into three nodes at 4e90945, they took
+583 MiB, or 64 of 163 bytes per edge and replica. An idle node removes them, and so does
+[one that is short of space](change-files-and-disk-reserve.md).

@@ -1,5 +1,7 @@
 #include "kv/persistence/checkpointer.h"
 
+#include "kv/disk_reserve.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -91,7 +93,8 @@ void Checkpointer::on_changes(size_t logged_size_bytes) {
   } else if (exceeds_limit || now >= std::max(due_time_, earliest_start_time_)) {
     spawn_task(write_checkpoint());
   } else if (logged_size_bytes_ > 0 || dirty_bytes > 0 || may_have_change_file_) {
-    schedule_checkpoint(now + context_.options.checkpoint_interval);
+    const bool is_removal_due = may_have_change_file_ && is_disk_space_low_;
+    schedule_checkpoint(is_removal_due ? now : now + context_.options.checkpoint_interval);
   }
 }
 
@@ -107,7 +110,7 @@ Task<> Checkpointer::wait_for_checkpoint(Duration max_delay) {
 }
 
 storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_out) const {
-  if (context_.is_replaying()) return {.records_changes = false};
+  if (context_.is_replaying() || is_disk_space_low_) return {.records_changes = false};
   const bool is_memory_full = context_.cache.get_statistics().dirty_bytes > get_max_dirty_bytes();
   if (!waiters_.empty() || is_memory_full || has_timed_out) {
     // Under load, the states of the state machines are large and soon obsolete.
@@ -120,6 +123,19 @@ storage::WriteBackLimits Checkpointer::choose_write_back_limits(bool has_timed_o
               std::min(options.checkpoint_log_size_bytes * change_file_to_log_ratio,
                        options.cache_size_bytes / 2)),
           .max_dirty_bytes = get_max_dirty_bytes() / 3 * 2};
+}
+
+// The arguments are those of this reactor. Before the next check, the change files and their copies
+// can each grow by about one interval of the log.
+bool Checkpointer::is_disk_space_low(uint64_t data_size_bytes, uint64_t unsaved_size_bytes) const {
+  const auto space = context_.runtime.get_file_system().get_space(context_.change_directory);
+  // Some file systems report no size.
+  if (!space.ok() || space->capacity_bytes == 0) return false;
+  const size_t reactor_count = context_.runtime.get_reactor_count();
+  const uint64_t reserve_bytes = compute_disk_reserve_bytes(
+      context_.options, data_size_bytes * reactor_count, space->capacity_bytes);
+  return space->free_bytes < (2 * (reserve_bytes + context_.options.checkpoint_log_size_bytes)) +
+                                 (unsaved_size_bytes * reactor_count);
 }
 
 Task<> Checkpointer::write_checkpoint() {
@@ -135,8 +151,8 @@ Task<> Checkpointer::write_checkpoint() {
   const storage::DirtySet& dirty_set = context_.cache.begin_checkpoint(limits);
   const bool is_partial = dirty_set.is_partial();
   // A full checkpoint that was requested under load keeps the file for the next partial one.
-  const bool removes_change_file =
-      has_timed_out && !is_partial && std::exchange(may_have_change_file_, false);
+  const bool removes_change_file = (has_timed_out || is_disk_space_low_) && !is_partial &&
+                                   std::exchange(may_have_change_file_, false);
   may_have_change_file_ |= is_partial;
   is_writing_awaited_ = !waiters_.empty() || !limits.records_changes;
   covered_size_bytes_ = std::exchange(logged_size_bytes_, 0);
@@ -148,6 +164,12 @@ Task<> Checkpointer::write_checkpoint() {
   const MonotonicTime start_time = context_.reactor.get_time();
   const storage::LogPosition log_position = context_.log.get_end_position();
 
+  uint64_t data_size_bytes = 0;
+  for (const Replica* replica : replicas_.list_replicas())
+    data_size_bytes += replica->get_size_bytes();
+  const storage::CacheStatistics& cache = context_.cache.get_statistics();
+  const uint64_t unsaved_size_bytes = cache.dirty_bytes + cache.checkpoint_bytes;
+  bool is_space_low = false;
   LocalWrites writes;
   replicas_.save_changes(writes, dirty_set);
   context_.reactor.get_scheduler().set_backlog(WorkClass::Checkpoint, compute_backlog());
@@ -155,9 +177,12 @@ Task<> Checkpointer::write_checkpoint() {
       context_.commit_executor, WorkClass::Checkpoint,
       [&, batch = context_.engine.create_batch(), writes = std::move(writes)]() mutable {
         RETURN_IF_ERROR(commit_checkpoint(dirty_set, std::move(writes), *batch));
-        return removes_change_file ? change_file_.remove_file() : absl::OkStatus();
+        if (removes_change_file) RETURN_IF_ERROR(change_file_.remove_file());
+        is_space_low = !is_replaying && is_disk_space_low(data_size_bytes, unsaved_size_bytes);
+        return absl::OkStatus();
       });
 
+  is_disk_space_low_ = is_space_low;
   context_.cache.finish_checkpoint();
   context_.is_replay_paused = false;
   if (!is_replaying) context_.log.release(context_.reactor, log_position);

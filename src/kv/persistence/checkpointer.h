@@ -41,6 +41,8 @@ class Checkpointer {
   bool is_log_too_long() const;
   double compute_backlog() const;
   storage::WriteBackLimits choose_write_back_limits(bool has_timed_out) const;
+  // Whether partial checkpoints could bring the free space below two disk reserves. Blocks.
+  bool is_disk_space_low(uint64_t data_size_bytes, uint64_t unsaved_size_bytes) const;
   // Runs on the commit executor.
   absl::Status commit_checkpoint(const storage::DirtySet& dirty_set, LocalWrites writes,
                                  storage::BatchWriter& batch);
@@ -53,6 +55,7 @@ class Checkpointer {
   MonotonicTime earliest_start_time_;
   size_t log_limit_bytes_;
   bool may_have_change_file_ = true;
+  bool is_disk_space_low_ = false;  // At the end of the last checkpoint.
   bool is_writing_ = false;
   bool is_writing_awaited_ = false;  // By a caller, or for the memory that it frees.
   size_t logged_size_bytes_ = 0;

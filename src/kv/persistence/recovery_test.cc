@@ -20,6 +20,30 @@ TEST_F(NodeStoreTest, RestartsAndSendsSnapshotAfterPartialCheckpoints) {
   expect_all_rows();
 }
 
+TEST_F(NodeStoreTest, KeepsNoChangeFilesWhileDiskSpaceIsLow) {
+  options_.checkpoint_log_size_bytes = 16 * kibibyte;
+  start_cluster();
+  simulation::SimulatedDisk& disk = machines_[0]->disk;
+  const auto has_change_file = [&] {
+    return disk.read_file("/changes/0").ok() || disk.read_file("/changes/0.copy").ok();
+  };
+  put_rows(500);
+  ASSERT_TRUE(has_change_file());
+  disk.set_free_bytes(100 * mebibyte);
+  put_rows(300);
+  EXPECT_FALSE(has_change_file());
+  restart_servers();
+  expect_all_rows();
+  simulation_.run_for(3s);
+  EXPECT_FALSE(has_change_file());
+  disk.set_free_bytes(simulation::SimulatedDisk::capacity_bytes);
+  put_rows(500);
+  EXPECT_TRUE(has_change_file());
+  restart_servers();
+  expect_all_rows();
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
 TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {
   start_cluster();
   put_rows(30);
