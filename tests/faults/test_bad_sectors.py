@@ -1,11 +1,14 @@
 """A store with a sector that stays unreadable is rebuilt, but only if no shard depends on it."""
 
 import shutil
+import subprocess
 from collections.abc import Callable
+from contextlib import suppress
 
 import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, run_hivegraph, run_program, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 from test_unreadable_tables import SELECTED_VALUE, VALUES, check_values
 
 CreateCluster = Callable[..., Cluster]
@@ -148,6 +151,21 @@ def test_stores_of_majority_are_kept(
     cluster.start()
     check_values(cluster)
     assert not any(RETIREMENT_MESSAGE in node.read_log() for node in cluster.nodes)
+
+
+@expect_known_issue("an unreadable sector stops every start of a node that a shard needs")
+def test_only_replica_keeps_running_with_bad_sector(create_cluster: CreateCluster) -> None:
+    [node] = start_cluster(create_cluster, node_count=1).nodes
+    faults = fail_first_start(node, TABLES)
+    faults.launch_node()
+    wait_for_message(node, "keeping the store")
+    # The scrubber reads the sector every 2 s.
+    with suppress(subprocess.TimeoutExpired):
+        node.process.wait(timeout=15)
+    assert node.is_running() or "Input/output error" in node.read_log().splitlines()[-1]
+    with detect_known_issue():
+        assert node.is_running()
+    assert node.connect().execute_command("EDGE.ADD", "follow", 1, 2) == 1
 
 
 def test_member_with_stale_routes_approves_no_retirement(create_cluster: CreateCluster) -> None:
