@@ -4,9 +4,16 @@
 #include "base/logging.h"
 
 namespace hivegraph::kv {
+namespace {
+
+// Discarding blocks moves the log's whole index, so it is not done for each chunk.
+constexpr size_t discard_interval_bytes = 4 * mebibyte;
+
+}  // namespace
 
 Task<absl::StatusOr<raft::Index>> send_retained_log(const Transfer& transfer, raft::Index index) {
   RetainedLog& log = *transfer.log;
+  size_t undiscarded_bytes = 0;
   // Raft sends no effects, so this continues past its base to the newest retained entry.
   for (bool has_sent_newest = false;;) {
     CO_ASSIGN_OR_RETURN(Replica* const replica, transfer.find_sender());
@@ -37,6 +44,20 @@ Task<absl::StatusOr<raft::Index>> send_retained_log(const Transfer& transfer, ra
     const auto response = co_await transfer.call_receiver(message_types::log_chunk, request);
     CO_RETURN_IF_ERROR(response.status());
     index = excerpt.last_index;
+    TransferThrottle& throttle = transfer.context.transfer_throttle;
+    if (has_sent_newest) {
+      throttle.release_node(transfer.receiver.node);
+    } else {
+      throttle.record_acknowledgment(transfer.receiver.node, request.size(),
+                                     transfer.context.reactor.get_time());
+    }
+    undiscarded_bytes += request.size();
+    // Without disk pressure the entries stay, because an absent member can need them too.
+    if (undiscarded_bytes >= discard_interval_bytes && throttle.is_active() &&
+        log.transfer_count == 1) {
+      log.discard_blocks(index);
+      undiscarded_bytes = 0;
+    }
   }
 }
 

@@ -111,6 +111,79 @@ TEST_F(SlowSnapshotTest, OtherOperationIsAbortedDuringMove) {
             absl::StatusCode::kAborted);
 }
 
+// Node 2 lags, and its transfer has about a third of the rate of the writes.
+class SlowCatchUpTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    options_.raft_log_size_bytes = 256 * kibibyte;
+    options_.snapshot_chunk_size_bytes = 16 * kibibyte;
+    options_.snapshot_bytes_per_second = 256 * kibibyte;
+    start_cluster();
+    put_rows(10);
+    nodes_[2].reset();
+    write_continuously(5s);
+    start_node(2);
+    ASSERT_LT(write_continuously(5s), 50ms);
+    ASSERT_TRUE(has_lagging_node());
+  }
+
+  // Returns the greatest latency.
+  Duration write_continuously(Duration duration, size_t value_size_bytes = 8 * kibibyte) {
+    const Reactor& reactor = nodes_[0]->runtime.get_reactor(0);
+    const MonotonicTime end_time = reactor.get_time() + duration;
+    Duration max_latency = 0s;
+    while (reactor.get_time() < end_time) {
+      const MonotonicTime start_time = reactor.get_time();
+      std::string& value = expected_rows_["large"];
+      value.assign(value_size_bytes, static_cast<char>(++write_count_));
+      EXPECT_EQ(write_value({.key = "large", .value = value}).status(), absl::OkStatus());
+      max_latency = std::max(max_latency, reactor.get_time() - start_time);
+      simulation_.run_for(20ms);
+    }
+    return max_latency;
+  }
+
+  bool has_lagging_node() {
+    return !nodes_[0]->get_store().list_replicas().at(0).lagging_nodes.empty();
+  }
+};
+
+TEST_F(SlowCatchUpTest, OvertakesWritesOnceLeaderDiskWasNearlyFull) {
+  machines_[0]->disk.set_free_bytes(512 * mebibyte);
+  write_continuously(2s);
+  machines_[0]->disk.set_free_bytes(simulation::SimulatedDisk::capacity_bytes);
+  EXPECT_LT(write_continuously(90s), 550ms);
+  EXPECT_FALSE(has_lagging_node());
+  EXPECT_LT(write_continuously(2s), 50ms);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  expect_all_rows();
+}
+
+TEST_F(SlowCatchUpTest, ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull) {
+  // The spool frees whole segments of 32 MiB, whose transfer takes 256 s.
+  for (int second = 0; get_statistics(0).retained_log_size_bytes < 56 * mebibyte; ++second) {
+    ASSERT_LT(second, 200);
+    write_continuously(1s, /*value_size_bytes=*/24 * kibibyte);
+  }
+  const uint64_t initial_size_bytes = get_statistics(0).retained_log_size_bytes;
+  machines_[0]->disk.set_free_bytes(512 * mebibyte);
+  simulation_.run_for(256s);
+  ASSERT_TRUE(has_lagging_node());
+  EXPECT_LT(get_statistics(0).retained_log_size_bytes, initial_size_bytes);
+  simulation_.run_for(400s);
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
+TEST_F(SlowCatchUpTest, StalledTransferDelaysNoWrite) {
+  machines_[0]->disk.set_free_bytes(512 * mebibyte);
+  EXPECT_GT(write_continuously(5s), 50ms);
+  simulation_.get_network().set_link_blocked(get_host(0), get_host(2), true);
+  write_continuously(4s);
+  EXPECT_LT(write_continuously(5s), 50ms);
+}
+
 TEST_F(NodeStoreTest, PromotesLearnerOnlyAfterItsQuarantine) {
   start_cluster();
   put_rows(10);
