@@ -13,7 +13,9 @@ import redis
 from connection import connect_client
 
 SCHEMA = """
-CREATE TABLE IF NOT EXISTS notifications (post_id TEXT, follower_id TEXT);
+CREATE TABLE IF NOT EXISTS notifications (
+    post_id TEXT, follower_id TEXT, UNIQUE (post_id, follower_id)
+);
 CREATE TABLE IF NOT EXISTS checkpoints (post_id TEXT PRIMARY KEY, cursor TEXT, is_done INTEGER);
 """
 
@@ -30,7 +32,7 @@ def notify_followers(
         is_done = cursor == "0"
         with outbox:
             rows = [(post_id, follower) for follower in followers]
-            outbox.executemany("INSERT INTO notifications VALUES (?, ?)", rows)
+            outbox.executemany("INSERT OR IGNORE INTO notifications VALUES (?, ?)", rows)
             outbox.execute("REPLACE INTO checkpoints VALUES (?, ?, ?)", (post_id, cursor, is_done))
         print(f"queued {len(followers)} notifications", flush=True)
 

@@ -60,6 +60,21 @@ def test_notification_job_resumes_on_another_node_after_crash(shared_cluster, tm
         assert read_notified_followers() == list(followers)
 
 
+def test_overlapping_notification_jobs_notify_each_follower_once(shared_cluster, tmp_path):
+    followers = range(10_000, 10_200)
+    import_edges(shared_cluster, "follow", {(source, 700): (5, b"") for source in followers})
+    outbox_path = tmp_path / "outbox.db"
+    arguments = ("--outbox", outbox_path, "--account-id", 700, "--post-id", 77)
+    command = build_example_command("notify_followers.py", shared_cluster.nodes[0], *arguments)
+    run_program(*command)
+    # The second job starts from the checkpoint that it would have read beside the first.
+    with sqlite3.connect(outbox_path) as outbox:
+        outbox.execute("DELETE FROM checkpoints")
+    run_program(*command)
+    rows = outbox.execute("SELECT follower_id FROM notifications")
+    assert sorted(int(follower_id) for (follower_id,) in rows) == list(followers)
+
+
 class SourceStore:
     """The store that a migration leaves: a set of edges and a log of its changes."""
 
