@@ -11,6 +11,9 @@ stayed unavailable.
 **Fix.** Each replica reports its logged configuration and its vote threshold. A shard without a leader is lost unless some
 replica can win an election with them.
 
+Reading found that this check matched voters by node, so an earlier replica on the node of an incoming voter counted as its
+vote. It now compares replica IDs (`EarlierReplicaOnTheNodeOfALoggedVoterGrantsNoVote`).
+
 **Tests.** `RecoveryPlanTest.RangeIsLostIfTheLoggedConfigurationHasNoQuorum` and
 `RangeIsLostIfNoLogReachesTheVoteThresholdOfANeededVoter`.
 

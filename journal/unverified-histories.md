@@ -26,3 +26,6 @@ each snapshot during an upgrade would leave a copy.
 
 **Cost.** Ordinary faults can leave needless copies, which take disk space until an operator deletes them. Without the terms of merged shards, an
 independent test got one for each missed merge (`NodeThatMissedAMergeSavesNothing`). Those terms add up to about 10 KiB to a replica's record.
+
+An independent test of upgrades got a needless copy after one missed merge of store version 3, which records no such terms.
+That stays, and the manual lists it: nothing tells that replica from one with lost writes, so deleting it would restore this bug.

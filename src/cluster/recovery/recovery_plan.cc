@@ -39,6 +39,14 @@ class IntervalMaximum {
 
 using ReplicasByNode = absl::btree_map<NodeId, const kv::ShardStatus*>;
 
+// A voter's node can still hold an earlier replica of the shard.
+bool is_replica_of_member(const kv::ShardStatus& replica, raft::Peer member) {
+  const raft::Member* local = replica.route.descriptor.configuration.find_member(member.node);
+  if (!local && replica.logged_configuration)
+    local = replica.logged_configuration->find_member(member.node);
+  return local && local->peer == member;
+}
+
 // An election uses the candidate's logged configuration, which can have more voters than the
 // applied one. A voter that has forgotten entries can require a log that no live replica has.
 bool can_win_election(NodeId candidate_node, const ReplicasByNode& replicas) {
@@ -48,6 +56,7 @@ bool can_win_election(NodeId candidate_node, const ReplicasByNode& replicas) {
   const auto grants_vote = [&](NodeId node) {
     const auto voter = replicas.find(node);
     return voter != replicas.end() && !voter->second->is_quarantined &&
+           is_replica_of_member(*voter->second, configuration.find_member(node)->peer) &&
            voter->second->vote_threshold <= candidate.last_position;
   };
   const raft::Member* member = configuration.find_member(candidate_node);

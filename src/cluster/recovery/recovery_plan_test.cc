@@ -60,6 +60,23 @@ TEST(RecoveryPlanTest, RangeIsLostIfTheLoggedConfigurationHasNoQuorum) {
   EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
 }
 
+TEST(RecoveryPlanTest, EarlierReplicaOnTheNodeOfALoggedVoterGrantsNoVote) {
+  kv::Route route{make_shard(1, {"a", "d"}, 1)};
+  kv::Route earlier_route = route;
+  earlier_route.descriptor.configuration.members.push_back({{ReplicaId{4}, NodeId{4}}});
+  route.descriptor.configuration.version = 6;
+  raft::Configuration joint = route.descriptor.configuration;
+  joint.members[1].role = raft::MemberRole::OutgoingVoter;
+  joint.members.push_back({{ReplicaId{5}, NodeId{4}}, raft::MemberRole::IncomingVoter});
+  const kv::ShardStatus replica{.route = route,
+                                .last_position = {2, 9},
+                                .vote_threshold = {2, 9},
+                                .logged_configuration = joint};
+  const ReplicaSurvey survey = {
+      {NodeId{1}, {replica}}, {NodeId{2}, {replica}}, {NodeId{4}, {{.route = earlier_route}}}};
+  EXPECT_EQ(find_lost_ranges({route}, survey).size(), 1);
+}
+
 TEST(RecoveryPlanTest, RangeIsLostIfNoLogReachesTheVoteThresholdOfANeededVoter) {
   const kv::Route route{make_shard(1, {"a", "d"}, 1)};
   ReplicaSurvey survey = {{NodeId{1}, {{.route = route, .vote_threshold = {2, 9}}}},
