@@ -19,14 +19,19 @@ that the node acknowledges. The sender also discards the acknowledged entries.
 
 A limit for each shard was tried first. The shards without a running transfer still saturated the receiver.
 
-`SlowCatchUpTest` has three deterministic tests, which failed before. In one run with the slow node, the leader's log stayed
-under 300 MiB, no disk became full, and the rebuild of an erased node took 16 s instead of over 90.
+`SlowCatchUpTest` has three deterministic tests, which failed before. In each of these runs, the slow node was erased and
+killed in turn, up to four times:
+
+| Delay | Before | After |
+|---|---|---|
+| 7 ms | No first recovery in 90 s; a disk was full 16 times | Recoveries in 14, 37, 38 and 53 s; no full disk |
+| 10 ms | No first recovery in 90 s; a disk was full 11 times | A recovery in 17 s, then none in 90 s; no full disk |
 
 ## Cost and limits
 
 Writes beside a low disk are slower during a catch-up, by up to 500 ms for each entry. That bound keeps requests within their
 deadlines, but a load that fills a shard's queue twice a second can still outrun a transfer, until `FULL`.
 
-Later in that run the slow node was killed, and the cluster was again not healthy after 90 s. That node could not follow the
+With 10 ms, the slow node could not follow the
 writes even without a fault: 4 of 20 samples were healthy. Its transfers ended, but other replicas lagged meanwhile. Only
 limiting all writes to the slowest replica would prevent that. Whether the original failures had such a node is unknown.
