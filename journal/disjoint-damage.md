@@ -33,8 +33,7 @@ An independent test of this fix found four faults in it:
 | A damaged replica ignored the detached entries of other logs. | They are appended before it becomes remnants. |
 | Intents are numbered for the whole shard. A write of an absent list shifted the numbers, confirmations missed their intents, and the next write of such an edge was dropped as busy. | Once a damaged key has been read, a write confirms the earlier intent of its edge. |
 
-That replay is still not exact, by reading. Overlapping writes of one edge can end in another order, and an aborted write
-can stay in the `OUT` list. An exact replay needs the outcomes of the lost list's writes, which only its keys determine.
+That replay still [reordered overlapping writes](reordered-recovered-writes.md).
 
 ## Tests and cost
 

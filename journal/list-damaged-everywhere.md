@@ -31,4 +31,7 @@ shard. Applying an edge has one more comparison, which is unmeasured.
 If the unapplied log writes to the damaged block of each replica, all in one list, the list stays unavailable and the command
 fails. The first replica cannot get past its own block, and the others have only later versions of it. Using one of those
 could contradict the list's header. `test_list_survives_if_each_replay_stops_at_another_block` is the expected failure.
-A replay that lacks a needed block can still reorder overlapping writes of one edge; no test shows that.
+
+An earlier version of a block would do if no command in between had changed it. That was rejected by argument: which blocks a
+command changes depends on the damaged one, which holds the edge's time and decides whether neighbors merge. The header's count
+is no proof either, since an add and a removal cancel out.

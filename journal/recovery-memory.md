@@ -13,6 +13,8 @@ for each entry of each node, and a source fetched the whole log of every shard a
 - Nodes and the coordinator hold an outline, in which one record stands for a run of writes of one term.
 - Opening a retired store keeps no payloads from its log.
 - A source fetches only the entries from its own position on, and about 8 MiB of them start concurrent steps.
+- A longer log is replayed without saving it in the replica's record. With 153 MiB of retained entries for one shard and a limit
+  of 128, that lowered the peak from 677 to 218 MiB, in one run each.
 
 On a nearly full disk the pool stays in memory, because an error would prevent a recovery that needs no space otherwise.
 
@@ -23,6 +25,6 @@ Each node keeps a copy of its logs on disk for two hours.
 
 ## Still open
 
-The replay of one replica holds its unapplied entries and the rows that they change in memory, so a log that consists of
-writes to one shard can still exceed the limit. A fix has to stream the entries and spill the rows, and repeat both whenever the
-replay starts again for new damage. It has not been attempted.
+The replay of one replica holds its unapplied entries and the rows that they change in memory, so a replica that lags far
+behind a retained log can still exceed the limit. A fix has to stream the entries and spill the rows, and repeat both whenever the
+replay starts again for new damage. It has not been attempted. `test_lagging_replica_is_recovered_within_limit` is the expected failure.

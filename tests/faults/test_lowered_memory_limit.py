@@ -1,5 +1,6 @@
 """A node restarts with less memory than the process that wrote its log and change files."""
 
+import secrets
 import struct
 import time
 from collections.abc import Callable
@@ -9,6 +10,7 @@ from itertools import product
 from harness import Cluster, execute_pipeline, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 from test_memory import MEMORY_MIB, read_memory_mib
+from test_partial_recovery import list_tables, overwrite_value
 
 PROPERTIES = bytes(20_000)
 TARGET = 10**6
@@ -38,6 +40,14 @@ class LargeNode:
                 [("EDGE.ADD", "follow", source, TARGET, "PROPS", PROPERTIES) for source in sources],
             )
             self.edge_count += len(sources)
+
+    def measure_recovery_mib(self) -> float:
+        self.node.kill()
+        (self.node.data_directory / "store/invalid").write_text("damaged")
+        self.cluster.memory_mib = MEMORY_MIB
+        self.node.start()
+        self.cluster.run("shard", "recover", "--accept-data-loss")
+        return read_memory_mib(self.node, "VmHWM")
 
     def measure_restart_mib(self) -> float:
         self.cluster.memory_mib = MEMORY_MIB
@@ -125,9 +135,35 @@ def test_bulk_load_is_replayed_within_lower_limit(create_cluster: Callable[..., 
 def test_retired_log_is_recovered_within_limit(create_cluster: Callable[..., Cluster]) -> None:
     large_node = LargeNode(create_cluster, thread_count=2, checkpoint_log_mib=224)
     large_node.add_edges(batch_count=60)
-    large_node.node.kill()
-    (large_node.node.data_directory / "store/invalid").write_text("damaged")
-    large_node.cluster.memory_mib = MEMORY_MIB
-    large_node.node.start()
-    large_node.cluster.run("shard", "recover", "--accept-data-loss")
-    assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
+    assert large_node.measure_recovery_mib() <= MEMORY_MIB
+
+
+@expect_known_issue("a recovery holds one replica's unapplied entries and changed rows in memory")
+def test_lagging_replica_is_recovered_within_limit(create_cluster: Callable[..., Cluster]) -> None:
+    arguments = ["--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"]
+    cluster = create_cluster(3, memory_mib=MEMORY_MIB, server_arguments=arguments)
+    cluster.start()
+    cluster.initialize()
+    cluster.wait_until_healthy()
+    damaged_node, lagging_node, lost_node = cluster.nodes
+    lagging_node.stop()
+    time.sleep(5)  # The other nodes start to retain its entries.
+    client = damaged_node.connect()
+    for _ in range(400):
+        execute_pipeline(client, [("KV.PUT", "key", PROPERTIES)] * 20)
+    value = secrets.token_urlsafe(600)
+    client.execute_command("KV.PUT", "key", value)
+    wait_until(
+        lambda: any(value[:16].encode() in path.read_bytes() for path in list_tables(cluster)),
+        "a table holds the value",
+    )
+    lost_node.kill()
+    overwrite_value(list_tables(cluster), value)
+    wait_until(lambda: "awaits a snapshot" in damaged_node.read_log(), "the replica is damaged")
+    lagging_node.start()
+    cluster.run("shard", "recover", "--accept-data-loss")
+    assert client.execute_command("KV.GET", "key") == value.encode()
+    peak_mib = read_memory_mib(lagging_node, "VmHWM")
+    assert peak_mib <= MEMORY_MIB + 400 * 20 * len(PROPERTIES) / 2**20
+    with detect_known_issue():
+        assert peak_mib <= MEMORY_MIB

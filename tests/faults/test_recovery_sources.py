@@ -1,6 +1,66 @@
 """`shard recover` beside a lost list or a wiped node."""
 
-from test_partial_recovery import ClusterFactory, recover_shards, start_cluster
+import random
+import time
+
+from harness import execute_pipeline, wait_until
+from known_issues import detect_known_issue, expect_known_issue
+from test_partial_recovery import (
+    ClusterFactory,
+    list_tables,
+    recover_shards,
+    start_cluster,
+)
+
+
+@expect_known_issue("a replay without one list applies busy writes too early", strict=False)
+def test_overlapping_writes_keep_their_order_beside_a_lost_list(
+    create_cluster: ClusterFactory,
+) -> None:
+    cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
+    [node] = cluster.nodes
+    client = node.connect()
+    lost_source = 1
+    targets = random.Random(1).sample(range(2**62), 3000)
+    execute_pipeline(client, [("EDGE.ADD", "follow", lost_source, target) for target in targets])
+    wait_until(lambda: client.info()["cache_dirty_bytes"] == 0, "the checkpoints have started")
+    time.sleep(1)
+    node.stop()
+    cluster.server_arguments[-1] = "--checkpoint-interval-ms=3600000"
+    node.start()
+    cluster.wait_until_healthy()
+    client = node.connect()
+
+    def locate_list(direction: str, vertex: int) -> int:
+        return client.execute_command("EDGE.LOCATE", "follow", direction, vertex)[0][0]
+
+    shard = locate_list("OUT", lost_source)
+    source = next(vertex for vertex in range(2, 1000) if locate_list("OUT", vertex) == shard)
+    edges = [(source, target) for target in range(300) if locate_list("IN", target) != shard]
+    removed_target = sorted(targets[1400:1600])[100]
+    assert client.execute_command("EDGE.REMOVE", "follow", lost_source, removed_target) == 1
+
+    generator = random.Random(2)
+    connections = [client.connection_pool.get_connection("") for _ in range(8)]
+    for edge in edges:
+        for index, connection in enumerate(connections):
+            commands = [
+                ("EDGE.ADD", "follow", *edge, "PROPS", index),
+                ("EDGE.REMOVE", "follow", *edge),
+            ]
+            connection.send_command(*generator.choice(commands))
+        for connection in connections:
+            assert connection.read_response() in (0, 1)
+    reads = [("EDGE.GET", "follow", *edge) for edge in edges]
+    expected_edges = execute_pipeline(client, reads)
+    node.kill()
+    for path in list_tables(cluster):
+        path.write_bytes(path.read_bytes().replace(removed_target.to_bytes(8, "little"), b"?" * 8))
+    node.start()
+    wait_until(lambda: "awaits a snapshot" in node.read_log(), "the replica is damaged", 20)
+    assert recover_shards(cluster) == 1
+    with detect_known_issue():
+        assert execute_pipeline(node.connect(), reads) == expected_edges
 
 
 def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) -> None:

@@ -338,14 +338,20 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
   }
   RetiredStore store = export_detached_logs(context_.engine, replicas_);
   for (Replica* source : sources) export_replica(*source, store);
-  for (LoggedEntry& entry : recovery.entries) store.logs.add_entry(std::move(entry));
+  // Saving entries in a replica's record takes several times their size in memory.
+  constexpr size_t max_saved_log_bytes = 8 * mebibyte;
+  size_t log_size_bytes = 0;
+  for (LoggedEntry& entry : recovery.entries) {
+    log_size_bytes += entry.get_size_bytes();
+    store.logs.add_entry(std::move(entry));
+  }
   const ReplicaExtractor extractor(context_.reactor, context_.load_executor, context_.options,
                                    store);
   const ReplayPlan plan = plan_replay(extractor.list_origins(), store.logs);
   const auto changes_range = [](const ReplayStep& step) {
     return step.kind != ReplayStep::Kind::Apply;
   };
-  if (recovery.is_damage_known || sources.size() > 1 ||
+  if (recovery.is_damage_known || sources.size() > 1 || log_size_bytes > max_saved_log_bytes ||
       std::ranges::any_of(plan.steps, changes_range)) {
     co_await convert_to_remnants(sources, std::move(store), std::move(recovery));
     co_return create_remnant_error();
