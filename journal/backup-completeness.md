@@ -55,6 +55,11 @@ backup can be read-only or on another machine. Comparing contents cannot tell a 
 purged one. The record is therefore a key in the cluster. The metadata shard would hide it from
 `KV.SCAN`, but needs a new command and format for a value that exists only before clients do.
 
+An independent test of the data tools suspected, and a proxy confirmed, that `restore` took any failed `KV.CAS` after a
+retry for its own first attempt. It then ran beside a second restore that had taken over its claim. The command now
+writes the checksum followed by the claim, reads it back, and only then shortens it. That costs two requests. The test
+is `test_restore_whose_claim_is_taken_over_does_not_start_after_a_retry`.
+
 ## Recognizing generated data
 
 A marker key from `generate --load` would refuse graphs that were imported from a generated file or

@@ -4,10 +4,13 @@ An independent test of the tools' failover found this regression. With one outda
 `import` wrote 8,050 of 10,000 edges to another cluster and succeeded.
 
 The pool appended the given addresses to the discovered ones, but checks the cluster ID only of the latter. It now uses
-only those. The test is `test_import_does_not_fail_over_to_another_cluster`. A node that is down when a tool starts is
-not used later.
+only those. The test is `test_import_does_not_fail_over_to_another_cluster`.
 
 The ID was also unchecked when a connection was opened again, or if discovery found no address. Every connection of a
 data tool now compares it, which costs one `INFO` request. The test is
 `test_import_waits_while_its_address_belongs_to_another_cluster`. Other programs choose with `ClientOptions::cluster_id`:
 no default is safe for them, because an application may be meant to follow its DNS name to a restored cluster.
+
+Using only the discovered addresses made `backup` fail after 60 s although a node of its `--address` list had returned,
+which an independent test saw twice. As every connection now checks the ID, the given addresses follow the discovered ones
+again. The test is `test_backup_fails_over_to_an_address_that_was_down_at_its_start`.

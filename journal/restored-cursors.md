@@ -6,12 +6,13 @@ A cursor's checksum covers the IDs of its edge types. A backup keeps only their 
 each type that it creates a hashed ID, and the cursors of a type whose ID was its index were refused as damaged.
 `ScanOptions::apply_cursor` now also tries the types' indexes. `tests/integration/test_restored_cursors.py` covers that.
 
-## Still open
+Two more kinds of cursor got that error:
 
-Two kinds of cursor still get that error, so their scans must start again:
+| Cursor | Fix |
+|---|---|
+| `EDGE.INTERSECT` of one type with an index as its ID and one with a hashed ID | All four combinations of IDs are tried. |
+| A type that was created with `INDEX n`, if `n` is not its index in `EDGE.TYPES` | `backup` reads `n` with `EDGE.TYPES WITHIDS` and stores it in the manifest. `restore` passes it on, unless a type of the target has it. |
 
-- An `EDGE.INTERSECT` cursor of one type with an index as its ID and one with a hashed ID. Both IDs are replaced, or neither.
-- A cursor of a type that was created with `INDEX n`, if `n` is not its index in `EDGE.TYPES`.
-
-The first needs every combination of IDs to be tried, and the second needs the IDs in the backup. Neither has been attempted.
-`test_cursor_outlives_a_restore` in `tests/faults/test_edge_type_faults.py` has both expected failures.
+Trying all 1,024 indexes would need no change of the backup, but takes a million checksums for an intersection. Other
+types still get hashed IDs, because only those are recorded with their names in the graph's shards.
+The test is `test_cursor_outlives_a_restore` in `tests/faults/test_edge_type_faults.py`. Earlier releases ignore the field.

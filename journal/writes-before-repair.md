@@ -48,16 +48,12 @@ Covering every reported log then made `test_upgrade.py` fail now and then: a slo
 quarantine with the new leader's term, and a second record aborted an export. A greater term now repeats those reports.
 
 A node of an earlier release recovers a shard without any record, and the repair then deleted 119 of 506 adds whose
-targets' shards had one. A recovery below cluster version 5 therefore sets no loss term on any node. A restore of a
-cluster with both releases can still be recorded by only some shards. If only the target's shard records it, the repair
-deletes a reverse link that is the last copy of an add. `LossTest.RepairRestoresAddThatARestoreLostDuringAnUpgrade` is the
-expected failure. With one node of each release and one replica, the repair deleted 83 of 83 such edges and exited with
-status 0. With both nodes at the earlier release during the restore, it restored all 83.
-
-If a second loss precedes the repair, an edge that was removed and added again in between stays removed. The shard has lost
-that add, and its stored state is the same as without it, so no fix is possible.
+targets' shards had one. A recovery below cluster version 5 therefore sets no loss term on any node.
 
 Below cluster version 5 nothing can be logged, so the record of a restore follows the upgrade.
+
+Later tests found that the repair [deleted the last copies of adds](repair-deleted-adds.md) in two cases, and that it
+[ended a loss beside a hidden type](repair-of-hidden-types.md).
 
 ## Tests and cost
 
@@ -66,4 +62,5 @@ The simulator removes edges between its recovery and its repair.
 
 The store and cluster versions rise to 5. Until the repair, a removal stores 28 more bytes, and a backup also does
 the scans of `verify`. A backup, export or purge always asks each shard twice, so a purge now needs them all. The repair scans the keys of each affected
-shard once more. None of these times was measured.
+shard once more. None of these times was measured. Tombstones accumulate until the repair, because each can be the only
+record of a removal. The leader's log, `EDGE.LOSSES`, `backup`, `export` and `purge` say that a repair is due; `status` does not.

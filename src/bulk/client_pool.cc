@@ -105,18 +105,20 @@ ClientPool::ClientPool(client::ClientOptions options, size_t connection_count)
   std::ranges::rotate(cluster_options.addresses,
                       std::ranges::find(cluster_options.addresses, control_client_.get_address()));
   control_client_ = control_client_.clone_with_options(std::move(cluster_options));
-  // These replace the given addresses, of which one can belong to another cluster by now.
+  // The given addresses come last. One that is down now can later be the only reachable one.
+  const std::vector<std::string> given_addresses = control_client_.get_options().addresses;
   std::vector<std::string> addresses = discover_addresses(control_client_);
   node_count_ = addresses.size();
   // The current address comes first, because the ones before it have just failed.
-  control_client_ = clone_client(control_client_, {{control_client_.get_address()}, addresses});
+  control_client_ =
+      clone_client(control_client_, {{control_client_.get_address()}, addresses, given_addresses});
   if (connection_count == 0) {
     const size_t reactor_count = std::stoul(get_info_field(control_client_, "reactor_count"));
     connection_count = std::clamp(node_count_ * reactor_count * connections_per_reactor, size_t{1},
                                   max_default_connection_count);
   }
   while (clients_.size() < connection_count) {
-    clients_.push_back(clone_client(control_client_, {addresses}));
+    clients_.push_back(clone_client(control_client_, {addresses, given_addresses}));
     std::ranges::rotate(addresses, addresses.begin() + 1);
   }
 }
@@ -152,6 +154,20 @@ absl::Status check_edge_type_exists(client::Client& client, const std::string& e
   return absl::InvalidArgumentError(
       fmt::format("--type must be one of {}, got '{}'; EDGE.CREATETYPE adds a type",
                   fmt::join(edge_types, ", "), edge_type));
+}
+
+TypeIndexes read_type_indexes(client::Client& client) try {
+  constexpr int64_t min_hashed_id = 1024;
+  const client::Reply reply = client.execute({"EDGE.TYPES", "WITHIDS"}, client::Retry::Always);
+  TypeIndexes indexes;
+  for (size_t offset = 0; offset < reply.get_array().size(); offset += 2) {
+    const int64_t id = reply.get_element(offset + 1).get_integer();
+    if (id < min_hashed_id) indexes.emplace(reply.get_element(offset).get_string(), id);
+  }
+  return indexes;
+} catch (const client::Error& error) {
+  if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
+  return {};
 }
 
 std::vector<client::Reply> execute_all(client::Client& client,

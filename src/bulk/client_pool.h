@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -49,5 +50,10 @@ absl::Status check_edge_type_exists(client::Client& client, const std::string& e
 // Pipelines independent, idempotent commands with retries, and throws the first remaining error.
 std::vector<client::Reply> execute_all(client::Client& client,
                                        std::span<const client::Command> commands);
+
+using TypeIndexes = std::map<std::string, uint16_t>;
+
+// Returns the IDs of the edge types, except hashed ones. It is empty if the node cannot report IDs.
+TypeIndexes read_type_indexes(client::Client& client);
 
 }  // namespace hivegraph::bulk

@@ -251,9 +251,10 @@ VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, 
 }
 
 ListPage read_list_page(client::Client& client, client::Direction direction,
-                        const std::string& cursor, Partition partition) {
-  const client::Reply reply =
-      read_partition_page(client, {"EDGE.LISTS", get_direction_name(direction), cursor}, partition);
+                        const std::string& cursor, Partition partition, bool with_hidden) {
+  client::Command command = {"EDGE.LISTS", get_direction_name(direction), cursor};
+  if (with_hidden) command.emplace_back("WITHHIDDEN");
+  const client::Reply reply = read_partition_page(client, std::move(command), partition);
   ListPage page{.next_cursor = reply.get_element(0).get_string()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
     const auto type_index = reader.read_value<uint16_t>();

@@ -78,7 +78,8 @@ struct ListPage {
 
 // Reads a page of the lists of all types. A `cursor` of "0" starts a scan.
 ListPage read_list_page(client::Client& client, client::Direction direction,
-                        const std::string& cursor, Partition partition = {});
+                        const std::string& cursor, Partition partition = {},
+                        bool with_hidden = false);
 
 // Scans the lists of `vertices` on the calling thread.
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,

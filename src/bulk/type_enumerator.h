@@ -18,4 +18,8 @@ absl::StatusOr<VerticesByType> enumerate_small_types(ClientPool& pool, size_t ty
                                                      client::Direction direction,
                                                      size_t max_vertex_count = 4'000'000);
 
+// Counts the lists that belong to none of the first `type_count` types of EDGE.TYPES. Their type is
+// newer, or a restore has lost its name.
+absl::StatusOr<uint64_t> count_lists_of_other_types(ClientPool& pool, size_t type_count);
+
 }  // namespace hivegraph::bulk

@@ -24,7 +24,10 @@ class ReplicaPrinter {
     if (key.front() == kv::user_key_prefix) {
       print_key("key", key, value.substr(kv::value_marker_size_bytes));
     }
-    if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key)) return;
+    if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key) ||
+        graph::is_add_record_key(key)) {
+      return;
+    }
     const auto section = graph::Section::from_key(key);
     const graph::VertexId vertex = graph::invert_vertex_hash(section.get_vertex_hash());
     if (key.size() == graph::properties_key_size_bytes) {
@@ -55,6 +58,7 @@ class ReplicaPrinter {
       if (range_.start.front() != kv::user_key_prefix) continue;
       constexpr std::array names = {"put", "put-if-absent", "compare-and-swap", "delete"};
       const kv::KeyValueWrite write = decode_trusted<kv::KeyValueCommand>(command).write;
+      if (write.operation == kv::KeyValueOperation::RecordLoss) continue;
       print_key(names.at(static_cast<size_t>(write.operation)), write.key, write.value);
     }
   }

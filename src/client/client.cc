@@ -6,6 +6,7 @@
 #include <numeric>
 #include <optional>
 #include <thread>
+#include <utility>
 
 #include "client/connection.h"
 #include "client/resp.h"
@@ -28,6 +29,10 @@ class Backoff {
     std::this_thread::sleep_for(delay_);
     delay_ = std::min(2 * delay_, std::chrono::milliseconds(500));
     return true;
+  }
+
+  void extend_timeout(std::chrono::milliseconds duration) {
+    if (deadline_) *deadline_ += duration;
   }
 
  private:
@@ -127,6 +132,7 @@ std::vector<Reply> Client::execute_with_retries(std::span<const Command> command
   Backoff backoff;
   while (!pending_indexes.empty()) {
     exchange(commands, pending_indexes, replies);
+    backoff.extend_timeout(std::exchange(confirmed_wait_time_, {}));
     // This node may be the one that is partitioned from the majority.
     const auto is_failure = [&](size_t index) { return is_node_failure(replies[index]); };
     if (connection_ && std::ranges::any_of(pending_indexes, is_failure)) select_next_address();
@@ -166,6 +172,11 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
     const Reply failure =
         create_error_reply(was_sent ? "INDETERMINATE" : "UNAVAILABLE", error.what());
     for (const size_t index : indexes) record_attempt(failure, replies[index]);
+  } catch (...) {
+    // The next command would otherwise receive an outstanding reply.
+    connection_.reset();
+    if (was_sent) settlement_time_ = Clock::now() + settlement_timeout;
+    throw;
   }
 }
 
@@ -174,8 +185,11 @@ Reply Client::receive_reply() {
     if (!options_.should_keep_waiting(get_address())) {
       throw Error(ErrorCode::Unreachable, fmt::format("{}: Connection timed out", get_address()));
     }
+    confirmed_wait_time_ += options_.reply_timeout;
   }
-  return connection_->receive_reply(options_.reply_timeout);
+  Reply reply = connection_->receive_reply(options_.reply_timeout);
+  confirmed_wait_time_ = {};  // The wait for an error reply counts toward the retry timeout.
+  return reply;
 }
 
 void Client::connect() {

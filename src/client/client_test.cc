@@ -86,6 +86,38 @@ std::optional<ErrorCode> get_failure_code(Client client, Retry retry) {
   }
 }
 
+TEST(ClientTest, ConfirmedWaitDoesNotCountTowardRetryTimeout) {
+  int attempt_count = 0;
+  const FakeNode node([&](const Reply& /*command*/) -> std::optional<std::string> {
+    if (++attempt_count == 2) std::this_thread::sleep_for(1500ms);
+    return attempt_count < 3 ? std::nullopt : std::optional(":1\r\n");
+  });
+  ClientOptions options{.addresses = {node.get_address()}};
+  options.reply_timeout = 200ms;
+  options.retry_timeout = 1s;
+  options.should_keep_waiting = [](const std::string& /*address*/) { return true; };
+  EXPECT_EQ(get_failure_code(Client(options), Retry::Always), std::nullopt);
+}
+
+TEST(ClientTest, DiscardsOutstandingReplyAfterCallbackThrows) {
+  std::atomic<bool> may_reply = false;
+  const FakeNode node([&](const Reply& command) {
+    may_reply.wait(false);
+    std::this_thread::sleep_for(100ms);
+    return "+" + command.get_element(0).text + "\r\n";
+  });
+  ClientOptions options{.addresses = {node.get_address()}};
+  options.reply_timeout = 200ms;
+  options.should_keep_waiting = [&](const std::string& /*address*/) {
+    if (may_reply.exchange(true)) return true;
+    may_reply.notify_all();
+    throw std::logic_error("cancelled");
+  };
+  Client client(options);
+  EXPECT_THROW(client.execute({"FIRST"}, Retry::Never), std::logic_error);
+  EXPECT_EQ(client.execute({"SECOND"}, Retry::Never).text, "SECOND");
+}
+
 TEST(ClientTest, SkipsUnreachableAddress) {
   const FakeNode stopped_node(reply_with(":0\r\n"));
   const FakeNode live_node(reply_with(":1\r\n"));

@@ -19,6 +19,7 @@ constexpr Duration availability_timeout = 30s;
 constexpr Duration initial_layout_timeout = 3s;
 constexpr size_t concurrent_comparison_count = 4;
 constexpr int max_comparison_attempt_count = 50;
+constexpr Duration comparison_retry_timeout = 60s;
 constexpr Duration comparison_retry_interval = 200ms;
 
 bool has_initial_layout(const ShardReport& shard) {
@@ -241,20 +242,27 @@ ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
 ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
   ReplicaComparison comparison;
   const MonotonicTime start_time = context_.reactor.get_time();
+  MonotonicTime retry_deadline = MonotonicTime::max();
   for (int attempt_count = 0; range.start < range.end;) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
                         co_await shard_client_.describe_shard(range.start));
     const absl::Status status = co_await shard_client_.compare_checksums(shard.route.descriptor);
     // Aborted means that another operation is running, which can be a move.
     const MonotonicTime deadline = start_time + get_replica_change_timeout(shard.size_bytes);
-    if ((absl::IsAborted(status) && context_.reactor.get_time() < deadline) ||
-        (absl::IsFailedPrecondition(status) && ++attempt_count < max_comparison_attempt_count)) {
+    const MonotonicTime now = context_.reactor.get_time();
+    if (absl::IsFailedPrecondition(status)) {
+      retry_deadline = std::min(retry_deadline, now + comparison_retry_timeout);
+    }
+    if ((absl::IsAborted(status) && now < deadline) ||
+        (absl::IsFailedPrecondition(status) && now < retry_deadline &&
+         ++attempt_count < max_comparison_attempt_count)) {
       co_await sleep_for(context_.reactor, comparison_retry_interval);
       continue;
     }
     if (!absl::IsDataLoss(status)) CO_RETURN_IF_ERROR(status);
     if (!status.ok()) comparison.divergent_shards.push_back(shard.route.descriptor);
     ++comparison.shard_count;
+    retry_deadline = MonotonicTime::max();
     range.start = shard.route.descriptor.range.end;
   }
   co_return comparison;

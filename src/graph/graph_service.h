@@ -230,7 +230,8 @@ class GraphService {
   virtual void read_losses(std::string_view key, MonotonicTime deadline,
                            ResultCallback<LossPage> on_done) = 0;
   // Declares that every edge has been repaired since the loss was read. Each call does a bounded
-  // part of the work, so repeat it until the loss is Repaired.
+  // part of the work, so repeat it until the loss is Repaired. A `loss_id` of zero sets the
+  // shard's LossSet::repair_version instead.
   virtual void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
                           Callback<const absl::Status&> on_done) = 0;
 

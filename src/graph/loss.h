@@ -12,6 +12,8 @@ namespace hivegraph::graph {
 
 // Shards record their losses from this cluster version on.
 inline constexpr rpc::ClusterVersion loss_record_version = 5;
+// Tombstones have versions, and adds that follow them leave records, from this version on.
+inline constexpr rpc::ClusterVersion add_record_version = 6;
 
 // A loss passes through these in order.
 enum class LossPhase : uint8_t {
@@ -24,20 +26,25 @@ struct Loss {
   KeyRange range;
   uint64_t id = 0;  // Random. The parts of a split range share it.
   LossPhase phase = LossPhase::Unrepaired;
+  // Only kv::Shard::has_presumed_loss() suggests it, which proves no reverse link stale.
+  bool is_presumed = false;
 };
 
 // The latest loss of each key of one shard.
 struct LossPage {
   std::vector<Loss> losses;
   std::string next_key;  // The end of the shard.
+  // For a requested reverse link: removals up to this version do not apply to it. Zero if unknown.
+  uint64_t add_version = 0;
 };
 
-// Returns Repaired for a key without a loss.
-inline LossPhase find_loss_phase(const std::vector<Loss>& losses, std::string_view key) {
+// Returns the loss of `key` if it is in `phase`, and otherwise null.
+inline const Loss* find_loss(const std::vector<Loss>& losses, std::string_view key,
+                             LossPhase phase) {
   for (const Loss& loss : losses) {
-    if (loss.range.contains(key)) return loss.phase;
+    if (loss.phase == phase && loss.range.contains(key)) return &loss;
   }
-  return LossPhase::Repaired;
+  return nullptr;
 }
 
 }  // namespace hivegraph::graph

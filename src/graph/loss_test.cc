@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
@@ -18,10 +16,10 @@ class LossTest : public GraphFixture {
     simulation.run_for(1s);
   }
 
-  void report_loss(std::string_view key) {
+  void report_loss(std::string_view key, bool is_presumed = false) {
     TestShard& shard = find_shard(key);
     shard.stop_serving();
-    shard.has_lost_writes = true;
+    (is_presumed ? shard.was_copied : shard.has_lost_writes) = true;
     shard.machine->start_serving();
     simulation.run_for(10ms);
   }
@@ -64,17 +62,41 @@ TEST_F(LossTest, RepairRestoresAddIfBothShardsHaveLostWrites) {
   expect_edge_time(edge, time_ms);
 }
 
-// Expected failure: an earlier release resumes the restored index without a loss term, so the
-// repair treats it as intact. See journal/writes-before-repair.md.
-TEST_F(LossTest, RepairRestoresAddThatARestoreLostDuringAnUpgrade) {
-  network.cluster_version = loss_record_version - 1;
-  erase_forward_list();
-  report_loss(reverse_start);
-  network.cluster_version = loss_record_version;
-  ASSERT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
+// An earlier release resumes the restored index without a loss term, and only marks its store.
+class MixedRestoreTest : public LossTest {
+ protected:
+  MixedRestoreTest() {
+    network.cluster_version = loss_record_version - 1;
+    erase_forward_list();
+    report_loss(reverse_start);
+    report_loss(index_start, /*is_presumed=*/true);
+    network.cluster_version = loss_record_version;
+    EXPECT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
+  }
+};
+
+TEST_F(MixedRestoreTest, RepairRestoresLostAdd) {
   expect_success(&GraphService::repair_edge, edge, time_ms);
-  const bool is_deleted = !get_edge(edge) && scan_list(edge.get_reverse_list()).empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_deleted), "is_deleted");
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_F(MixedRestoreTest, RepairKeepsRemovalThatFollowsTheUpgrade) {
+  EXPECT_FALSE(remove_edge(edge).value());
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(LossTest, PresumedLossProvesNoReverseLinkStale) {
+  erase_forward_list();
+  report_loss(reverse_start, /*is_presumed=*/true);
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_F(LossTest, LeaderPresumesNoLossAfterARepair) {
+  expect_success(&GraphService::end_repair, index_start, uint64_t{0});
+  report_loss(index_start, /*is_presumed=*/true);
+  EXPECT_TRUE(call_service<LossPage>(&GraphService::read_losses, index_start)->losses.empty());
 }
 
 TEST_F(LossTest, RepairKeepsAddThatFollowsRemoval) {
@@ -85,6 +107,55 @@ TEST_F(LossTest, RepairKeepsAddThatFollowsRemoval) {
   expect_success(&GraphService::repair_edge, edge, time_ms);
   expect_success(&GraphService::repair_edge, edge, 5);
   expect_edge_time(edge, 5);
+}
+
+// The index loses the first add, keeps a removal, and then loses an add with `second_time_ms`.
+class SecondLossTest : public LossTest {
+ protected:
+  static constexpr uint64_t second_time_ms = 5;
+
+  SecondLossTest() {
+    lose_forward_list();
+    EXPECT_FALSE(remove_edge(edge).value());
+    EXPECT_TRUE(add_edge(edge, second_time_ms).value());
+    simulation.run_for(1s);
+    lose_forward_list();
+  }
+
+  void lose_forward_list() {
+    erase_forward_list();
+    report_loss(index_start);
+  }
+
+  void repair_both_links() {
+    expect_success(&GraphService::repair_edge, edge, time_ms);
+    expect_success(&GraphService::repair_edge, edge, second_time_ms);
+  }
+};
+
+TEST_F(SecondLossTest, RepairRestoresOnlyTheAddThatFollowsTheRemoval) {
+  repair_both_links();
+  expect_edge_time(edge, second_time_ms);
+  EXPECT_EQ(count_rows(), 4);  // Two lists, the tombstone and the add record.
+}
+
+TEST_F(SecondLossTest, RepairKeepsRemovalOfTheLostAdd) {
+  EXPECT_FALSE(remove_edge(edge).value());
+  repair_both_links();
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(SecondLossTest, RepairKeepsRemovalOfTheLostAddAfterAThirdLoss) {
+  EXPECT_FALSE(remove_edge(edge).value());
+  report_loss(index_start);
+  repair_both_links();
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(SecondLossTest, RemovalDeletesTheAddRecord) {
+  repair_both_links();
+  EXPECT_TRUE(remove_edge(edge).value());
+  EXPECT_EQ(count_rows(), 1);  // The tombstone.
 }
 
 TEST_F(LossTest, MergeDoesNotExtendLossToIntactIndex) {

@@ -78,7 +78,9 @@ struct WriteHeader {
   // These two are for the Begin of a repair.
   uint8_t is_reverse_unrepaired : 1 = 0;  // The LossPhase of the reverse link.
   uint8_t skips_restore : 1 = 0;
-  uint8_t reserved : 1 = 0;
+  // The leader sets this for Begin if tombstones have versions. A Commit with it writes or deletes
+  // the add records of its links.
+  uint8_t uses_add_records : 1 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
@@ -101,7 +103,8 @@ struct EdgeRecord {
   }
 };
 
-// A view of a header, its edge records and the properties, in that order.
+// A view of a header, its edge records and the properties, in that order. In place of properties,
+// the Begin of a repair has the LossPage::add_version of its reverse link, unless that is zero.
 class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)

@@ -5,6 +5,8 @@
 namespace hivegraph::kv {
 namespace {
 
+constexpr rpc::ClusterVersion loss_read_version = 6;
+
 std::string make_stored_key(std::string_view key) {
   return std::string(1, user_key_prefix).append(key);
 }
@@ -85,6 +87,24 @@ void KeyValueService::scan_range(std::string_view start, std::string_view end, s
                  end.empty() ? get_key_space_range(user_key_prefix).end : make_stored_key(end)};
   continue_scan(std::make_unique<Scan>(
       Scan{std::move(range), limit, deadline, std::move(on_done), credit_bytes}));
+}
+
+void KeyValueService::read_losses(std::string_view key, MonotonicTime deadline,
+                                  Callback<absl::StatusOr<KeyValueLossPage>> on_done) {
+  if (absl::Status status = validate_scan(key, "", 1); !status.ok()) return on_done(status);
+  if (const rpc::ClusterVersion version = endpoint_.get_cluster_version();
+      version < loss_read_version) {
+    return on_done(absl::FailedPreconditionError(fmt::format(
+        "the cluster version must be at least {}, but is {}", loss_read_version, version)));
+  }
+  router_.send_request(
+      make_stored_key(key), encode(KeyValueRead{.lists_losses = true}), {.deadline = deadline},
+      [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
+        if (!reply.ok()) return on_done(reply.status());
+        auto page = decode_trusted<KeyValueLossPage>(*reply);
+        page.next_key = page.next_key.starts_with(user_key_prefix) ? page.next_key.substr(1) : "";
+        on_done(std::move(page));
+      });
 }
 
 void KeyValueService::continue_scan(std::unique_ptr<Scan> scan) {

@@ -18,6 +18,8 @@ bool is_condition_met(const KeyValueWrite& write, std::string_view stored_value)
              stored_value.substr(value_marker_size_bytes) == write.expected_value;
     case KeyValueOperation::Delete:
       return !stored_value.empty();
+    case KeyValueOperation::RecordLoss:
+      break;
   }
   fail_check(__FILE__, __LINE__, "unknown key-value operation {}",
              static_cast<int>(write.operation));
@@ -35,6 +37,13 @@ class KeyValueStateMachine final : public StateMachine {
 
   Progress apply_command(std::string_view bytes, const Responder* responder) override {
     const auto command = decode_trusted<KeyValueCommand>(bytes);
+    if (command.write.operation == KeyValueOperation::RecordLoss) {
+      outcomes_.erase(find_first_loss(), outcomes_.end());
+      outcomes_[{loss_expiry, command.nonce}] = true;
+      if (proposed_loss_id_ == command.nonce) proposed_loss_id_.reset();
+      shard_.record_loss();
+      return Progress::Done;
+    }
     const std::optional<std::string_view> stored_value = shard_.get_data().find(command.write.key);
     if (!stored_value) return Progress::Blocked;
 
@@ -65,9 +74,19 @@ class KeyValueStateMachine final : public StateMachine {
     return Progress::Done;
   }
 
+  void start_serving() override {
+    proposed_loss_id_.reset();
+    if (!shard_.has_unrecorded_loss()) return;
+    const KeyValueCommand command{
+        .nonce = proposed_loss_id_.emplace(shard_.get_reactor().generate_random()),
+        .write = {KeyValueOperation::RecordLoss, shard_.get_descriptor().range.start}};
+    shard_.propose_command(encode(command), nullptr);
+  }
+
   Progress execute_read(const Request& request) override {
     const auto read =
         request.payload.empty() ? KeyValueRead{} : decode_trusted<KeyValueRead>(request.payload);
+    if (read.lists_losses) return read_losses(request);
     if (read.limit != 0) {
       start_scan(request, read);
       return Progress::Done;
@@ -86,12 +105,29 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.propose_command(request.payload, &request.responder);
   }
 
-  ClusterTime get_expiry(std::string_view command) const override {
-    return decode_trusted<KeyValueCommand>(command).expiry;
+  ClusterTime get_expiry(std::string_view bytes) const override {
+    const auto command = decode_trusted<KeyValueCommand>(bytes);
+    return command.write.operation == KeyValueOperation::RecordLoss ? loss_expiry : command.expiry;
   }
 
  private:
   using Outcomes = absl::btree_map<std::pair<ClusterTime, uint64_t>, bool>;
+
+  // A loss is kept as an outcome that never expires, which earlier releases also save, split and
+  // merge.
+  static constexpr ClusterTime loss_expiry = ClusterTime::max();
+
+  Outcomes::iterator find_first_loss() { return outcomes_.lower_bound({loss_expiry, 0}); }
+
+  Progress read_losses(const Request& request) {
+    if (proposed_loss_id_) return Progress::Blocked;
+    KeyValueLossPage page{.next_key = shard_.get_descriptor().range.end};
+    for (auto loss = find_first_loss(); loss != outcomes_.end(); ++loss) {
+      page.loss_ids.insert(loss->first.second);
+    }
+    shard_.send_reply(request.responder, encode(page));
+    return Progress::Done;
+  }
 
   void store_write(const KeyValueWrite& write) {
     std::string value;
@@ -120,6 +156,7 @@ class KeyValueStateMachine final : public StateMachine {
 
   Shard& shard_;
   Outcomes outcomes_;
+  std::optional<uint64_t> proposed_loss_id_;  // Until its command has applied.
 };
 
 }  // namespace

@@ -1,6 +1,8 @@
 // The shard side of KeyValueService, and the messages between the two.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <cstdint>
 #include <memory>
 #include <string_view>
@@ -15,6 +17,9 @@ enum class KeyValueOperation : uint8_t {
   PutIfAbsent,
   CompareAndSwap,  // Condition: the key holds `expected_value`.
   Delete,          // Condition: the key exists.
+  // Proposed by the leader after a recovery or restore. The nonce is the ID of the loss. The expiry
+  // is zero, so a release without this operation ignores the command.
+  RecordLoss,
 };
 
 struct KeyValueWrite {
@@ -36,6 +41,15 @@ struct KeyValueRead {
   uint64_t credit_bytes = unlimited_credit;  // Counts values, and for a scan keys too.
   uint64_t limit = 0;  // The rows to scan from the request's key. Zero gets that one key.
   std::string_view end;
+  bool lists_losses = false;  // Reads no key. The reply is an encoded KeyValueLossPage.
+};
+
+// Identify the latest recovery or restore of each key that has had one.
+using LossIds = absl::btree_set<uint64_t>;
+
+struct KeyValueLossPage {
+  LossIds loss_ids;
+  std::string next_key;  // The end of the shard.
 };
 
 // Stored values and replies start with this many bytes, because an empty one means an absent key.

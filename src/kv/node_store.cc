@@ -54,6 +54,7 @@ class RecoveredNodeStore final : public NodeStore {
         runtime_.create_executor("bulk", reactor_count + 1, Background),
         vote_epochs_};
 
+    RETURN_IF_ERROR(mark_presumed_losses());
     std::vector<RecoveredState> shares(reactor_count, {.tombstones = recovered_.tombstones,
                                                        .has_copy_flag = recovered_.has_copy_flag,
                                                        .ancestors = recovered_.ancestors});
@@ -71,6 +72,17 @@ class RecoveredNodeStore final : public NodeStore {
   }
 
  private:
+  absl::Status mark_presumed_losses() {
+    if (!options_.presumes_losses_of_copy || !recovered_.has_copy_flag) return absl::OkStatus();
+    LocalWrites writes;
+    for (auto& [shard, stored] : recovered_.replicas) {
+      if (!stored.record.state) continue;
+      stored.record.state->has_presumed_loss = true;
+      writes.put_replica(stored.record, absl::Cord(stored.machine_state));
+    }
+    return writes.commit(*engine_.create_batch());
+  }
+
   void summarize_record(const ReplicaRecord& record) {
     if (record.state) recovered_time_ = std::max(recovered_time_, record.state->shard_time);
     for (const raft::Entry& entry : record.raft.entries) {

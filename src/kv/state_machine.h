@@ -56,6 +56,9 @@ class Shard {
   // last called record_loss(). Only a leader is sure to know, so it must not affect apply_command.
   virtual bool has_unrecorded_loss() const { return false; }
   virtual void record_loss() {}
+  // Whether this replica was in a copied store below cluster version 5. An earlier release resumes
+  // such a replica without noting a loss. This must not affect apply_command either.
+  virtual bool has_presumed_loss() const { return false; }
 
   // The remaining calls are valid between start_serving() and stop_serving().
 

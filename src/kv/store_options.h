@@ -52,6 +52,8 @@ struct StoreOptions {
                              std::string_view payload)>
       write_superseded_file =
           [](auto...) { return absl::FailedPreconditionError("write_superseded_file is not set"); };
+  // Sets Shard::has_presumed_loss() for every stored replica, if the store has ever been a copy.
+  bool presumes_losses_of_copy = false;
 };
 
 }  // namespace hivegraph::kv

@@ -35,5 +35,21 @@ TEST_F(ReplicaComparisonTest, WaitsForSlowMove) {
   EXPECT_EQ(move_status, absl::OkStatus());
 }
 
+TEST_F(ReplicaComparisonTest, FailsWithinTwoMinutesIfAReplicaReportsNoChecksum) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  put_all_keys("value");
+  const kv::ShardDescriptor shard = find_shard("km");
+  const std::vector<size_t> voters = list_voter_indexes(shard);
+  nodes_[voters.back()].machine.disk.set_stalled(true);
+  std::optional<absl::Status> status;
+  nodes_[voters.front()].node->get_administration(0).compare_shard(
+      shard.id, [&](const auto& comparison) { status = comparison.status(); });
+  EXPECT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 120s));
+  EXPECT_THAT(status.value_or(absl::OkStatus()).ToString(),
+              testing::HasSubstr("did not report its checksum"));
+  nodes_[voters.back()].machine.disk.set_stalled(false);
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -7,7 +7,6 @@ import pytest
 import redis
 from edge_files import import_edges
 from harness import Cluster
-from known_issues import detect_known_issue, expect_known_issue
 
 
 def test_type_creation_is_refused_while_a_graph_shard_is_unavailable(
@@ -44,7 +43,6 @@ def test_type_creation_is_refused_while_a_graph_shard_is_unavailable(
     cluster.run("verify")
 
 
-@expect_known_issue("a backup does not keep the type IDs that a cursor's checksum covers")
 @pytest.mark.parametrize(
     ("index", "query"),
     [(3, "EDGE.INTERSECT block OUT 1 subscribe OUT 1"), (9, "EDGE.PAGE block OUT 1")],
@@ -77,6 +75,5 @@ def test_cursor_outlives_a_restore(
         .execute_command(*command)
         .execute(raise_on_error=False)
     )
-    with detect_known_issue():
-        assert "belongs to another list" not in str(reply)
+    assert "belongs to another list" not in str(reply)
     assert reply[1] == expected_page

@@ -114,6 +114,21 @@ def list_sources(node: Node) -> set[tuple[bytes, int]]:
             return sources
 
 
+def test_repair_does_not_end_a_loss_while_a_type_is_hidden(
+    start_cluster: StartCluster, tmp_path: Path
+) -> None:
+    cluster = roll_back_edge_type(start_cluster, tmp_path / "snapshot", "block")
+    (cluster.nodes[1].data_directory / "store/outdated").touch()
+    graph_node = start_without_cached_types(cluster)
+    result = cluster.run("verify", "--repair", check=False)
+    assert "2 lists were not repaired" in result.stdout
+    assert result.returncode == 1
+    execute_when_available(graph_node, "EDGE.CREATETYPE", "block")
+    assert "verifying" in cluster.run("backup", tmp_path / "unrepaired").stderr
+    cluster.run("verify", "--repair")
+    assert "verifying" not in cluster.run("backup", tmp_path / "repaired").stderr
+
+
 def test_type_that_only_a_cache_has_keeps_its_edges(
     start_cluster: StartCluster, tmp_path: Path
 ) -> None:

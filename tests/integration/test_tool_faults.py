@@ -5,8 +5,9 @@ import itertools
 import json
 import subprocess
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 from client_proxy import hide_nodes, start_proxy
@@ -152,6 +153,48 @@ def test_only_one_of_two_concurrent_restores_starts(start_cluster, tmp_path):
     with start_proxy(cluster.nodes[0].port, record_other_restore) as port:
         result = run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}", check=False)
     assert "another restore" in result.stderr
+
+
+def test_restore_whose_claim_is_taken_over_does_not_start_after_a_retry(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster = start_cluster(1, replica_count=1)
+    cluster.run("backup", tmp_path)
+    checksum = json.loads((tmp_path / "manifest.json").read_text())["checksum"]
+    request_numbers = itertools.count()
+
+    def record_other_restore(data: bytes) -> bool:
+        if b"KV.CAS" not in data or next(request_numbers) > 0:
+            return True
+        cluster.connect().execute_command("KV.PUT", UNFINISHED_RESTORE_KEY, checksum)
+        return False
+
+    with start_proxy(cluster.nodes[0].port, record_other_restore) as port:
+        result = run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}", check=False)
+    assert "another restore" in result.stderr
+
+
+def test_backup_fails_over_to_an_address_that_was_down_at_its_start(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    returning_node = cluster.nodes[2]
+    returning_node.stop()
+
+    def fail_from_key_scan(data: bytes) -> bool:
+        if b"KV.SCAN" in data and not returning_node.is_running():
+            returning_node.start()
+            cluster.nodes[1].kill()
+            cluster.nodes[0].kill()  # Last, because this starts the failover.
+            for node in cluster.nodes[:2]:
+                replacement = cluster.add_node()
+                cluster.nodes.remove(replacement)
+                node.port, node.address = replacement.port, replacement.address
+                node.start()
+        return not returning_node.is_running()
+
+    with start_proxy(cluster.nodes[0].port, fail_from_key_scan) as port:
+        run_hivegraph("backup", tmp_path, "--address", f"{HOST}:{port},{returning_node.address}")
+    assert returning_node.is_running()
 
 
 @pytest.mark.parametrize("loses_reply", [False, True])

@@ -50,6 +50,8 @@ class FakeGraph:
                 return json.dumps(result).encode()
             case ["EDGE.LOSSES", 0]:
                 return [b"0", []]
+            case ["EDGE.ENDREPAIR", 0, 0]:
+                return b"OK"
             case ["EDGE.TYPES"]:
                 return [b"follow"]
             case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:

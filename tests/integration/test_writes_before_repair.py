@@ -8,7 +8,6 @@ import pytest
 import redis
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline
-from known_issues import detect_known_issue, expect_known_issue
 
 Edge = tuple[int, int]
 
@@ -111,9 +110,6 @@ def test_repair_keeps_removals_that_only_the_target_has_lost(
     assert cluster.run_json("verify")["findings"] == []
 
 
-@expect_known_issue(
-    "after two losses without a repair, a lost add of a removed edge is not restored"
-)
 def test_repair_restores_an_add_that_a_second_loss_has_lost(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
@@ -126,8 +122,25 @@ def test_repair_restores_an_add_that_a_second_loss_has_lost(
     added_edge = list_reverse_only_edges(cluster)[0]
     cluster.run("verify", "--repair")
     edges = export_edges(cluster, "follow")
-    with detect_known_issue():
-        assert added_edge in edges
+    assert added_edge in edges
+
+
+def test_repair_ignores_tombstones_that_a_restore_brings_back(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    remove_edges(cluster, list(EDGES))
+
+    def repair_and_add_edges() -> None:
+        cluster.run("verify", "--repair")
+        import_edges(cluster, "follow", EDGES)
+
+    lose_writes_of_first_node(cluster, tmp_path / "second", repair_and_add_edges)
+    removed_edge, *kept_edges = list_reverse_only_edges(cluster)
+    remove_edges(cluster, [removed_edge])
+    cluster.run("verify", "--repair")
+    assert export_edges(cluster, "follow").keys() & {removed_edge, *kept_edges} == set(kept_edges)
 
 
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(

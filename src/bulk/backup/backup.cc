@@ -88,6 +88,16 @@ absl::StatusOr<BackupFile> back_up_keys(client::Client& client, const fs::path& 
   return writer.finish();
 }
 
+// Cursors contain a hash of the type's ID. Without an index, a restore gives the type a hashed ID,
+// and its cursors stay valid if the ID was that hash or its index in EDGE.TYPES.
+void add_type_indexes(client::Client& client, std::vector<EdgeTypeBackup>& edge_types) {
+  const TypeIndexes indexes = read_type_indexes(client);
+  for (size_t index = 0; index < edge_types.size(); ++index) {
+    const auto entry = indexes.find(edge_types[index].name);
+    if (entry != indexes.end() && entry->second != index) edge_types[index].index = entry->second;
+  }
+}
+
 }  // namespace
 
 absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directory) {
@@ -96,6 +106,7 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
   const std::vector<std::string> edge_types = client::get_edge_types(pool.get_control_client());
   RETURN_IF_ERROR(claim_empty_directory(directory));
   const absl::Cleanup release = [&] { release_directory(directory); };
+  const auto key_value_loss_ids = read_key_value_loss_ids(pool.get_control_client());
   ScanValidator validator(pool, edge_types);
   RETURN_IF_ERROR(validator.validate_start());
   ProgressReporter progress("backup", "records");
@@ -108,9 +119,14 @@ absl::StatusOr<Manifest> create_backup(ClientPool& pool, const fs::path& directo
     ASSIGN_OR_RETURN(manifest.edge_types.emplace_back(),
                      back_up_edges(pool, request, path_prefix, progress));
   }
+  add_type_indexes(pool.get_control_client(), manifest.edge_types);
   ASSIGN_OR_RETURN(manifest.key_value_file,
                    back_up_keys(pool.get_control_client(), directory / "keys.gz", progress));
   RETURN_IF_ERROR(validator.validate_end());
+  if (read_key_value_loss_ids(pool.get_control_client()) != key_value_loss_ids) {
+    return absl::AbortedError(
+        "a KV shard was recovered or restored during the backup, which can lack its keys");
+  }
   RETURN_IF_ERROR(write_manifest(directory, manifest));
   return manifest;
 }

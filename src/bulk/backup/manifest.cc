@@ -12,7 +12,18 @@
 namespace hivegraph::bulk {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(BackupFile, name, record_count, size_bytes, checksum)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EdgeTypeBackup, name, files)
+
+void to_json(nlohmann::json& document, const EdgeTypeBackup& edge_type) {
+  document = {{"name", edge_type.name}, {"files", edge_type.files}};
+  if (edge_type.index) document["index"] = *edge_type.index;
+}
+
+void from_json(const nlohmann::json& document, EdgeTypeBackup& edge_type) {
+  document.at("name").get_to(edge_type.name);
+  document.at("files").get_to(edge_type.files);
+  if (document.contains("index")) document.at("index").get_to(edge_type.index.emplace());
+}
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, format_version, start_time, edge_types, key_value_file)
 
 namespace {

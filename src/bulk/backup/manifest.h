@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -22,6 +23,8 @@ struct BackupFile {
 struct EdgeTypeBackup {
   std::string name;
   std::vector<BackupFile> files;
+  // The INDEX of EDGE.CREATETYPE, if it differs from the type's index in EDGE.TYPES.
+  std::optional<uint16_t> index;
 };
 
 struct Manifest {

@@ -57,7 +57,7 @@ absl::Status check_restore_is_recorded(client::Client& client, const std::string
     return absl::FailedPreconditionError(
         "the cluster has no unfinished restore; without --resume, restore loads an empty cluster");
   }
-  if (recorded_checksum == checksum) return absl::OkStatus();
+  if (recorded_checksum->starts_with(checksum)) return absl::OkStatus();
   return create_not_empty_error(
       fmt::format("an unfinished restore of another backup, whose manifest has checksum {}, not {}",
                   *recorded_checksum, checksum));
@@ -85,17 +85,27 @@ absl::Status record_restore_start(ClientPool& pool, const std::string& checksum)
     write_restore_record(client, {"KV.DELETE", key});
     return status;
   }
-  const uint64_t retry_count = client.get_retry_count();
-  const client::Reply reply = write_restore_record(client, {"KV.CAS", key, claim, checksum});
-  // A retry can find the record of its own first attempt.
-  if (reply.get_integer() == 0 && client.get_retry_count() == retry_count) return conflict;
+  // After a retry, only the claim in the record tells this restore's write from another's.
+  const std::string owned_record = checksum + claim;
+  write_restore_record(client, {"KV.CAS", key, claim, owned_record});
+  if (read_recorded_checksum(client) != owned_record) return conflict;
+  write_restore_record(client, {"KV.CAS", key, owned_record, checksum});
   return absl::OkStatus();
+}
+
+void create_edge_type(client::Client& client, const EdgeTypeBackup& edge_type) {
+  client::Command command = {"EDGE.CREATETYPE", edge_type.name};
+  const auto has_index = [&](const auto& entry) { return entry.second == edge_type.index; };
+  if (edge_type.index && std::ranges::none_of(read_type_indexes(client), has_index)) {
+    command.insert(command.end(), {"INDEX", std::to_string(*edge_type.index)});
+  }
+  client.execute(command, client::Retry::Always);
 }
 
 absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
                            const EdgeTypeBackup& edge_type, ProgressReporter& progress) {
   if (!check_edge_type_exists(pool.get_control_client(), edge_type.name).ok()) {
-    pool.get_control_client().execute({"EDGE.CREATETYPE", edge_type.name}, client::Retry::Always);
+    create_edge_type(pool.get_control_client(), edge_type);
   }
   EdgeLoader loader(
       pool, edge_type.name, progress,

@@ -45,6 +45,20 @@ absl::Status check_no_loss_since(client::Client& client, const LossSummary& earl
       "a shard was recovered or restored during the scan; run `hivegraph verify --repair`");
 }
 
+absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client) try {
+  absl::btree_set<std::string> ids;
+  std::string key;
+  do {
+    const client::Reply reply = client.execute({"KV.LOSSES", key}, client::Retry::Always);
+    for (const client::Reply& id : reply.get_element(1).elements) ids.insert(id.get_string());
+    key = reply.get_element(0).get_string();
+  } while (!key.empty());
+  return ids;
+} catch (const client::Error& error) {
+  if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
+  return {};
+}
+
 void end_repair(client::Client& client, const LossSummary& losses) {
   std::string cursor = "0";
   while (true) {
@@ -56,6 +70,7 @@ void end_repair(client::Client& client, const LossSummary& losses) {
       client.execute({"EDGE.ENDREPAIR", cursor, unfinished->first}, client::Retry::Always);
       continue;
     }
+    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
     if (page.next_cursor == "0") return;
     cursor = page.next_cursor;
   }

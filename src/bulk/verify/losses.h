@@ -22,6 +22,9 @@ std::optional<LossSummary> read_losses(client::Client& client);
 
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier);
 
+// Asks every KV shard. Returns no IDs if the cluster's version is too low to report them.
+absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client);
+
 // Declares that every edge has been repaired since `losses` was read.
 void end_repair(client::Client& client, const LossSummary& losses);
 

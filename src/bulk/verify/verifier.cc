@@ -298,7 +298,18 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
   const std::optional<LossSummary> losses = repair ? read_losses(client) : std::nullopt;
   RepairMode mode = repair ? RepairMode::WithoutLosses : RepairMode::None;
   if (losses && losses->needs_repair) mode = RepairMode::WithLosses;
-  RETURN_IF_ERROR(verify_types(pool, client::get_edge_types(client), mode, summary));
+  const std::vector<std::string> types = client::get_edge_types(client);
+  RETURN_IF_ERROR(verify_types(pool, types, mode, summary));
+  if (mode == RepairMode::WithLosses) {
+    ASSIGN_OR_RETURN(const uint64_t list_count, count_lists_of_other_types(pool, types.size()));
+    if (list_count > 0) {
+      add_finding(fmt::format("{} lists were not repaired, because EDGE.TYPES lacked their type; "
+                              "run EDGE.CREATETYPE for each missing type, then repair again",
+                              list_count),
+                  summary);
+      return summary;
+    }
+  }
   if (losses && summary.repaired_count == summary.inconsistent_edge_count) {
     RETURN_IF_ERROR(check_no_loss_since(client, *losses));
     end_repair(client, *losses);

@@ -6,6 +6,7 @@ namespace hivegraph::graph {
 namespace {
 
 constexpr std::string_view tombstone_suffix = "t";
+constexpr std::string_view add_record_suffix = "a";
 
 Key extend_index_key(const EdgeId& edge, std::string_view suffix) {
   Key key = get_edge_key(edge, /*time_ms=*/0, SectionKind::Index);
@@ -38,6 +39,19 @@ Key get_tombstone_key(const EdgeId& edge) { return extend_index_key(edge, tombst
 
 bool is_tombstone_key(std::string_view key) {
   return key.size() > position_key_size_bytes && key.ends_with(tombstone_suffix);
+}
+
+Key get_add_record_key(std::string_view position_key) {
+  // The position of `max_link` omits its zero bytes.
+  std::array<char, position_key_size_bytes> position{};
+  store_bytes(position.data(), position_key);
+  Key key(view_bytes(position));
+  key.append(add_record_suffix);
+  return key;
+}
+
+bool is_add_record_key(std::string_view key) {
+  return key.size() > position_key_size_bytes && key.ends_with(add_record_suffix);
 }
 
 }  // namespace hivegraph::graph

@@ -4,6 +4,7 @@
 //   position        section start, complement of the time (6), complement of the neighbor (8)
 //   properties      position in the edge index, 'p'
 //   tombstone       position in the edge index, 't'
+//   add record      position in a reverse list, 'a'
 //
 // Keys ascend from the newest link to the oldest. The edge index is ordered by neighbor alone, so
 // its positions have time zero. A shard boundary is a position, or no longer than a section start.
@@ -143,5 +144,10 @@ Key get_properties_key(const EdgeId& edge);
 // A tombstone records that a client has removed the edge since its shard lost writes.
 Key get_tombstone_key(const EdgeId& edge);
 bool is_tombstone_key(std::string_view key);
+
+// An add record holds the version of the add that created the reverse link at `position_key`, if
+// the edge had a tombstone. It proves that add after the shard of the tombstone has lost it.
+Key get_add_record_key(std::string_view position_key);
+bool is_add_record_key(std::string_view key);
 
 }  // namespace hivegraph::graph

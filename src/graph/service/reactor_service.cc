@@ -80,9 +80,7 @@ class ReactorService final : public GraphService {
   void read_losses(std::string_view key, MonotonicTime deadline,
                    ResultCallback<LossPage> on_done) override {
     if (!require_loss_records(on_done)) return;
-    context_.router.send_request(key, view_bytes(ReadKind::Losses),
-                                 {kv::RequestKind::Read, kv::Priority::Interactive, deadline},
-                                 map_result(std::move(on_done), decode<LossPage>));
+    request_loss_page(key, /*add_record_key=*/{}, deadline, std::move(on_done));
   }
 
   void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
@@ -260,6 +258,14 @@ class ReactorService final : public GraphService {
   GraphStatistics get_statistics() const override { return context_.statistics; }
 
  private:
+  void request_loss_page(std::string_view key, std::string_view add_record_key,
+                         MonotonicTime deadline, ResultCallback<LossPage> on_done) {
+    context_.router.send_request(key,
+                                 std::string(view_bytes(ReadKind::Losses)).append(add_record_key),
+                                 {kv::RequestKind::Read, kv::Priority::Interactive, deadline},
+                                 map_result(std::move(on_done), decode<LossPage>));
+  }
+
   // Adds the state of the reverse link to `header`, and sends it to the index entry.
   void start_repair(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
                     kv::WriteDeadline deadline, ResultCallback<bool> on_done) {
@@ -274,14 +280,17 @@ class ReactorService final : public GraphService {
         return write_edge(header, edge, time_ms, {}, deadline, std::move(on_done));
       }
       const Key key = get_edge_key(edge, time_ms, SectionKind::Reverse);
-      read_losses(
-          key.view(), read_deadline,
-          [=, this, on_done = std::move(on_done)](const absl::StatusOr<LossPage>& reply) mutable {
-            if (!reply.ok()) return on_done(reply.status());
-            header.is_reverse_unrepaired = static_cast<uint8_t>(
-                find_loss_phase(reply->losses, key.view()) == LossPhase::Unrepaired);
-            write_edge(header, edge, time_ms, {}, deadline, std::move(on_done));
-          });
+      auto on_losses = [=, this, on_done = std::move(on_done)](
+                           const absl::StatusOr<LossPage>& reply) mutable {
+        if (!reply.ok()) return on_done(reply.status());
+        const Loss* loss = find_loss(reply->losses, key.view(), LossPhase::Unrepaired);
+        header.is_reverse_unrepaired = static_cast<uint8_t>(loss != nullptr && !loss->is_presumed);
+        write_edge(header, edge, time_ms,
+                   reply->add_version != 0 ? view_bytes(reply->add_version) : "", deadline,
+                   std::move(on_done));
+      };
+      request_loss_page(key.view(), get_add_record_key(key.view()).view(), read_deadline,
+                        std::move(on_losses));
     };
     const Link link{time_ms, edge.source};
     pages_.read_page({edge.get_reverse_list(), {link, link}, 1}, read_deadline, std::move(on_page));

@@ -91,33 +91,49 @@ void CommandApplier::claim_type(const WriteHeader& header, const kv::Responder* 
 }
 
 void CommandApplier::update_loss(const LossUpdate& update) {
+  if (update.sets_repair_version) {
+    state_.loss_set.repair_version = get_version_after(progress_.expiry_watermark);
+    return;
+  }
   if (update.loss.phase == LossPhase::Unrepaired) {
     // A recovery can apply the command to a part of the range that it was proposed for.
-    state_.loss_set = LossSet{{update.loss}}.select_losses(storage_.range);
+    state_.loss_set =
+        LossSet{{update.loss}, state_.loss_set.repair_version}.select_losses(storage_.range);
     state_.shard.record_loss();
     return;
   }
   for (const std::string& key : update.tombstone_keys) {
-    if (find_loss_phase(state_.loss_set.losses, key) == LossPhase::Cleaning) put_value(key, {});
+    if (find_loss(state_.loss_set.losses, key, LossPhase::Cleaning) != nullptr) put_value(key, {});
   }
   state_.loss_set.advance_phase(update.loss);
 }
 
-bool CommandApplier::is_index_entry_unrepaired(const EdgeId& edge) const {
+const Loss* CommandApplier::find_unrepaired_loss(const EdgeId& edge) const {
   const std::vector<Loss>& losses = state_.loss_set.losses;
-  return !losses.empty() &&
-         find_loss_phase(losses, get_tombstone_key(edge).view()) == LossPhase::Unrepaired;
+  if (losses.empty()) return nullptr;
+  return find_loss(losses, get_tombstone_key(edge).view(), LossPhase::Unrepaired);
 }
 
-std::optional<bool> CommandApplier::is_known_removed(const WriteHeader& header,
+std::optional<bool> CommandApplier::has_tombstone(const EdgeId& edge, uint64_t add_version) const {
+  const Loss* loss = find_unrepaired_loss(edge);
+  if (loss == nullptr) return false;
+  return storage_.data.read_keys([&]() -> std::optional<bool> {
+    const auto value = storage_.data.find(get_tombstone_key(edge).view());
+    if (!value) return std::nullopt;
+    if (value->empty() || add_version == 0) return !value->empty();
+    if (value->size() != sizeof(Tombstone)) return false;
+    // The shard has lost no add since its latest loss, so that case depends on no clock.
+    const auto tombstone = load_value<Tombstone>(value->data());
+    return tombstone.loss_id == loss->id || tombstone.version > add_version;
+  });
+}
+
+std::optional<bool> CommandApplier::is_known_removed(const WriteCommand& command,
                                                      const EdgeId& edge) const {
   // If neither shard has recorded a loss, the reverse link can be the last copy of an add.
-  if (!is_index_entry_unrepaired(edge)) return header.is_reverse_unrepaired != 0;
-  const auto tombstone_size_bytes = storage_.data.read_keys([&] {
-    const auto value = storage_.data.find(get_tombstone_key(edge).view());
-    return value ? std::optional<uint8_t>(value->size()) : std::nullopt;
-  });
-  return tombstone_size_bytes ? std::optional(*tombstone_size_bytes > 0) : std::nullopt;
+  if (find_unrepaired_loss(edge) == nullptr) return command.get_header().is_reverse_unrepaired != 0;
+  const std::string_view version = command.get_properties();
+  return has_tombstone(edge, version.empty() ? 0 : load_value<uint64_t>(version.data()));
 }
 
 bool CommandApplier::apply_records(const WriteCommand& command) {
@@ -179,10 +195,13 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   if (!outcome) return std::nullopt;
   state_.outcomes.record_command_outcome(
       header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
-  if (!intent.is_add && !intent.is_repair && is_index_entry_unrepaired(intent.edge)) {
+  if (intent.is_add || intent.is_repair) return outcome;
+  if (const Loss* loss = find_unrepaired_loss(intent.edge)) {
     // The removal cannot find links whose times the index has lost. If it aborts, the index entry
     // returns and takes precedence.
-    put_value(get_tombstone_key(intent.edge).view(), "1");
+    const Tombstone tombstone{loss->id, intent.version};
+    put_value(get_tombstone_key(intent.edge).view(),
+              header.uses_add_records != 0 ? view_bytes(tombstone) : "1");
   }
   return outcome;
 }
@@ -193,12 +212,11 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
       storage_.data.read_keys([&] { return read_index_entry(list, intent.edge.target); });
   if (!stored) return std::nullopt;
   const bool exists = stored->exists != 0;
-  const std::string_view properties = command.get_properties();
+  const std::string_view properties = intent.is_repair ? "" : command.get_properties();
   if (intent.is_repair && exists) {
     intent.is_add = stored->time_ms == intent.time_ms;
   } else if (intent.is_repair) {
-    const auto is_removed =
-        intent.is_add ? is_known_removed(command.get_header(), intent.edge) : true;
+    const auto is_removed = intent.is_add ? is_known_removed(command, intent.edge) : true;
     if (!is_removed) return std::nullopt;
     intent.is_add = !*is_removed;
     if (intent.is_add && command.get_header().skips_restore != 0) return Outcome::Unchanged;
@@ -211,6 +229,11 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
   } else {
     if (exists) intent.time_ms = stored->time_ms;
     intent.has_properties = intent.is_add ? !properties.empty() : stored->may_have_properties != 0;
+    if (command.get_header().uses_add_records != 0) {
+      const std::optional<bool> is_found = has_tombstone(intent.edge, /*add_version=*/0);
+      if (!is_found) return std::nullopt;
+      intent.has_tombstone = *is_found;
+    }
   }
   intent.records = list.get_local_records(intent.get_link());
   intent.is_prepared = intent.records.link;
@@ -313,6 +336,10 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   const auto change_list = [&] {
     if (!list.load_header() || !list.set_presence(link, is_add)) return false;
     split_policy_.observe_list(list);
+    if (header.uses_add_records != 0) {
+      storage_.data.put(get_add_record_key(section.get_position_key(link).view()).view(),
+                        is_add ? view_bytes(header.version) : "");
+    }
     return true;
   };
   if (!storage_.data.write_keys(change_list)) return std::nullopt;

@@ -106,13 +106,18 @@ void Coordinator::receive_write(const kv::Request& request) {
   propose_confirmations();
   const std::string_view payload =
       step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
-  if (!request.is_retry) {
+  const bool uses_add_records =
+      step == WriteStep::Begin &&
+      std::ranges::count(state_.loss_set.losses, LossPhase::Unrepaired, &Loss::phase) > 0 &&
+      context_.common.endpoint.get_cluster_version() >= add_record_version;
+  if (!request.is_retry && !uses_add_records) {
     state_.shard.propose_command(payload, &request.responder);
     return;
   }
   std::string command(payload);
   auto header = load_value<WriteHeader>(command.data());
-  header.is_retry = 1;
+  if (request.is_retry) header.is_retry = 1;
+  if (uses_add_records) header.uses_add_records = 1;
   store_value(command.data(), header);
   state_.shard.propose_command(command, &request.responder);
 }
@@ -306,7 +311,11 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
-  buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
+  WriteHeader header = make_step_header(step, *intents.front(), intents.size());
+  if (step == WriteStep::Commit && std::ranges::any_of(intents, &Intent::has_tombstone)) {
+    header.uses_add_records = 1;
+  }
+  buffer.append_value(header);
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }

@@ -25,6 +25,7 @@ struct IntentRecord {
   bool is_restore = false;      // An add that commits only if the reverse link is present already.
   bool is_prepared = false;     // The log shows that the forward link took the intent.
   bool has_properties = false;  // Their key must be deleted if the edge ends up absent.
+  bool has_tombstone = false;   // The commit must update the add record of the reverse link.
 
   Link get_link() const { return {time_ms, edge.target}; }
   Key get_key(SectionKind kind) const { return get_edge_key(edge, time_ms, kind); }

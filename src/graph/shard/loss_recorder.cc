@@ -2,11 +2,22 @@
 
 #include "base/codec.h"
 #include "base/logging.h"
+#include "graph/read_messages.h"
 
 namespace hivegraph::graph {
+namespace {
+
+// Any record or repair is later than a presumed loss, and covers it.
+bool needs_loss_record(const ShardState& state) {
+  return state.shard.has_unrecorded_loss() ||
+         (state.shard.has_presumed_loss() && state.loss_set.losses.empty() &&
+          state.loss_set.repair_version == 0);
+}
+
+}  // namespace
 
 LossRecorder::LossRecorder(ShardState& state, ReactorContext& context)
-    : state_(state), context_(context), has_pending_loss_(state.shard.has_unrecorded_loss()) {
+    : state_(state), context_(context), has_pending_loss_(needs_loss_record(state)) {
   record_pending_loss();
 }
 
@@ -14,7 +25,9 @@ void LossRecorder::propose_loss() {
   has_pending_loss_ = false;
   const kv::ShardDescriptor& shard = state_.shard.get_descriptor();
   log_warning("shard {} was recovered or restored; run `hivegraph verify --repair`", shard.id);
-  propose_update({{shard.range, proposed_id_.emplace(context_.reactor.generate_random())}},
+  propose_update({{.range = shard.range,
+                   .id = proposed_id_.emplace(context_.reactor.generate_random()),
+                   .is_presumed = !state_.shard.has_unrecorded_loss()}},
                  nullptr);
 }
 
@@ -25,13 +38,22 @@ kv::Progress LossRecorder::read_losses(const kv::Request& request) {
   if (proposed_id_ && (losses.empty() || losses.front().id != proposed_id_)) {
     return kv::Progress::Blocked;
   }
-  state_.shard.send_reply(request.responder,
-                          encode(LossPage{losses, state_.shard.get_descriptor().range.end}));
+  LossPage page{losses, state_.shard.get_descriptor().range.end};
+  if (const std::string_view key = request.payload.substr(sizeof(ReadKind)); !key.empty()) {
+    const std::optional<std::string_view> record = state_.shard.get_data().find(key);
+    if (!record) return kv::Progress::Blocked;
+    page.add_version = std::max(state_.loss_set.repair_version,
+                                record->empty() ? 0 : load_value<uint64_t>(record->data()));
+  }
+  state_.shard.send_reply(request.responder, encode(page));
   return kv::Progress::Done;
 }
 
 void LossRecorder::end_repair(const kv::Request& request) {
   const uint64_t id = WriteCommand(request.payload).get_header().version;
+  if (id == 0 && context_.endpoint.get_cluster_version() >= add_record_version) {
+    return propose_update({.sets_repair_version = true}, &request.responder);
+  }
   for (const Loss& loss : state_.loss_set.losses) {
     if (loss.id != id || loss.phase == LossPhase::Repaired) continue;
     if (loss.phase == LossPhase::Cleaning) return delete_tombstones(loss, request);

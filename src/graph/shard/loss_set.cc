@@ -13,9 +13,10 @@ KeyRange intersect_ranges(const KeyRange& first, const KeyRange& second) {
 }  // namespace
 
 LossSet LossSet::select_losses(const KeyRange& range) const {
-  LossSet selected;
+  LossSet selected{.repair_version = repair_version};
   for (const Loss& loss : losses) {
-    selected.append_loss({intersect_ranges(loss.range, range), loss.id, loss.phase});
+    selected.append_loss(
+        {intersect_ranges(loss.range, range), loss.id, loss.phase, loss.is_presumed});
   }
   return selected;
 }
@@ -37,9 +38,9 @@ void LossSet::advance_phase(const Loss& next) {
       append_loss(loss);
       continue;
     }
-    append_loss({{loss.range.start, next.range.start}, loss.id, loss.phase});
-    append_loss({intersect_ranges(loss.range, next.range), loss.id, next.phase});
-    append_loss({{next.range.end, loss.range.end}, loss.id, loss.phase});
+    append_loss({{loss.range.start, next.range.start}, loss.id, loss.phase, loss.is_presumed});
+    append_loss({intersect_ranges(loss.range, next.range), loss.id, next.phase, loss.is_presumed});
+    append_loss({{next.range.end, loss.range.end}, loss.id, loss.phase, loss.is_presumed});
   }
 }
 

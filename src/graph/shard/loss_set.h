@@ -10,9 +10,12 @@ namespace hivegraph::graph {
 // them.
 //
 // Invariant: if an edge lacks its index entry, its last acknowledged write was a removal, unless
-// the entry's key is Unrepaired and has no tombstone.
+// the entry's key is Unrepaired and has no tombstone, or one that precedes the reverse link.
 struct LossSet {
   std::vector<Loss> losses;  // Disjoint, in key order.
+  // A repair had resolved every edge at this version, so no link of the shard is left over from an
+  // earlier removal. A restore can bring back the tombstone of such a removal.
+  uint64_t repair_version = 0;
 
   // Returns the parts of the losses that lie in `range`.
   LossSet select_losses(const KeyRange& range) const;
@@ -22,10 +25,17 @@ struct LossSet {
   void advance_phase(const Loss& next);
 };
 
+// The value of a tombstone. Below `add_record_version` it is one byte, which stands for zeros.
+struct Tombstone {
+  uint64_t loss_id = 0;  // The latest loss of the key at the time of the removal.
+  uint64_t version = 0;  // Above that of each earlier add, and at most that of each later one.
+};
+
 // Follows the header of WriteStep::UpdateLoss.
 struct LossUpdate {
   Loss loss;  // If it is Unrepaired, it covers the shard and replaces all others.
   std::vector<std::string> tombstone_keys;  // To delete.
+  bool sets_repair_version = false;         // The other fields are then unused.
 };
 
 }  // namespace hivegraph::graph

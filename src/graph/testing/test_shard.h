@@ -42,6 +42,7 @@ class TestShard final : public kv::Shard {
   ClusterTime get_shard_time() const override { return shard_time; }
   raft::Index get_applying_index() const override { return applied_index_ + 1; }
   bool has_unrecorded_loss() const override { return has_lost_writes; }
+  bool has_presumed_loss() const override { return was_copied; }
   void record_loss() override { has_lost_writes = false; }
 
   void propose_command(std::string_view command, const kv::Responder* responder) override {
@@ -69,6 +70,7 @@ class TestShard final : public kv::Shard {
   std::unique_ptr<kv::StateMachine> machine;
   bool is_paused = false;        // Call wake_reads() after clearing it.
   bool has_lost_writes = false;  // Takes effect when serving starts.
+  bool was_copied = false;       // Likewise.
   std::string requested_split_key;
 
  private:

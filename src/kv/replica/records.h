@@ -47,7 +47,8 @@ struct ShardState {
   raft::Term loss_record_term = 0;  // Of the last entry that called Shard::record_loss().
   // Of the shards that this one and its ancestors have absorbed most recently, oldest first.
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
-  ShardId source_shard{};  // The shard of `source_position`. Zero if unknown.
+  ShardId source_shard{};          // The shard of `source_position`. Zero if unknown.
+  bool has_presumed_loss = false;  // See Shard. It can differ between the replicas.
 };
 
 struct ReplicaName {

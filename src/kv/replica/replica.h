@@ -171,6 +171,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   raft::Index get_applying_index() const override { return get_applied_index() + 1; }
   bool has_unrecorded_loss() const override;
   void record_loss() override;
+  bool has_presumed_loss() const override { return get_state().has_presumed_loss; }
   void propose_command(std::string_view command, const Responder* responder) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;

@@ -20,13 +20,13 @@ constexpr CommandSpec commands[] = {
     {"EDGE.INTERSECT", 6, 10, Role::Read, Keyed, intersect_lists},
     {"EDGE.LOCATE", 3, 3, Role::Read, Keyed, locate_list},
     {"EDGE.VERTICES", 3, 6, Role::Read, Keyed, list_vertices},
-    {"EDGE.LISTS", 2, 5, Role::Read, Keyed, enumerate_lists},
+    {"EDGE.LISTS", 2, 6, Role::Read, Keyed, enumerate_lists},
     {"EDGE.INDEX", 4, 4, Role::Read, Keyed, read_index},
     {"EDGE.ADDMANY", 2, 3, Role::Write, Bulk, add_many_edges},
     {"EDGE.REPAIR", 4, 5, Role::Admin, Keyed, repair_edge},
     {"EDGE.LOSSES", 1, 1, Role::Read, Keyed, list_losses},
     {"EDGE.ENDREPAIR", 2, 2, Role::Admin, Keyed, end_repair},
-    {"EDGE.TYPES", 0, 0, Role::Read, Local, list_types},
+    {"EDGE.TYPES", 0, 1, Role::Read, Local, list_types},
     {"EDGE.ROUTES", 0, 0, Role::Read, Local, list_routes},
     {"EDGE.CREATETYPE", 1, 3, Role::Admin, Exclusive, create_type},
 
@@ -35,6 +35,7 @@ constexpr CommandSpec commands[] = {
     {"KV.DELETE", 1, 1, Role::Write, Keyed, delete_value},
     {"KV.CAS", 3, 3, Role::Write, Keyed, swap_value},
     {"KV.SCAN", 3, 3, Role::Read, Keyed, scan_values},
+    {"KV.LOSSES", 1, 1, Role::Read, Keyed, list_key_value_losses},
 
     {"HELLO", 0, 6, Role::None, Exclusive, negotiate_protocol},
     {"AUTH", 1, 2, Role::None, Exclusive, authenticate_session},

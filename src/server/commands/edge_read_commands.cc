@@ -152,9 +152,10 @@ void reply_with_routes(Request& request, std::vector<graph::VertexRoute> routes)
   });
 }
 
-// Omits the lists of a type whose name a restore has lost. They return if it is created again.
+// Omits the lists of a type whose name a restore has lost, unless `with_hidden`. They return if it
+// is created again.
 void write_lists(ReplyWriter& writer, const cluster::ClusterView& view,
-                 const graph::VertexPage& page) {
+                 const graph::VertexPage& page, bool with_hidden) {
   const auto next_type = static_cast<uint16_t>(page.next_type);
   writer.write_array_header(2);
   writer.write_bulk_string(page.next_cursor == 0 && next_type == 0
@@ -163,18 +164,18 @@ void write_lists(ReplyWriter& writer, const cluster::ClusterView& view,
   ByteBuffer lists;
   for (size_t index = 0; index < page.vertices.size(); ++index) {
     const auto type_index = view.find_name_index(static_cast<cluster::NameId>(page.types[index]));
-    if (!type_index) continue;
-    lists.append_value(*type_index);
+    if (!type_index && !with_hidden) continue;
+    lists.append_value(type_index.value_or(UINT16_MAX));
     lists.append_value(page.vertices[index]);
   }
   writer.write_bulk_string(lists.view());
 }
 
 // A type of `page` may have been created through another node, so the view is then refreshed.
-void reply_with_lists(Request& request, const graph::VertexPage& page) {
-  const auto complete = [&request](const graph::VertexPage& lists) {
+void reply_with_lists(Request& request, const graph::VertexPage& page, bool with_hidden) {
+  const auto complete = [&request, with_hidden](const graph::VertexPage& lists) {
     request.complete([&](ReplyWriter& writer) {
-      write_lists(writer, request.get_services().get_view(), lists);
+      write_lists(writer, request.get_services().get_view(), lists, with_hidden);
     });
   };
   const auto is_known = [&view = request.get_services().get_view()](graph::EdgeType type) {
@@ -350,6 +351,7 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
   graph::VertexPageRequest page_request{.direction = read_direction(arguments),
                                         .includes_all_types = true};
   const std::string_view cursor = arguments.read_string("cursor");
+  const bool with_hidden = arguments.consume_keyword("WITHHIDDEN");
   read_partition_option(arguments, page_request);
   if (!arguments.ok() || !require_cluster(request)) return;
   if (!parse_lists_cursor(cursor, page_request)) {
@@ -358,10 +360,10 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
   }
   if (!request.reserve_memory(page_request.limit * estimated_link_reply_bytes)) return;
   request.get_services().graph.list_vertices(page_request, request.get_deadline(),
-                                             [&request](const auto& page) {
+                                             [&request, with_hidden](const auto& page) {
                                                if (!page.ok())
                                                  return request.complete_with_status(page.status());
-                                               reply_with_lists(request, *page);
+                                               reply_with_lists(request, *page, with_hidden);
                                              });
 }
 
@@ -385,16 +387,22 @@ void read_index(Request& request, ArgumentReader& arguments) {
                                           request.make_completion(write_entries));
 }
 
-void list_types(Request& request, ArgumentReader& /*arguments*/) {
-  if (!require_cluster(request)) return;
-  request.get_services().get_administration().refresh_view([&request](absl::Status status) {
-    if (!status.ok()) return request.complete_with_status(status);
-    request.complete([&](ReplyWriter& writer) {
-      const std::vector<std::string>& names = request.get_services().get_view().names;
-      writer.write_array_header(names.size());
-      for (const std::string& name : names) writer.write_bulk_string(name);
-    });
-  });
+void list_types(Request& request, ArgumentReader& arguments) {
+  const bool with_ids = arguments.consume_keyword("WITHIDS");
+  if (!arguments.empty()) arguments.reject_option();
+  if (!arguments.ok() || !require_cluster(request)) return;
+  request.get_services().get_administration().refresh_view(
+      [&request, with_ids](absl::Status status) {
+        if (!status.ok()) return request.complete_with_status(status);
+        request.complete([&](ReplyWriter& writer) {
+          const cluster::ClusterView& view = request.get_services().get_view();
+          writer.write_array_header(view.names.size() * (with_ids ? 2 : 1));
+          for (const std::string& name : view.names) {
+            writer.write_bulk_string(name);
+            if (with_ids) writer.write_integer(view.find_name(name).value_or(0));
+          }
+        });
+      });
 }
 
 void list_routes(Request& request, ArgumentReader& /*arguments*/) {

@@ -36,6 +36,13 @@ void write_losses(ReplyWriter& writer, const graph::LossPage& page) {
   }
 }
 
+void write_key_value_losses(ReplyWriter& writer, const kv::KeyValueLossPage& page) {
+  writer.write_array_header(2);
+  writer.write_bulk_string(page.next_key);
+  writer.write_array_header(page.loss_ids.size());
+  for (const uint64_t id : page.loss_ids) writer.write_bulk_decimal(id);
+}
+
 }  // namespace
 
 void list_losses(Request& request, ArgumentReader& arguments) {
@@ -43,6 +50,13 @@ void list_losses(Request& request, ArgumentReader& arguments) {
   if (!arguments.ok() || !require_cluster(request)) return;
   request.get_services().graph.read_losses(key, request.get_deadline(),
                                            request.make_completion(write_losses));
+}
+
+void list_key_value_losses(Request& request, ArgumentReader& arguments) {
+  const std::string_view key = arguments.read_string("start");
+  if (!arguments.ok() || !require_cluster(request)) return;
+  request.get_services().key_values.read_losses(key, request.get_deadline(),
+                                                request.make_completion(write_key_value_losses));
 }
 
 void end_repair(Request& request, ArgumentReader& arguments) {

@@ -30,14 +30,17 @@ bool ScanOptions::apply_cursor(
     Request& request, std::array<graph::ListId, 2> lists,
     graph::CursorScope (*get_scope)(const std::array<graph::ListId, 2>&)) {
   absl::StatusOr<graph::Cursor> decoded = graph::decode_cursor(get_scope(lists), cursor_text);
-  if (!decoded.ok()) {
-    // Below cluster version 4 a type's ID was its index. A restored backup keeps only the index.
+  // Below cluster version 4 a type's ID was its index, which a restore replaces with a hash. Each
+  // bit of `list_mask` selects the index for one list.
+  for (unsigned list_mask = 1; !decoded.ok() && list_mask < 1U << lists.size(); ++list_mask) {
     const cluster::ClusterView& view = request.get_services().get_view();
-    for (graph::ListId& list : lists) {
-      const auto id = static_cast<cluster::NameId>(list.type);
-      list.type = graph::EdgeType{view.find_name_index(id).value_or(id)};
+    std::array original_lists = lists;
+    for (size_t index = 0; index < lists.size(); ++index) {
+      if ((list_mask >> index & 1) == 0) continue;
+      const auto id = static_cast<cluster::NameId>(lists[index].type);
+      original_lists[index].type = graph::EdgeType{view.find_name_index(id).value_or(id)};
     }
-    decoded = graph::decode_cursor(get_scope(lists), cursor_text);
+    decoded = graph::decode_cursor(get_scope(original_lists), cursor_text);
   }
   if (!decoded.ok()) {
     request.complete_with_status(decoded.status());

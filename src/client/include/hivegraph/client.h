@@ -102,6 +102,8 @@ class Client {
   size_t address_index_ = 0;
   uint64_t retry_count_ = 0;
   std::chrono::steady_clock::time_point settlement_time_;
+  // For how long `should_keep_waiting` has prolonged the current attempt.
+  std::chrono::milliseconds confirmed_wait_time_{0};
   bool has_connected_ = false;
   std::unique_ptr<Connection> connection_;
 };
