@@ -16,3 +16,9 @@ Two more kinds of cursor got that error:
 Trying all 1,024 indexes would need no change of the backup, but takes a million checksums for an intersection. Other
 types still get hashed IDs, because only those are recorded with their names in the graph's shards.
 The test is `test_cursor_outlives_a_restore` in `tests/faults/test_edge_type_faults.py`. Earlier releases ignore the field.
+
+## Still open
+
+If the name of a type with an index as its ID has the same hash as a newer type's, `restore` gives it the newer type's ID,
+whose cursors are then refused. Storing the older type's index in that case should fix it, but has not been attempted.
+`test_cursor_of_a_type_with_a_colliding_hash_outlives_a_restore` is the expected failure.
