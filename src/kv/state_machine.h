@@ -51,6 +51,8 @@ class Shard {
   // True in a recovery once a damaged key has read as absent. Commands can then have other outcomes
   // than they had on the leader.
   virtual bool lacks_keys() const { return false; }
+  // During apply_command in such a recovery: the next command of the replay that has `tag`.
+  virtual std::optional<std::string_view> find_later_command(uint64_t /*tag*/) const { return {}; }
 
   // Whether a recovery or a restore can have lost acknowledged writes of this shard since a command
   // last called record_loss(). Only a leader is sure to know, so it must not affect apply_command.
@@ -117,6 +119,11 @@ class StateMachine {
   virtual uint32_t get_applied_step_count() const { return 0; }
   // For a recovery: from now on, a command blocks once that count is `step_count`.
   virtual void set_step_limit(uint32_t /*step_count*/) {}
+  // The tags by which Shard::find_later_command() finds `command` if it applies to `range`.
+  virtual std::vector<uint64_t> list_command_tags(std::string_view /*command*/,
+                                                  const KeyRange& /*range*/) const {
+    return {};
+  }
 
   // Whether apply_command follows the rules of ShardData::read_keys().
   virtual bool supports_effects() const { return false; }

@@ -4,7 +4,6 @@ import random
 import time
 
 from harness import execute_pipeline, wait_until
-from known_issues import detect_known_issue, expect_known_issue
 from test_partial_recovery import (
     ClusterFactory,
     list_tables,
@@ -13,7 +12,6 @@ from test_partial_recovery import (
 )
 
 
-@expect_known_issue("a replay without one list applies busy writes too early", strict=False)
 def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     create_cluster: ClusterFactory,
 ) -> None:
@@ -59,8 +57,7 @@ def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     node.start()
     wait_until(lambda: "awaits a snapshot" in node.read_log(), "the replica is damaged", 20)
     assert recover_shards(cluster) == 1
-    with detect_known_issue():
-        assert execute_pipeline(node.connect(), reads) == expected_edges
+    assert execute_pipeline(node.connect(), reads) == expected_edges
 
 
 def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) -> None:

@@ -1,6 +1,7 @@
 #include "graph/shard/command_applier.h"
 
 #include "base/codec.h"
+#include "graph/shard/later_commands.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -69,6 +70,12 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
 }
 
 void CommandApplier::confirm_intents(std::string_view id_bytes) {
+  if (state_.shard.lacks_keys() && !id_bytes.empty()) {
+    for (Intent* intent : state_.intents.list_intents()) {
+      if (!is_undone_later(state_.shard, *intent)) finalize_intent(*intent, Outcome::Applied);
+    }
+    return;
+  }
   constexpr size_t batch_size_bytes = CommandLoader::batch_size * sizeof(IntentId);
   for (size_t offset = 0; offset < id_bytes.size(); offset += batch_size_bytes) {
     const std::string_view batch = id_bytes.substr(offset, batch_size_bytes);
@@ -174,11 +181,13 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   const EdgeId edge = record.get_edge(header.type);
   ForwardList list(storage_, Section(edge.get_forward_list()));
   if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
+  const bool lacks_keys = state_.shard.lacks_keys();
+  if (lacks_keys && is_resent_later(state_.shard, header, record)) return Outcome::Busy;
   // This check comes first because the recorded outcome of a write with an intent is provisional.
   const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
   if (Intent* earlier = state_.intents.find_intent(edge, is_on_index)) {
-    if (!state_.shard.lacks_keys()) return Outcome::Busy;
-    // Writes of the lost lists have shifted the IDs, so its confirmation can have missed it.
+    if (!lacks_keys || is_undone_later(state_.shard, *earlier)) return Outcome::Busy;
+    // Writes of the lost lists have shifted the versions, so its Confirm can have missed it.
     finalize_intent(*earlier, Outcome::Applied);
   }
   const OutcomeKey request = get_outcome_key(header, record);
@@ -349,7 +358,12 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
 
 std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& header,
                                                         const EdgeRecord& record) {
-  const auto has_version = [&](const Intent& intent) { return intent.version == header.version; };
+  const auto has_version = [&](const Intent& intent) {
+    if (state_.shard.lacks_keys() && intent.records.index_entry && is_undo_step(header.step)) {
+      return is_undone_by(intent, header, record);
+    }
+    return intent.version == header.version;
+  };
   Intent* intent = state_.intents.find_intent(record.get_edge(header.type), has_version);
   if (intent == nullptr) return Outcome::Unchanged;
   if (header.step == WriteStep::Confirm) {

@@ -6,6 +6,7 @@
 #include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
+#include "graph/shard/later_commands.h"
 #include "graph/shard/loss_recorder.h"
 #include "graph/shard/sealer.h"
 #include "graph/shard/split_policy.h"
@@ -43,6 +44,10 @@ class GraphStateMachine final : public kv::StateMachine {
   void receive_write(const kv::Request& request) override;
   ClusterTime get_expiry(std::string_view command) const override;
 
+  std::vector<uint64_t> list_command_tags(std::string_view command,
+                                          const KeyRange& range) const override {
+    return list_write_tags(command, range);
+  }
   KeyRange get_dependent_range(const KeyRange& range) const override;
   std::string choose_split_key(std::string_view key) override;
   size_t get_merge_limit_bytes(size_t default_limit_bytes) override;

@@ -13,17 +13,19 @@ Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan,
   missing_ranges_.insert(missing_ranges_.end(), absent_ranges_.begin(), absent_ranges_.end());
   loaded_keys_.clear();
   shards_.clear();
+  applied_entry_count_ = 0;
+  command_indexes_.clear();
   for (const RetiredReplica& replica : source_.replicas) {
     shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
         reactor_, options_, replica.record.state.value_or(ShardState{}), replica.machine_state);
   }
   for (const ReplayStep& step : plan.steps) {
-    CO_RETURN_IF_ERROR(co_await run_step(step, target_position));
+    CO_RETURN_IF_ERROR(co_await run_step(plan, step, target_position));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
+Task<absl::Status> DetachedReplay::run_step(const ReplayPlan& plan, const ReplayStep& step,
                                             AppliedPosition target_position) {
   using enum ReplayStep::Kind;
   constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
@@ -35,10 +37,17 @@ Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
     co_return co_await repeat_until_done(shard, [&] { return shard.merge_shard(*right.mapped()); });
   }
   const auto limit = step.kind == ApplyToTarget ? std::optional(target_position) : std::nullopt;
+  const auto find_command = [this, &plan, &shard](uint64_t tag, uint32_t command_index) {
+    const char prefix = shard.get_descriptor().range.start.front();
+    const auto index =
+        command_indexes_.try_emplace(prefix, plan, prefix, shard.get_machine()).first;
+    return index->second.find_next_command(tag, {applied_entry_count_, command_index});
+  };
   size_t applied_size_bytes = 0;
   for (const raft::Entry* entry : step.entries) {
-    CO_RETURN_IF_ERROR(
-        co_await repeat_until_done(shard, [&] { return shard.apply_entry(*entry, limit); }));
+    CO_RETURN_IF_ERROR(co_await repeat_until_done(
+        shard, [&] { return shard.apply_entry(*entry, limit, find_command); }));
+    ++applied_entry_count_;
     applied_size_bytes += entry->payload ? entry->payload->size() : 0;
     if (applied_size_bytes < max_applied_bytes_per_iteration) continue;
     applied_size_bytes = 0;

@@ -5,6 +5,7 @@
 #include <set>
 #include <vector>
 
+#include "kv/persistence/command_index.h"
 #include "kv/persistence/detached_shard.h"
 #include "kv/persistence/retired_store.h"
 #include "kv/persistence/stored_rows.h"
@@ -34,7 +35,8 @@ class DetachedReplay {
   std::vector<KeyRange> list_missing_ranges(const KeyRange& range) const;
 
  private:
-  Task<absl::Status> run_step(const ReplayStep& step, AppliedPosition target_position);
+  Task<absl::Status> run_step(const ReplayPlan& plan, const ReplayStep& step,
+                              AppliedPosition target_position);
   Task<absl::Status> repeat_until_done(DetachedShard& shard, absl::FunctionRef<Progress()> step);
   Task<absl::Status> load_keys(DetachedShard& shard, std::set<std::string> keys);
   absl::Status read_as_absent(DetachedShard& shard, const std::string& key);
@@ -48,6 +50,8 @@ class DetachedReplay {
   std::vector<KeyRange> absent_ranges_;
   std::vector<KeyRange> missing_ranges_;  // Damaged and not replaced, or absent.
   std::set<std::string> loaded_keys_;
+  uint32_t applied_entry_count_ = 0;
+  std::map<char, CommandIndex> command_indexes_;  // By key space. Built on first use.
   std::map<std::string, std::unique_ptr<DetachedShard>> shards_;  // By start key.
 };
 

@@ -14,6 +14,10 @@ namespace hivegraph::kv {
 // keys of take_missing_keys() to add_row() and repeat it.
 class DetachedShard final : public Shard {
  public:
+  // Returns the first command with `tag` after the one at `command_index` of the applying entry.
+  using CommandFinder =
+      std::function<std::optional<std::string_view>(uint64_t tag, uint32_t command_index)>;
+
   DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
                 std::string_view machine_state = "");
 
@@ -22,7 +26,8 @@ class DetachedShard final : public Shard {
 
   // Continues after the commands that an earlier call or the checkpoint has applied, and ends at
   // the command and step of `limit`.
-  Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit);
+  Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit,
+                       CommandFinder find_command);
   // Sets `right` to the shard of the keys from `key` on.
   Progress split_at(const std::string& key, std::unique_ptr<DetachedShard>& right);
   Progress merge_shard(DetachedShard& right);
@@ -44,6 +49,9 @@ class DetachedShard final : public Shard {
   ClusterTime get_shard_time() const override { return state_.shard_time; }
   raft::Index get_applying_index() const override { return applying_index_; }
   bool lacks_keys() const override { return is_inexact_; }
+  std::optional<std::string_view> find_later_command(uint64_t tag) const override {
+    return find_command_(tag, state_.applied_command_count);
+  }
   void propose_command(std::string_view command, const Responder* responder) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;
@@ -61,6 +69,7 @@ class DetachedShard final : public Shard {
   ShardState state_;
   KeyRange accessible_range_;  // Includes the right shard during a merge.
   raft::Index applying_index_ = 0;
+  CommandFinder find_command_;
   bool is_inexact_ = false;
   DetachedRows rows_;
   DetachedRows exact_rows_;  // As of mark_inexact(). Those of `rows_` take precedence.
