@@ -286,6 +286,11 @@ class SystemNetwork final : public Network {
       tcp::acceptor acceptor(reactor_.get_io_context(), endpoints.begin()->endpoint(),
                              /*reuse_addr=*/true);
       acceptor.non_blocking(true);
+      // Ends an incomplete handshake after 3 s instead of 63 s. The client may already have sent
+      // a write, which must not arrive after a long partition.
+      const int retransmission_count = 1;
+      setsockopt(acceptor.native_handle(), IPPROTO_TCP, TCP_SYNCNT, &retransmission_count,
+                 sizeof(retransmission_count));
       return std::make_unique<SocketListener>(reactor_, tls_, std::move(acceptor),
                                               std::move(on_accepted));
     } catch (const boost::system::system_error& error) {

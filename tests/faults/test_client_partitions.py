@@ -1,5 +1,6 @@
 """A client's kernel retransmits an abandoned write after a partition, even from a closed socket."""
 
+import socket
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, closing, contextmanager
@@ -9,7 +10,9 @@ import pytest
 import redis
 from faulty_cluster import FaultyCluster
 from harness import HOST, run_program, start_program, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 from network import apply_rules, has_dropped_packet
+from raw_client import encode_command
 from test_rolling_restart import start_haproxy
 
 TABLE = "table ip client_partition"
@@ -64,6 +67,46 @@ def test_write_is_not_applied_after_a_partition(
         wait_until(lambda: count_queued_bytes(blocked_port) == 0, "the retransmissions have ended")
         time.sleep(1)
     assert node.connect().execute_command("EDGE.EXISTS", "follow", "OUT", 1, 2) == [1]
+
+
+UNDETECTED = expect_known_issue("the receiving host does not detect this partition")
+
+
+@pytest.mark.parametrize(
+    "case",
+    [
+        "handshake",
+        pytest.param("proxy-handshake", marks=UNDETECTED),
+        pytest.param("large-packets", marks=UNDETECTED),
+        pytest.param("closed-window", marks=UNDETECTED),
+    ],
+)
+def test_write_is_not_applied_after_a_partition_that_no_keepalive_probe_reveals(
+    cluster: FaultyCluster, case: str
+) -> None:
+    execute = cluster.connect().execute_command
+    with ExitStack() as cleanup:
+        port = cluster.nodes[0].port
+        if case == "proxy-handshake":
+            port = cleanup.enter_context(start_haproxy(cluster))
+        connection = cleanup.enter_context(socket.socket())
+        if case == "closed-window":
+            execute("KV.PUT", "large", bytes(2**20))
+            connection.connect((HOST, port))
+            connection.sendall(encode_command("KV.GET", "large"))
+            time.sleep(15)  # The interval between the node's window probes grows to 13 s.
+        condition = "ip length > 1400" if case == "large-packets" else "tcp flags != syn"
+        with drop_matching_packets(f"tcp dport {port} {condition}"):
+            if case != "closed-window":
+                connection.connect((HOST, port))
+            connection.sendall(encode_command("KV.PUT", "key", bytes(2000)))
+            time.sleep(10)
+            assert has_dropped_packet(TABLE)
+        wait_until(lambda: count_queued_bytes(port) == 0, "the retransmissions have ended")
+        time.sleep(1)
+    value = cluster.connect().execute_command("KV.GET", "key")
+    with detect_known_issue():
+        assert value is None
 
 
 def test_killed_tool_leaves_no_request_to_retransmit(cluster: FaultyCluster) -> None:
