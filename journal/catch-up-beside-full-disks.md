@@ -12,26 +12,24 @@ Those seeds did not fail on demand. The same workload showed the same symptoms w
 - A running transfer kept the entries that it had sent, so the leader's log grew to 700 MiB and its shards answered `FULL`.
 - `FULL` was the only backpressure, and each compaction ended it. It began 11 times in 30 s.
 
-## Fix
+## Partial fix
 
-Under disk pressure, `TransferThrottle` limits what a reactor's leaders apply for a lagging node to half of the retained log
-that the node acknowledges. The sender also discards the acknowledged entries.
+Under disk pressure, a transfer now discards the entries that its receiver has acknowledged. Another absent member may then need
+a snapshot. The test is `SlowCatchUpTest.ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull`.
 
-A limit for each shard was tried first. The shards without a running transfer still saturated the receiver.
+## Open: a transfer that is slower than the writes
 
-`SlowCatchUpTest` has three deterministic tests, which failed before. In each of these runs, the slow node was erased and
-killed in turn, up to four times:
+`KnownIssueTransferDoesNotOvertakeFasterWrites` is the expected failure. Whether the original failures had such a transfer is unknown.
 
-| Delay | Before | After |
+Commit 2272ee6 limited what a reactor's leaders apply to half of the log that the lagging node acknowledges, with a delay of at
+most 500 ms for each entry. A limit for each shard had not sufficed, because the shards without a running transfer saturated the
+receiver. In each of these runs, the slow node was erased and killed in turn, up to four times:
+
+| Delay | Without either change | With both |
 |---|---|---|
 | 7 ms | No first recovery in 90 s; a disk was full 16 times | Recoveries in 14, 37, 38 and 53 s; no full disk |
 | 10 ms | No first recovery in 90 s; a disk was full 11 times | A recovery in 17 s, then none in 90 s; no full disk |
 
-## Cost and limits
-
-Writes beside a low disk are slower during a catch-up, by up to 500 ms for each entry. That bound keeps requests within their
-deadlines, but a load that fills a shard's queue twice a second can still outrun a transfer, until `FULL`.
-
-With 10 ms, the slow node could not follow the
-writes even without a fault: 4 of 20 samples were healthy. Its transfers ended, but other replicas lagged meanwhile. Only
-limiting all writes to the slowest replica would prevent that. Whether the original failures had such a node is unknown.
+That throttle was removed again. An independent test showed that four or five dependent writes then exceeded their 5 s on the
+healthy nodes, with seven disk reserves free, while a batched load was not slowed at all.
+`RunningOrStalledTransferDelaysNoWrite` guards against that. Delaying only the admission of large writes has not been tried.

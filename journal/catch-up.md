@@ -82,4 +82,4 @@ the code gave three causes:
 `NeedsOneSnapshotWhenLeaderDiskIsNearlyFull` and `CatchesUpFromMemoryWhenLeaderDiskIsFull` failed before.
 A snapshot can still repeat if removals alone exceed the memory for entries on such a full disk, or if the
 disk writes more slowly than the log grows. A follower that is always slower than the writes catches up only
-once its leader [throttles them](catch-up-beside-full-disks.md).
+once its leader refuses them.

@@ -129,9 +129,7 @@ Task<> LogRetainer::update_periodically() {
   while (std::exchange(is_update_due_, false) || spool_.get_size_bytes() > 0) {
     co_await sleep_for(context_.reactor, update_interval);
     const DiskPressure disk_pressure = co_await measure_disk_pressure();
-    if (disk_pressure != DiskPressure::None) {
-      context_.transfer_throttle.record_disk_pressure(context_.reactor.get_time());
-    }
+    context_.has_disk_pressure = disk_pressure != DiskPressure::None;
     const auto previous_indexes = std::exchange(applied_indexes, {});
     std::vector<ShardId> shards;
     for (Replica* replica : replicas_.list_replicas()) {

@@ -44,16 +44,9 @@ Task<absl::StatusOr<raft::Index>> send_retained_log(const Transfer& transfer, ra
     const auto response = co_await transfer.call_receiver(message_types::log_chunk, request);
     CO_RETURN_IF_ERROR(response.status());
     index = excerpt.last_index;
-    TransferThrottle& throttle = transfer.context.transfer_throttle;
-    if (has_sent_newest) {
-      throttle.release_node(transfer.receiver.node);
-    } else {
-      throttle.record_acknowledgment(transfer.receiver.node, request.size(),
-                                     transfer.context.reactor.get_time());
-    }
     undiscarded_bytes += request.size();
     // Without disk pressure the entries stay, because an absent member can need them too.
-    if (undiscarded_bytes >= discard_interval_bytes && throttle.is_active() &&
+    if (undiscarded_bytes >= discard_interval_bytes && transfer.context.has_disk_pressure &&
         log.transfer_count == 1) {
       log.discard_blocks(index);
       undiscarded_bytes = 0;

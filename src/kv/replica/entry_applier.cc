@@ -12,7 +12,6 @@ constexpr size_t min_applied_bytes_per_iteration = 4 * kibibyte;
 constexpr size_t max_prefetched_body_bytes = 2 * kibibyte;
 constexpr raft::Index max_prefetched_entry_count = 32;
 constexpr raft::Index prefetch_extension_entry_count = 3;
-constexpr Duration throttle_poll_interval = 5ms;
 
 // Shared by the replicas of a reactor, so that it stays in the CPU cache.
 thread_local std::vector<std::string_view> parsed_commands;
@@ -104,14 +103,6 @@ void EntryApplier::prefetch_entries() {
   }
 }
 
-bool EntryApplier::is_entry_throttled(const raft::Entry& entry) const {
-  return entry.kind == raft::EntryKind::Command &&
-         context_.transfer_throttle.is_credit_exhausted(raft_.get_configuration(),
-                                                        context_.reactor.get_time()) &&
-         context_.endpoint.get_cluster_time() <
-             parse_entry_payload(*entry.payload).stamp + TransferThrottle::max_entry_delay;
-}
-
 void EntryApplier::apply_entries() {
   if (is_stopped_) [[unlikely]] {
     backlog_end_index_ = raft_.get_commit_index();
@@ -137,12 +128,6 @@ void EntryApplier::apply_entries() {
     }
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
-    const bool needs_credit =
-        context_.transfer_throttle.is_active() && owner_.find_server() != nullptr;
-    if (needs_credit && is_entry_throttled(entry)) [[unlikely]] {
-      owner_.schedule_timer(context_.reactor.get_time() + throttle_poll_interval);
-      return;
-    }
     has_unsaved_changes_ = has_applied_entries_ = true;
     if (apply_entry(entry) == Progress::Blocked) {
       prefetch_end_index_ =
@@ -150,8 +135,6 @@ void EntryApplier::apply_entries() {
       return;
     }
     ++applied_index_;
-    if (needs_credit)
-      context_.transfer_throttle.consume_credit(raft_.get_configuration(), size_bytes);
     applied_size_bytes += size_bytes;
     backlog_size_bytes_ -= size_bytes;
     if (applied_index_ <= replay_end_index_) replay_size_bytes_ -= size_bytes;

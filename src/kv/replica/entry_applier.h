@@ -77,7 +77,6 @@ class EntryApplier {
  private:
   raft::Index find_last_control_index() const;
   size_t get_apply_limit_bytes() const;
-  bool is_entry_throttled(const raft::Entry& entry) const;
   Progress apply_entry(const raft::Entry& entry);
   Progress apply_command_entry(raft::Position position, std::string_view body);
   void replay_effects(raft::Position position, EffectsView effects, std::string_view body);

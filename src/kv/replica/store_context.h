@@ -8,7 +8,6 @@
 #include "kv/replica/effect_log.h"
 #include "kv/replica/load_waiters.h"
 #include "kv/replica/sender_table.h"
-#include "kv/replica/transfer_throttle.h"
 #include "kv/routing/protocol.h"
 #include "raft/raft.h"
 #include "runtime/core_scheduler.h"
@@ -54,7 +53,7 @@ struct StoreContext : NodeResources {
   StoreStatistics statistics;
   SenderTable senders;
   EffectLog effect_log;
-  TransferThrottle transfer_throttle;
+  bool has_disk_pressure = false;  // As LogRetainer last measured it.
   Callback<> on_damaged_read;
   ValidateMembers validate_members;     // Optional.
   size_t unapplied_proposal_count = 0;  // The entries of all serving leaders.
