@@ -6,5 +6,4 @@ took 5.85 s in one pipeline.
 Each waited for a refresh of the node's metadata, which has a timeout of its own. A data command now gets `UNAVAILABLE`
 at its deadline. `test_lookups_of_an_unknown_type_end_at_the_deadline` fails without the fix, which costs one timer for each lookup.
 
-Still open: `EDGE.TYPES` refreshes the metadata without the request's deadline, so a pipeline with two of them can also take
-5.85 s. `test_pipelined_type_listings_end_at_the_deadline` is the expected failure.
+`EDGE.TYPES` had the same cause and now shares the timer. `test_pipelined_type_listings_end_at_the_deadline` fails without that.

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from harness import Cluster
-from known_issues import detect_known_issue, expect_known_issue
 from raw_client import RawClient
 from test_memory import read_memory_mib
 
@@ -31,7 +30,6 @@ def test_lookups_of_an_unknown_type_end_at_the_deadline(
         assert time.monotonic() - start_time < 5.3
 
 
-@expect_known_issue("EDGE.TYPES refreshes the metadata without the request's deadline")
 def test_pipelined_type_listings_end_at_the_deadline(
     create_cluster: Callable[..., Cluster],
 ) -> None:
@@ -41,8 +39,7 @@ def test_pipelined_type_listings_end_at_the_deadline(
         for prefix in (b"-UNAVAILABLE", b"-NOPROTO", b"-UNAVAILABLE"):
             assert client.read_reply().startswith(prefix)
         elapsed_seconds = time.monotonic() - start_time
-    with detect_known_issue():
-        assert elapsed_seconds < 5.3
+    assert elapsed_seconds < 5.3
 
 
 def test_many_cursor_requests_for_a_hub_stay_within_the_memory_limit(

@@ -33,15 +33,9 @@ uint64_t hash_edge(const EdgeName& edge) {
     return request.fail(ErrorKind::Invalid, "unknown edge type " + quote_argument(name));
   }
   request.retain_arguments();
-  // Null once either the timer or the refresh has continued the request.
-  const auto timer = std::make_shared<std::unique_ptr<Timer>>();
-  *timer = request.get_services().reactor.create_timer([&request, &owner = *timer] {
-    request.fail(ErrorKind::Unavailable, "cannot look up the edge type before the deadline");
-    owner.reset();
-  });
-  if (request.get_command()->is_refusable()) (*timer)->schedule_at(request.get_deadline());
-  request.get_services().get_administration().refresh_view([&request, timer](absl::Status status) {
-    if (!std::exchange(*timer, nullptr)) return;
+  const MonotonicTime deadline =
+      request.get_command()->is_refusable() ? request.get_deadline() : MonotonicTime::max();
+  refresh_edge_types(request.get_services(), deadline, [&request](absl::Status status) {
     if (status.ok()) return request.run_handler();
     request.fail(ErrorKind::Unavailable,
                  "cannot look up the edge type: " + std::string(status.message()));
@@ -58,6 +52,24 @@ std::optional<graph::EdgeId> claim_edge(Request& request, const ArgumentReader& 
 }
 
 }  // namespace
+
+void refresh_edge_types(Services& services, MonotonicTime deadline,
+                        Callback<absl::Status> on_done) {
+  struct Refresh {
+    Callback<absl::Status> on_done;
+    std::unique_ptr<Timer> timer;  // Null once `on_done` has run.
+  };
+  const auto refresh = std::make_shared<Refresh>();
+  refresh->on_done = std::move(on_done);
+  refresh->timer = services.reactor.create_timer([&state = *refresh] {
+    state.on_done(absl::UnavailableError("the metadata shard did not answer before the deadline"));
+    state.timer.reset();
+  });
+  if (deadline != MonotonicTime::max()) refresh->timer->schedule_at(deadline);
+  services.get_administration().refresh_view([refresh](absl::Status status) {
+    if (std::exchange(refresh->timer, nullptr)) refresh->on_done(std::move(status));
+  });
+}
 
 Direction read_direction(ArgumentReader& arguments) {
   if (arguments.consume_keyword("OUT")) return Direction::Out;

@@ -25,6 +25,9 @@ graph::Direction read_direction(ArgumentReader& arguments);
 EdgeName read_edge_name(ArgumentReader& arguments);
 ListName read_list_name(ArgumentReader& arguments);
 
+// Refreshes the node's view of the cluster. `on_done` receives Unavailable at `deadline`.
+void refresh_edge_types(Services& services, MonotonicTime deadline, Callback<absl::Status> on_done);
+
 // Call one of these after reading every argument. On nullopt the handler must return: `arguments`
 // has an error, the request has failed, or the handler will run again.
 std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,

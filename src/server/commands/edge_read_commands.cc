@@ -182,10 +182,10 @@ void reply_with_lists(Request& request, const graph::VertexPage& page, bool with
     return view.find_name_index(static_cast<cluster::NameId>(type)).has_value();
   };
   if (std::ranges::all_of(page.types, is_known)) return complete(page);
-  request.get_services().get_administration().refresh_view(
-      [&request, complete, page](const absl::Status& status) {
-        status.ok() ? complete(page) : request.complete_with_status(status);
-      });
+  refresh_edge_types(request.get_services(), request.update_deadline(),
+                     [&request, complete, page](const absl::Status& status) {
+                       status.ok() ? complete(page) : request.complete_with_status(status);
+                     });
 }
 
 }  // namespace
@@ -391,18 +391,18 @@ void list_types(Request& request, ArgumentReader& arguments) {
   const bool with_ids = arguments.consume_keyword("WITHIDS");
   if (!arguments.empty()) arguments.reject_option();
   if (!arguments.ok() || !require_cluster(request)) return;
-  request.get_services().get_administration().refresh_view(
-      [&request, with_ids](absl::Status status) {
-        if (!status.ok()) return request.complete_with_status(status);
-        request.complete([&](ReplyWriter& writer) {
-          const cluster::ClusterView& view = request.get_services().get_view();
-          writer.write_array_header(view.names.size() * (with_ids ? 2 : 1));
-          for (const std::string& name : view.names) {
-            writer.write_bulk_string(name);
-            if (with_ids) writer.write_integer(view.find_name(name).value_or(0));
-          }
-        });
-      });
+  refresh_edge_types(request.get_services(), request.update_deadline(),
+                     [&request, with_ids](absl::Status status) {
+                       if (!status.ok()) return request.complete_with_status(status);
+                       request.complete([&](ReplyWriter& writer) {
+                         const cluster::ClusterView& view = request.get_services().get_view();
+                         writer.write_array_header(view.names.size() * (with_ids ? 2 : 1));
+                         for (const std::string& name : view.names) {
+                           writer.write_bulk_string(name);
+                           if (with_ids) writer.write_integer(view.find_name(name).value_or(0));
+                         }
+                       });
+                     });
 }
 
 void list_routes(Request& request, ArgumentReader& /*arguments*/) {
