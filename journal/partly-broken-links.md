@@ -17,5 +17,7 @@ Each new attempt on a link that is still broken delays its requests by 3 to 4 s.
 would avoid that, but changes the peer protocol, and was not built. A link that stalls for another reason returns 2 s later
 than before, and a repaired one up to 16 s later.
 
-Still open: an independent test found that `EDGE.ADDMANY` gets `INDETERMINATE` at each stall. By reading, its lifetime of
-3 s ends before the stall is detected. The same file has the expected failure.
+An independent test then found that `EDGE.ADDMANY` got `INDETERMINATE` at each stall. Its request expired after 3 s,
+before the stall was detected, so it could not be resent. That lifetime is now 4.5 s, and the same file has the test.
+Replicas keep the outcomes of bulk writes half as long again, so a load that this memory limits is up to a third slower.
+That was not measured.

@@ -4,9 +4,7 @@ import struct
 from contextlib import closing
 from pathlib import Path
 
-import redis
 from faulty_cluster import FaultyCluster
-from known_issues import detect_known_issue, expect_known_issue
 from network import drop_packets, get_links_between
 
 
@@ -26,7 +24,6 @@ def test_reads_bypass_a_link_that_drops_large_packets(tmp_path):
                 assert execute("EDGE.GET", "follow", 0, 1) == [5, value]
 
 
-@expect_known_issue("a bulk write expires before its link is found to be stalled")
 def test_bulk_writes_bypass_a_link_that_drops_large_packets(tmp_path: Path) -> None:
     edges = b"".join(struct.pack("<3Q", index, index, 5) for index in range(10_000))
     with closing(FaultyCluster(tmp_path, 3, {})) as cluster:
@@ -36,5 +33,5 @@ def test_bulk_writes_bypass_a_link_that_drops_large_packets(tmp_path: Path) -> N
         execute = cluster.nodes[0].connect().execute_command
         execute("EDGE.ADDMANY", "like", edges)
         links = get_links_between(cluster.nodes[:1], cluster.nodes[1:2])
-        with drop_packets(links, min_size_bytes=1501), detect_known_issue(redis.ResponseError):
-            execute("EDGE.ADDMANY", "follow", edges)
+        with drop_packets(links, min_size_bytes=1501):
+            assert execute("EDGE.ADDMANY", "follow", edges) == 10_000
