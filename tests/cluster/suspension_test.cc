@@ -105,7 +105,6 @@ TEST_F(SuspensionTest, WriteExpiresInASuspensionThatAlsoStopsWallClocks) {
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_applied), "is_applied");
 }
 
-// Expected failure: the peers' earlier, shorter jump confirms the step of one clock.
 TEST_F(SuspensionTest, StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged) {
   create_cluster(3);
   for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(2s);
@@ -113,8 +112,7 @@ TEST_F(SuspensionTest, StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged)
   const Duration offset = get_cluster_time_offset();
   nodes_[0].machine.clock.jump_wall_time(1h);
   simulation_.run_for(10s);
-  const Duration jump_duration = get_cluster_time_offset() - offset;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jump_duration, 1s), "jump_duration");
+  EXPECT_LT(get_cluster_time_offset() - offset, 1s);
 }
 
 // Expected failure: the jump counts as downtime, which expires the other nodes' writes in flight.

@@ -59,7 +59,7 @@ bool SuspensionDetector::check_cluster_time() {
 
 // Returns the time since the last jump, or the maximum if cluster time cannot lack it.
 Duration SuspensionDetector::get_jump_age() const {
-  if (!last_jump_ || last_jump_->is_refuted) return Duration::max();
+  if (!last_jump_ || last_jump_->is_refuted || last_jump_->is_counted) return Duration::max();
   return reactor_.get_time() - last_jump_->detection_time;
 }
 
@@ -113,6 +113,7 @@ void SuspensionDetector::query_peers() {
 
 void SuspensionDetector::finish_decision(bool was_suspended) {
   last_jump_->is_decided = true;
+  last_jump_->is_counted = was_suspended;
   if (was_suspended) {
     if (reactor_.get_index() == 0) {
       log_warning("all wall clocks jumped forward, as after a suspension; pending writes expire");

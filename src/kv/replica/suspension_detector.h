@@ -36,7 +36,8 @@ class SuspensionDetector {
     Duration duration;
     Duration cluster_offset;  // The right one, if the jump was a suspension.
     bool is_decided = false;
-    bool is_refuted = false;  // A peer kept running, so cluster time lacks nothing.
+    bool is_refuted = false;  // A peer has sent the right cluster time.
+    bool is_counted = false;  // Cluster time includes it.
   };
 
   ClockOffsets read_offsets() const;
