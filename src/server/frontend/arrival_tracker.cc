@@ -18,8 +18,8 @@ constexpr int backpressure_to_idle_ratio = 20;
 // Shorter backpressure ends after an equal total wait, even inside commands. It has delayed no
 // input by more than this, which is well below the timeout of a write.
 constexpr Duration min_long_backpressure_duration = 2s;
-// From here on, queued writes have expired or are about to, and must not get new timeouts. No wait
-// inside a command ends such backpressure, however long the queue takes to drain.
+// From here on, queued writes have expired or are about to, and must not get new timeouts. The end
+// of such backpressure only shows when to close the connection. No wait inside a command ends it.
 constexpr Duration min_expired_backpressure_duration = 4s;
 // A queue can stall between two commands by chance, but hardly this often.
 constexpr int min_idle_period_count = 3;
@@ -52,7 +52,8 @@ rpc::Uptime ArrivalTracker::record_read(const Read& read) {
     finish_burst();
     record_wait(wait_end_time - read_start_time_, read);
   }
-  if (backpressure_duration_ == 0ns || arrival_time_ > empty_time_) arrival_time_ = empty_time_;
+  const bool is_input_new = backpressure_duration_ == 0ns && !has_expired_backlog_ended_;
+  if (is_input_new || arrival_time_ > empty_time_) arrival_time_ = empty_time_;
 
   burst_size_bytes_ += read.size_bytes;
   burst_duration_ += read.end_time - wait_end_time;
@@ -72,6 +73,11 @@ Duration ArrivalTracker::get_backpressure_duration() const {
 
 Duration ArrivalTracker::get_min_idle_duration() const {
   return std::min(get_backpressure_duration() / backpressure_to_idle_ratio, max_idle_duration);
+}
+
+bool ArrivalTracker::has_backlog_expired() const {
+  return has_expired_backlog_ended_ ||
+         get_backpressure_duration() >= min_expired_backpressure_duration;
 }
 
 void ArrivalTracker::finish_burst() {
@@ -95,7 +101,7 @@ void ArrivalTracker::record_wait(Duration duration, const Read& read) {
   if (backpressure_duration_ == 0ns) return;
   if (read.activity == Activity::Receiving) {
     // The rest of a command stays late by the backpressure, however slow its link is.
-    arrival_time_ += duration;
+    if (!has_backlog_expired()) arrival_time_ += duration;
     return;
   }
   const Duration counted_duration = std::min(duration, max_idle_duration);
@@ -110,6 +116,7 @@ void ArrivalTracker::record_wait(Duration duration, const Read& read) {
   if (catch_up_duration_ >= std::min(backpressure_duration_, max_catch_up_duration) ||
       (is_short ? total_wait_duration_ >= backpressure_duration_ : has_stream_caught_up()) ||
       record_idle_period(duration, read)) {
+    has_expired_backlog_ended_ = has_backlog_expired();
     backpressure_duration_ = catch_up_duration_ = total_wait_duration_ = {};
     backlog_size_bytes_ = paced_size_bytes_ = 0;
     idle_period_count_ = 0;

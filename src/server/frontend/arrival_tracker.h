@@ -10,7 +10,8 @@ namespace hivegraph::server {
 // That is normally the last time at which the socket was empty. But while the node does not read,
 // input can also queue in a proxy and in the client's kernel, and an empty socket does not show
 // that those queues have drained. After such backpressure the time stands still until the node has
-// waited for input long enough. See journal/late-pipeline-writes.md.
+// waited for input long enough. No wait is a proof, so the time stands still permanently once the
+// queued writes have expired. See journal/late-pipeline-writes.md and interrupted-backlogs.md.
 class ArrivalTracker {
  public:
   // What the connection was doing when a read completed.
@@ -41,6 +42,10 @@ class ArrivalTracker {
   Duration get_backpressure_duration() const;
   // An idle connection that waits this long for input has none on its way.
   Duration get_min_idle_duration() const;
+  // Whether the arrival time stands still permanently.
+  bool has_backlog_expired() const;
+  // Whether the input after an expired backlog is probably new.
+  bool has_expired_backlog_ended() const { return has_expired_backlog_ended_; }
 
  private:
   void finish_burst();
@@ -63,6 +68,7 @@ class ArrivalTracker {
   size_t paced_size_bytes_ = 0;
   int idle_period_count_ = 0;  // Since the backlog expired.
   bool is_socket_drained_ = true;
+  bool has_expired_backlog_ended_ = false;
 };
 
 }  // namespace hivegraph::server

@@ -12,6 +12,7 @@ constexpr Duration min_blocked_duration = 500ms;
 // A blocked request keeps this much of the window, because its shard may only be overloaded.
 constexpr size_t max_blocked_window_bytes = 16 * AdmissionController::min_window_bytes;
 constexpr Duration linger_duration = 250ms;
+constexpr Duration expired_connection_idle_timeout = 1s;
 // How long a connection may hold memory without progress, normally and when memory is scarce.
 constexpr Duration progress_timeout = 30s;
 constexpr Duration scarce_memory_progress_timeout = 1s;
@@ -113,6 +114,7 @@ void Connection::wait_for_input_memory(size_t command_size_bytes) {
   input_.wait_for_capacity(command_size_bytes, deadline, [this](bool is_granted) {
     if (!is_granted) {
       append_request(nullptr).fail(ErrorKind::Overloaded, memory_timeout_message);
+      has_expired_write_ |= arrivals_.has_backlog_expired();
       skipper_ = std::make_unique<CommandSkipper>();
       // Otherwise a client that retries at once is never idle, and all its commands have expired.
       start_backlog_probe(/*is_write=*/true, get_time());
@@ -275,6 +277,15 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   Request& request = append_request(command, deadlines);
   if (!validate_request(request, arguments)) return true;
+  if (is_write && arrivals_.has_backlog_expired()) [[unlikely]] {
+    has_expired_write_ |= deadlines.write <= frontend_.get_uptime();
+    if (arrivals_.has_expired_backlog_ended()) {
+      has_expired_write_ = true;
+      request.fail(ErrorKind::Unavailable,
+                   "the backlog of this connection has expired; retry on a new connection");
+      return true;
+    }
+  }
   if (!is_probing_ && arrivals_.get_backpressure_duration() >= min_probed_backpressure_duration)
       [[unlikely]] {
     start_backlog_probe(is_write, convert_uptime(deadlines.write));
@@ -420,7 +431,8 @@ bool Connection::flush_replies() {
     replies_.discard_output();
     return replies_.get_request_count() != 0;
   }
-  if (frontend_.get_drain_phase() != DrainPhase::None && should_drain()) {
+  if ((frontend_.get_drain_phase() != DrainPhase::None && should_drain()) ||
+      should_force_reconnect()) {
     // A client that receives the end of the stream with its last reply sends no further command.
     stream_->cork_output();
     state_ = State::Discarding;
@@ -491,6 +503,14 @@ bool Connection::should_drain() const {
           (replies_.has_output() && !replies_.is_writing()));
 }
 
+// The connection can accept no further write, and most clients reconnect only after a close. That
+// waits for the probable end of the backlog, so that each of its commands gets a reply.
+bool Connection::should_force_reconnect() const {
+  return has_expired_write_ && state_ == State::Reading && input_.get_unparsed().empty() && !skipper_ &&
+         ((arrivals_.has_expired_backlog_ended() && is_socket_drained_) ||
+          get_time() - read_start_time_ >= expired_connection_idle_timeout);
+}
+
 // Input that reaches a closed socket resets it, which discards the replies in its send buffer.
 void Connection::start_lingering() {
   stream_->close_output();
@@ -526,7 +546,9 @@ void Connection::check_progress() {
     replies_.shrink_to_fit();
   }
   if (state_ == State::Stalled) release_blocked_windows(now);
-  if (state_ == State::Stalled || admission_.has_starved_requests()) schedule_flush();
+  if (state_ == State::Stalled || admission_.has_starved_requests() || should_force_reconnect()) {
+    schedule_flush();
+  }
   const MemoryPool::Account& input_memory = input_.get_memory();
   const bool has_input_memory = input_memory.get_used_bytes() != 0;
   const bool is_input_scarce = has_input_memory && input_memory.get_pool().has_waiters();

@@ -142,6 +142,10 @@ class WriteExpiryTest : public FrontendTest {
     return connect_client();
   }
 
+  TestClient& reconnect_if_closed() {
+    return clients_.back().is_closed ? connect_client() : clients_.back();
+  }
+
   // Takes the input memory of the frontend and the overdraft of the node.
   std::unique_ptr<MemoryPool::Account> exhaust_input_memory() {
     auto account = std::make_unique<MemoryPool::Account>(frontend_.get_budget().input_memory);
@@ -160,7 +164,7 @@ class WriteExpiryTest : public FrontendTest {
   std::unique_ptr<Timer> proxy_timer_;
 };
 
-TEST_F(WriteExpiryTest, RefusesWritesThatQueuedInAProxyAndKeepsTheConnection) {
+TEST_F(WriteExpiryTest, RefusesWritesThatQueuedInAProxyAndThenClosesTheConnection) {
   constexpr size_t command_count = 300'000;
   TestClient& client = connect_client();
   const MonotonicTime send_time = get_time();
@@ -170,7 +174,8 @@ TEST_F(WriteExpiryTest, RefusesWritesThatQueuedInAProxyAndKeepsTheConnection) {
   EXPECT_EQ(client.count_replies('\n'), command_count);
   EXPECT_GT(client.count_replies('+'), 90);
   EXPECT_THAT(client.received, testing::EndsWith("before the command could start\r\n"));
-  send_commands(client, "WRITE 1 fresh\n");
+  EXPECT_TRUE(client.is_closed);
+  send_commands(connect_client(), "WRITE 1 fresh\n");
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
 }
 
@@ -210,10 +215,11 @@ TEST_F(WriteExpiryTest, AcceptsImmediateRetriesOfAWriteThatFoundNoInputMemory) {
   // The client retries at once, until one of its writes has a new timeout and waits for the memory.
   for (int retry_count = 0;; ++retry_count) {
     ASSERT_LT(simulation_.get_elapsed_time(), 7s) << "after " << retry_count << " retries";
-    client.sent.clear();
-    client.received.clear();
-    client.send_bytes(format_large_write());
-    const auto is_refused = [&] { return !client.received.empty() && !client.is_sending; };
+    TestClient& current = reconnect_if_closed();
+    current.sent.clear();
+    current.received.clear();
+    current.send_bytes(format_large_write());
+    const auto is_refused = [&] { return current.is_closed || (!current.received.empty() && !current.is_sending); };
     if (!simulation_.run_until(is_refused, 1500ms)) break;
   }
   memory.reset();
@@ -398,11 +404,33 @@ TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatIsInterruptedBetweenCommands)
   EXPECT_EQ(deliver_interrupted_backlog(100), 0);
 }
 
-// Expected failure: the node receives the same bytes at the same times from a client that sends a
-// new write. See journal/interrupted-backlogs.md.
 TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatIsInterruptedBeforeItsLastCommand) {
-  const size_t started_count = deliver_interrupted_backlog(1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(started_count, 0), "started_count");
+  EXPECT_EQ(deliver_interrupted_backlog(1), 0);
+}
+
+TEST_F(WriteExpiryTest, RefusesAnExpiredBacklogThatIsInterruptedRepeatedly) {
+  EXPECT_EQ(deliver_interrupted_backlog(100), 0);
+  for (int index = 0; index < 5 && !clients_.back().is_closed; ++index) {
+    simulation_.run_for(600ms);
+    send_commands(clients_.back(), repeat_command("WRITE {:60} stale\n", 100));
+    EXPECT_EQ(started_requests.size(), 0);
+  }
+  EXPECT_TRUE(clients_.back().is_closed);
+}
+
+TEST_F(WriteExpiryTest, ServesReadsButNoWriteAfterAnExpiredBacklogOfReads) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("READ {:60} a\n", 40'000));
+  simulation_.run_for(15s);
+  serve_requests(8s);
+  client.received.clear();
+  send_commands(client, "READ 1 a\n");
+  serve_requests(6s);
+  EXPECT_FALSE(client.is_closed);
+  send_commands(client, "WRITE 1 stale\n");
+  EXPECT_THAT(client.received, StartsWith("+a\r\n-UNAVAILABLE the backlog"));
+  simulation_.run_for(500ms);
+  EXPECT_TRUE(client.is_closed);
 }
 
 TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpired) {
@@ -412,9 +440,12 @@ TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpire
   simulation_.run_for(6s);
   const MonotonicTime recovery_deadline = get_time() + 3s;
   do {
-    while (client.count_replies('\n') < 8 * window_request_count) complete_requests("a");
-    client.received.clear();
-    send_commands(client, batch);
+    TestClient& current = clients_.back();
+    while (!current.is_closed && current.count_replies('\n') < 8 * window_request_count) {
+      complete_requests("a");
+    }
+    current.received.clear();
+    send_commands(reconnect_if_closed(), batch);
     ASSERT_LT(get_time(), recovery_deadline);
   } while (started_requests.empty());
 }
@@ -478,7 +509,7 @@ TEST_F(WriteExpiryTest, AcceptsWritesAgainFromAClientThatIsNeverIdleAfterItsBack
   simulation_.run_for(6s);
   complete_requests("a");
   for (Duration elapsed{}; elapsed < 1100ms; elapsed += 10ms) {
-    send_commands(client, "WRITE 1 fresh\n");
+    send_commands(reconnect_if_closed(), "WRITE 1 fresh\n");
   }
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
 }
