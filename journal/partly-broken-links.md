@@ -13,11 +13,11 @@ peer that was down already, which prolonged an outage by 16 s.
 
 `tests/faults/test_partly_broken_link.py` failed before the fix.
 
-Each new attempt on a link that is still broken delays its requests by 3 to 4 s. A handshake with large messages
+Each new attempt on a link that is still broken delays its requests by 2 to 3 s. A handshake with large messages
 would avoid that, but changes the peer protocol, and was not built. A link that stalls for another reason returns 2 s later
 than before, and a repaired one up to 16 s later.
 
 An independent test then found that `EDGE.ADDMANY` got `INDETERMINATE` at each stall. Its request expired after 3 s,
-before the stall was detected, so it could not be resent. That lifetime is now 4.5 s, and the same file has the test.
-Replicas keep the outcomes of bulk writes half as long again, so a load that this memory limits is up to a third slower.
-That was not measured.
+before the stall was detected, so it could not be resent. A stall is now detected after 2 s, and the same file has the test.
+The cost: a reactor that is blocked for 2 s, instead of 3 s, loses its node's sessions. A lifetime of 4.5 s was tried first, but
+then a bulk write that waits for the memory of earlier outcomes expires.

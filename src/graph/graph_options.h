@@ -17,9 +17,8 @@ struct GraphOptions {
   // its outcome and its fences until then.
   Duration max_write_lifetime = 5s;
   // Replaces `max_write_lifetime` for a bulk write, until an attempt expires, to save that memory.
-  // An attempt without a reply can be repeated only until then, so it must outlast a failover,
-  // and the detection of a stalled link.
-  Duration bulk_write_lifetime = 4500ms;
+  // An attempt without a reply can be repeated only until then, so it must outlast a failover.
+  Duration bulk_write_lifetime = 3s;
   // A node whose replicas hold this many bytes of outcomes and fences refuses new writes. It delays
   // bulk writes from three quarters of it, and while unexpired intents take a quarter of it.
   size_t write_state_bytes = 256 * mebibyte;

@@ -12,7 +12,8 @@ constexpr Ticks long_heartbeat_interval{3};
 // Exceeds the longest time for which a request can be outstanding.
 constexpr Ticks recent_use_duration = 6s;
 constexpr Ticks silence_timeout = 1s;
-constexpr Ticks link_stall_timeout = 3s;
+// Leaves time to resend a bulk write through another node before it expires.
+constexpr Ticks link_stall_timeout = 2s;
 
 struct Heartbeat {
   Ticks requested_interval{};
@@ -71,7 +72,7 @@ absl::Status Session::check_links() {
       link.stalled_ticks = {};
     } else if (++link.stalled_ticks > link_stall_timeout) {
       has_stalled_link_ = true;
-      return absl::UnavailableError("a data connection made no progress for 3 s");
+      return absl::UnavailableError("a data connection made no progress for 2 s");
     }
   }
   ++ticks_since_use_;
