@@ -1,13 +1,16 @@
-# Open: a clock step during a quick restart fails writes on other nodes
+# A clock step during a quick restart failed writes on other nodes
 
 An independent test of the front end confirmed it. A node restarted at once, with its wall clock 10 s ahead. In two of
 four runs, about 50 writes on the other nodes got `UNAVAILABLE`. None of them applied.
 
-The step counts as [downtime](write-expiry.md#downtime), so cluster time jumps by up to 5 s on every node. By reading, a
-reboot in under 5 s does the same.
+The step counted as [downtime](write-expiry.md#downtime), so cluster time jumped by up to 5 s on every node.
 
-The wall clock must count when all nodes were suspended while this one was down. A fix would let
-[`SuspensionDetector`](suspended-clusters.md) decide, and have a starting node answer its peers before its stores exist.
-Without the latter, writes could apply late. It was not attempted.
+The wall clock must count when all nodes were suspended while this one was down. So before its replicas start, the node
+now asks up to eight peers about a downtime of 500 ms or more that only the wall clock shows. It counts that downtime unless
+one of them is still the process that it remembers, and has no undecided jump. An earlier release refuses the call, so the
+downtime counts and no cluster version is needed. Until then the node refutes no [jump of a peer](suspended-clusters.md).
 
-`SuspensionTest.JumpDuringAQuickRestartLeavesClusterTimeUnchanged` is the expected failure.
+`JumpDuringAQuickRestartLeavesClusterTimeUnchanged` in `SuspensionTest` fails without the fix, and
+`SuspensionDuringARestartOfAllNodesCountsAsDowntime` covers the other outcome.
+
+Such a start takes up to 500 ms longer. By reading, a reboot in under 5 s still advances cluster time by the difference.

@@ -35,8 +35,18 @@ If the wall clocks stop too, and are corrected only later, the nodes' inputs at 
 without a suspension, in which the write must apply. If only some are right at once, the inputs equal those of a step
 of these clocks, which must cause no error. `WriteExpiresInASuspensionThatAlsoStopsWallClocks` is the expected failure.
 
-## Still open
+Giving up availability does not help. Counting every jump would fail writes at each step of one clock, and a leader whose own
+clock is still behind would still commit its pending writes before it hears of the jump. With no clock ahead, only refusing
+every write is safe. This is by reasoning. Stop the nodes before a suspension, or have the hypervisor correct the clocks before they run.
 
-An independent test stepped all clocks by 2 s, and 20 s later one of them by 1 h. A peer reports only the age of its jump,
-so the first step confirmed the second, and the writes in flight on all nodes got `UNAVAILABLE`. Bounding the correction by the
-peers' durations has not been attempted. `StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged` is the expected failure.
+## A counted jump confirmed a later one
+
+An independent test stepped all clocks by 2 s, and 20 s later one of them by 1 h. The first step confirmed the second, and the
+writes in flight on all nodes got `UNAVAILABLE`. A peer that has counted its jump now reports none, because its response
+carries the corrected time. That costs nothing. `StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged` is the test.
+
+## Cluster changes started before the decision
+
+An independent test found this by reading. A cluster change carries no expiry, and its deadline was checked before the
+suspension had been counted. It now waits for the decision, like other requests.
+`test_cluster_change_expires_while_all_nodes_are_suspended` is the test.

@@ -25,5 +25,6 @@ inline constexpr rpc::MessageType survey_survivors{68};
 inline constexpr rpc::MessageType supply_damaged_rows{69};
 inline constexpr rpc::MessageType read_detached_entries{70};
 inline constexpr rpc::MessageType query_redundancy{80};
+inline constexpr rpc::MessageType confirm_cluster_time{90};
 
 }  // namespace hivegraph::cluster::message_types

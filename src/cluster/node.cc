@@ -123,6 +123,23 @@ class ClusterNode final : public Node {
     return directory_.remove_marker();
   }
 
+  // Leaves out a downtime that only the wall clock shows, because that clock may have been stepped.
+  ClusterTime estimate_start_time() {
+    constexpr Duration min_clock_step_duration = 500ms;
+    const ProgressRecord& record = store_.progress.get_loaded_record();
+    const auto estimate_time = [&](WallTime wall_time) {
+      return estimate_cluster_time(record, store_.stores->get_recovered_time(),
+                                   {wall_time, reactor_.get_time(), options_.boot_id});
+    };
+    const ClusterTime monotonic_estimate = estimate_time(record.wall_time);
+    const ClusterTime wall_estimate = estimate_time(reactor_.get_wall_time());
+    if (wall_estimate - monotonic_estimate < min_clock_step_duration) return wall_estimate;
+    unconfirmed_time_offset_ =
+        wall_estimate.time_since_epoch() - reactor_.get_time().time_since_epoch();
+    previous_peers_ = record.peers;
+    return monotonic_estimate;
+  }
+
   absl::Status create_transport() {
     storage::Log& log = store_.stores->get_log();
     rpc::TransportOptions options{
@@ -170,9 +187,7 @@ class ClusterNode final : public Node {
     const std::vector<NodeId> peers = store_.stores->get_recovered_peers();
     unconfirmed_peers_.insert(peers.begin(), peers.end());
     ASSIGN_OR_RETURN(transport_, rpc::create_transport(runtime_, std::move(options)));
-    const ClusterTime cluster_time = estimate_cluster_time(
-        store_.progress.get_loaded_record(), store_.stores->get_recovered_time(),
-        {reactor_.get_wall_time(), reactor_.get_time(), options_.boot_id});
+    const ClusterTime cluster_time = estimate_start_time();
     for (rpc::Endpoint* endpoint : transport_->get_endpoints()) {
       endpoint->observe_cluster_time(cluster_time);
     }
@@ -293,6 +308,10 @@ class ClusterNode final : public Node {
     co_await components_->fence.wait_for_exchanges();
     if (store_.is_copy) co_await pull_from_gossip_peers();
     if (is_store_disputed_) co_await sleep_for(reactor_, options_.startup_peer_timeout);
+    if (unconfirmed_time_offset_) {
+      co_await components_->recorder.count_unconfirmed_downtime(*unconfirmed_time_offset_,
+                                                                previous_peers_);
+    }
     // Without a record a restart cannot count its downtime, and expired writes could still commit.
     co_await components_->recorder.save_if_changed();
     co_await start_stores();
@@ -396,6 +415,9 @@ class ClusterNode final : public Node {
   bool is_store_disputed_ = false;
   uint32_t initial_recovery_level_ = 0;
   absl::btree_set<NodeId> unconfirmed_peers_;
+  // Of cluster time from the monotonic clock, if the wall clock is right about the downtime.
+  std::optional<Duration> unconfirmed_time_offset_;
+  std::vector<rpc::PeerRecord> previous_peers_;  // Those that can refute that offset.
   std::unique_ptr<rpc::Transport> transport_;
   std::unique_ptr<Components> components_;
   std::vector<std::unique_ptr<Administration>> proxies_;

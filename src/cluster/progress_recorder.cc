@@ -1,12 +1,24 @@
 #include "cluster/progress_recorder.h"
 
+#include <algorithm>
+
 #include "base/logging.h"
+#include "cluster/message_types.h"
 
 namespace hivegraph::cluster {
 namespace {
 
 constexpr Duration max_counted_downtime = 5s;
 constexpr Duration save_interval = 1s;
+constexpr size_t max_queried_peer_count = 8;
+
+// Whether the peer still has the given incarnation, and its cluster time lacks no suspension.
+constexpr PeerMethod<uint64_t, bool> confirm_time_method{message_types::confirm_cluster_time,
+                                                         500ms};
+
+ResultTask<bool> confirm_cluster_time(bool is_same_process, kv::Store& store) {
+  co_return is_same_process&& store.check_cluster_time();
+}
 
 }  // namespace
 
@@ -27,6 +39,40 @@ ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime reco
                               ? difference
                               : std::min(difference, 2 * save_interval);
   return stored_time + std::clamp(record_age - uptime, Duration{}, max_counted_downtime);
+}
+
+ProgressRecorder::ProgressRecorder(NodeContext& context, PeerClient& peer_client,
+                                   NodeFiles& node_files, ReactorStores& stores,
+                                   ProgressFiles& files)
+    : context_(context),
+      peer_client_(peer_client),
+      node_files_(node_files),
+      stores_(stores),
+      files_(files) {
+  peer_client.set_handler(confirm_time_method, [this](NodeId /*caller*/, uint64_t incarnation) {
+    return confirm_cluster_time(
+        context_.phase >= NodePhase::Running &&
+            incarnation == peer_client_.transport.get_start_record().incarnation,
+        stores_.node_store.get_store(0));
+  });
+}
+
+Task<> ProgressRecorder::count_unconfirmed_downtime(Duration estimated_offset,
+                                                    std::vector<rpc::PeerRecord> peers) {
+  rpc::Endpoint& endpoint = peer_client_.endpoint;
+  std::erase_if(peers, [&](const rpc::PeerRecord& peer) {
+    return peer.node == endpoint.get_local_address().node || endpoint.is_peer_down(peer.node);
+  });
+  peers.resize(std::min(peers.size(), max_queried_peer_count));
+  const auto query_peer = [this](const rpc::PeerRecord& peer) {
+    return peer_client_.call_peer(peer.node, confirm_time_method, peer.incarnation);
+  };
+  const auto responses = co_await run_concurrently<absl::StatusOr<bool>>(peers, query_peer);
+  if (std::ranges::none_of(responses,
+                           [](const auto& response) { return response.value_or(false); })) {
+    endpoint.observe_cluster_time(
+        ClusterTime(context_.reactor.get_time().time_since_epoch() + estimated_offset));
+  }
 }
 
 Task<> ProgressRecorder::save_periodically() {

@@ -23,13 +23,11 @@ ClusterTime estimate_cluster_time(const ProgressRecord& record, ClusterTime reco
 class ProgressRecorder {
  public:
   ProgressRecorder(NodeContext& context, PeerClient& peer_client, NodeFiles& node_files,
-                   ReactorStores& stores, ProgressFiles& files)
-      : context_(context),
-        peer_client_(peer_client),
-        node_files_(node_files),
-        stores_(stores),
-        files_(files) {}
+                   ReactorStores& stores, ProgressFiles& files);
 
+  // Advances cluster time to `estimated_offset` from the monotonic clock, unless a peer has been
+  // running since before the downtime. Its response carries the right time.
+  Task<> count_unconfirmed_downtime(Duration estimated_offset, std::vector<rpc::PeerRecord> peers);
   Task<> save_periodically();
   Task<> save_if_changed();
 

@@ -46,6 +46,8 @@ class Store {
   virtual ~Store() = default;
 
   virtual Router& get_router() = 0;
+  // Returns false while cluster time may lack a suspension. See SuspensionDetector.
+  virtual bool check_cluster_time() = 0;
 
   // Lets the replicas exchange messages, as soon as they have replayed their logs. Until then they
   // neither vote nor answer.

@@ -23,6 +23,7 @@ class ReactorStore final : public Store, private ReplicaHost {
 
   // Store
   Router& get_router() override { return router_; }
+  bool check_cluster_time() override { return dispatcher_.check_cluster_time(); }
   void start(Callback<> on_started) override;
   void create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
                                Callback<> on_durable) override;

@@ -115,7 +115,6 @@ TEST_F(SuspensionTest, StepOfOneClockAfterACommonJumpLeavesClusterTimeUnchanged)
   EXPECT_LT(get_cluster_time_offset() - offset, 1s);
 }
 
-// Expected failure: the jump counts as downtime, which expires the other nodes' writes in flight.
 TEST_F(SuspensionTest, JumpDuringAQuickRestartLeavesClusterTimeUnchanged) {
   create_cluster(3);
   put_all_keys("value");
@@ -124,8 +123,18 @@ TEST_F(SuspensionTest, JumpDuringAQuickRestartLeavesClusterTimeUnchanged) {
   nodes_[2].machine.clock.jump_wall_time(10s);
   start_node(2);
   ASSERT_TRUE(wait_until_healthy(30s));
-  const Duration jump_duration = get_cluster_time_offset() - offset;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(jump_duration, 1s), "jump_duration");
+  EXPECT_LT(get_cluster_time_offset() - offset, 1s);
+}
+
+TEST_F(SuspensionTest, SuspensionDuringARestartOfAllNodesCountsAsDowntime) {
+  create_cluster(3);
+  put_all_keys("value");
+  const Duration offset = get_cluster_time_offset();
+  for (const size_t index : {0, 1, 2}) crash_node(index);
+  for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(15s);
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  EXPECT_GT(get_cluster_time_offset() - offset, 4900ms);
 }
 
 }  // namespace

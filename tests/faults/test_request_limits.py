@@ -4,7 +4,10 @@ import struct
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from pathlib import Path
 
+from faulty_cluster import FaultyCluster
 from harness import Cluster
 from raw_client import RawClient
 from test_memory import read_memory_mib
@@ -40,6 +43,26 @@ def test_pipelined_type_listings_end_at_the_deadline(
             assert client.read_reply().startswith(prefix)
         elapsed_seconds = time.monotonic() - start_time
     assert elapsed_seconds < 5.3
+
+
+def test_cluster_change_expires_while_all_nodes_are_suspended(tmp_path: Path) -> None:
+    with closing(FaultyCluster(tmp_path, 3, {})) as cluster:
+        cluster.start()
+        cluster.initialize()
+        cluster.wait_until_healthy()
+        shard = cluster.run_json("shard", "list")[0]
+        target = next(node for node in cluster.nodes if node.address != shard["leader"])
+        with RawClient(cluster.nodes[0]) as client:
+            assert client.execute_command("PING").startswith(b"+PONG")
+            for node in cluster.nodes:
+                node.pause()
+            for node in cluster.nodes:
+                node.wait_until_paused()
+                node.set_clock_offset(15)
+            client.socket.sendall(f"ADMIN.TRANSFER {shard['id']} {target.address}\n".encode())
+            for node in cluster.nodes:
+                node.resume()
+            assert client.read_reply().startswith(b"-UNAVAILABLE")
 
 
 def test_many_cursor_requests_for_a_hub_stay_within_the_memory_limit(

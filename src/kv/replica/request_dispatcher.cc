@@ -14,10 +14,13 @@ RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& re
     : context_(context),
       replicas_(replicas),
       read_confirmer_(context, std::bind_front(&RequestDispatcher::dispatch_request, this)),
-      suspension_detector_(context.reactor, context.endpoint, context.router.get_routes(), [this] {
-        deferred_requests_.drain_requests(
-            std::bind_front(&RequestDispatcher::accept_request, this));
-      }) {
+      suspension_detector_(
+          context.reactor, context.endpoint, context.router.get_routes(),
+          [&context] { return context.is_started(); },
+          [this] {
+            deferred_requests_.drain_requests(
+                std::bind_front(&RequestDispatcher::accept_request, this));
+          }) {
   context.endpoint.set_message_handler(message_types::request,
                                        std::bind_front(&RequestDispatcher::receive_request, this));
   context.endpoint.set_message_handler(

@@ -11,6 +11,7 @@ class RequestDispatcher {
   RequestDispatcher(StoreContext& context, const ReplicaSet& replicas);
 
   ReadConfirmer& get_read_confirmer() { return read_confirmer_; }
+  bool check_cluster_time() { return suspension_detector_.check_cluster_time(); }
 
  private:
   void receive_request(rpc::Address source, std::string_view message);

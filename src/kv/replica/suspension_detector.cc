@@ -25,17 +25,19 @@ constexpr size_t max_queried_peer_count = 8;
 }  // namespace
 
 SuspensionDetector::SuspensionDetector(Reactor& reactor, rpc::Endpoint& endpoint,
-                                       const RouteTable& routes, Callback<> on_decided)
+                                       const RouteTable& routes, std::function<bool()> is_started,
+                                       Callback<> on_decided)
     : reactor_(reactor),
       endpoint_(endpoint),
       routes_(routes),
       on_decided_(std::move(on_decided)),
       timer_(reactor.create_timer([this] { handle_tick(); })) {
-  endpoint.set_call_handler(jump_query_type,
-                            [this](rpc::Address, std::string_view, rpc::CallResponder respond) {
-                              check_cluster_time();
-                              respond(encode(get_jump_age()));
-                            });
+  endpoint.set_call_handler(
+      jump_query_type, [this, is_started = std::move(is_started)](rpc::Address, std::string_view,
+                                                                  rpc::CallResponder respond) {
+        check_cluster_time();
+        respond(encode(is_started() ? get_jump_age() : Duration::zero()));
+      });
   timer_->schedule_after(check_interval);
 }
 

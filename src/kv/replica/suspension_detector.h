@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <vector>
@@ -18,9 +19,10 @@ namespace hivegraph::kv {
 // decided. See journal/suspended-clusters.md.
 class SuspensionDetector {
  public:
-  // `on_decided` runs when cluster time is reliable again.
+  // `on_decided` runs when cluster time is reliable again. Until `is_started`, it can lack a part
+  // of the downtime, so this node refutes no jump.
   SuspensionDetector(Reactor& reactor, rpc::Endpoint& endpoint, const RouteTable& routes,
-                     Callback<> on_decided);
+                     std::function<bool()> is_started, Callback<> on_decided);
 
   // Returns false while cluster time may lack a suspension.
   bool check_cluster_time();

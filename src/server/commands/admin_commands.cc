@@ -2,6 +2,7 @@
 #include <nlohmann/json.hpp>
 
 #include "cluster/status_collector.h"
+#include "server/commands/cluster_change.h"
 #include "server/commands/commands.h"
 #include "server/monitoring/cluster_json.h"
 #include "server/monitoring/monitor.h"
@@ -78,6 +79,7 @@ Task<absl::StatusOr<std::vector<ShardId>>> confirm_dependent_shards(Services& se
 }  // namespace
 
 void initialize_cluster(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const uint32_t replica_count = arguments.read_integer("replicas", 1, UINT32_MAX);
   if (!arguments.ok()) return;
   get_administration(request).initialize_cluster(replica_count, request.make_status_completion());
@@ -114,6 +116,7 @@ void compare_checksums(Request& request, ArgumentReader& arguments) {
 }
 
 void decommission_node(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   get_administration(request).decommission_node(std::string(arguments.read_string("node")),
                                                 request.make_integer_completion());
 }
@@ -131,6 +134,7 @@ void list_dependent_shards(Request& request, ArgumentReader& arguments) {
 }
 
 void split_shard(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const ShardId shard = read_shard_id(arguments);
   const std::string key(arguments.empty() ? "" : arguments.read_string("key"));
   if (!arguments.ok()) return;
@@ -138,12 +142,14 @@ void split_shard(Request& request, ArgumentReader& arguments) {
 }
 
 void merge_shard(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const ShardId shard = read_shard_id(arguments);
   if (!arguments.ok()) return;
   get_administration(request).merge_shard(shard, request.make_status_completion());
 }
 
 void move_replica(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const ShardId shard = read_shard_id(arguments);
   const std::string source(arguments.read_string("source node"));
   const std::string target(arguments.read_string("target node"));
@@ -152,6 +158,7 @@ void move_replica(Request& request, ArgumentReader& arguments) {
 }
 
 void transfer_leader(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const ShardId shard = read_shard_id(arguments);
   const std::string target(arguments.read_string("target node"));
   if (!arguments.ok()) return;
@@ -159,6 +166,7 @@ void transfer_leader(Request& request, ArgumentReader& arguments) {
 }
 
 void recover_shards(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   if (!arguments.consume_keyword("ACCEPT-DATA-LOSS")) {
     return arguments.set_error("ADMIN.RECOVER needs the argument ACCEPT-DATA-LOSS");
   }

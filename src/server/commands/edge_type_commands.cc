@@ -1,4 +1,5 @@
 #include "cluster/name_registry.h"
+#include "server/commands/cluster_change.h"
 #include "server/commands/commands.h"
 #include "server/services.h"
 
@@ -35,6 +36,7 @@ void create_with_index(Request& request, const std::string& name, cluster::NameI
 }  // namespace
 
 void create_type(Request& request, ArgumentReader& arguments) {
+  if (!require_cluster_time(request)) return;
   const std::string name(arguments.read_string("name"));
   std::optional<cluster::NameId> index;
   if (arguments.consume_keyword("INDEX")) {
