@@ -47,6 +47,9 @@ Two limits remain, and the first has an expected-failure test:
 - A pipeline whose outstanding replies exceed the reply memory still has its writes refused after 5 s.
 - A client that sends regardless of replies still gets none until the backpressure ends, up to 2 s after a stall.
 
+The first cannot be removed within bounded memory: while the socket stays full, recent writes and an old queue are the
+same input, and the 10 s require refusing both. That also holds for outstanding writes that leave no time for a probe.
+
 The 30 s limit has [since been removed](interrupted-backlogs.md).
 
 ## Tests and cost

@@ -12,17 +12,21 @@ to apply, and refused one kind of healthy stream. Its author listed them.
 An independent test then found that TLS hid the waits inside commands, because it delivers only whole records. A partly
 received record now counts as a partial command; `test_tls_backlog.py` covers that.
 
-The cost: after a backlog has expired, the next two batches on its connection can be refused too, and a block-buffered
-stream is refused until it pauses between commands.
-
-## What cannot be fixed
+## No wait proves that a backlog has ended
 
 Take two executions. In one, a proxy delivers an expired backlog but for its last write, stalls, and then delivers
 that write. In the other, the backlog ends before that write, and the client sends it later. The node receives the same
 bytes at the same times, whatever it replies, because no RESP command has to depend on a reply. So it must run both
 writes or neither.
 
-Running neither means closing the connection, or refusing its writes for good. Backpressure alone must not close a
-connection, and a multiplexing client does not reconnect after errors, so one outage would end its writes. Any
-finite evidence, such as more or longer idle periods, can be produced by a network too. The stall is a network
-delay, which `DEADLINE` covers. `...IsInterruptedBeforeItsLastCommand` is the expected failure.
+It ran both, which broke the 10 s. It now runs neither: after 4 s of backpressure, a connection's arrival time never advances
+again. Most clients reconnect only after a close, so the rules above now decide when to close, with two idle periods
+instead of three. `...IsInterruptedBeforeItsLastCommand`,
+`...IsInterruptedRepeatedly` and `ServesReadsButNoWriteAfterAnExpiredBacklogOfReads` are the tests.
+
+The cost: such a backlog ends its connection. If it held only reads, the next write is refused first, however much later it comes.
+
+## What cannot be fixed
+
+The same argument holds after shorter backpressure, or none: a proxy that holds a write for 10 s sends what an idle client
+would send. Running neither would refuse every write that follows a pause. Only `DEADLINE` covers that delay.

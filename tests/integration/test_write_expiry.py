@@ -55,7 +55,7 @@ def test_writes_of_a_client_that_stops_reading_settle(cluster: Cluster) -> None:
         assert read_degree(cluster.nodes[1]) == settled_degree
 
 
-def test_expired_writes_are_refused_and_leave_the_connection_open(cluster: Cluster) -> None:
+def test_expired_writes_are_refused_before_the_connection_closes(cluster: Cluster) -> None:
     write_count = 200_000
     commands = b"".join(b"KV.PUT key %d\n" % index for index in range(write_count))
     with RawClient(cluster.nodes[0]) as client:
@@ -63,7 +63,7 @@ def test_expired_writes_are_refused_and_leave_the_connection_open(cluster: Clust
         sender.start()
         outcomes = [client.read_reply().split()[0] for _ in range(write_count)]
         sender.join()
-        assert client.execute_command("PING") == b"+PONG\r\n"
+        assert client.read_reply() == b""
     assert set(outcomes) - {b"-INDETERMINATE"} == {b"+OK", b"-UNAVAILABLE"}
     stored_index = int(cluster.nodes[1].connect().execute_command("KV.GET", "key"))
     assert outcomes[stored_index] != b"-UNAVAILABLE"

@@ -22,7 +22,7 @@ constexpr Duration min_long_backpressure_duration = 2s;
 // of such backpressure only shows when to close the connection. No wait inside a command ends it.
 constexpr Duration min_expired_backpressure_duration = 4s;
 // A queue can stall between two commands by chance, but hardly this often.
-constexpr int min_idle_period_count = 3;
+constexpr int min_idle_period_count = 2;
 // A network that stalls for this long makes a write late even without backpressure.
 constexpr Duration max_network_stall_duration = 5s;
 // A queue resumes with a full segment, unless less remains of it.

@@ -242,6 +242,7 @@ void Connection::skip_refused_command() {
   input_.consume_bytes(result.size_bytes);
   if (result.outcome == ParseOutcome::Incomplete) return;
   skipper_.reset();
+  if (has_expired_write_) schedule_flush();
   has_parsed_command_ = true;
   if (result.outcome == ParseOutcome::Malformed) {
     reject_input(ErrorKind::Invalid, "Protocol error: " + command.error);
@@ -278,9 +279,8 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   Request& request = append_request(command, deadlines);
   if (!validate_request(request, arguments)) return true;
   if (is_write && arrivals_.has_backlog_expired()) [[unlikely]] {
-    has_expired_write_ |= deadlines.write <= frontend_.get_uptime();
+    has_expired_write_ = true;
     if (arrivals_.has_expired_backlog_ended()) {
-      has_expired_write_ = true;
       request.fail(ErrorKind::Unavailable,
                    "the backlog of this connection has expired; retry on a new connection");
       return true;
@@ -506,7 +506,8 @@ bool Connection::should_drain() const {
 // The connection can accept no further write, and most clients reconnect only after a close. That
 // waits for the probable end of the backlog, so that each of its commands gets a reply.
 bool Connection::should_force_reconnect() const {
-  return has_expired_write_ && state_ == State::Reading && input_.get_unparsed().empty() && !skipper_ &&
+  return has_expired_write_ && state_ == State::Reading && input_.get_unparsed().empty() &&
+         !skipper_ &&
          ((arrivals_.has_expired_backlog_ended() && is_socket_drained_) ||
           get_time() - read_start_time_ >= expired_connection_idle_timeout);
 }

@@ -104,7 +104,7 @@ class alignas(cache_line_size_bytes) Connection {
   bool is_socket_drained_ = true;    // The last read took all pending input.
   bool has_partial_record_ = false;  // The last read ended inside a TLS record.
   bool is_in_transaction_ = false;   // Between a refused MULTI and its EXEC or DISCARD.
-  bool has_expired_write_ = false;   // It has refused a write since its backlog expired.
+  bool has_expired_write_ = false;   // It has had a write since its backlog expired.
   // The size of the newest request's command, while that waits for memory in the input buffer.
   uint32_t unstarted_command_bytes_ = 0;
   uint32_t batch_command_count_ = 0;  // Parsed since the input buffer last had no command.

@@ -219,7 +219,9 @@ TEST_F(WriteExpiryTest, AcceptsImmediateRetriesOfAWriteThatFoundNoInputMemory) {
     current.sent.clear();
     current.received.clear();
     current.send_bytes(format_large_write());
-    const auto is_refused = [&] { return current.is_closed || (!current.received.empty() && !current.is_sending); };
+    const auto is_refused = [&] {
+      return current.is_closed || (!current.received.empty() && !current.is_sending);
+    };
     if (!simulation_.run_until(is_refused, 1500ms)) break;
   }
   memory.reset();
@@ -466,7 +468,8 @@ TEST_F(WriteExpiryTest, CountsTheTimeOfASlowHandshake) {
   send_commands(client, "WRITE 2 stale\n");
   serve_requests(1s);
   EXPECT_THAT(client.received, StartsWith("+a\r\n-UNAVAILABLE"));
-  send_commands(client, "WRITE 2 fresh\n");
+  EXPECT_TRUE(simulation_.run_until([&] { return client.is_closed; }, 1500ms));
+  send_commands(finish_handshake(frontend_.record_accept()), "WRITE 2 fresh\n");
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
 }
 
@@ -509,8 +512,11 @@ TEST_F(WriteExpiryTest, AcceptsWritesAgainFromAClientThatIsNeverIdleAfterItsBack
   simulation_.run_for(6s);
   complete_requests("a");
   for (Duration elapsed{}; elapsed < 1100ms; elapsed += 10ms) {
-    send_commands(reconnect_if_closed(), "WRITE 1 fresh\n");
+    send_commands(client, "WRITE 1 stale\n");
   }
+  EXPECT_THAT(client.received, testing::EndsWith("retry on a new connection\r\n"));
+  EXPECT_TRUE(simulation_.run_until([&] { return client.is_closed; }, 250ms));
+  send_commands(connect_client(), "WRITE 1 fresh\n");
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
 }
 
