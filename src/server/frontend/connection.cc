@@ -506,10 +506,10 @@ bool Connection::should_drain() const {
 // The connection can accept no further write, and most clients reconnect only after a close. That
 // waits for the probable end of the backlog, so that each of its commands gets a reply.
 bool Connection::should_force_reconnect() const {
-  return has_expired_write_ && state_ == State::Reading && input_.get_unparsed().empty() &&
-         !skipper_ &&
-         ((arrivals_.has_expired_backlog_ended() && is_socket_drained_) ||
-          get_time() - read_start_time_ >= expired_connection_idle_timeout);
+  return has_expired_write_ && state_ == State::Reading &&
+         (arrivals_.has_expired_backlog_ended() ||
+          (input_.get_unparsed().empty() && !skipper_ &&
+           get_time() - read_start_time_ >= expired_connection_idle_timeout));
 }
 
 // Input that reaches a closed socket resets it, which discards the replies in its send buffer.
