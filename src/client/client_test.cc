@@ -208,6 +208,14 @@ TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
   EXPECT_GT(client.get_retry_count(), 0);
 }
 
+TEST(ClientTest, KeyFileImpliesTls) {
+  const FakeNode plaintext_node(reply_with(":1\r\n"));
+  Client client({.addresses = {plaintext_node.get_address()},
+                 .tls = {.key_file = "client.key"},
+                 .connect_timeout = 500ms});
+  EXPECT_THROW(client.execute({"READ"}), Error);
+}
+
 TEST(ClientTest, ReportsWrongPassword) {
   const FakeNode node(reply_with("-WRONGPASS invalid password\r\n"));
   const ClientOptions options{.addresses = {node.get_address()}, .user = "a", .password = "b"};

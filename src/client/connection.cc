@@ -60,7 +60,8 @@ class AsioConnection final : public Connection {
     const Clock::time_point deadline = Clock::now() + options.connect_timeout;
     const HostAndPort endpoint = split_address_or_throw(address_);
     const TlsOptions& tls = options.tls;
-    if (tls.enabled || !tls.ca_file.empty() || !tls.certificate_file.empty()) {
+    if (tls.enabled || !tls.ca_file.empty() || !tls.certificate_file.empty() ||
+        !tls.key_file.empty()) {
       tls_context_ = create_tls_context(tls);
     }
     connect_socket(endpoint, deadline);
