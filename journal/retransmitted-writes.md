@@ -15,7 +15,7 @@ The node kept the connection, and took them for new commands.
 
 ## Fix
 
-- A node probes each client connection after 2 s of silence, and ends it once the other host has not answered for 5 s.
+- A node probes each client connection after 1 s of silence, and ends it after 6 s.
   Later bytes then get a reset. A host that answers but does not read is unaffected, which rules out `TCP_USER_TIMEOUT`.
 - A node's listeners give up an incomplete handshake after 3 s, because its client may already have sent a write.
 - `packaging/haproxy.cfg` also probes its clients. HAProxy offers only `TCP_USER_TIMEOUT`, so it also disconnects
@@ -28,7 +28,8 @@ Linux doubles its retransmission delay from 200 ms, so after a shorter partition
 
 `test_client_partitions.py` cuts each of the three links, with and without a lost reply, and kills a tool.
 
-A partition of 5 s now costs a client its connection. An idle connection takes two small packets every 2 s.
+A partition of 4 to 6 s now costs a client its connection. An idle connection takes two small packets every second.
+With 2 s and 5 s, an independent test lost 85 of 200 idle connections in an outage of 3 s, which `test_connections_outlast_a_short_partition` now covers.
 
 ## Open
 
@@ -38,5 +39,5 @@ An independent test of the fix found the handshake case, and three that remain. 
 | Case | Why the receiving host keeps the connection |
 |---|---|
 | The link drops only large packets. | Its probes are answered, so the client looks idle. |
-| The client has left replies unread for seconds before the partition. | Linux replaces keepalive probes with window probes, whose interval doubles. Closing such connections after 5 s would break slow readers. |
+| The client has left replies unread for seconds before the partition. | Linux replaces keepalive probes with window probes, whose interval doubles. Closing such connections after 6 s would break slow readers. |
 | The partition starts within a handshake with HAProxy. | That machine's `net.ipv4.tcp_synack_retries` allows 63 s. |

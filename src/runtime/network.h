@@ -39,7 +39,7 @@ class Stream {
   virtual bool has_unacknowledged_output() const { return false; }
 
   // Probes the remote host, and ends the stream once it has not answered for `timeout`, which must
-  // exceed 2 s. Input that arrives later is rejected. The stream cannot be transferred afterwards.
+  // exceed 1 s. Input that arrives later is rejected. The stream cannot be transferred afterwards.
   virtual void set_remote_host_timeout(Duration /*timeout*/) {}
 
   // The shortest round trip that the transport protocol has measured recently; zero if unknown.

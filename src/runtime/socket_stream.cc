@@ -16,7 +16,7 @@
 namespace hivegraph {
 namespace {
 
-constexpr Duration keepalive_idle_time = 2s;
+constexpr Duration keepalive_idle_time = 1s;
 constexpr Duration keepalive_interval = 1s;
 
 IoResult get_socket_result(ssize_t size_bytes, IoResult::Wait wait) {

@@ -12,7 +12,7 @@ from faulty_cluster import FaultyCluster
 from harness import HOST, run_program, start_program, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 from network import apply_rules, has_dropped_packet
-from raw_client import encode_command
+from raw_client import RawClient, encode_command
 from test_rolling_restart import start_haproxy
 
 TABLE = "table ip client_partition"
@@ -67,6 +67,18 @@ def test_write_is_not_applied_after_a_partition(
         wait_until(lambda: count_queued_bytes(blocked_port) == 0, "the retransmissions have ended")
         time.sleep(1)
     assert node.connect().execute_command("EDGE.EXISTS", "follow", "OUT", 1, 2) == [1]
+
+
+def test_connections_outlast_a_short_partition(cluster: FaultyCluster) -> None:
+    with ExitStack() as cleanup:
+        clients = []
+        for _ in range(20):  # The partition meets each at another phase of its probes.
+            clients.append(cleanup.enter_context(RawClient(cluster.nodes[0])))
+            time.sleep(0.1)
+        with drop_matching_packets(f"tcp dport {cluster.nodes[0].port}"):
+            time.sleep(3)
+        time.sleep(3)
+        assert {client.execute_command("PING") for client in clients} == {b"+PONG\r\n"}
 
 
 UNDETECTED = expect_known_issue("the receiving host does not detect this partition")

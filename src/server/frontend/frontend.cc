@@ -10,7 +10,7 @@ namespace {
 
 constexpr Duration check_interval = 1s;
 // A write that a client's kernel retransmits after a longer partition would look new.
-constexpr Duration client_host_timeout = 5s;
+constexpr Duration client_host_timeout = 6s;
 constexpr size_t max_log_count_per_check = 5;
 
 }  // namespace
