@@ -19,7 +19,9 @@ def test_cold_cache_fails_no_conditional_write(create_cluster: Callable[..., Clu
     commands = [("KV.PUT", key, "value", "NX") for key in keys] * 25
     assert not any(execute_pipeline(client, commands))
     cluster.memory_mib = 128  # Keeps the cache cold.
-    cluster.nodes[0].restart()
+    # After a kill, the replay under the lower limit is a known issue of its own.
+    cluster.nodes[0].stop()
+    cluster.start()
     cluster.wait_until_healthy()
     with detect_known_issue(redis.ResponseError):
         execute_pipeline(cluster.connect(), commands)
