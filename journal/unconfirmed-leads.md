@@ -1,12 +1,21 @@
 # Leads that no test has confirmed
 
-Independent tests left these. Each comes from reading unless it gives an observation.
+Independent tests and reviews left these. Each comes from reading unless it gives an observation.
 
 | Area | Lead |
 |---|---|
 | Recovery | A replica that missed a merge into a recovered neighbor is saved as superseded. |
-| Restores | A voter's restart mark also ends when it commits an old entry. A lost route whose quorum is on other nodes needs `shard recover`. A lost history that ends in a freeze is not saved. A repair ends a loss without seeing a hidden edge type.
-| | The simulator's forks have no client writes, and it checks nothing in `superseded/`. A shard that elects a leader while the route of a lost merge covers it may stay fenced. |
-| | `test_writes_that_a_block_rollback_loses_can_be_printed` failed once on an overloaded machine, although all 13 shards were saved. The missing lines were not recorded, and 24 repeats passed. Without the test's 0.5 s pause it fails the same way, with the edges printed as `add` entries instead of rows. |
+| | One random run reverted 22 edges with status 0 beside overlapping damage. It was not repeated after the [fix of reordered writes](reordered-recovered-writes.md). |
+| | An earlier release's replica with an unapplied split can lose to one with fewer writes. |
+| | After its coordinator was killed, an immediate second `shard recover` was refused, and a third succeeded. |
+| Restores | A lost route whose quorum is on other nodes needs `shard recover`. So may a shard that waits for an emptied member. |
+| | A delayed reply could mark a shard's history as verified. Two restores of one node hid no fork in 128 scenarios. |
+| | For 1 s after a recovery at new addresses, `status` listed the old ones. |
+| | The simulator's forks have no client writes, and it checks nothing in `superseded/`. |
+| | Seven of 66 recorded runs saved a superseded replica although no write was lost, one of them without any restore. |
+| Elections | On saturated CPUs, shards twice had no reachable leader for 5 to 12 s after their nodes had returned. |
 | Storage, repair | [Several observations near capacity](failures-near-capacity.md) did not repeat. |
-| Tools | `verify` counts its 60 s of retries from the first failure, and can wait 1,000 s for a replica that reports no checksum. |
+| | The first checkpoint after a start can be partial on a nearly full disk. |
+| Requests | A write-only connection once got `OVERLOADED` at 128 MiB. That did not repeat in 1.05M adds. |
+| Clients | `RoutingClient` refreshes its routes only through the configured addresses, and does not learn the cluster's ID. |
+| | The `KV` writes of `replay_changes.py` have no deadline. |
