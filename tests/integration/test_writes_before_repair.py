@@ -8,6 +8,7 @@ import pytest
 import redis
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline
+from known_issues import detect_known_issue, expect_known_issue
 
 Edge = tuple[int, int]
 
@@ -149,6 +150,17 @@ def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     import_edges(two_nodes, "follow", EDGES)
     lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
     assert export_edges(two_nodes, "follow") == EDGES
+
+
+@expect_known_issue("`status` does not show that a repair is due after a loss")
+def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -> None:
+    assert "repair" not in two_nodes.run("status").stdout.lower()
+    lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
+    assert list_loss_phases(two_nodes) == {b"unrepaired"}
+    output = two_nodes.run("status", check=False).stdout
+    assert output
+    with detect_known_issue():
+        assert "repair" in output.lower()
 
 
 @pytest.mark.parametrize("cursor", ["", "1", "zz", "00" * 40])
