@@ -10,7 +10,8 @@ With one node of each release and one replica, the repair deleted 83 of 83 such 
 
 That release does leave a trace: its store has a flag if it was ever a copy. A node that opens such a store below cluster
 version 5 marks its replicas. The mark follows splits, snapshots and recoveries. After the upgrade, a marked leader records a
-presumed loss, unless its shard has a record or has seen a repair. The range then stores tombstones and is not trusted as an
+presumed loss, unless its shard has a record, or has seen a repair or
+[a removal without a tombstone](late-presumed-loss.md). The range then stores tombstones and is not trusted as an
 index. A presumed loss proves no reverse link stale, because the copy can be years old.
 
 Dropping all loss terms below version 5 would be simpler, but removals after the upgrade would leave no tombstones.

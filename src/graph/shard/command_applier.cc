@@ -211,6 +211,8 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
     const Tombstone tombstone{loss->id, intent.version};
     put_value(get_tombstone_key(intent.edge).view(),
               header.uses_add_records != 0 ? view_bytes(tombstone) : "1");
+  } else if (header.uses_add_records != 0) {
+    state_.loss_set.has_removal_without_tombstone = true;
   }
   return outcome;
 }

@@ -106,9 +106,9 @@ void Coordinator::receive_write(const kv::Request& request) {
   propose_confirmations();
   const std::string_view payload =
       step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
+  // This cannot depend on `loss_set`: a proposed loss record can apply before this command.
   const bool uses_add_records =
       step == WriteStep::Begin &&
-      std::ranges::count(state_.loss_set.losses, LossPhase::Unrepaired, &Loss::phase) > 0 &&
       context_.common.endpoint.get_cluster_version() >= add_record_version;
   if (!request.is_retry && !uses_add_records) {
     state_.shard.propose_command(payload, &request.responder);

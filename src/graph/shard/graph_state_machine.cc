@@ -125,6 +125,8 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
   state_.loss_set.repair_version =
       std::min(state_.loss_set.repair_version, other.state_.loss_set.repair_version);
+  state_.loss_set.has_removal_without_tombstone |=
+      other.state_.loss_set.has_removal_without_tombstone;
   state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());

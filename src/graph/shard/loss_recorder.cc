@@ -7,11 +7,12 @@
 namespace hivegraph::graph {
 namespace {
 
-// Any record or repair is later than a presumed loss, and covers it.
+// Any record or repair is later than a presumed loss, and covers it. If an earlier leader presumed
+// none and accepted a removal, a record would make the repair undo that removal.
 bool needs_loss_record(const ShardState& state) {
   return state.shard.has_unrecorded_loss() ||
          (state.shard.has_presumed_loss() && state.loss_set.losses.empty() &&
-          state.loss_set.repair_version == 0);
+          state.loss_set.repair_version == 0 && !state.loss_set.has_removal_without_tombstone);
 }
 
 }  // namespace

@@ -13,7 +13,8 @@ KeyRange intersect_ranges(const KeyRange& first, const KeyRange& second) {
 }  // namespace
 
 LossSet LossSet::select_losses(const KeyRange& range) const {
-  LossSet selected{.repair_version = repair_version};
+  LossSet selected{.repair_version = repair_version,
+                   .has_removal_without_tombstone = has_removal_without_tombstone};
   for (const Loss& loss : losses) {
     selected.append_loss(
         {intersect_ranges(loss.range, range), loss.id, loss.phase, loss.is_presumed});

@@ -16,6 +16,8 @@ struct LossSet {
   // A repair had resolved every edge at this version, so no link of the shard is left over from an
   // earlier removal. A restore can bring back the tombstone of such a removal.
   uint64_t repair_version = 0;
+  // A removal at `add_record_version` or later has left no tombstone.
+  bool has_removal_without_tombstone = false;
 
   // Returns the parts of the losses that lie in `range`.
   LossSet select_losses(const KeyRange& range) const;
