@@ -5,6 +5,7 @@
 #include "kv/offline_replay.h"
 #include "kv/persistence/record_copies.h"
 #include "kv/reactor_store.h"
+#include "kv/replica/forced_recovery.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -84,11 +85,7 @@ class RecoveredNodeStore final : public NodeStore {
   }
 
   void summarize_record(const ReplicaRecord& record) {
-    if (record.state) recovered_time_ = std::max(recovered_time_, record.state->shard_time);
-    for (const raft::Entry& entry : record.raft.entries) {
-      if (entry.kind != raft::EntryKind::Command) continue;
-      recovered_time_ = std::max(recovered_time_, parse_entry_payload(*entry.payload).stamp);
-    }
+    recovered_time_ = std::max(recovered_time_, get_max_cluster_time(record));
     for (const raft::Member& member : record.raft.configuration.members) {
       if (member.peer.replica != record.name.replica) recovered_peers_.insert(member.peer.node);
     }

@@ -137,6 +137,36 @@ TEST_F(RecoveryTest, ClusterResumesAfterEveryNodeHasRetiredItsStore) {
   expect_all_keys("old");
 }
 
+TEST_F(RecoveryTest, WritesDoNotExpireAfterARecoveryFromRetiredStores) {
+  create_loaded_cluster();
+  simulation_.run_for(2min);
+  put_all_keys("later");
+  for (const size_t index : {0, 1, 2}) {
+    crash_node(index);
+    invalidate_store(index);
+  }
+  for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_GT(recover_shards(1), 0);
+  for (const size_t index : {0, 1, 2}) ASSERT_EQ(put_value(index, "key", "new"), absl::OkStatus());
+  expect_all_keys("later");
+}
+
+TEST_F(RecoveryTest, WritesDoNotExpireAfterRetiredLogsExtendALaggingReplica) {
+  options_.store.checkpoint_interval = 1h;
+  create_loaded_cluster();
+  crash_node(2);
+  simulation_.run_for(2min);
+  put_all_keys("later");
+  for (const size_t index : {0, 1}) crash_node(index);
+  get_disk(0).corrupt_rows("/data", {"a", "n"}, /*is_known=*/true);
+  invalidate_store(0);
+  for (const size_t index : {0, 2}) start_node(index);
+  simulation_.run_for(5s);
+  ASSERT_GT(recover_shards(2), 0);
+  ASSERT_EQ(put_value(2, "key", "new"), absl::OkStatus());
+  expect_all_keys("later", 2);
+}
+
 TEST_F(RecoveryTest, ClusterResumesFromRetiredStoresWithoutIdentityFiles) {
   create_loaded_cluster();
   for (const size_t index : {0, 1, 2}) {

@@ -311,6 +311,9 @@ Task<> ReplicaReplacer::install_initial_replicas(std::vector<ShardDescriptor> de
 }
 
 Replica& ReplicaReplacer::add_replica(ReplicaRecord record, std::string_view machine_state) {
+  // State or entries from a retired store can be ahead of every running node's cluster time, and
+  // the shard rejects each write whose expiry precedes its shard time.
+  context_.endpoint.observe_cluster_time(get_max_cluster_time(record));
   Replica& replica = replicas_.add_replica(std::make_unique<Replica>(
       context_, host_, std::move(record), machine_state, context_.cache.advance_generation()));
   // An election would change the position by which a recovery ranks it.

@@ -93,4 +93,13 @@ raft::Position get_last_position(const ReplicaRecord& record) {
   return record.raft.entries.empty() ? record.raft.base : record.raft.entries.back().position;
 }
 
+ClusterTime get_max_cluster_time(const ReplicaRecord& record) {
+  ClusterTime max_time = record.state ? record.state->shard_time : ClusterTime();
+  for (const raft::Entry& entry : record.raft.entries) {
+    if (entry.kind != raft::EntryKind::Command) continue;
+    max_time = std::max(max_time, parse_entry_payload(*entry.payload).stamp);
+  }
+  return max_time;
+}
+
 }  // namespace hivegraph::kv

@@ -43,6 +43,9 @@ bool is_range_change(const raft::Entry& entry);
 
 raft::Position get_last_position(const ReplicaRecord& record);
 
+// Returns the shard time that `record` has after applying all of its entries.
+ClusterTime get_max_cluster_time(const ReplicaRecord& record);
+
 // Returns a replica that commits the log of `source`, which must have no split or merge, and then
 // splits into `recovery.shards`.
 ReplicaRecord create_recovered_record(ReplicaRecord source, const ForcedRecovery& recovery,
