@@ -1,4 +1,4 @@
-// Writes that a leader accepts before the shard has applied a loss record.
+// Repairs of edges whose last write precedes the latest loss record of their index entry.
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
@@ -83,6 +83,38 @@ TEST_F(LateLossRecordTest, RepairKeepsRemovalThatFollowsProposedRecord) {
   visit_result(expect_ok, &GraphService::end_repair, reverse_start, uint64_t{0});
   defer_index_loss_record();
   EXPECT_FALSE(remove_edge(edge).value());
+  visit_result(expect_ok, &GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(LateLossRecordTest, MergeKeepsRepairVersionOfEachRange) {
+  const std::string start_key(get_edge_key(edge, time_ms + 1, SectionKind::Reverse).view());
+  split_shard(start_key);
+  split_shard(get_edge_key(edge, time_ms - 1, SectionKind::Reverse).view());
+  restart_with_flag(index_start, &TestShard::has_lost_writes);
+  EXPECT_FALSE(remove_edge(edge).value());
+  simulation.run_for(1s);
+  // The link now represents an add after this repair, and the tombstone one from an older snapshot.
+  visit_result(expect_ok, &GraphService::end_repair, start_key, uint64_t{0});
+  restart_with_flag(index_start, &TestShard::has_lost_writes);
+
+  merge_with_next(find_shard(start_key));
+  merge_with_next(find_shard(reverse_start));
+  restart_with_flag(reverse_start, &TestShard::has_lost_writes);
+  split_shard(start_key);
+  visit_result(expect_ok, &GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_F(LateLossRecordTest, MergeDoesNotExtendRepairVersion) {
+  split_shard(get_edge_key(edge, time_ms + 1, SectionKind::Reverse).view());
+  restart_with_flag(index_start, &TestShard::has_lost_writes);
+  EXPECT_FALSE(remove_edge(edge).value());
+  simulation.run_for(1s);
+  visit_result(expect_ok, &GraphService::end_repair, reverse_start, uint64_t{0});
+  restart_with_flag(index_start, &TestShard::has_lost_writes);
+
+  merge_with_next(find_shard(reverse_start));
   visit_result(expect_ok, &GraphService::repair_edge, edge, time_ms);
   expect_edge_time(edge, std::nullopt);
 }

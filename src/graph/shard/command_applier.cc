@@ -100,12 +100,13 @@ void CommandApplier::claim_type(const WriteHeader& header, const kv::Responder* 
 void CommandApplier::update_loss(const LossUpdate& update) {
   if (update.sets_repair_version) {
     state_.loss_set.repair_version = get_version_after(progress_.expiry_watermark);
+    state_.loss_set.repaired_ranges.clear();
     return;
   }
   if (update.loss.phase == LossPhase::Unrepaired) {
     // A recovery can apply the command to a part of the range that it was proposed for.
-    state_.loss_set =
-        LossSet{{update.loss}, state_.loss_set.repair_version}.select_losses(storage_.range);
+    state_.loss_set.losses = {update.loss};
+    state_.loss_set = state_.loss_set.select_losses(storage_.range);
     state_.shard.record_loss();
     return;
   }

@@ -122,11 +122,8 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   state_.last_version = std::max(state_.last_version, other.state_.last_version);
   const auto& holder_keys = other.state_.seals.holder_keys;
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
-  for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
-  state_.loss_set.repair_version =
-      std::min(state_.loss_set.repair_version, other.state_.loss_set.repair_version);
-  state_.loss_set.has_removal_without_tombstone |=
-      other.state_.loss_set.has_removal_without_tombstone;
+  const KeyRange left_range{state_.shard.get_descriptor().range.start, right_range.start};
+  state_.loss_set.merge_losses(left_range, other.state_.loss_set, right_range);
   state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());

@@ -43,7 +43,7 @@ kv::Progress LossRecorder::read_losses(const kv::Request& request) {
   if (const std::string_view key = request.payload.substr(sizeof(ReadKind)); !key.empty()) {
     const std::optional<std::string_view> record = state_.shard.get_data().find(key);
     if (!record) return kv::Progress::Blocked;
-    page.add_version = std::max(state_.loss_set.repair_version,
+    page.add_version = std::max(state_.loss_set.get_repair_version(key),
                                 record->empty() ? 0 : load_value<uint64_t>(record->data()));
   }
   state_.shard.send_reply(request.responder, encode(page));

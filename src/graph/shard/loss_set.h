@@ -6,6 +6,12 @@
 
 namespace hivegraph::graph {
 
+// A part of a merged shard whose repair version exceeds LossSet::repair_version.
+struct RepairedRange {
+  KeyRange range;
+  uint64_t version = 0;
+};
+
 // The replicated losses of a shard. They belong to key ranges, so that a merge does not extend
 // them.
 //
@@ -18,7 +24,12 @@ struct LossSet {
   uint64_t repair_version = 0;
   // A removal at `add_record_version` or later has left no tombstone.
   bool has_removal_without_tombstone = false;
+  std::vector<RepairedRange> repaired_ranges;  // Disjoint, in key order.
 
+  uint64_t get_repair_version(std::string_view key) const;
+  // Adds `right`, the set of `right_range`, to this set of `left_range`. Each key keeps its loss
+  // and its repair version.
+  void merge_losses(const KeyRange& left_range, const LossSet& right, const KeyRange& right_range);
   // Returns the parts of the losses that lie in `range`.
   LossSet select_losses(const KeyRange& range) const;
   // `loss` must follow all others. It is ignored if its range is empty.
