@@ -1,4 +1,6 @@
 // Repairs of edges whose last write precedes the latest loss record of their index entry.
+#include <gtest/gtest-spi.h>
+
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
@@ -117,6 +119,14 @@ TEST_F(LateLossRecordTest, MergeDoesNotExtendRepairVersion) {
   merge_with_next(find_shard(reverse_start));
   visit_result(expect_ok, &GraphService::repair_edge, edge, time_ms);
   expect_edge_time(edge, std::nullopt);
+}
+
+// Expected failure. A snapshot from a restored node of an earlier release has neither loss flag.
+TEST_F(LateLossRecordTest, RepairRestoresAddThatADecommissionedNodeHasLost) {
+  replace_leader(find_shard(index_start));
+  visit_result(expect_ok, &GraphService::repair_edge, edge, time_ms);
+  const bool is_restored = get_edge(edge).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
 }
 
 }  // namespace
