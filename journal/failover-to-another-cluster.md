@@ -14,3 +14,7 @@ no default is safe for them, because an application may be meant to follow its D
 Using only the discovered addresses made `backup` fail after 60 s although a node of its `--address` list had returned,
 which an independent test saw twice. As every connection now checks the ID, the given addresses follow the discovered ones
 again. The test is `test_backup_fails_over_to_an_address_that_was_down_at_its_start`.
+
+A further test found that `import` then exited with `NOAUTH` during an outage if the other cluster had a users file. A client with
+a cluster ID now skips a node that refuses its credentials. The cost: a revoked password ends a data tool at once only if every
+address refuses it, and otherwise after the retry timeout. The test is `test_import_skips_another_cluster_that_requires_a_password`.

@@ -17,6 +17,10 @@ Trying all 1,024 indexes would need no change of the backup, but takes a million
 types still get hashed IDs, because only those are recorded with their names in the graph's shards.
 The test is `test_cursor_outlives_a_restore` in `tests/faults/test_edge_type_faults.py`. Earlier releases ignore the field.
 
+A further test found that `restore` then stopped midway below cluster version 5, which has no `INDEX`. If the cluster refuses the
+index, `restore` now creates the type without it, and the type's earlier cursors can get an error. The test is
+`test_restore_omits_a_type_index_that_the_cluster_refuses`.
+
 ## Still open
 
 If the name of a type with an index as its ID has the same hash as a newer type's, `restore` gives it the newer type's ID,

@@ -205,8 +205,9 @@ void Client::connect() {
       return;
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
-      // Unlike the password, a certificate belongs to one node.
-      if (code == ErrorCode::AccessDenied && !connection_) {
+      // Unlike the password, a certificate belongs to one node. A node that refuses the password
+      // does not report its `cluster_id`, so it can belong to another cluster.
+      if (code == ErrorCode::AccessDenied && (!connection_ || !options_.cluster_id.empty())) {
         ++untrusted_count;
       } else if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) {
         throw;

@@ -174,6 +174,26 @@ def test_restore_whose_claim_is_taken_over_does_not_start_after_a_retry(
     assert "another restore" in result.stderr
 
 
+def test_restore_omits_a_type_index_that_the_cluster_refuses(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    source, target = (start_cluster(1, replica_count=1) for _ in range(2))
+    source.connect().execute_command("EDGE.CREATETYPE", "indexed", "INDEX", 20)
+    source.connect().execute_command("EDGE.ADD", "indexed", 1, 2, "TIME", 5)
+    source.run("backup", tmp_path)
+
+    # The node then answers ERR, as it does to any INDEX below cluster version 5.
+    def assign_index_to_other_type(data: bytes) -> bool:
+        if b"INDEX" in data:
+            target.connect().execute_command("EDGE.CREATETYPE", "other", "INDEX", 20)
+        return True
+
+    with start_proxy(target.nodes[0].port, assign_index_to_other_type) as port:
+        run_hivegraph("restore", tmp_path, "--address", f"{HOST}:{port}")
+    assert export_edges(target, "other") == {}
+    assert export_edges(target, "indexed") == {(1, 2): (5, b"")}
+
+
 def test_backup_fails_over_to_an_address_that_was_down_at_its_start(
     cluster: Cluster, tmp_path: Path
 ) -> None:
@@ -291,6 +311,23 @@ def test_import_does_not_fail_over_to_another_cluster(start_cluster):
     with interrupt_import(cluster, f"{cluster.get_addresses()},{other_cluster.get_addresses()}"):
         pass
     assert len(export_edges(other_cluster, "follow")) == 0
+
+
+def test_import_skips_another_cluster_that_requires_a_password(
+    start_cluster: Callable[..., Cluster], tmp_path: Path
+) -> None:
+    cluster, other_cluster = (start_cluster(1, replica_count=1) for _ in range(2))
+    users_argument, secret_path = f"--users-file={tmp_path / 'users'}", tmp_path / "secret"
+    secret_path.touch(mode=0o600)
+    secret_path.write_text("0123456789" * 4)
+    run_hivegraph(
+        "user", "add", "operator", "--role=admin", users_argument, "--password-file", secret_path
+    )
+    [other_node] = other_cluster.nodes
+    other_node.extra_arguments = [users_argument, "--peer-secret-file", secret_path]
+    other_node.restart()
+    with interrupt_import(cluster, f"{cluster.get_addresses()},{other_node.address}"):
+        pass
 
 
 def test_import_waits_while_its_address_belongs_to_another_cluster(start_cluster):

@@ -94,12 +94,18 @@ absl::Status record_restore_start(ClientPool& pool, const std::string& checksum)
 }
 
 void create_edge_type(client::Client& client, const EdgeTypeBackup& edge_type) {
-  client::Command command = {"EDGE.CREATETYPE", edge_type.name};
   const auto has_index = [&](const auto& entry) { return entry.second == edge_type.index; };
   if (edge_type.index && std::ranges::none_of(read_type_indexes(client), has_index)) {
-    command.insert(command.end(), {"INDEX", std::to_string(*edge_type.index)});
+    try {
+      client.execute({"EDGE.CREATETYPE", edge_type.name, "INDEX", std::to_string(*edge_type.index)},
+                     client::Retry::Always);
+      return;
+    } catch (const client::Error& error) {
+      // A cluster below version 5 refuses INDEX, which only earlier cursors depend on.
+      if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
+    }
   }
-  client.execute(command, client::Retry::Always);
+  client.execute({"EDGE.CREATETYPE", edge_type.name}, client::Retry::Always);
 }
 
 absl::Status restore_edges(ClientPool& pool, const fs::path& directory,
