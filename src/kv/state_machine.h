@@ -163,6 +163,9 @@ class StateMachine {
   // or load. A result that is not strictly inside the range cancels the split. Commands already
   // proposed apply before the split, so split() must accept the key in any later state.
   virtual std::string choose_split_key(std::string_view key) { return std::string(key); }
+  // Returns true to postpone the splits by size, by load and by request_split(). It must become
+  // false within seconds. split() can still be called.
+  virtual bool should_defer_split() const { return false; }
   // Merge policy. Two adjacent shards merge only if their total size is below the limit of each.
   virtual size_t get_merge_limit_bytes(size_t default_limit_bytes) { return default_limit_bytes; }
 };

@@ -155,6 +155,23 @@ def test_split_burst_sends_a_slow_follower_few_snapshots(start_cluster):
     assert snapshot_count <= cluster.run_json("status", check=False)["shard_count"]
 
 
+def test_split_burst_uses_bounded_disk_space(start_cluster) -> None:
+    cluster = start_cluster({"split-link-count": 2048, "checkpoint-interval-ms": 500})
+    rows = "".join(f"{source},{HUB}\n" for source in range(200_000))
+
+    def check_disk_size_and_get_split_count() -> float:
+        assert sum_metric(cluster.nodes[:1], "hivegraph_engine_disk_bytes") < 320 * MEBIBYTE
+        return sum_metric(cluster.nodes[:1], "hivegraph_splits_total")
+
+    cluster.run("import", "-", "--type", "follow", input=rows)
+    wait_until(lambda: check_disk_size_and_get_split_count() >= 200_000 // 2048, "the hub splits")
+    # Checkpoints save the outcomes of the import until they expire.
+    end_time = time.monotonic() + 5
+    while time.monotonic() < end_time:
+        check_disk_size_and_get_split_count()
+        time.sleep(0.05)
+
+
 def test_churn_does_not_slow_reads_or_writes(start_cluster):
     client = start_cluster({}).connect()
     add_followers(client, HUB, range(1000))

@@ -100,7 +100,7 @@ kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& ri
     if (!restrict_intent(*intent, left_range)) state_.intents.erase_intent(*intent);
   }
   // Outcomes are not stored by key, so both halves keep all of them until they expire.
-  other.state_.outcomes.add_outcomes(state_.outcomes);
+  state_.outcomes.copy_for_split(other.state_.outcomes);
   other.state_.last_version = state_.last_version;
   other.state_.seals = state_.seals.select_seals(right_range);
   state_.seals = state_.seals.select_seals(left_range);

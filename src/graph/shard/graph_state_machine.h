@@ -50,6 +50,7 @@ class GraphStateMachine final : public kv::StateMachine {
   }
   KeyRange get_dependent_range(const KeyRange& range) const override;
   std::string choose_split_key(std::string_view key) override;
+  bool should_defer_split() const override { return state_.outcomes.has_reached_copy_limit(); }
   size_t get_merge_limit_bytes(size_t default_limit_bytes) override;
 
  private:

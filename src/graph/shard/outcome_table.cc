@@ -18,6 +18,7 @@ struct GenerationHeader {
 constexpr Duration generation_duration(1 << 28);  // 268 ms.
 // Fewer outcomes take less memory as slots.
 constexpr size_t min_batch_edge_count = 6;
+constexpr size_t split_copy_limit_bytes = 8 * mebibyte;
 
 ClusterTime get_generation_end(ClusterTime expiry) {
   constexpr Duration::rep mask = generation_duration.count() - 1;
@@ -212,6 +213,27 @@ void OutcomeTable::add_outcomes(OutcomeTable& other) {
   for (const auto& [id, batch] : other.batches_) {
     if (batches_.try_emplace(id, batch).first->second != batch) index_batch(*batch);
   }
+}
+
+bool OutcomeTable::has_split_copies() const {
+  return split_copies_ && next_expiry_ && *next_expiry_ <= split_copies_->expiry;
+}
+
+bool OutcomeTable::has_reached_copy_limit() const {
+  return has_split_copies() && split_copies_->size_bytes >= split_copy_limit_bytes;
+}
+
+void OutcomeTable::copy_for_split(OutcomeTable& right) {
+  right.add_outcomes(*this);
+  if (!has_split_copies()) split_copies_ = std::make_shared<SplitCopies>();
+  right.split_copies_ = split_copies_;
+  // Splits that ignore the limit must not defer the others indefinitely.
+  if (has_reached_copy_limit()) return;
+  for (const Generation* generation : list_generations()) {
+    split_copies_->size_bytes += generation->slots.size_bytes();
+    split_copies_->expiry = std::max(split_copies_->expiry, generation->end);
+  }
+  for (const auto& [id, batch] : batches_) split_copies_->size_bytes += batch->get_bytes().size();
 }
 
 void OutcomeTable::save_to(absl::Cord& output) {

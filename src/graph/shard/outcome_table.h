@@ -56,6 +56,13 @@ class OutcomeTable {
   // Adds the outcomes of `other`, with which it then shares memory.
   void add_outcomes(OutcomeTable& other);
 
+  // Adds all outcomes to `right`. They share memory, but each table saves them separately, so their
+  // size counts toward a limit that is common to all tables with those outcomes.
+  void copy_for_split(OutcomeTable& right);
+  // Stays true until this table has removed the outcomes that reached the limit. The count is
+  // neither saved nor replicated, so the result must not affect how a command applies.
+  bool has_reached_copy_limit() const;
+
   void save_to(absl::Cord& output);
   void load_from(ByteReader& input);
 
@@ -77,6 +84,11 @@ class OutcomeTable {
     std::shared_ptr<void> memory_charge;
   };
 
+  struct SplitCopies {
+    size_t size_bytes = 0;
+    ClusterTime expiry;  // The end of the newest generation that was copied below the limit.
+  };
+
   static Slot make_slot(const OutcomeKey& key, Outcome outcome);
   static size_t get_home_index(Slots slots, const Slot& slot);
   static Slot& find_slot(Slots slots, const Slot& slot);
@@ -92,6 +104,7 @@ class OutcomeTable {
   void allocate_slots(Generation& generation, size_t slot_count);
   void reserve_slots(Generation& generation, size_t added_count);
   void remove_oldest_generation();
+  bool has_split_copies() const;
 
   OutcomeBatch& open_batch(const OutcomeBatch::Id& id, size_t capacity_bytes);
   void index_batch(const OutcomeBatch& batch);
@@ -106,6 +119,7 @@ class OutcomeTable {
   absl::btree_map<OutcomeBatch::Id, std::shared_ptr<OutcomeBatch>> batches_;
   std::deque<Generation> older_generations_;  // Oldest first.
   std::shared_ptr<size_t> total_size_bytes_;
+  std::shared_ptr<SplitCopies> split_copies_;  // Null before the first split.
 };
 
 }  // namespace hivegraph::graph

@@ -23,6 +23,36 @@ TEST(OutcomeTableTest, CountsMemorySharedBySplitOnceUntilBothHalvesExpire) {
   EXPECT_EQ(*total_size_bytes, 0);
 }
 
+TEST(OutcomeTableTest, SplitsShareCopyLimitUntilCopiedOutcomesExpire) {
+  const auto total_size_bytes = std::make_shared<size_t>();
+  OutcomeTable first(total_size_bytes);
+  OutcomeTable second(total_size_bytes);
+  OutcomeTable third(total_size_bytes);
+  OutcomeTable fourth(total_size_bytes);
+  OutcomeTable fifth(total_size_bytes);
+  for (uint64_t sequence = 0; *total_size_bytes < 4 * mebibyte; ++sequence) {
+    first.record_outcome({ClusterTime(1s), sequence}, Outcome::Applied);
+  }
+  first.copy_for_split(second);
+  EXPECT_FALSE(second.has_reached_copy_limit());
+  second.copy_for_split(third);
+  EXPECT_TRUE(first.has_reached_copy_limit());
+  EXPECT_TRUE(third.has_reached_copy_limit());
+
+  // A split above the limit copies all outcomes and does not extend the deferral.
+  const OutcomeKey later_key{ClusterTime(3s)};
+  third.record_outcome(later_key, Outcome::Applied);
+  third.copy_for_split(fourth);
+  EXPECT_TRUE(fourth.has_reached_copy_limit());
+  fourth.remove_expired(ClusterTime(2s));
+  EXPECT_FALSE(fourth.has_reached_copy_limit());
+
+  fourth.copy_for_split(fifth);
+  EXPECT_EQ(fifth.find_outcome(later_key), Outcome::Applied);
+  EXPECT_FALSE(fifth.has_reached_copy_limit());
+  EXPECT_TRUE(third.has_reached_copy_limit());
+}
+
 class OutcomeBatchTest : public testing::TestWithParam<WriteStep> {
  protected:
   static constexpr uint32_t edge_count = 1000;

@@ -74,6 +74,7 @@ std::string SplitController::choose_load_split_key() {
 // A follower that misses a split needs a snapshot of each half, so splits wait for it, within
 // limits.
 bool SplitController::can_split() {
+  if (replica_.get_state_machine().should_defer_split()) return false;
   return runner_.list_lagging_nodes().empty() ||
          replica_.get_state().size_bytes > 2 * get_split_size_bytes();
 }
