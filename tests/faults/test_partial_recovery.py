@@ -1,6 +1,7 @@
 """`shard recover` with damaged tables, logs and change files."""
 
 import random
+import re
 import secrets
 import time
 from collections.abc import Callable, Iterable
@@ -34,6 +35,13 @@ def overwrite_value(paths: Iterable[Path], value: str) -> None:
                 file.write(b"?" * len(part))
             damaged_count += 1
     assert damaged_count > 0
+
+
+def list_data_tables(directory: Path) -> list[Path]:
+    """Omits the replicas' records, which repeat the properties of writes in progress."""
+    return [
+        path for path in directory.glob("*.sst") if not re.search(b"[xy]r", path.read_bytes()[:16])
+    ]
 
 
 def recover_shards(cluster: Cluster) -> int:
@@ -75,7 +83,7 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
         directory = node.data_directory / "store/engine"
         wait_until(
             lambda directory=directory, value=value: any(
-                value[:16].encode() in path.read_bytes() for path in directory.glob("*.sst")
+                value[:16].encode() in path.read_bytes() for path in list_data_tables(directory)
             ),
             "a table holds the value",
         )
@@ -93,7 +101,7 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     for node in cluster.nodes:
         node.kill()
     for node, value in zip(cluster.nodes, damaged_values, strict=False):
-        overwrite_value((node.data_directory / "store/engine").glob("*.sst"), value)
+        overwrite_value(list_data_tables(node.data_directory / "store/engine"), value)
     cluster.start()
     wait_until(
         lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
