@@ -11,4 +11,4 @@ A node whose store is a copy now sends its cached routes to the metadata shard o
 records. The lost split is then unavailable on every node until `shard recover`, which is the next step of a restore.
 Each restored node makes every node fetch the metadata again; that is unmeasured.
 
-The test is `tests/cluster/restored_metadata_test.cc`.
+The test is `tests/cluster/restored_metadata_test.cc`. It checks the node's route, because its reads succeed without the fix too.

@@ -20,4 +20,4 @@ An independent test of the data tools suspected both from the code.
 | Defect | Fix | Test |
 |---|---|---|
 | The 60 s of retries included a running comparison, so a second failure a minute after the first ended `verify`. | A wait that `should_keep_waiting` confirmed no longer counts, unless it ends with an error reply. | `ClientTest.ConfirmedWaitDoesNotCountTowardRetryTimeout` |
-| A live replica that reported no checksum was given 50 attempts of 20 s. | No attempt starts more than 60 s after the first failed one. | `ReplicaComparisonTest.FailsWithinTwoMinutesIfAReplicaReportsNoChecksum` |
+| A live replica that reported no checksum was given 50 attempts of 20 s. | No attempt starts more than 60 s after the first failed one. | `ReplicaComparisonTest.StopsRetryingIfALiveReplicaAppliesNoEntry` |

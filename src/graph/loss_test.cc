@@ -99,6 +99,48 @@ TEST_F(LossTest, LeaderPresumesNoLossAfterARepair) {
   EXPECT_TRUE(call_service<LossPage>(&GraphService::read_losses, index_start)->losses.empty());
 }
 
+TEST_F(LossTest, RepairKeepsRemovalThatFollowsAPresumedLoss) {
+  erase_forward_list();
+  report_loss(index_start, /*is_presumed=*/true);
+  EXPECT_FALSE(remove_edge(edge).value());
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(LossTest, PresumedLossDoesNotReplaceARecordedLoss) {
+  report_loss(index_start);
+  const uint64_t expected_id = read_index_loss().id;
+  report_loss(index_start, /*is_presumed=*/true);
+  EXPECT_EQ(read_index_loss().id, expected_id);
+}
+
+TEST_F(LossTest, LossRecordKeepsTheRepairVersion) {
+  report_loss(index_start);
+  EXPECT_TRUE(remove_edge(edge).value());
+  simulation.run_for(1s);
+  // This add leaves no add record, as if a repair had deleted the tombstone.
+  network.cluster_version = add_record_version - 1;
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  network.cluster_version = add_record_version;
+  simulation.run_for(1s);
+  expect_success(&GraphService::end_repair, reverse_start, uint64_t{0});
+  erase_forward_list();
+  report_loss(index_start);
+  report_loss(reverse_start);
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, time_ms);
+}
+
+TEST_F(LossTest, RepairKeepsRemovalAfterTheLatestLossDespiteClockSkew) {
+  find_shard(reverse_start).shard_time += 2s;
+  expect_success(&GraphService::end_repair, reverse_start, uint64_t{0});
+  erase_forward_list();
+  report_loss(index_start);
+  EXPECT_FALSE(remove_edge(edge).value());
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  expect_edge_time(edge, std::nullopt);
+}
+
 TEST_F(LossTest, RepairKeepsAddThatFollowsRemoval) {
   erase_forward_list();
   report_loss(index_start);

@@ -50,6 +50,24 @@ TEST(RecoveryTest, MostRecentLogWinsWhenAllDisksAreCopies) {
   }
 }
 
+TEST(RecoveryTest, OnlyARestoredMajorityNeedsConfirmation) {
+  for (const int restored_count : {1, 2, 3}) {
+    SCOPED_TRACE(restored_count);
+    TestGroup group(3, 3);
+    group.confirms_configurations = false;
+    group.elect_first_node();
+    for (int node = 0; node < restored_count; ++node) {
+      group.copy_disk(node);
+      group.restore_disk(node);
+    }
+    group.run_for(5s);
+    for (int node = 0; node < restored_count; ++node) {
+      EXPECT_EQ(group.get_raft(node).needs_confirmation(), restored_count > 1);
+      EXPECT_EQ(group.is_quarantined(node), restored_count > 1);
+    }
+  }
+}
+
 TEST(RecoveryTest, EachVoterOfARestoredMajorityHasTheLossTermOfTheIntactLog) {
   TestGroup group(3, 3);
   group.elect_first_node();

@@ -84,6 +84,7 @@ class TestGroup {
   Duration sync_delay = 1ms;
   uint64_t loss_percent = 0;
   uint64_t duplicate_percent = 0;
+  bool confirms_configurations = true;  // Only those with several members.
   std::function<void(const Message&)> observe_message = [](const Message&) {};
 
  private:

@@ -59,8 +59,8 @@ bool TestGroup::run_until(Duration timeout, const std::function<bool()>& is_done
 
 void TestGroup::flush_output(int node) {
   // The group has no nodes beyond its replicas, so this replaces the survey of the cluster layer.
-  if (Raft& raft = get_raft(node);
-      raft.needs_confirmation() && raft.get_unconfirmed_configuration().members.size() > 1) {
+  if (Raft& raft = get_raft(node); confirms_configurations && raft.needs_confirmation() &&
+                                   raft.get_unconfirmed_configuration().members.size() > 1) {
     raft.confirm_configuration();
   }
   const bool is_waiting = get_raft(node).is_waiting_leader();

@@ -3,6 +3,26 @@
 namespace hivegraph::cluster {
 namespace {
 
+// Its replica acknowledges entries, but applies none from the first command on.
+class BlockedStateMachine final : public kv::StateMachine {
+ public:
+  void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
+  kv::Progress apply_command(std::string_view /*command*/,
+                             const kv::Responder* /*responder*/) override {
+    return kv::Progress::Blocked;
+  }
+  absl::Cord save_state() override { return {}; }
+  void load_state(std::string_view /*state*/) override {}
+  kv::Progress split(std::string_view /*key*/, StateMachine& /*right*/) override {
+    return kv::Progress::Blocked;
+  }
+  kv::Progress merge(StateMachine& /*right*/) override { return kv::Progress::Blocked; }
+  kv::Progress execute_read(const kv::Request& /*request*/) override {
+    return kv::Progress::Blocked;
+  }
+  void receive_write(const kv::Request& /*request*/) override {}
+};
+
 using ReplicaComparisonTest = ClusterFixture;
 
 TEST_F(ReplicaComparisonTest, WaitsForSlowMove) {
@@ -49,6 +69,27 @@ TEST_F(ReplicaComparisonTest, FailsWithinTwoMinutesIfAReplicaReportsNoChecksum) 
   EXPECT_THAT(status.value_or(absl::OkStatus()).ToString(),
               testing::HasSubstr("did not report its checksum"));
   nodes_[voters.back()].machine.disk.set_stalled(false);
+}
+
+// Unlike a node with a stalled disk, this one does not lag, so each attempt waits for its timeout.
+TEST_F(ReplicaComparisonTest, StopsRetryingIfALiveReplicaAppliesNoEntry) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  crash_node(2);
+  simulation_.run_for(5s);
+  nodes_[2].options.store.key_spaces[kv::user_key_prefix] = [](kv::Shard& /*shard*/) {
+    return std::make_unique<BlockedStateMachine>();
+  };
+  start_node(2);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  ASSERT_EQ(put_value(0, "m", "value"), absl::OkStatus());
+  std::optional<absl::Status> status;
+  nodes_[0].node->get_administration(0).compare_shard(
+      find_shard("km").id, [&](const auto& comparison) { status = comparison.status(); });
+  // The retry timeout is 60 s, and the first and last attempts take 20 s each.
+  EXPECT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 101s));
+  EXPECT_THAT(status.value_or(absl::OkStatus()).ToString(),
+              testing::HasSubstr("did not report its checksum"));
 }
 
 }  // namespace

@@ -4,9 +4,10 @@
 namespace hivegraph::cluster {
 namespace {
 
-using RestoredMetadataTest = ClusterFixture;
+// The parameter is the number of metadata changes before the node with the lost split returns.
+class RestoredMetadataTest : public ClusterFixture, public testing::WithParamInterface<int> {};
 
-TEST_F(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
+TEST_P(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
   options_.is_balancing_enabled = false;
   create_cluster(3);
   add_nodes(1);
@@ -27,8 +28,11 @@ TEST_F(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
   simulation_.run_for(10s);
   crash_node(3);
   nodes_[3].machine.disk.restore_image(image_with_split, simulation::RestoreLevel::File);
-  // This change has a greater version than the lost split, so no node pulls the split.
-  ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, "new"), absl::OkStatus());
+  // Once a change has a greater version than the lost split, no node pulls the split.
+  for (int index = 0; index < GetParam(); ++index) {
+    const std::string name = fmt::format("new{}", index);
+    ASSERT_EQ(administer<absl::Status>(0, &Administration::create_name, name), absl::OkStatus());
+  }
   start_node(3);
   simulation_.run_for(5s);
   ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
@@ -37,7 +41,14 @@ TEST_F(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
             absl::OkStatus());
   ASSERT_TRUE(wait_until_healthy(60s));
   expect_all_keys("value", 3);
+  // Those reads can succeed although the node still has the route of the lost split.
+  const kv::Route* route = nodes_[3].node->get_router(0).get_routes().find_route("k\x10");
+  ASSERT_NE(route, nullptr);
+  const ShardId cached_shard = route->descriptor.id;
+  EXPECT_EQ(cached_shard, find_shard("k\x10").id);
 }
+
+INSTANTIATE_TEST_SUITE_P(ChangeCounts, RestoredMetadataTest, testing::Values(1, 10));
 
 }  // namespace
 }  // namespace hivegraph::cluster

@@ -157,6 +157,11 @@ TEST_F(SlowCatchUpTest, KnownIssueTransferDoesNotOvertakeFasterWrites) {
   EXPECT_LT(write_continuously(90s), 550ms);
   const bool is_lagging = has_lagging_node();
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_lagging), "is_lagging");
+  EXPECT_LT(write_continuously(2s), 50ms);
+  ASSERT_TRUE(simulation_.run_until([&] { return !has_lagging_node(); }, 600s));
+  EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  expect_all_rows();
 }
 
 TEST_F(SlowCatchUpTest, ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull) {
