@@ -35,17 +35,17 @@ TEST_P(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
   }
   start_node(3);
   simulation_.run_for(5s);
+  // The node has published the lost route, so the leader has superseded it.
+  const kv::Route* route = nodes_[3].node->get_router(0).get_routes().find_route("k\x10");
+  ASSERT_NE(route, nullptr);
+  const ShardId cached_shard = route->descriptor.id;
+  EXPECT_EQ(cached_shard, find_shard("k\x10").id);
   ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
                 0, &Administration::recover_shards)
                 .status(),
             absl::OkStatus());
   ASSERT_TRUE(wait_until_healthy(60s));
   expect_all_keys("value", 3);
-  // Those reads can succeed although the node still has the route of the lost split.
-  const kv::Route* route = nodes_[3].node->get_router(0).get_routes().find_route("k\x10");
-  ASSERT_NE(route, nullptr);
-  const ShardId cached_shard = route->descriptor.id;
-  EXPECT_EQ(cached_shard, find_shard("k\x10").id);
 }
 
 INSTANTIATE_TEST_SUITE_P(ChangeCounts, RestoredMetadataTest, testing::Values(1, 10));
