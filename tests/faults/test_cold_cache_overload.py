@@ -2,13 +2,17 @@
 
 from collections.abc import Callable
 
+import pytest
 import redis
 from harness import Cluster, execute_pipeline
 from known_issues import detect_known_issue, expect_known_issue
 
 
 @expect_known_issue("requests fail when their cache misses outlast the timeout", strict=False)
-def test_cold_cache_fails_no_conditional_write(create_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_cold_cache_fails_no_conditional_write(
+    create_cluster: Callable[..., Cluster], is_killed: bool
+) -> None:
     cluster = create_cluster(1, thread_count=1, memory_mib=2048)
     cluster.start()
     cluster.initialize(replica_count=1)
@@ -19,9 +23,13 @@ def test_cold_cache_fails_no_conditional_write(create_cluster: Callable[..., Clu
     commands = [("KV.PUT", key, "value", "NX") for key in keys] * 25
     assert not any(execute_pipeline(client, commands))
     cluster.memory_mib = 128  # Keeps the cache cold.
-    # After a kill, the replay under the lower limit is a known issue of its own.
-    cluster.nodes[0].stop()
-    cluster.start()
+    if is_killed:
+        # The slow replay under the lower limit is a known issue of its own.
+        with detect_known_issue(TimeoutError):
+            cluster.nodes[0].restart()
+    else:
+        cluster.nodes[0].stop()
+        cluster.start()
     cluster.wait_until_healthy()
     with detect_known_issue(redis.ResponseError):
         execute_pipeline(cluster.connect(), commands)
