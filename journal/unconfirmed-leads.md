@@ -8,6 +8,8 @@ Independent tests and reviews left these. Each comes from reading unless it give
 | | One random run reverted 22 edges with status 0 beside overlapping damage. It was not repeated after the [fix of reordered writes](reordered-recovered-writes.md). |
 | | An earlier release's replica with an unapplied split can lose to one with fewer writes. |
 | | After its coordinator was killed, an immediate second `shard recover` was refused, and a third succeeded. |
+| | With both record tables damaged, a retired store's intact log was not used, and a lagging replica lost writes. |
+| | If every running node has retired its store, a recovery is not ordered after an earlier one that they never saw. |
 | Restores | A lost route whose quorum is on other nodes needs `shard recover`. So may a shard that waits for an emptied member. |
 | | A delayed reply could mark a shard's history as verified. Two restores of one node hid no fork in 128 scenarios. |
 | | For 1 s after a recovery at new addresses, `status` listed the old ones. |
@@ -16,6 +18,12 @@ Independent tests and reviews left these. Each comes from reading unless it give
 | Elections | On saturated CPUs, shards twice had no reachable leader for 5 to 12 s after their nodes had returned. |
 | Storage, repair | [Several observations near capacity](failures-near-capacity.md) did not repeat. |
 | | The first checkpoint after a start can be partial on a nearly full disk. |
-| Requests | A write-only connection once got `OVERLOADED` at 128 MiB. That did not repeat in 1.05M adds. |
+| | The limit on [copied outcomes](split-burst-disk-use.md) omits manual splits and `KV` shards, and the disk reserve omits outcomes. |
+| Edge repair | A tombstone that is written while a repair ends, and that a snapshot brings back, could delete a later add. |
+| | A shard that merges with one that has a loss record never records its own presumed loss. |
+| Requests | With 25% packet loss on one peer link for 20 s, about 40 writes failed. |
+| | A TLS handshake of 4 s expires its connection. A handshake with a SYN cookie has no 3 s limit. |
+| | `EDGE.TYPES` behind a long cluster change in one pipeline can get `UNAVAILABLE`. |
+| | A write-only connection once got `OVERLOADED` at 128 MiB. That did not repeat in 1.05M adds. |
 | Clients | `RoutingClient` refreshes its routes only through the configured addresses, and does not learn the cluster's ID. |
 | | The `KV` writes of `replay_changes.py` have no deadline. |

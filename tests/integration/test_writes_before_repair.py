@@ -144,6 +144,24 @@ def test_repair_ignores_tombstones_that_a_restore_brings_back(
     assert export_edges(cluster, "follow").keys() & {removed_edge, *kept_edges} == set(kept_edges)
 
 
+@expect_known_issue("a shard stores no tombstone for a removal before its own loss")
+def test_repair_keeps_removals_between_the_losses_of_target_and_source(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", EDGES)
+    lose_writes_of_first_node(
+        cluster, tmp_path / "first", lambda: remove_edges(cluster, list(EDGES))
+    )
+    remove_edges(cluster, list(EDGES))
+    cluster.nodes.reverse()
+    lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
+    cluster.run("verify", "--repair")
+    edges = export_edges(cluster, "follow")
+    with detect_known_issue():
+        assert not edges
+
+
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
