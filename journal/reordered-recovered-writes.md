@@ -18,6 +18,9 @@ writes. The replay therefore applied each write where it first appeared, missed 
 Such a replay no longer uses those numbers. It looks ahead in the log, through `CommandIndex`:
 
 - A write is skipped if its request appears again, unless either is a router's retry.
+- A write is also skipped if its edge had an open intent and its sender repeats it with the same arguments. An independent test of
+  recovery found this case: a write gets a new request ID after a `Busy` reply, which goes to bulk writes and to those queued for 50 ms.
+  `OpenIntentEstimator` tells such a retry from a repeated request. It counts the intents of intact lists from the greatest confirmed number.
 - An intent that a later command undoes stays open until then. That command is matched by edge, time and expiry.
 - Any confirmation finalizes all other intents.
 
@@ -26,12 +29,13 @@ Of two sources that reach the same position, one that skips no merge and continu
 ## Tests and cost
 
 `test_overlapping_writes_keep_their_order_beside_a_lost_list`, `LostListReplayTest` and
-`ExactCopyOutranksARemnantThatMustReplayToItsPosition`. The index takes 32 bytes for each replayed write, and only such a replay builds it.
-Each applied write makes one more virtual call, which is unmeasured. A write that was in flight can stay one-sided until `verify --repair`.
+`ExactCopyOutranksARemnantThatMustReplayToItsPosition`. The index takes 64 bytes for each replayed write, and only such a replay builds it.
+Each applied write makes up to three more virtual calls, which is unmeasured. A write that was in flight can stay one-sided until `verify --repair`.
 
 ## Still open
 
-A write that was busy and never sent again is applied, and one that was busy during a failover keeps its first position.
+A write that was busy and never sent again is applied, and one that was busy during a failover can keep its first position.
+The estimated numbers are too low from an intent of the lost list until the shard's latest intent is confirmed, and can be wrong after a
+split or merge. A retry with a new request ID and a repeated request can then be taken for each other.
 In general the log cannot decide these: whether a confirmation was for the earlier intent or for a write of the lost list depends on the
-lost keys. Bounds on the numbers would decide some cases; that has not been attempted. `BusyWriteThatWasNotResentIsNotApplied` is
-the expected failure.
+lost keys. `BusyWriteThatWasNotResentIsNotApplied` and `BusyWriteAppliesAtItsRetryDuringAWriteOfTheLostList` are the expected failures.

@@ -51,6 +51,8 @@ class Shard {
   // True in a recovery once a damaged key has read as absent. Commands can then have other outcomes
   // than they had on the leader.
   virtual bool lacks_keys() const { return false; }
+  // During apply_command in such a recovery: whether `key` is damaged or depends on a damaged key.
+  virtual bool is_key_lost(std::string_view /*key*/) const { return false; }
   // During apply_command in such a recovery: the next command of the replay that has `tag`.
   virtual std::optional<std::string_view> find_later_command(uint64_t /*tag*/) const { return {}; }
 

@@ -71,6 +71,9 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
 
 void CommandApplier::confirm_intents(std::string_view id_bytes) {
   if (state_.shard.lacks_keys() && !id_bytes.empty()) {
+    for (ByteReader ids(id_bytes); !ids.empty();) {
+      state_.get_intent_estimator()->confirm_intent(ids.read_value<IntentId>());
+    }
     for (Intent* intent : state_.intents.list_intents()) {
       if (!is_undone_later(state_.shard, *intent)) finalize_intent(*intent, Outcome::Applied);
     }
@@ -184,6 +187,11 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
   const bool lacks_keys = state_.shard.lacks_keys();
   if (lacks_keys && is_resent_later(state_.shard, header, record)) return Outcome::Busy;
+  // Without an open intent, an equal later write is a separate request.
+  if (lacks_keys && state_.get_intent_estimator()->has_intent(edge, progress_.expiry_watermark) &&
+      has_equal_later_write(state_.shard, command, record)) {
+    return Outcome::Busy;
+  }
   // This check comes first because the recorded outcome of a write with an intent is provisional.
   const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
   if (Intent* earlier = state_.intents.find_intent(edge, is_on_index)) {
@@ -276,6 +284,10 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
     state_.intents.erase_intent(*older);
   }
   state_.last_version = std::max(state_.last_version, record.version);
+  if (OpenIntentEstimator* estimator = state_.get_intent_estimator();
+      estimator != nullptr && !has_lost_key(state_.shard, record)) {
+    estimator->add_intent(record);
+  }
   return &state_.intents.add_intent(record, state_.shard.get_applying_index());
 }
 
@@ -361,6 +373,9 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
 
 std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& header,
                                                         const EdgeRecord& record) {
+  if (OpenIntentEstimator* estimator = state_.get_intent_estimator()) {
+    estimator->erase_intent(record.get_edge(header.type));
+  }
   const auto has_version = [&](const Intent& intent) {
     if (state_.shard.lacks_keys() && intent.records.index_entry && is_undo_step(header.step)) {
       return is_undone_by(intent, header, record);

@@ -16,6 +16,14 @@ uint64_t get_request_tag(const WriteHeader& header, const EdgeRecord& record) {
   return hash_fields(request.expiry, request.sequence, request.scope);
 }
 
+uint64_t get_content_tag(const WriteCommand& command, const EdgeRecord& record) {
+  const WriteHeader& header = command.get_header();
+  const std::string_view properties = command.get_properties();
+  return hash_fields(/*expiry=*/{}, header.sender, header.type, header.is_add, header.is_repair,
+                     header.has_properties, record.source, record.target, record.time_ms,
+                     record.ordinal, XXH3_64bits(properties.data(), properties.size()));
+}
+
 uint64_t get_undo_tag(const WriteHeader& header, const EdgeRecord& record, SectionKind section) {
   return hash_fields(header.expiry, header.type, record.source, record.target, record.time_ms,
                      header.is_add, section);
@@ -43,6 +51,7 @@ std::vector<uint64_t> list_write_tags(std::string_view command, const KeyRange& 
         tags.push_back(get_undo_tag(header, record, section));
       } else if (section == SectionKind::Index) {
         tags.push_back(get_request_tag(header, record));
+        tags.push_back(get_content_tag(write, record));
       }
     }
   }
@@ -54,6 +63,18 @@ bool is_resent_later(const kv::Shard& shard, const WriteHeader& header, const Ed
   if (header.is_retry != 0) return false;
   const auto next = shard.find_later_command(get_request_tag(header, record));
   return next && WriteCommand(*next).get_header().is_retry == 0;
+}
+
+bool has_equal_later_write(const kv::Shard& shard, const WriteCommand& command,
+                           const EdgeRecord& record) {
+  return shard.find_later_command(get_content_tag(command, record)).has_value();
+}
+
+bool has_lost_key(const kv::Shard& shard, const IntentRecord& intent) {
+  const EdgeRecord record{intent.edge.source, intent.edge.target, intent.time_ms & max_time_ms};
+  const SectionKind section =
+      intent.records.index_entry ? SectionKind::Index : SectionKind::Forward;
+  return shard.is_key_lost(record.get_key(intent.edge.type, section).view());
 }
 
 bool is_undone_later(const kv::Shard& shard, const IntentRecord& intent) {

@@ -22,6 +22,14 @@ std::vector<uint64_t> list_write_tags(std::string_view command, const KeyRange& 
 // Whether this edge of the applying Begin was sent again, because its outcome was Busy.
 bool is_resent_later(const kv::Shard& shard, const WriteHeader& header, const EdgeRecord& record);
 
+// Whether the sender of the applying Begin sends this edge again with the same arguments, under any
+// request ID. After a Busy reply, the EdgeWriter assigns a new one.
+bool has_equal_later_write(const kv::Shard& shard, const WriteCommand& command,
+                           const EdgeRecord& record);
+
+// If true, the leader may not have logged `intent`.
+bool has_lost_key(const kv::Shard& shard, const IntentRecord& intent);
+
 bool is_undone_later(const kv::Shard& shard, const IntentRecord& intent);
 
 // Whether an undo step is for `intent` on its index entry, whatever version the replay has given

@@ -38,6 +38,9 @@ class LostListReplayTest : public testing::Test {
     append_write({.is_add = 1, .has_properties = 1, .is_retry = is_retry, .version = request},
                  {VertexId{1}, VertexId{2}, 5}, properties);
   }
+  void append_timed_add(uint64_t request, uint32_t time_ms) {
+    append_write({.is_add = 1, .version = request}, {VertexId{1}, VertexId{2}, time_ms});
+  }
   void append_removal(uint64_t request) { append_write({.version = request}); }
   void append_confirmation(uint64_t intent_id) {
     append_command(fmt::format("{}{}", view_bytes(WriteStep::ConfirmById), view_bytes(intent_id)));
@@ -76,23 +79,26 @@ class LostListReplayTest : public testing::Test {
           EXPECT_EQ(result.value().parts.size(), 2);
           properties =
               result->rows.changed_rows[std::string(get_properties_key(make_edge(1, 2)).view())];
-          for (const auto& part : result->parts) intent_count_ += count_intents(part.machine_state);
+          for (const auto& part : result->parts) record_intents(part.machine_state);
         });
     EXPECT_TRUE(simulation.run_until([&] { return properties.has_value(); }, 10s));
     return properties.value_or("error");
   }
 
   size_t intent_count_ = 0;  // After the replay.
+  // Of the last intent after the replay. That of a removal has the time of the stored edge.
+  uint64_t intent_time_ms_ = 0;
 
  private:
-  static size_t count_intents(std::string_view machine_state) {
+  void record_intents(std::string_view machine_state) {
     struct SavedStatePrefix {
       uint64_t last_version = 0;
       IntentTable::Snapshot intents;
     } prefix;
     ByteReader input(machine_state);
     read_encoded(input, prefix);
-    return prefix.intents.records.size();
+    intent_count_ += prefix.intents.records.size();
+    if (!prefix.intents.records.empty()) intent_time_ms_ = prefix.intents.records.back().time_ms;
   }
 
   void append_command(std::string_view command) {
@@ -117,6 +123,38 @@ TEST_F(LostListReplayTest, QueuedWritesApplyInTheOrderOfTheirRelease) {
   append_add(2, "last");
   append_confirmation(5);
   EXPECT_EQ(replay_log(), "last");
+}
+
+TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryWithANewRequestId) {
+  append_add(1, "first");
+  append_confirmation(3);
+  append_write({.is_add = 1, .version = 2}, {VertexId{1}, VertexId{3}, 5});
+  append_removal(3);
+  append_confirmation(4);
+  append_timed_add(4, /*time_ms=*/6);
+  append_confirmation(5);
+  append_timed_add(5, /*time_ms=*/7);
+  append_confirmation(6);
+  append_timed_add(6, /*time_ms=*/6);
+  append_removal(7);
+  replay_log();
+  EXPECT_EQ(intent_time_ms_, 7);
+}
+
+// On the leader, the add to the lost list found its edge and had no intent.
+TEST_F(LostListReplayTest, RepeatedWriteAppliesAtItsFirstPosition) {
+  append_write({.is_add = 1, .version = 103}, {VertexId{lost_source}, VertexId{103}});
+  append_add(1, "first");
+  append_confirmation(3);
+  append_removal(2);
+  append_confirmation(4);
+  append_timed_add(3, /*time_ms=*/6);
+  append_confirmation(5);
+  append_timed_add(4, /*time_ms=*/7);
+  append_timed_add(5, /*time_ms=*/6);
+  append_removal(6);
+  replay_log();
+  EXPECT_EQ(intent_time_ms_, 6);
 }
 
 TEST_F(LostListReplayTest, RetryOfAnAppliedWriteChangesNothing) {
@@ -156,6 +194,23 @@ TEST_F(LostListReplayTest, BusyWriteThatWasNotResentIsNotApplied) {
   append_confirmation(3);
   const std::string properties = replay_log();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(properties, "kept"), "Which is: \"refused\"");
+}
+
+// Expected failure: see journal/reordered-recovered-writes.md.
+TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryDuringAWriteOfTheLostList) {
+  append_add(1, "first");
+  append_confirmation(3);
+  append_write({.version = 103}, {VertexId{lost_source}, VertexId{103}});
+  append_removal(2);
+  append_confirmation(4);
+  append_timed_add(3, /*time_ms=*/6);
+  append_confirmation(5);
+  append_timed_add(4, /*time_ms=*/7);
+  append_confirmation(6);
+  append_timed_add(5, /*time_ms=*/6);
+  append_removal(6);
+  replay_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(intent_time_ms_, 7), "Which is: 6");
 }
 
 }  // namespace

@@ -43,10 +43,13 @@ Task<absl::Status> DetachedReplay::run_step(const ReplayPlan& plan, const Replay
         command_indexes_.try_emplace(prefix, plan, prefix, shard.get_machine()).first;
     return index->second.find_next_command(tag, {applied_entry_count_, command_index});
   };
+  const auto is_key_lost = [this](std::string_view key) {
+    return storage::contains_key(missing_ranges_, key);
+  };
   size_t applied_size_bytes = 0;
   for (const raft::Entry* entry : step.entries) {
     CO_RETURN_IF_ERROR(co_await repeat_until_done(
-        shard, [&] { return shard.apply_entry(*entry, limit, find_command); }));
+        shard, [&] { return shard.apply_entry(*entry, limit, find_command, is_key_lost); }));
     ++applied_entry_count_;
     applied_size_bytes += entry->payload ? entry->payload->size() : 0;
     if (applied_size_bytes < max_applied_bytes_per_iteration) continue;

@@ -39,10 +39,11 @@ void DetachedShard::handle_miss(std::string_view key) {
 }
 
 Progress DetachedShard::apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit,
-                                    CommandFinder find_command) {
+                                    CommandFinder find_command, KeyPredicate is_key_lost) {
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
   find_command_ = std::move(find_command);
+  is_key_lost_ = std::move(is_key_lost);
   applying_index_ = entry.position.index;
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind != PayloadKind::Commands) return Progress::Done;

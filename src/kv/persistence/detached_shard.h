@@ -17,6 +17,7 @@ class DetachedShard final : public Shard {
   // Returns the first command with `tag` after the one at `command_index` of the applying entry.
   using CommandFinder =
       std::function<std::optional<std::string_view>(uint64_t tag, uint32_t command_index)>;
+  using KeyPredicate = std::function<bool(std::string_view key)>;
 
   DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
                 std::string_view machine_state = "");
@@ -27,7 +28,7 @@ class DetachedShard final : public Shard {
   // Continues after the commands that an earlier call or the checkpoint has applied, and ends at
   // the command and step of `limit`.
   Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit,
-                       CommandFinder find_command);
+                       CommandFinder find_command, KeyPredicate is_key_lost);
   // Sets `right` to the shard of the keys from `key` on.
   Progress split_at(const std::string& key, std::unique_ptr<DetachedShard>& right);
   Progress merge_shard(DetachedShard& right);
@@ -49,6 +50,7 @@ class DetachedShard final : public Shard {
   ClusterTime get_shard_time() const override { return state_.shard_time; }
   raft::Index get_applying_index() const override { return applying_index_; }
   bool lacks_keys() const override { return is_inexact_; }
+  bool is_key_lost(std::string_view key) const override { return is_key_lost_(key); }
   std::optional<std::string_view> find_later_command(uint64_t tag) const override {
     return find_command_(tag, state_.applied_command_count);
   }
@@ -70,6 +72,7 @@ class DetachedShard final : public Shard {
   KeyRange accessible_range_;  // Includes the right shard during a merge.
   raft::Index applying_index_ = 0;
   CommandFinder find_command_;
+  KeyPredicate is_key_lost_;
   bool is_inexact_ = false;
   DetachedRows rows_;
   DetachedRows exact_rows_;  // As of mark_inexact(). Those of `rows_` take precedence.

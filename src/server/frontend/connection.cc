@@ -517,7 +517,9 @@ void Connection::start_lingering() {
   stream_->close_output();
   const MonotonicTime deadline = get_time() + progress_timeout;
   linger_timer_ = frontend_.get_reactor().create_timer([this, deadline] {
-    if (stream_ && stream_->has_unacknowledged_output() && get_time() < deadline) {
+    // A proxy acknowledges replies before it delivers them, and discards them after a reset too.
+    const bool awaits_end_of_input = has_expired_write_ && frontend_.get_drain_phase() == DrainPhase::None;
+    if (stream_ && (awaits_end_of_input || stream_->has_unacknowledged_output()) && get_time() < deadline) {
       return linger_timer_->schedule_after(linger_duration);
     }
     set_state(State::Closed);
