@@ -32,7 +32,8 @@ class Stream {
   virtual void write_all(std::string_view bytes, Callback<absl::Status> on_written) = 0;
 
   // Signals the end of the output, if the transport can. No write may be in progress or follow.
-  virtual void close_output() {}
+  // Returns false if it cannot.
+  virtual bool close_output() { return false; }
   // A hint to send the end of the following writes in one packet with close_output().
   virtual void cork_output() {}
   // Whether written bytes have yet to reach the remote host, so that a reset would discard them.

@@ -50,9 +50,10 @@ std::unique_ptr<DetachedSocket> SocketStream::detach_socket() {
   return std::move(socket_);
 }
 
-void SocketStream::close_output() {
+bool SocketStream::close_output() {
   if (socket_->tls) socket_->tls->send_close_notification();
   shutdown(socket_->descriptor, SHUT_WR);
+  return true;
 }
 
 void SocketStream::cork_output() {

@@ -33,7 +33,7 @@ class SocketStream final : public Stream, public CallbackOwner {
     return socket_->tls && socket_->tls->has_buffered_input();
   }
   void write_all(std::string_view bytes, Callback<absl::Status> on_written) override;
-  void close_output() override;
+  bool close_output() override;
   void cork_output() override;
   bool has_unacknowledged_output() const override;
   void set_remote_host_timeout(Duration timeout) override;

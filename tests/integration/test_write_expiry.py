@@ -84,6 +84,19 @@ def test_paused_node_closes_a_slowed_pipeline_without_running_it(cluster: Cluste
     assert read_degree(cluster.nodes[1]) == settled_degree
 
 
+def test_expired_connection_is_not_reset_by_further_input(cluster: Cluster) -> None:
+    """After a reset, a proxy discards the replies that it has not yet delivered."""
+    with RawClient(cluster.nodes[0]) as client:
+        sender = Thread(target=client.socket.sendall, args=(b"KV.PUT key 123456\n" * 200_000,))
+        sender.start()
+        replies = list(iter(client.read_reply, b""))
+        sender.join()
+        assert replies[-1].startswith(b"-UNAVAILABLE")
+        for _ in range(10):
+            client.socket.sendall(b"PING\n")  # Raises an error after a reset.
+            time.sleep(0.2)
+
+
 def test_tls_handshake_does_not_hide_a_pause(
     start_cluster: Callable[..., Cluster], tmp_path: Path
 ) -> None:

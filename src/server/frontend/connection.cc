@@ -514,12 +514,14 @@ bool Connection::should_force_reconnect() const {
 
 // Input that reaches a closed socket resets it, which discards the replies in its send buffer.
 void Connection::start_lingering() {
-  stream_->close_output();
+  const bool is_half_closed = stream_->close_output();
   const MonotonicTime deadline = get_time() + progress_timeout;
-  linger_timer_ = frontend_.get_reactor().create_timer([this, deadline] {
+  linger_timer_ = frontend_.get_reactor().create_timer([this, deadline, is_half_closed] {
     // A proxy acknowledges replies before it delivers them, and discards them after a reset too.
-    const bool awaits_end_of_input = has_expired_write_ && frontend_.get_drain_phase() == DrainPhase::None;
-    if (stream_ && (awaits_end_of_input || stream_->has_unacknowledged_output()) && get_time() < deadline) {
+    const bool awaits_end_of_input =
+        is_half_closed && has_expired_write_ && frontend_.get_drain_phase() == DrainPhase::None;
+    if (stream_ && (awaits_end_of_input || stream_->has_unacknowledged_output()) &&
+        get_time() < deadline) {
       return linger_timer_->schedule_after(linger_duration);
     }
     set_state(State::Closed);

@@ -435,6 +435,15 @@ TEST_F(WriteExpiryTest, ServesReadsButNoWriteAfterAnExpiredBacklogOfReads) {
   EXPECT_TRUE(client.is_closed);
 }
 
+// Expected failure: see journal/write-after-read-pipeline.md.
+TEST_F(WriteExpiryTest, AcceptsAWriteLongAfterAnExpiredBacklogOfReads) {
+  send_commands(connect_client(), repeat_command("READ {:60} a\n", 40'000));
+  simulation_.run_for(15s);
+  serve_requests(14s);
+  send_commands(reconnect_if_closed(), "WRITE 1 fresh\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_started_labels(), ElementsAre("fresh")), "Actual: {}");
+}
+
 TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpired) {
   TestClient& client = connect_client();
   const std::string batch = repeat_command("WRITE {:300} a\n", 8 * window_request_count);
