@@ -48,6 +48,18 @@ TEST(RecoveryPlanTest, RangeIsLostOnlyWithoutAUsableMajority) {
   EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
 }
 
+TEST(RecoveryPlanTest, OlderNodeIsNotAskedForDamagedKeys) {
+  const kv::ShardDescriptor shard = make_shard(1, {"a", "d"}, 1);
+  const RecoveryPlan plan = create_plan(
+      {shard},
+      {{.node = NodeId{1}, .origin = {shard}, .is_damaged = true},
+       {.node = NodeId{2}, .origin = {shard}, .is_damaged = true, .is_on_older_node = true},
+       {.node = NodeId{3}, .origin = {shard}, .is_damaged = true}});
+  ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-d"));
+  ASSERT_EQ(plan.steps.front().other_sources.size(), 1);
+  EXPECT_EQ(plan.steps.front().other_sources.front().node, NodeId{3});
+}
+
 TEST(RecoveryPlanTest, RangeIsLostIfTheLoggedConfigurationHasNoQuorum) {
   const kv::Route route{make_shard(1, {"a", "d"}, 1)};
   raft::Configuration joint = route.descriptor.configuration;
