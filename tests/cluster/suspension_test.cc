@@ -76,6 +76,24 @@ TEST_F(SuspensionTest, MajorityThatResumesInTurnCountsTheWholeSuspension) {
   EXPECT_GT(get_cluster_time_offset(1) - offset, 19900ms);
 }
 
+// Expected failure: see journal/start-during-a-suspension.md.
+TEST_F(SuspensionTest, NodeThatStartsDuringASuspensionDoesNotRefuteIt) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  crash_node(2);
+  simulation_.run_for(8s);
+  for (const size_t index : {0, 1}) nodes_[index].runtime->pause();
+  for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(15s);
+  start_node(2);
+  simulation_.run_for(4500ms);
+  for (const size_t index : {0, 1}) {
+    nodes_[index].runtime->resume();
+    simulation_.run_for(1s);
+  }
+  const Duration counted_duration = get_cluster_time_offset() - offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counted_duration, 4900ms), "counted_duration");
+}
+
 TEST_F(SuspensionTest, WriteSurvivesClocksThatAreCorrectedInTurn) {
   create_cluster(3);
   for (const size_t index : {1, 2}) {
