@@ -178,7 +178,6 @@ RecoveryStep create_step(const SourceGroup& group, const std::vector<SourceGroup
                     {survivor.origin.descriptor, {}, group.source.range, survivor.is_damaged}};
   if (!survivor.is_damaged) return step;
   for (const SourceGroup& other : groups) {
-    if (other.get_representative().is_on_older_node) continue;  // It would refuse the call.
     if (&other != &group && other.source.range.overlaps(group.source.range)) {
       step.other_sources.push_back(other.source);
     }
