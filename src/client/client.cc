@@ -205,11 +205,14 @@ void Client::connect() {
       return;
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
+      const bool is_address_outdated =
+          code == ErrorCode::Protocol && has_connected_ && !options_.cluster_id.empty();
       // Unlike the password, a certificate belongs to one node. A node that refuses the password
       // does not report its `cluster_id`, so it can belong to another cluster.
       if (code == ErrorCode::AccessDenied && (!connection_ || !options_.cluster_id.empty())) {
         ++untrusted_count;
-      } else if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded) {
+      } else if (code != ErrorCode::Unreachable && code != ErrorCode::Overloaded &&
+                 !is_address_outdated) {
         throw;
       }
       failures.emplace_back(error.what());

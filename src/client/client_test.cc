@@ -208,6 +208,17 @@ TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
   EXPECT_GT(client.get_retry_count(), 0);
 }
 
+TEST(ClientTest, SkipsAnAddressThatNoLongerSpeaksResp) {
+  const FakeNode node(reply_with("$15\r\n\ncluster_id:7\r\n\r\n"));
+  const FakeNode http_server(reply_with("HTTP/1.1 400 Bad Request\r\n"));
+  Client client({.addresses = {node.get_address()}, .cluster_id = "7"});
+  client.execute({"INFO"});
+  client = client.clone_with_options(
+      {.addresses = {http_server.get_address(), node.get_address()}, .cluster_id = "7"});
+  client.execute({"INFO"});
+  EXPECT_EQ(client.get_address(), node.get_address());
+}
+
 TEST(ClientTest, KeyFileImpliesTls) {
   const FakeNode plaintext_node(reply_with(":1\r\n"));
   Client client({.addresses = {plaintext_node.get_address()},
