@@ -1,14 +1,26 @@
-# Open: an earlier recovery supersedes a later one
+# An earlier recovery superseded a later one
 
 An independent test of recoveries found this.
 
 **Symptom.** One node of three ran `shard recover` and was then lost. A second node returned with a damaged log, ran
 `shard recover` too, and acknowledged 200 adds. When the first returned, those went to `superseded/`.
 
-**Cause.** Cluster time orders recoveries that have no record of each other. It restarts at zero if every running node has
+**Cause.** Cluster time ordered recoveries that have no record of each other. It restarts at zero if every running node has
 retired its store, and [advances](time-after-recovery.md) only after the plan is made. A long downtime has the
 same effect, because a restart counts at most 5 s.
 
-**Status.** No fix has been attempted. The wall clock's time since the cluster's creation could order them instead.
-`test_returning_node_does_not_supersede_a_later_recovery` is the expected failure. It is not strict, because a slow second
-recovery can pass.
+**Fix.** The epoch comes from the coordinator's wall clock, as seconds since 2023, or from cluster time if that is greater.
+The origin is fixed because no store records the cluster's creation. Each plan waits for the next whole second, since two
+consecutive recoveries could otherwise get one epoch.
+
+**Tests.** `RecoveryOrderTest` and `test_returning_node_does_not_supersede_a_later_recovery`.
+
+**Cost.** Each attempt of a recovery takes up to 1 s longer. The formats are unchanged. A recovery by an earlier release
+still uses cluster time, so it gives way to any recovery by this one that it has no record of. A restore test's recovery now
+outranks the cluster's earlier ones, so only [fork detection](recovered-forks.md) protects a recovered cluster, as it does any other.
+
+## Still open
+
+The earlier recovery prevails if the two wall clocks differ by more than the time between the recoveries, even where cluster time
+would have ordered them correctly. No rule can decide this: the same disks and messages result from correct clocks and the
+opposite order. `LaterRecoveryPrevailsIfTheWallClockOfTheEarlierWasAhead` is the expected failure.

@@ -30,7 +30,7 @@ These were compared by argument; only the last was built.
 ## Design
 
 - **A recovered range is a new shard** with a new ID, so no message of the old group reaches it. Its
-  epoch exceeds every known one by 2^24, and is at least 2^24 times the cluster's age in seconds,
+  epoch exceeds every known one by 2^24, and is at least 2^24 times [a time in seconds](recovery-order.md),
   which orders two recoveries that know nothing of each other.
 - **A replica never serves once its router knows a newer shard for its start key.** That is checked
   when it would begin to lead and when recovered routes arrive, not for each request. The collector

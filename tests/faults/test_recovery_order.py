@@ -2,13 +2,9 @@
 
 import time
 
-from known_issues import detect_known_issue, expect_known_issue
 from test_partial_recovery import ClusterFactory, recover_shards, start_cluster
 
 
-@expect_known_issue(
-    "a retired store restarts the cluster time that orders recoveries", strict=False
-)
 def test_returning_node_does_not_supersede_a_later_recovery(create_cluster: ClusterFactory) -> None:
     cluster = start_cluster(create_cluster, 3)
     first_survivor, second_survivor, _ = cluster.nodes
@@ -26,5 +22,5 @@ def test_returning_node_does_not_supersede_a_later_recovery(create_cluster: Clus
     first_survivor.start()
     time.sleep(5)
     value = second_survivor.connect().execute_command("KV.GET", "key")
-    with detect_known_issue():
-        assert value == b"new"
+    assert value == b"new"
+    assert first_survivor.connect().execute_command("KV.GET", "key") == b"new"

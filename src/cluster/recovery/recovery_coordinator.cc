@@ -19,6 +19,19 @@ constexpr Duration metadata_timeout = 20s;
 // Each damaged copy of a shard can take two attempts before its intact parts are usable.
 constexpr int max_attempt_count = 20;
 
+// Orders two recoveries of which the later has no record of the earlier. Cluster time alone cannot:
+// it omits downtime, and restarts at zero with a new store.
+uint64_t compute_min_epoch(WallTime wall_time, ClusterTime cluster_time) {
+  // Precedes every cluster, so the result exceeds the epochs that earlier releases derived from
+  // cluster time. Epochs stay below 2^53, which every JSON parser can represent, until 2040.
+  constexpr WallTime origin = std::chrono::sys_days(std::chrono::year(2023) / 1 / 1);
+  // A recovery level has 32 bits, and each later recovery must be able to raise it.
+  constexpr Duration max_age = std::chrono::seconds(INT32_MAX);
+  const Duration wall_age = std::clamp(wall_time, origin, origin + max_age) - origin;
+  const Duration age = std::max(wall_age, cluster_time.time_since_epoch());
+  return static_cast<uint64_t>(age / 1s) * recovery_epoch_increment;
+}
+
 class RecoveryCoordinator {
  public:
   RecoveryCoordinator(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
@@ -219,9 +232,18 @@ class RecoveryCoordinator {
     });
   }
 
+  // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one.
+  Task<WallTime> wait_for_next_second() {
+    const WallTime now = context_.reactor.get_wall_time();
+    const WallTime next_second = std::chrono::floor<std::chrono::seconds>(now) + 1s;
+    co_await sleep_for(context_.reactor, next_second - now);
+    co_return next_second;
+  }
+
   ResultTask<RecoveryPlan> create_plan() {
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
+    const WallTime plan_time = co_await wait_for_next_second();
     older_nodes_.clear();
     SurvivorRequest request{.accepts_outline = true};
     for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
@@ -232,9 +254,8 @@ class RecoveryCoordinator {
           return survey_survivors(node, request, survivors, entries_by_node[node]);
         });
     for (const absl::Status& status : statuses) CO_RETURN_IF_ERROR(status);
-    // The time orders two recoveries of which the later has no record of the earlier.
-    const auto age_seconds =
-        static_cast<uint64_t>(peer_client_.endpoint.get_cluster_time().time_since_epoch() / 1s);
+    const uint64_t min_epoch =
+        compute_min_epoch(plan_time, peer_client_.endpoint.get_cluster_time());
     std::mt19937_64 generator(context_.reactor.generate_random());
     co_return co_await run_job(executor_, context_.reactor, [&] {
       LogSurvey log_survey;
@@ -244,8 +265,7 @@ class RecoveryCoordinator {
           log_survey.logs.add_entry(std::move(entry));
         }
       }
-      return plan_recovery(lost_ranges, survivors, log_survey,
-                           age_seconds * recovery_epoch_increment,
+      return plan_recovery(lost_ranges, survivors, log_survey, min_epoch,
                            [&] { return kv::make_shard_id(generator()); });
     });
   }

@@ -1,0 +1,92 @@
+// Of two recoveries that have no record of each other, the later must prevail.
+#include <gtest/gtest-spi.h>
+
+#include "cluster/recovery_fixture.h"
+#include "kv/replica/forced_recovery.h"
+
+namespace hivegraph::cluster {
+namespace {
+
+class RecoveryOrderTest : public RecoveryTest {
+ protected:
+  void SetUp() override {
+    create_loaded_cluster();
+    simulation_.run_for(1min);
+    for (const size_t index : {1, 2}) crash_node(index);
+  }
+
+  void recover_and_write(size_t index, const std::string& value) {
+    ASSERT_GT(recover_shards(index), 0);
+    ASSERT_EQ(put_value(index, "key", value), absl::OkStatus());
+  }
+
+  // Node 0 recovers and crashes, node 1 recovers, and node 0 returns. Returns the value of a key
+  // that was written after each recovery.
+  std::string run_both_recoveries(Duration second_uptime = {}) {
+    recover_and_write(0, "earlier");
+    crash_node(0);
+    start_node(1);
+    simulation_.run_for(second_uptime);
+    recover_and_write(1, "later");
+    start_node(0);
+    simulation_.run_for(30s);
+    const std::string value = get_value(1, "key").value_or("error");
+    EXPECT_EQ(get_value(0, "key").value_or("error"), value);
+    return value;
+  }
+};
+
+TEST_F(RecoveryOrderTest, LaterRecoveryFromARetiredStorePrevails) {
+  invalidate_store(1);
+  EXPECT_EQ(run_both_recoveries(), "later");
+}
+
+TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsAfterALongDowntime) {
+  simulation_.run_for(1min);
+  EXPECT_EQ(run_both_recoveries(), "later");
+}
+
+TEST_F(RecoveryOrderTest, ConsecutiveRecoveriesDoNotShareASecond) {
+  const auto recover_immediately = [&](size_t index) {
+    const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+        index, &Administration::recover_shards);
+    return shards.value().at(0).epoch / kv::recovery_epoch_increment;
+  };
+  invalidate_store(1);
+  simulation_.run_for(10s);
+  const Duration subsecond = nodes_[0].machine.clock.get_wall_time().time_since_epoch() % 1s;
+  simulation_.run_for(1s - subsecond);
+  const uint64_t first_level = recover_immediately(0);
+  crash_node(0);
+  start_node(1);
+  simulation_.run_for(300ms);
+  EXPECT_GT(recover_immediately(1), first_level);
+}
+
+// The first recovery then has the epoch that an earlier release would assign.
+TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsOverOneWithAnEpochFromClusterTime) {
+  nodes_[0].machine.clock.jump_wall_time(-std::chrono::years(50));
+  simulation_.run_for(1min);
+  EXPECT_EQ(run_both_recoveries(), "later");
+}
+
+TEST_F(RecoveryOrderTest, ClusterTimeOrdersRecoveriesIfNoWallClockIsSet) {
+  for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(-std::chrono::years(50));
+  EXPECT_EQ(run_both_recoveries(/*second_uptime=*/1min), "later");
+}
+
+TEST_F(RecoveryOrderTest, RecoveryLevelDoesNotOverflowIfTheWallClockIsFarAhead) {
+  nodes_[1].machine.clock.jump_wall_time(std::chrono::years(150));
+  EXPECT_EQ(run_both_recoveries(), "later");
+  EXPECT_LT(find_shard("kkey").epoch / kv::recovery_epoch_increment, UINT32_MAX);
+}
+
+// Expected failure: see journal/recovery-order.md.
+TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsIfTheWallClockOfTheEarlierWasAhead) {
+  nodes_[0].machine.clock.jump_wall_time(1h);
+  const std::string value = run_both_recoveries();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "later"), "Which is: \"earlier\"");
+}
+
+}  // namespace
+}  // namespace hivegraph::cluster
