@@ -16,6 +16,7 @@ namespace {
 class LostListReplayTest : public testing::Test {
  protected:
   static constexpr uint64_t lost_source = 9;
+  static constexpr ShardId right_shard{2};
   const KeyRange shard_range_ = kv::get_key_space_range(key_space_prefix);
 
   // On the leader, both removals had an intent.
@@ -31,7 +32,7 @@ class LostListReplayTest : public testing::Test {
                     std::string_view properties = "") {
     header.type = test_type;
     header.edge_count = 1;
-    header.expiry = ClusterTime(5s);
+    header.expiry = log_time_ + 5s;
     append_command(fmt::format("{}{}{}", view_bytes(header), view_bytes(record), properties));
   }
   void append_add(uint64_t request, std::string_view properties, uint8_t is_retry = 0) {
@@ -44,6 +45,46 @@ class LostListReplayTest : public testing::Test {
   void append_removal(uint64_t request) { append_write({.version = request}); }
   void append_confirmation(uint64_t intent_id) {
     append_command(fmt::format("{}{}", view_bytes(WriteStep::ConfirmById), view_bytes(intent_id)));
+  }
+
+  // Moves both lists to the right shard, whose log receives the later commands.
+  void append_split() {
+    append_entry(kv::PayloadKind::Control,
+                 encode(kv::ControlCommand{.split_key = shard_range_.start + '\0',
+                                           .right_shard = right_shard}));
+    is_split_ = true;
+  }
+
+  // The first add is still open at 6 s, after its expiry, so the second is busy. `is_retry` is set
+  // if a router repeats that add after a failover, and clear if the leader releases it.
+  void append_add_behind_expired_intent(uint8_t is_retry) {
+    append_add(1, "first");
+    log_time_ = ClusterTime(6s);
+    append_add(2, "last");
+    append_confirmation(3);
+    append_removal(3);
+    append_confirmation(4);
+    append_add(2, "last", is_retry);
+    append_confirmation(5);
+  }
+
+  // The removal is intent 4, and stays open during the confirmation of another edge's intent 5.
+  void append_unconfirmed_removal() {
+    append_add(1, "first");
+    append_confirmation(3);
+    append_removal(2);
+    append_write({.is_add = 1, .version = 3}, {VertexId{1}, VertexId{3}, 5});
+    append_confirmation(5);
+  }
+
+  // The add at 6 ms is busy, and its retry with a new request ID follows the add at 7 ms.
+  void append_adds_behind_removal(uint64_t removal_intent_id, uint64_t next_intent_id) {
+    append_timed_add(4, /*time_ms=*/6);
+    append_confirmation(removal_intent_id);
+    append_timed_add(5, /*time_ms=*/7);
+    append_confirmation(next_intent_id);
+    append_timed_add(6, /*time_ms=*/6);
+    append_removal(7);
   }
 
   // Returns the properties of the edge, which are empty if it is absent.
@@ -69,6 +110,7 @@ class LostListReplayTest : public testing::Test {
     const kv::ShardDescriptor shard{ShardId{1}, shard_range_, 1};
     record_.set_state({shard}, raft::initial_position);
     store.add_replica({shard, record_});
+    store.logs.add_entries(right_shard, raft::initial_position.term, right_entries_);
     const kv::ReplicaExtractor extractor(
         runtime.get_reactor(0),
         runtime.create_executor("replay", 1, Runtime::JobPriority::Foreground), options, store);
@@ -76,7 +118,7 @@ class LostListReplayTest : public testing::Test {
     spawn_task(
         extractor.extract_parts({shard_range_}, {}),
         [&](absl::StatusOr<kv::ExtractedParts> result) {
-          EXPECT_EQ(result.value().parts.size(), 2);
+          EXPECT_EQ(result.value().parts.size(), is_split_ ? 3 : 2);
           properties =
               result->rows.changed_rows[std::string(get_properties_key(make_edge(1, 2)).view())];
           for (const auto& part : result->parts) record_intents(part.machine_state);
@@ -104,13 +146,20 @@ class LostListReplayTest : public testing::Test {
   void append_command(std::string_view command) {
     ByteBuffer body;
     body.append_string(command);
-    record_.raft.entries.push_back(
-        {{1, record_.raft.entries.size() + 2},
-         raft::EntryKind::Command,
-         kv::format_entry_payload({ClusterTime(), kv::PayloadKind::Commands, body.view()})});
+    append_entry(kv::PayloadKind::Commands, body.view());
+  }
+
+  void append_entry(kv::PayloadKind kind, std::string_view body) {
+    auto& entries = is_split_ ? right_entries_ : record_.raft.entries;
+    entries.push_back({{1, entries.size() + 2},
+                       raft::EntryKind::Command,
+                       kv::format_entry_payload({log_time_, kind, body})});
   }
 
   kv::ReplicaRecord record_;
+  std::vector<raft::Entry> right_entries_;
+  bool is_split_ = false;
+  ClusterTime log_time_;
 };
 
 TEST_F(LostListReplayTest, QueuedWritesApplyInTheOrderOfTheirRelease) {
@@ -209,6 +258,35 @@ TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryDuringAWriteOfTheLostList) 
   append_confirmation(6);
   append_timed_add(5, /*time_ms=*/6);
   append_removal(6);
+  replay_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(intent_time_ms_, 7), "Which is: 6");
+}
+
+TEST_F(LostListReplayTest, WriteBehindAnExpiredIntentAppliesAtItsRelease) {
+  append_add_behind_expired_intent(/*is_retry=*/0);
+  EXPECT_EQ(replay_log(), "last");
+}
+
+// Expected failure: see journal/reordered-recovered-writes.md.
+TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryAfterAFailover) {
+  append_add_behind_expired_intent(/*is_retry=*/1);
+  const std::string properties = replay_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(properties, "last"), "Which is: \"\"");
+}
+
+TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryAfterAnotherEdgeIsConfirmed) {
+  append_unconfirmed_removal();
+  append_adds_behind_removal(/*removal_intent_id=*/4, /*next_intent_id=*/6);
+  replay_log();
+  EXPECT_EQ(intent_time_ms_, 7);
+}
+
+// The right shard numbers its intents from 1.
+// Expected failure: see journal/reordered-recovered-writes.md.
+TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryAfterASplit) {
+  append_unconfirmed_removal();
+  append_split();
+  append_adds_behind_removal(/*removal_intent_id=*/1, /*next_intent_id=*/2);
   replay_log();
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(intent_time_ms_, 7), "Which is: 6");
 }
