@@ -18,6 +18,17 @@ Independent tests of the data tools collected 15 small files that were misread, 
 | Rounded IDs beside exact ones | One exact ID cleared the file. | Refused if chance gives that many round IDs in under one of a million files, or if a small file has one ID in both forms. |
 | Damaged gzip on a pipe | The checksum follows the rows. | The compressed input is copied to `TMPDIR` and verified first. |
 
+An independent test of the clients found six more, all with status 0.
+
+| Input | Cause | Now |
+|---|---|---|
+| Concatenated files whose headers are comments, in opposite orders | Comments were skipped before the check for a second header, so edges were reversed. | Refused. |
+| Carriage returns as line endings, and one final line feed | Any line feed selected that ending, so the file was one comment. | Read. A comment that contains another line ending is refused. |
+| `103000` in a column `time`, beside a column of dates | Only a chosen column of dates was checked for its other parts. | Refused without `--time-unit` or `--columns`. |
+| `NULL` as properties | It is valid Base64. | An invalid row, except in an export or with `--columns`. |
+| Two Matrix Market files, concatenated | The second line of dimensions became an edge. | Refused. |
+| A truncated Matrix Market file | The declared number of entries was ignored. | Refused without `--columns`. |
+
 **What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
 valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
@@ -26,6 +37,7 @@ ordinary files. Hours or zone offsets in a column with an unknown name likewise 
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the
 refusals and similar files that must still be read. `test_damaged_gzip_on_a_pipe_stores_nothing` covers the pipe.
+The five tests from `RefusesAnotherHeaderInAComment` on cover the second table.
 
 **Cost.** Some valid files now need `--columns` or `--allow-rounded-ids`; the message says so. A compressed pipe
-needs its size in `TMPDIR`, and is decompressed twice. Speed was not measured.
+needs its size in `TMPDIR`, and is decompressed twice. A Matrix Market file is read twice. Speed was not measured.

@@ -22,6 +22,8 @@ struct ColumnLayout {
   std::optional<size_t> unsigned_weight;
   // Type and state columns. A second value in one means that not all rows are edges of one type.
   std::vector<size_t> constant_columns;
+  uint64_t min_row_count = 0;
+  bool has_nullable_properties = false;  // NULL, null and None are also valid Base64.
 };
 
 // In a KONECT network with unsigned weights, a negative one removes an edge.

@@ -12,6 +12,9 @@
 namespace hivegraph::bulk {
 namespace {
 
+constexpr std::string_view second_header_message =
+    "a table with another header starts here; save it as a separate file";
+
 class DiscardingHandler final : public EdgeListHandler {
  public:
   void handle_layout(const std::string& /*description*/) override {}
@@ -160,8 +163,9 @@ bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
 }
 
 absl::Status EdgeListFile::verify_content() {
-  if (pipe_reader_ || sample_.is_complete) return absl::OkStatus();
-  if (requires_all_rows() || layout_.unsigned_weight) {
+  const bool is_matrix = sample_.format == FileFormat::MatrixMarket;
+  if (pipe_reader_ || (sample_.is_complete && !is_matrix)) return absl::OkStatus();
+  if (requires_all_rows() || layout_.unsigned_weight || is_matrix) {
     DiscardingHandler handler;
     return read_edges(handler);
   }
@@ -196,13 +200,16 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
 
 absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {
   const bool is_dump = sample_.format == FileFormat::PostgresDump;
+  uint64_t row_count = 0;
   while (true) {
     ASSIGN_OR_RETURN(const Row& row, reader.read_row());
     if (row.fields.empty()) break;
     if (row.line_number <= sample_.last_preamble_line) continue;
     EdgeRecord record;
     const absl::Status status = parser_->parse_row(row.fields, record);
+    if (!row.is_comment) ++row_count;
     if (row.is_comment) {
+      if (!status.ok()) RETURN_IF_ERROR(check_comment(reader, row));
       // "#1,2" is a disabled row, but "#tag,1,2" could as well start with a text field.
       if (!status.ok() || is_numeric(row.fields.front()) || layout_.time == 0) continue;
       const absl::Status error = absl::InvalidArgumentError(
@@ -218,9 +225,29 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       RETURN_IF_ERROR(report_invalid_row(reader, row, status, handler));
     }
   }
+  if (row_count < layout_.min_row_count) {
+    return reader.create_error(
+        sample_.last_preamble_line,
+        fmt::format("the matrix declares {} entries but has {}, so it is truncated; pass {} to "
+                    "import those",
+                    layout_.min_row_count, row_count, format_columns_option(layout_)));
+  }
   if (!is_dump) return absl::OkStatus();
   return reader.create_error(sample_.last_preamble_line,
                              "COPY has no terminator, so the dump is truncated");
+}
+
+// In concatenated files, a comment can start a table with another layout.
+absl::Status EdgeListFile::check_comment(const RowReader& reader, const Row& row) const {
+  const SampleRow comment{.fields = {row.fields.begin(), row.fields.end()}};
+  if (parse_banner(comment) == FileFormat::MatrixMarket) {
+    return reader.create_error(row.line_number,
+                               "a second matrix starts here; save it as a separate file");
+  }
+  const auto names = parse_vertex_header(comment, sample_.column_count);
+  if (!names || *names == sample_.header || comment.fields == sample_.header)
+    return absl::OkStatus();
+  return reader.create_error(row.line_number, second_header_message);
 }
 
 absl::Status EdgeListFile::check_constant_columns(const RowReader& reader, const Row& row) const {
@@ -258,8 +285,7 @@ absl::Status EdgeListFile::report_invalid_row(const RowReader& reader, const Row
   if (std::ranges::none_of(row.fields, is_numeric)) {
     const std::vector<std::string> names(row.fields.begin(), row.fields.end());
     if (std::ranges::is_permutation(names, sample_.header) || names_two_vertices(names)) {
-      return reader.create_error(
-          row.line_number, "a table with another header starts here; save it as a separate file");
+      return reader.create_error(row.line_number, second_header_message);
     }
   }
   const absl::Status located_error =

@@ -37,6 +37,7 @@ class EdgeListFile {
   absl::Status determine_layout(const EdgeListOptions& options);
   bool requires_all_rows() const;
   absl::Status read_rows(RowReader& reader, EdgeListHandler& handler);
+  absl::Status check_comment(const RowReader& reader, const Row& row) const;
   absl::Status check_absence_of_removal(const RowReader& reader, const Row& row) const;
   absl::Status check_constant_columns(const RowReader& reader, const Row& row) const;
   absl::Status report_invalid_row(const RowReader& reader, const Row& row,

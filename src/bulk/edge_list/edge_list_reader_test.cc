@@ -123,6 +123,55 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
   }
 }
 
+TEST_F(EdgeListReaderTest, RefusesAnotherHeaderInAComment) {
+  for (const char* text :
+       {"# src\tdst\n1\t2\n# dst\tsrc\n4\t3\n", "1,2\n% Columns: to from\n4,3\n"}) {
+    EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("another header"))) << text;
+  }
+  for (const char* text : {"# src dst\n1\t2\n# Nodes: 2\n# src dst\n3\t4\n",
+                           "src,dst\n1,2\n# from the source to the target\n#src,dst\n3,4\n"}) {
+    EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
+  }
+}
+
+TEST_F(EdgeListReaderTest, ReadsCarriageReturnsBeforeAFinalLineFeed) {
+  for (const char* text : {"# src\tdst\r1\t2\r3\t4\r\n", "1,2\r3,4\n\n"}) {
+    EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
+  }
+  EXPECT_THAT(read_text("# edges\r1 2\r3 4\n5 6\n").errors, ElementsAre(HasSubstr("line endings")));
+}
+
+TEST_F(EdgeListReaderTest, RefusesANumericTimeOfDayBesideItsDate) {
+  const std::string text = "source,target,day,time\n1,2,2024-01-15,103000\n";
+  EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("'day' could be the date")));
+  EXPECT_THAT(read_edges(text, {.time = {.unit = TimeUnit::Milliseconds}}),
+              ElementsAre(TimedEdge{1, 2, 103'000}));
+}
+
+TEST_F(EdgeListReaderTest, ReportsPropertiesThatCouldBeANull) {
+  const std::string text = "source\ttarget\tproperties\n1\t2\taGk=\n1\t2\tNULL\n";
+  const ReadResult result = read_text(text);
+  EXPECT_THAT(result.properties, ElementsAre("hi"));
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr("could be a null")));
+  EXPECT_THAT(read_text(text, {.columns = {"source", "target", "properties"}}).properties,
+              ElementsAre("hi", "\x35\x42\xCB"));
+  EXPECT_THAT(read_text("source,target,time,properties\n1,2,5,NULL\n").properties,
+              ElementsAre("\x35\x42\xCB"));
+}
+
+TEST_F(EdgeListReaderTest, RefusesTruncatedOrConcatenatedMatricesBeforeAnyEdge) {
+  const std::string banner = "%%MatrixMarket matrix coordinate integer general\n";
+  const std::string truncated_text = banner + "30 30 3\n2 1 1\n3 1";
+  for (const auto& [text, message] :
+       {std::pair(truncated_text, "truncated"),
+        std::pair(fmt::format("{0}3 3 1\n2 1 1\n{0}9 9 1\n4 5 1\n", banner), "second matrix")}) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(message)));
+    EXPECT_THAT(result.edges, IsEmpty());
+  }
+  EXPECT_THAT(read_edges(truncated_text, {.columns = {"source", "target"}}), testing::SizeIs(2));
+}
+
 TEST_F(EdgeListReaderTest, ReadsPostgresDump) {
   EXPECT_THAT(
       read_edges("--\nSET lock_timeout = 0;\nCOPY f (id, \"to\", \"from\", note) FROM stdin;\n"

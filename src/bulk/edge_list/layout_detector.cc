@@ -150,6 +150,7 @@ class LayoutDetector {
       for (const size_t index : find_role({Source, Target, Actor, Object}))
         columns_[index].role = Unknown;
       layout_.base64_properties = select_column("the properties", find_role({Properties}));
+      layout_.has_nullable_properties = sample_.format != FileFormat::Export;
     }
     if (layout_.time) check_absence_of_time_parts();
     assign_type_and_state();
@@ -192,7 +193,7 @@ class LayoutDetector {
 
   // Columns 1 and 2 are the vertices if the format says so or no other column could be one.
   void assign_by_position() {
-    layout_ = {.source = 0, .target = 1};
+    layout_ = {.source = 0, .target = 1, .min_row_count = sample_.declared_row_count};
     if (sample_.format == FileFormat::MatrixMarket) return;
     const bool is_konect = sample_.format == FileFormat::Konect;
     const bool is_last_column_time = columns_.size() == (is_konect ? 4 : 3) && has_time_option_;
@@ -269,6 +270,10 @@ class LayoutDetector {
   void check_absence_of_time_parts() {
     const Column& time = columns_[*layout_.time];
     const auto is_date = [&](std::string_view value) { return is_calendar_date(value); };
+    if (!has_time_option_ && time.could_hold_ids && !time.could_hold_times) {
+      add_problem(find_unassigned(&Column::could_hold_times),
+                  "could be the date, and a time is imported from only one column");
+    }
     // Later rows can have dates if the sample has no time.
     if (time.values.empty() ? sample_.is_complete : !has_match_ratio(time.values, 0.5, is_date))
       return;

@@ -44,6 +44,11 @@ absl::StatusOr<std::string_view> RowParser::parse_properties(Fields fields) {
   const auto index = layout_.text_properties ? layout_.text_properties : layout_.base64_properties;
   std::string_view properties = index && *index < fields.size() ? fields[*index] : "";
   if (layout_.base64_properties && !properties.empty()) {
+    if (layout_.has_nullable_properties && is_null(properties)) {
+      return absl::InvalidArgumentError(fmt::format(
+          "properties {} could be a null; use an empty field for that, or pass {} if it is Base64",
+          quote_field(properties), format_columns_option(layout_)));
+    }
     // The decoder alone accepts spaces and missing padding, and so most plain words.
     const absl::string_view encoded(properties.data(), properties.size());
     if (!absl::Base64Unescape(encoded, &decoded_properties_) ||

@@ -74,6 +74,11 @@ std::string_view trim_carriage_returns(std::string_view text) {
   return text;
 }
 
+// An editor can append a line feed to a file whose lines end with carriage returns.
+std::string_view trim_final_line_feeds(std::string_view text) {
+  return text.substr(0, text.find_last_not_of('\n') + 1);
+}
+
 bool has_quotes(Quoting quoting) {
   return quoting == Quoting::Double || quoting == Quoting::Backslash;
 }
@@ -102,7 +107,9 @@ absl::StatusOr<RowReader> RowReader::open(const std::string& path) {
   if (const auto description = describe_unsupported_format(reader.preview_)) {
     return reader.create_error(1, *description);
   }
-  if (reader.preview_.find('\n') == not_found) reader.line_terminator_ = '\r';
+  const std::string_view text =
+      reader.is_file_exhausted_ ? trim_final_line_feeds(reader.preview_) : reader.preview_;
+  if (text.find('\n') == not_found) reader.line_terminator_ = '\r';
   return reader;
 }
 
@@ -133,6 +140,11 @@ absl::StatusOr<Row> RowReader::read_row() {
       if (const size_t marker_size = get_comment_marker_size(trim_spaces(*line)); marker_size > 0) {
         row.is_comment = true;
         line = trim_spaces(*line).substr(marker_size);
+        if (line->find_first_of("\r\n") != not_found) {
+          return create_error(line_number_,
+                              "the file mixes line endings, so this comment could contain rows; "
+                              "convert all of them to line feeds");
+        }
       }
     }
     if (row.is_comment || !requires_decoding(*line)) {
@@ -173,7 +185,7 @@ absl::StatusOr<std::optional<std::string_view>> RowReader::read_line() {
   const std::string_view line = unread_.substr(0, line_size);
   unread_.remove_prefix(std::min(line.size() + 1, unread_.size()));
   ++line_number_;
-  return line;
+  return line_size == not_found ? trim_final_line_feeds(line) : line;
 }
 
 size_t RowReader::find_delimiter(std::string_view text) const {

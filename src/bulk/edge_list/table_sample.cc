@@ -112,6 +112,12 @@ std::vector<std::string> split_into_words(const SampleRow& row) {
                         absl::SkipEmpty());
 }
 
+std::vector<std::string> split_into_names(const SampleRow& row) {
+  std::vector<std::string> words = split_into_words(row);
+  if (!words.empty() && words.front().ends_with(':')) words.erase(words.begin());  // "Columns:"
+  return words;
+}
+
 // Whether the first row has three fields, of which the first two bound those of all other rows.
 bool starts_with_dimensions(const Rows& rows) {
   const auto first_row = std::ranges::find(rows, false, &SampleRow::is_comment);
@@ -134,10 +140,7 @@ FileFormat detect_format(const RowReader& reader, const Rows& rows) {
     return FileFormat::Export;
   for (const SampleRow& row : rows) {
     if (!row.is_comment) break;
-    const std::vector<std::string> words = split_into_words(row);
-    const std::string word = words.empty() ? "" : absl::AsciiStrToLower(words.front());
-    if (word == "matrixmarket") return FileFormat::MatrixMarket;
-    if (is_konect_word(word)) return FileFormat::Konect;
+    if (const FileFormat format = parse_banner(row); format != FileFormat::Unknown) return format;
   }
   const std::string& name = reader.get_file_name();
   const bool has_matrix_extension = name.ends_with(".mtx") || name.ends_with(".mtx.gz");
@@ -211,11 +214,8 @@ std::vector<std::string> find_header(std::span<const SampleRow> preamble,
         name_count + (row.is_comment ? 0 : 1) == data_column_count) {
       return row.fields;
     }
-    std::vector<std::string> words = split_into_words(row);
-    if (!words.empty() && words.front().ends_with(':')) words.erase(words.begin());  // "Columns:"
-    for (const std::vector<std::string>& names : {words, row.fields}) {
-      if (count_used_fields(names) == data_column_count && names_two_vertices(names)) return names;
-    }
+    if (auto names = parse_vertex_header(row, data_column_count)) return *std::move(names);
+    std::vector<std::string> words = split_into_names(row);
     // The comment directly above the rows can be a header if it has one word for each column.
     if (!has_banner && row.is_comment && index + 1 == preamble.size() &&
         words.size() == data_column_count && std::ranges::all_of(words, is_word)) {
@@ -271,6 +271,21 @@ std::optional<TableSample> sample_postgres_dump(RowReader& reader) {
 
 }  // namespace
 
+FileFormat parse_banner(const SampleRow& comment) {
+  const std::vector<std::string> words = split_into_words(comment);
+  const std::string word = words.empty() ? "" : absl::AsciiStrToLower(words.front());
+  if (word == "matrixmarket") return FileFormat::MatrixMarket;
+  return is_konect_word(word) ? FileFormat::Konect : FileFormat::Unknown;
+}
+
+std::optional<std::vector<std::string>> parse_vertex_header(const SampleRow& row,
+                                                            size_t column_count) {
+  for (const std::vector<std::string>& names : {split_into_names(row), row.fields}) {
+    if (count_used_fields(names) == column_count && names_two_vertices(names)) return names;
+  }
+  return std::nullopt;
+}
+
 bool is_copy_statement(std::string_view line) {
   return line.starts_with("COPY ") && line.ends_with(") FROM stdin;");
 }
@@ -303,6 +318,10 @@ absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quotin
   }
   const std::span preamble(rows.begin(), first_data_row);
   if (!preamble.empty()) sample.last_preamble_line = preamble.back().line_number;
+  if (sample.format == FileFormat::MatrixMarket && !preamble.empty()) {
+    const std::optional<Decimal> count = parse_decimal(get_field(preamble.back().fields, 2));
+    sample.declared_row_count = count.value_or(Decimal{}).integer_part;
+  }
   std::copy_if(first_data_row, rows.end(), std::back_inserter(sample.rows),
                [](const SampleRow& row) { return !row.is_comment; });
   sample.column_count = get_median_column_count(sample.rows);

@@ -35,6 +35,7 @@ struct TableSample {
   uint64_t last_preamble_line = 0;  // Titles and the header end here.
   std::vector<SampleRow> rows;      // The first data rows.
   size_t column_count = 0;
+  uint64_t declared_row_count = 0;  // From the dimensions of a Matrix Market file.
 
   // Returns the non-null values of one column.
   std::vector<std::string_view> get_values(size_t column_index) const;
@@ -42,6 +43,13 @@ struct TableSample {
 
 // `reader` must be in preview mode, and stays in it. `quoting` is detected if it is absent.
 absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting);
+
+// Returns the format that `comment` announces, or Unknown.
+FileFormat parse_banner(const SampleRow& comment);
+
+// Returns the column names in `row` if it has `column_count` of them, and two denote vertices.
+std::optional<std::vector<std::string>> parse_vertex_header(const SampleRow& row,
+                                                            size_t column_count);
 
 // The lines before and after the rows of a table in a PostgreSQL dump.
 bool is_copy_statement(std::string_view line);
