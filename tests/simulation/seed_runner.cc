@@ -60,8 +60,11 @@ Task<> run_phases(SimulatedCluster& cluster, Workload& workload, FaultInjector& 
     workload.start_purge();
     co_await run_checked_rounds(cluster, workload, injector);
   }
-  if (cluster.draw_boolean(0.25)) {
-    co_await recover_from_lost_majority(cluster, workload);
+  // A removal can make an edge's copies consistent, which hides a defect of the repair. So another
+  // quarter of the seeds repair without removals.
+  const bool removes_edges_first = cluster.draw_boolean(0.25);
+  if (removes_edges_first || cluster.draw_boolean(1.0 / 3)) {
+    co_await recover_from_lost_majority(cluster, workload, removes_edges_first);
     co_await wait_for_repair(cluster);
     co_await check_repaired_cluster(cluster, workload);
   }

@@ -110,7 +110,8 @@ Task<> erase_data(SimulatedCluster& cluster, Workload& workload,
 
 }  // namespace
 
-Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload) {
+Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
+                                  bool removes_edges_first) {
   const kv::ShardDescriptor shard = co_await draw_shard(cluster);
   std::vector<SimulatedNode*> lost_nodes(cluster.get_scenario().replication_factor);
   for (size_t index = 0; index < lost_nodes.size(); ++index) {
@@ -141,9 +142,11 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload)
   co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
   std::vector<graph::EdgeId> removed_edges;
   for (const TrackedEdge& edge : workload.get_graph().get_edges()) {
-    if (cluster.draw_boolean(0.5)) continue;
+    if (!removes_edges_first || cluster.draw_boolean(0.5)) continue;
     co_await remove_until_success(cluster, removed_edges.emplace_back(edge.id));
   }
+  count_event<"repairs after removals">(!removed_edges.empty());
+  count_event<"repairs without earlier removals">(removed_edges.empty());
   for (const auto& [id, list] : workload.get_graph().get_lists()) {
     co_await repair_list(cluster, list);
   }
