@@ -190,6 +190,24 @@ TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryWithANewRequestId) {
   EXPECT_EQ(intent_time_ms_, 7);
 }
 
+// The confirmation of the lost list's write looks like that of the removal, so only the request ID
+// shows that the first attempt of request 3 was busy.
+TEST_F(LostListReplayTest, QueuedWriteAppliesAtItsReleaseDuringAWriteOfTheLostList) {
+  append_add(1, "first");
+  append_confirmation(3);
+  append_write({.version = 103}, {VertexId{lost_source}, VertexId{103}});
+  append_removal(2);
+  append_confirmation(4);
+  append_timed_add(3, /*time_ms=*/6);
+  append_confirmation(5);
+  append_timed_add(4, /*time_ms=*/7);
+  append_confirmation(6);
+  append_timed_add(3, /*time_ms=*/6);
+  append_removal(5);
+  replay_log();
+  EXPECT_EQ(intent_time_ms_, 7);
+}
+
 // On the leader, the add to the lost list found its edge and had no intent.
 TEST_F(LostListReplayTest, RepeatedWriteAppliesAtItsFirstPosition) {
   append_write({.is_add = 1, .version = 103}, {VertexId{lost_source}, VertexId{103}});
