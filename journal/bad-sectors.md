@@ -39,7 +39,8 @@ has arrived, and a replica cannot return from the damaged state.
 
 `test_bad_sectors.py` covers ten kinds of file, a sector that recovers, a disk that is too small, and the fault on a
 majority. `test_replica_with_bad_sector_is_replaced` requires that the node keeps running and loses one replica only,
-and is still expected to fail. So is `test_only_replica_keeps_running_with_bad_sector`, for the repeated stops. A fix needs a
+and is still expected to fail. So is `test_only_replica_keeps_running_with_bad_sector`, for the repeated stops, and
+`test_bad_sector_stops.py` has those beside an unavailable shard or without space. A fix needs a
 table block that fails reads without being discarded: RocksDB can skip a failed block silently, so `TableGuard` must either
 record it as lost or fail the whole engine. `test_temporary_read_failure_records_no_damage` is unchanged.
 

@@ -11,6 +11,7 @@ That shard stayed unavailable through the restored node.
 leader and a majority of them, and renumbers the metadata above their caches. Other later nodes stay unregistered, as do
 those that start after the restored shards have resumed, so they cannot undo a restore of the whole cluster.
 
-**Test.** `FormerSoleVoterAsksMembersThatJoinedAfterItsCopy`.
+**Test.** `FormerSoleVoterAsksMembersThatJoinedAfterItsCopy`. `KnownIssueSoleVoterMissesALaterMemberThatWasDown` is the
+expected failure for a later node that is down when the shard resumes.
 
 **Cost.** Later nodes that keep serving during a restore of all others keep their shards. The procedure stops and empties them.

@@ -91,6 +91,24 @@ TEST_F(RestoredReplicaTest, FormerSoleVoterAsksMembersThatJoinedAfterItsCopy) {
   EXPECT_TRUE(nodes_[1].node->get_view(0).find_name("later"));
 }
 
+// Expected failure: see journal/unregistered-later-members.md.
+TEST_F(RestoredReplicaTest, KnownIssueSoleVoterMissesALaterMemberThatWasDown) {
+  create_cluster_with_key(1, /*replication_factor=*/1);
+  const DiskImage image = nodes_[0].machine.disk.copy_image();
+  add_nodes(1);
+  simulation_.run_for(5s);
+  move_replica(0, 1);
+  ASSERT_EQ(put_value(0, "key", "new"), absl::OkStatus());
+  crash_node(1);
+  nodes_[0].options.join_addresses.clear();
+  restore_node(0, image);
+  simulation_.run_for(10s);
+  start_node(1);
+  simulation_.run_for(30s);
+  const size_t node_count = get_status().nodes.size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(node_count, 2), "Which is: 1");
+}
+
 TEST_F(RestoredReplicaTest, SoleVoterThatWasCopiedJustAfterAMergeServes) {
   create_cluster_with_key(1, /*replication_factor=*/1);
   const std::string split_key = kv::user_key_prefix + std::string("kez");

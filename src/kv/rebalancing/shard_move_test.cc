@@ -1,6 +1,7 @@
 // Moves of replicas, and their snapshots.
 #include <gtest/gtest-spi.h>
 
+#include "kv/disk_reserve.h"
 #include "kv/testing/node_store_fixture.h"
 #include "raft/timing.h"
 
@@ -162,6 +163,22 @@ TEST_F(SlowCatchUpTest, KnownIssueTransferDoesNotOvertakeFasterWrites) {
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 0U);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
   expect_all_rows();
+}
+
+// Expected failure: see journal/catch-up-beside-full-disks.md.
+TEST_F(SlowCatchUpTest, KnownIssueTransferTakesTheLeaderIntoItsDiskReserve) {
+  // Below this, the node answers FULL.
+  const uint64_t reserve_bytes =
+      compute_disk_reserve_bytes(options_, 0, simulation::SimulatedDisk::capacity_bytes);
+  const uint64_t initial_free_bytes = reserve_bytes + (64 * mebibyte);
+  uint64_t free_bytes = initial_free_bytes;
+  for (int second = 0; second < 200 && free_bytes >= reserve_bytes; ++second) {
+    // The simulated disk does not derive its free space from its files.
+    machines_[0]->disk.set_free_bytes(free_bytes);
+    write_continuously(1s, /*value_size_bytes=*/24 * kibibyte);
+    free_bytes = initial_free_bytes - get_statistics(0).retained_log_size_bytes;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(free_bytes, reserve_bytes), "reserve_bytes");
 }
 
 TEST_F(SlowCatchUpTest, ReleasesTransferredEntriesWhenLeaderDiskIsNearlyFull) {
