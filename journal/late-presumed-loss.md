@@ -23,4 +23,13 @@ Tombstones in every shard of every upgraded cluster would also work, but would g
 
 A shard's saved state has one more appended field. If a restore below version 5 did lose adds in a shard, and a replica that was
 never copied leads its first removal after the upgrade, the shard counts as intact under every later leader too. The repair then
-deletes those adds if the target's shard has a recorded loss. That case has not been reproduced.
+deletes those adds if the target's shard has a recorded loss.
+
+## Open: a leader that was never copied
+
+With real processes, three replicas of release fbbd12c were restored, and one then moved to a new node, which led the shard after
+the upgrade. The targets' shards recorded a loss, and the repair deleted 82 of 82 last copies of adds. It restored them all
+under a copied leader. `RemoteLossTest.RepairRestoresLostAddUnderALeaderThatWasNeverCopied` is the expected failure.
+
+No fix was implemented. Votes could carry the mark, but a leader that was elected by nodes of the earlier release gets none.
+A marked follower would have to poll the cluster version and notify its leader, and a removal or a repair could still come first.

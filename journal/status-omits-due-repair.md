@@ -1,8 +1,10 @@
-# `status` does not show that a repair is due
+# `status` did not show that a repair is due
 
-Open. A review of [the loss records](writes-before-repair.md) found it. After a restore or recovery, `status` reports a healthy
-cluster while `EDGE.LOSSES` lists unrepaired ranges. Each removal there stores a tombstone until `verify --repair` runs.
+A review of [the loss records](writes-before-repair.md) found it. After a restore or recovery, `status` reported a healthy
+cluster while `EDGE.LOSSES` listed unrepaired ranges, because it read no loss records.
 
-`status` does not read the loss records. The shard's leader logs a warning when it records the loss. No fix has been attempted.
+**Fix.** [Every shard learns of a loss](repair-after-losses-in-turn.md), so `status` asks the first shard of the graph and prints a line if
+it has an unrepaired one. It skips the query with `--json` or `--wait-healthy`, and while a shard is unavailable. After a repair that was interrupted while it
+ended the losses, the first shard can be repaired before the others.
 
-`test_status_reports_an_unrepaired_loss` in `tests/integration/test_writes_before_repair.py` is an expected failure.
+**Test.** `test_status_reports_an_unrepaired_loss`. The cost is one read for each `status`, which the metrics count.

@@ -63,4 +63,4 @@ The simulator removes edges between its recovery and its repair.
 The store and cluster versions rise to 5. Until the repair, a removal stores 28 more bytes, and a backup also does
 the scans of `verify`. A backup, export or purge always asks each shard twice, so a purge now needs them all. The repair scans the keys of each affected
 shard once more. None of these times was measured. Tombstones accumulate until the repair, because each can be the only
-record of a removal. The leader's log, `EDGE.LOSSES`, `backup`, `export` and `purge` say that a repair is due; `status` does not.
+record of a removal. The leader's log, `EDGE.LOSSES`, `status`, `backup`, `export` and `purge` say that a repair is due.

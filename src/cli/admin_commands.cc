@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/status.h"
+#include "bulk/verify/losses.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/operator_commands.h"
@@ -119,6 +120,12 @@ absl::Status run_status(const AdminOptions& options) {
                                             : fetch_report(client, {"ADMIN.STATUS"});
   if (options.lists_hot_lists) status["hot_lists"] = fetch_report(client, {"ADMIN.HOT"});
   options.prints_json ? print_json(status) : print_status(status);
+  // The query counts as a client's read, so scripts omit it. It would wait for an unavailable
+  // shard.
+  if (!options.prints_json && !options.waits_until_healthy &&
+      status.at("unavailable_shard_count") == 0 && bulk::is_repair_due(client)) {
+    fmt::print("A shard was recovered, restored or copied; run `hivegraph verify --repair`\n");
+  }
   if (!options.waits_until_healthy || status.at("healthy")) return absl::OkStatus();
   return absl::DeadlineExceededError(
       fmt::format("the cluster is not healthy after --timeout {} s", options.timeout_seconds));

@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/key_range.h"
@@ -28,6 +29,15 @@ struct Loss {
   LossPhase phase = LossPhase::Unrepaired;
   // Only kv::Shard::has_presumed_loss() suggests it, which proves no reverse link stale.
   bool is_presumed = false;
+  // The loss with `id` is of another range. This one is intact, and stores tombstones in case it
+  // loses writes before the repair. Implies `is_presumed`, and must not affect a logged command.
+  bool is_remote = false;
+
+  Loss copy_with_range(KeyRange other_range) const {
+    Loss copy = *this;
+    copy.range = std::move(other_range);
+    return copy;
+  }
 };
 
 // The latest loss of each key of one shard.
@@ -43,6 +53,14 @@ inline const Loss* find_loss(const std::vector<Loss>& losses, std::string_view k
                              LossPhase phase) {
   for (const Loss& loss : losses) {
     if (loss.phase == phase && loss.range.contains(key)) return &loss;
+  }
+  return nullptr;
+}
+
+// Returns an unrepaired loss that is not remote, or null.
+inline const Loss* find_local_loss(const std::vector<Loss>& losses) {
+  for (const Loss& loss : losses) {
+    if (loss.phase == LossPhase::Unrepaired && !loss.is_remote) return &loss;
   }
   return nullptr;
 }

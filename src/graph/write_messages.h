@@ -35,6 +35,7 @@ enum class WriteStep : uint8_t {
   ExpireRepair,
   UpdateLoss,  // Changes the LossSet. The header has no edges, and is followed by a LossUpdate.
   // Not logged: asks for the next UpdateLoss of the loss whose ID is `version`. The reply is empty.
+  // With `is_add`, reports the loss of another shard instead. See LossNotifier.
   EndRepair,
   // Compares the name that the shard has for `type` with the one whose hash is `version`. With
   // `is_add`, also records it if there is none. The reply is an encoded TypeClaimReply.

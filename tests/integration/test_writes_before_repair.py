@@ -8,7 +8,6 @@ import pytest
 import redis
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline
-from known_issues import detect_known_issue, expect_known_issue
 
 Edge = tuple[int, int]
 
@@ -144,7 +143,6 @@ def test_repair_ignores_tombstones_that_a_restore_brings_back(
     assert export_edges(cluster, "follow").keys() & {removed_edge, *kept_edges} == set(kept_edges)
 
 
-@expect_known_issue("a shard stores no tombstone for a removal before its own loss")
 def test_repair_keeps_removals_between_the_losses_of_target_and_source(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
@@ -158,8 +156,7 @@ def test_repair_keeps_removals_between_the_losses_of_target_and_source(
     lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
     cluster.run("verify", "--repair")
     edges = export_edges(cluster, "follow")
-    with detect_known_issue():
-        assert not edges
+    assert not edges
 
 
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
@@ -170,15 +167,15 @@ def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     assert export_edges(two_nodes, "follow") == EDGES
 
 
-@expect_known_issue("`status` does not show that a repair is due after a loss")
 def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -> None:
     assert "repair" not in two_nodes.run("status").stdout.lower()
     lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
     assert list_loss_phases(two_nodes) == {b"unrepaired"}
     output = two_nodes.run("status", check=False).stdout
     assert output
-    with detect_known_issue():
-        assert "repair" in output.lower()
+    assert "repair" in output.lower()
+    two_nodes.run("verify", "--repair")
+    assert "repair" not in two_nodes.run("status").stdout.lower()
 
 
 @pytest.mark.parametrize("cursor", ["", "1", "zz", "00" * 40])

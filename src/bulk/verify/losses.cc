@@ -10,13 +10,31 @@ struct LossPage {
   std::string next_cursor;  // "0" at the end.
 };
 
-LossPage read_loss_page(client::Client& client, const std::string& cursor) {
-  const client::Reply reply = client.execute({"EDGE.LOSSES", cursor}, client::Retry::Always);
+LossPage read_loss_page(client::Client& client, const std::string& cursor,
+                        client::Retry retry = client::Retry::Always) {
+  const client::Reply reply = client.execute({"EDGE.LOSSES", cursor}, retry);
   LossPage page{.next_cursor = reply.get_element(0).get_string()};
   for (const client::Reply& loss : reply.get_element(1).elements) {
     page.losses.emplace_back(loss.get_element(0).get_string(), loss.get_element(1).get_string());
   }
   return page;
+}
+
+void end_losses(client::Client& client, const LossSummary& losses) {
+  std::string cursor = "0";
+  while (true) {
+    const LossPage page = read_loss_page(client, cursor);
+    const auto unfinished = std::ranges::find_if(page.losses, [&](const auto& loss) {
+      return losses.ids.contains(loss.first) && loss.second != "repaired";
+    });
+    if (unfinished != page.losses.end()) {
+      client.execute({"EDGE.ENDREPAIR", cursor, unfinished->first}, client::Retry::Always);
+      continue;
+    }
+    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
+    if (page.next_cursor == "0") return;
+    cursor = page.next_cursor;
+  }
 }
 
 }  // namespace
@@ -36,6 +54,13 @@ std::optional<LossSummary> read_losses(client::Client& client) try {
 } catch (const client::Error& error) {
   if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
   return std::nullopt;
+}
+
+bool is_repair_due(client::Client& client) try {
+  return std::ranges::any_of(read_loss_page(client, "0", client::Retry::Never).losses,
+                             [](const auto& loss) { return loss.second == "unrepaired"; });
+} catch (const client::Error&) {
+  return false;
 }
 
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier) {
@@ -60,20 +85,10 @@ absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client) try
 }
 
 void end_repair(client::Client& client, const LossSummary& losses) {
-  std::string cursor = "0";
-  while (true) {
-    const LossPage page = read_loss_page(client, cursor);
-    const auto unfinished = std::ranges::find_if(page.losses, [&](const auto& loss) {
-      return losses.ids.contains(loss.first) && loss.second != "repaired";
-    });
-    if (unfinished != page.losses.end()) {
-      client.execute({"EDGE.ENDREPAIR", cursor, unfinished->first}, client::Retry::Always);
-      continue;
-    }
-    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
-    if (page.next_cursor == "0") return;
-    cursor = page.next_cursor;
-  }
+  end_losses(client, losses);
+  // Until the first pass has ended every loss, a shard can store a tombstone that is later than
+  // another's repair version, or record a remote loss.
+  if (losses.needs_repair) end_losses(client, losses);
 }
 
 }  // namespace hivegraph::bulk

@@ -20,6 +20,10 @@ struct LossSummary {
 // losses.
 std::optional<LossSummary> read_losses(client::Client& client);
 
+// Asks only the first shard of the graph, which learns of every loss, and does not retry. Returns
+// false if that shard cannot answer.
+bool is_repair_due(client::Client& client);
+
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier);
 
 // Asks every KV shard. Returns no IDs if the cluster's version is too low to report them.

@@ -179,8 +179,26 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
   loss_recorder_->record_pending_loss();
-  if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
-    return loss_recorder_->end_repair(request);
+  const auto step = load_value<WriteStep>(request.payload.data());
+  if (step == WriteStep::EndRepair) {
+    return WriteCommand(request.payload).get_header().is_add != 0
+               ? loss_recorder_->record_remote_loss(request)
+               : loss_recorder_->end_repair(request);
+  }
+  if (step == WriteStep::Begin) {
+    const WriteCommand command(request.payload);
+    // An intact index proves that the reverse link is stale. The leader decides this, because a
+    // replica that has dropped Loss::is_remote must apply the command in the same way.
+    if (WriteHeader header = command.get_header();
+        header.is_reverse_unrepaired != 0 && header.is_add != 0 &&
+        loss_recorder_->is_index_intact(command.get_record(0).get_edge(header.type))) {
+      header.is_add = 0;
+      std::string payload(request.payload);
+      store_value(payload.data(), header);
+      kv::Request removal = request;
+      removal.payload = payload;
+      return receive_write(removal);
+    }
   }
   if (!state_.seals.holder_keys.empty() && sealer_->hold_write(request)) return;
   coordinator_->receive_write(request);

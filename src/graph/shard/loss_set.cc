@@ -54,8 +54,7 @@ LossSet LossSet::select_losses(const KeyRange& range) const {
   LossSet selected{.repair_version = repair_version,
                    .has_removal_without_tombstone = has_removal_without_tombstone};
   for (const Loss& loss : losses) {
-    selected.append_loss(
-        {intersect_ranges(loss.range, range), loss.id, loss.phase, loss.is_presumed});
+    selected.append_loss(loss.copy_with_range(intersect_ranges(loss.range, range)));
   }
   for (const RepairedRange& repaired : repaired_ranges) {
     if (!repaired.range.overlaps(range)) continue;
@@ -67,7 +66,8 @@ LossSet LossSet::select_losses(const KeyRange& range) const {
 void LossSet::append_loss(const Loss& loss) {
   if (loss.range.start >= loss.range.end) return;
   if (!losses.empty() && losses.back().range.end == loss.range.start &&
-      losses.back().id == loss.id && losses.back().phase == loss.phase) {
+      losses.back().id == loss.id && losses.back().phase == loss.phase &&
+      losses.back().is_remote == loss.is_remote) {
     losses.back().range.end = loss.range.end;
   } else {
     losses.push_back(loss);
@@ -81,9 +81,11 @@ void LossSet::advance_phase(const Loss& next) {
       append_loss(loss);
       continue;
     }
-    append_loss({{loss.range.start, next.range.start}, loss.id, loss.phase, loss.is_presumed});
-    append_loss({intersect_ranges(loss.range, next.range), loss.id, next.phase, loss.is_presumed});
-    append_loss({{next.range.end, loss.range.end}, loss.id, loss.phase, loss.is_presumed});
+    Loss advanced = loss.copy_with_range(intersect_ranges(loss.range, next.range));
+    advanced.phase = next.phase;
+    append_loss(loss.copy_with_range({loss.range.start, next.range.start}));
+    append_loss(advanced);
+    append_loss(loss.copy_with_range({next.range.end, loss.range.end}));
   }
 }
 
