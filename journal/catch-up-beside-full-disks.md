@@ -33,6 +33,3 @@ receiver. In each of these runs, the slow node was erased and killed in turn, up
 That throttle was removed again. An independent test showed that four or five dependent writes then exceeded their 5 s on the
 healthy nodes, with seven disk reserves free, while a batched load was not slowed at all.
 `RunningOrStalledTransferDelaysNoWrite` guards against that. Delaying only the admission of large writes has not been tried.
-
-At 5cada97, seed 13 failed again on an overloaded machine, two minutes after a node was erased. Its logs have no warning of a
-full reserve or a repeated snapshot.

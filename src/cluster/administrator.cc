@@ -20,6 +20,8 @@ constexpr Duration initial_layout_timeout = 3s;
 constexpr size_t concurrent_comparison_count = 4;
 constexpr int max_comparison_attempt_count = 50;
 constexpr Duration comparison_retry_timeout = 60s;
+// Limits the wait for a range whose replicas keep making progress. Its size adds to it.
+constexpr Duration comparison_progress_timeout = 10min;
 constexpr Duration comparison_retry_interval = 200ms;
 
 bool has_initial_layout(const ShardReport& shard) {
@@ -242,14 +244,21 @@ ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
 ResultTask<ReplicaComparison> Administrator::compare_range(KeyRange range) {
   ReplicaComparison comparison;
   const MonotonicTime start_time = context_.reactor.get_time();
+  MonotonicTime progress_time = start_time;
   MonotonicTime retry_deadline = MonotonicTime::max();
   for (int attempt_count = 0; range.start < range.end;) {
     CO_ASSIGN_OR_RETURN(const kv::ShardStatus shard,
                         co_await shard_client_.describe_shard(range.start));
+    const MonotonicTime attempt_time = context_.reactor.get_time();
     const absl::Status status = co_await shard_client_.compare_checksums(shard.route.descriptor);
-    // Aborted means that another operation is running, which can be a move.
-    const MonotonicTime deadline = start_time + get_replica_change_timeout(shard.size_bytes);
     const MonotonicTime now = context_.reactor.get_time();
+    // An early Aborted means that another operation is running, which can be a move. A late one
+    // means that the replicas make progress. Half of the timeout allows for clock rates.
+    if (absl::IsAborted(status) && now - attempt_time > kv::checksum_timeout / 2) {
+      progress_time = std::min(now, start_time + comparison_progress_timeout);
+      retry_deadline = MonotonicTime::max();
+    }
+    const MonotonicTime deadline = progress_time + get_replica_change_timeout(shard.size_bytes);
     if (absl::IsFailedPrecondition(status)) {
       retry_deadline = std::min(retry_deadline, now + comparison_retry_timeout);
     }

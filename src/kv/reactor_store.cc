@@ -302,8 +302,10 @@ void ReactorStore::measure_shard(ShardId shard, Duration max_delay,
 }
 
 void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId report_node) {
+  const auto position = running_checksums_.insert(replica.get_name().shard);
   spawn_task(scanner_.compute_checksum(replica), [=, this, name = replica.get_name()](
                                                      std::optional<uint64_t> checksum) {
+    running_checksums_.erase(position);
     context_.endpoint.send_message({report_node, name.lane}, message_types::checksum_report,
                                    encode(ChecksumReport{name.shard, index, checksum}));
   });
@@ -369,9 +371,22 @@ void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view mes
   }
 }
 
+ReplicaProgress ReactorStore::get_progress(ShardId shard, raft::Index index) {
+  const Replica* replica = find_replica(shard);
+  const raft::Index applied_index = replica ? replica->get_applied_index() : 0;
+  if (applied_index >= index) return {index, running_checksums_.contains(shard)};
+  // The shard's transfer can be queued behind those of other shards.
+  return {applied_index + transfer_receiver_.get_received_chunk_count(), context_.is_replaying()};
+}
+
 void ReactorStore::receive_checksum(rpc::Address source, std::string_view message) {
   const auto report = decode_trusted<ChecksumReport>(message);
-  if (Replica* replica = find_replica(report.shard); replica && replica->get_leader()) {
+  if (report.progress_query_index) {
+    const ChecksumReport reply{
+        .shard = report.shard,
+        .progress = get_progress(report.shard, *report.progress_query_index)};
+    context_.endpoint.send_message(source, message_types::checksum_report, encode(reply));
+  } else if (Replica* replica = find_replica(report.shard); replica && replica->get_leader()) {
     replica->get_leader()->get_admin_handler().receive_checksum(source.node, report);
   }
 }

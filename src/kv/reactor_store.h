@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "kv/persistence/damage_monitor.h"
@@ -77,6 +78,7 @@ class ReactorStore final : public Store, private ReplicaHost {
 
   // Returns nullopt if the replica holds no data.
   std::optional<ShardStatus> describe_replica(Replica& replica);
+  ReplicaProgress get_progress(ShardId shard, raft::Index index);
   Task<> start_replicas();
   Task<> finish_replay();
   Task<> wait_until_drained();
@@ -105,6 +107,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   // Recovered records without a state. Replayed splits claim theirs, and the rest become replicas.
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   Callback<const Route&> route_listener_;
+  std::multiset<ShardId> running_checksums_;
   bool is_draining_ = false;
 };
 

@@ -15,6 +15,9 @@ namespace hivegraph::kv {
 // A replica with more unapplied entries than this would pause its shard if it had to lead.
 inline constexpr size_t min_long_replay_bytes = 256 * kibibyte;
 
+// How long one CompareReplicas request waits for a replica's catch-up, or for its checksum.
+inline constexpr Duration checksum_timeout = 20s;
+
 // A replica's view of its shard. The fields after `route` are meaningful on the leader only.
 struct ShardStatus {
   Route route;
@@ -54,6 +57,8 @@ enum class AdminOperation : uint8_t {
   // Makes `nodes[0]` the leader.
   TransferLeader,
   // Compares checksums of all replicas' keys at one log index. Returns DataLoss if they differ.
+  // Returns Aborted after `checksum_timeout` if all awaited replicas make progress. An immediate
+  // retry continues that comparison.
   CompareReplicas,
   // Steps of a merge, which only the preceding shard may request; see shard_merge.h.
   Freeze,

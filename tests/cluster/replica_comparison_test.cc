@@ -23,7 +23,31 @@ class BlockedStateMachine final : public kv::StateMachine {
   void receive_write(const kv::Request& /*request*/) override {}
 };
 
-using ReplicaComparisonTest = ClusterFixture;
+class ReplicaComparisonTest : public ClusterFixture {
+ protected:
+  // Compares the replicas of the shard that has the user key "m". Returns Unknown after `timeout`.
+  absl::Status compare_shard(Duration timeout) {
+    const auto status = std::make_shared<std::optional<absl::Status>>();
+    nodes_[0].node->get_administration(0).compare_shard(
+        find_shard("km").id, [=](const auto& comparison) {
+          *status = comparison.status();
+          if (comparison.ok()) {
+            EXPECT_TRUE(comparison->divergent_shards.empty());
+          }
+        });
+    std::ignore = simulation_.run_until([&] { return status->has_value(); }, timeout);
+    return status->value_or(absl::UnknownError("the comparison is still running"));
+  }
+
+  void restart_with_blocked_state_machine(size_t index) {
+    crash_node(index);
+    simulation_.run_for(5s);
+    nodes_[index].options.store.key_spaces[kv::user_key_prefix] = [](kv::Shard& /*shard*/) {
+      return std::make_unique<BlockedStateMachine>();
+    };
+    start_node(index);
+  }
+};
 
 TEST_F(ReplicaComparisonTest, WaitsForSlowMove) {
   options_.is_balancing_enabled = false;
@@ -75,12 +99,7 @@ TEST_F(ReplicaComparisonTest, FailsWithinTwoMinutesIfAReplicaReportsNoChecksum) 
 TEST_F(ReplicaComparisonTest, StopsRetryingIfALiveReplicaAppliesNoEntry) {
   options_.is_balancing_enabled = false;
   create_cluster(3);
-  crash_node(2);
-  simulation_.run_for(5s);
-  nodes_[2].options.store.key_spaces[kv::user_key_prefix] = [](kv::Shard& /*shard*/) {
-    return std::make_unique<BlockedStateMachine>();
-  };
-  start_node(2);
+  restart_with_blocked_state_machine(2);
   ASSERT_TRUE(wait_until_healthy(30s));
   ASSERT_EQ(put_value(0, "m", "value"), absl::OkStatus());
   std::optional<absl::Status> status;
@@ -90,6 +109,52 @@ TEST_F(ReplicaComparisonTest, StopsRetryingIfALiveReplicaAppliesNoEntry) {
   EXPECT_TRUE(simulation_.run_until([&] { return status.has_value(); }, 101s));
   EXPECT_THAT(status.value_or(absl::OkStatus()).ToString(),
               testing::HasSubstr("did not report its checksum"));
+}
+
+TEST_F(ReplicaComparisonTest, WaitsForSlowChecksum) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  put_all_keys("value");
+  for (const TestNode& node : nodes_) {
+    node.runtime->set_executor_delay("bulk", 150s);
+    EXPECT_EQ(compare_shard(400s), absl::OkStatus());
+    node.runtime->set_executor_delay("bulk", 0s);
+  }
+}
+
+TEST_F(ReplicaComparisonTest, WaitsForSlowCatchUp) {
+  options_.is_balancing_enabled = false;
+  options_.store.snapshot_bytes_per_second = kibibyte;
+  options_.store.snapshot_chunk_size_bytes = kibibyte;
+  options_.store.raft_log_size_bytes = 16 * kibibyte;
+  create_cluster(3);
+  crash_node(2);
+  for (int index = 0; index < 150; ++index) {
+    ASSERT_EQ(put_value(0, fmt::format("m{}", index), std::string(kibibyte, 'v')),
+              absl::OkStatus());
+  }
+  simulation_.run_for(10s);
+  start_node(2);
+  const Duration start_time = simulation_.get_elapsed_time();
+  EXPECT_EQ(compare_shard(400s), absl::OkStatus());
+  EXPECT_GT((simulation_.get_elapsed_time() - start_time) / 1s, 120);
+}
+
+TEST_F(ReplicaComparisonTest, ProgressOfOneReplicaDoesNotExtendTheWaitForABlockedOne) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  restart_with_blocked_state_machine(2);
+  ASSERT_TRUE(wait_until_healthy(30s));
+  ASSERT_EQ(put_value(0, "m", "value"), absl::OkStatus());
+  nodes_[1].runtime->set_executor_delay("bulk", 30s);
+  EXPECT_THAT(compare_shard(101s).ToString(), testing::HasSubstr("did not report its checksum"));
+}
+
+TEST_F(ReplicaComparisonTest, StopsWaitingForAChecksumThatNeverCompletes) {
+  options_.is_balancing_enabled = false;
+  create_cluster(3);
+  nodes_[2].runtime->set_executor_delay("bulk", 1h);
+  EXPECT_THAT(compare_shard(12min).ToString(), testing::HasSubstr("computing its checksum"));
 }
 
 }  // namespace

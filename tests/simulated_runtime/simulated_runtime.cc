@@ -10,18 +10,20 @@ namespace hivegraph::simulation {
 // time that a reactor receives it.
 class SimulatedExecutor final : public Executor {
  public:
-  SimulatedExecutor(Process& process, size_t thread_count)
-      : process_(process), idle_thread_count_(thread_count) {}
+  SimulatedExecutor(Process& process, std::string name, size_t thread_count)
+      : process_(process), name_(std::move(name)), idle_thread_count_(thread_count) {}
 
   void submit(Callback<> job) override { submit_with_pause(0ns, std::move(job)); }
 
   void submit_with_pause(Duration pause, Callback<> job) override {
     if (process_.events.is_stopped) return;
-    jobs_.emplace_back(pause, std::move(job));
+    jobs_.emplace_back(pause + delay_, std::move(job));
     start_next_job();
   }
 
   void discard_jobs() { jobs_.clear(); }
+  const std::string& get_name() const { return name_; }
+  void set_delay(Duration delay) { delay_ = delay; }
 
  private:
   static constexpr Duration stall_poll_interval = 10ms;
@@ -61,6 +63,8 @@ class SimulatedExecutor final : public Executor {
   }
 
   Process& process_;
+  std::string name_;
+  Duration delay_{};
   size_t idle_thread_count_;
   std::deque<std::pair<Duration, Callback<>>> jobs_;
 };
@@ -72,9 +76,16 @@ SimulatedRuntime::SimulatedRuntime(Machine& machine, size_t reactor_count) : pro
 
 SimulatedRuntime::~SimulatedRuntime() { crash({.loses_unsynced_writes = false}); }
 
-Executor& SimulatedRuntime::create_executor(const std::string& /*name*/, size_t thread_count,
+Executor& SimulatedRuntime::create_executor(const std::string& name, size_t thread_count,
                                             JobPriority /*priority*/) {
-  return *executors_.emplace_back(std::make_unique<SimulatedExecutor>(process_, thread_count));
+  return *executors_.emplace_back(
+      std::make_unique<SimulatedExecutor>(process_, name, thread_count));
+}
+
+void SimulatedRuntime::set_executor_delay(const std::string& name, Duration delay) {
+  for (const auto& executor : executors_) {
+    if (executor->get_name() == name) executor->set_delay(delay);
+  }
 }
 
 void SimulatedRuntime::generate_secure_random(std::span<char> output) {

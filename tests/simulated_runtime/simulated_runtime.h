@@ -36,6 +36,9 @@ class SimulatedRuntime final : public Runtime {
   void generate_secure_random(std::span<char> output) override;
   void request_stop(absl::Status reason) override;
 
+  // Adds `delay` to each later job of the executors named `name`.
+  void set_executor_delay(const std::string& name, Duration delay);
+
   // While paused, the node runs no callback, but its kernel accepts connections and bytes.
   void pause();
   void resume();

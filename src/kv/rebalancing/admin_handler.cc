@@ -1,5 +1,7 @@
 #include "kv/rebalancing/admin_handler.h"
 
+#include <absl/container/btree_set.h>
+
 #include "base/codec.h"
 #include "kv/rebalancing/shard_merge.h"
 #include "kv/rebalancing/shard_move.h"
@@ -11,7 +13,8 @@ namespace {
 constexpr Duration busy_timeout = 100ms;
 // A new leader first removes the learner of a move's earlier attempt.
 constexpr Duration resent_move_busy_timeout = 5s;
-constexpr Duration checksum_timeout = 20s;
+constexpr Duration progress_query_interval = 2s;
+constexpr Duration pending_comparison_timeout = 10s;
 constexpr Duration checksum_retry_delay = 100ms;
 constexpr int max_checksum_attempt_count = 200;
 
@@ -57,6 +60,7 @@ Task<absl::Status> AdminHandler::execute_request(AdminRequest request) {
   if (request.operation == TransferLeader && request.warms_target && request.nodes.size() == 1) {
     co_await warm_successor(runner_, request.nodes[0]);
   }
+  if (request.operation == CompareReplicas) CO_RETURN_IF_ERROR(co_await wait_for_catch_up());
   if (request.operation != Describe) {
     co_await runner_.wait_until([this] { return !runner_.is_busy(); }, busy_timeout);
   }
@@ -110,6 +114,7 @@ Task<absl::Status> AdminHandler::confirm_leadership() {
 
 Task<absl::Status> AdminHandler::compare_replicas() {
   const ShardDescriptor& descriptor = runner_.get_replica().get_descriptor();
+  Reactor& reactor = runner_.get_context().reactor;
   const auto all_reports_satisfy = [&](const auto& predicate) {
     return std::ranges::all_of(descriptor.configuration.members, [&](const raft::Member& member) {
       return predicate(checksum_reports_[member.peer.node]);
@@ -117,15 +122,25 @@ Task<absl::Status> AdminHandler::compare_replicas() {
   };
   for (int attempt = 0; attempt < max_checksum_attempt_count; ++attempt) {
     const NodeId local_node = runner_.get_context().get_node();
-    const raft::Index index =
-        co_await runner_.commit_control({.kind = ControlKind::Checksum, .report_node = local_node});
-    const auto has_all_reports = [&] {
-      return all_reports_satisfy([&](const auto& report) { return report.index == index; });
+    const PendingComparison pending = std::exchange(pending_comparison_, {});
+    raft::Index index = pending.index;
+    if (index == 0 || pending.epoch != descriptor.epoch || reactor.get_time() > pending.expiry) {
+      index = co_await runner_.commit_control(
+          {.kind = ControlKind::Checksum, .report_node = local_node});
+    }
+    const auto list_awaited_nodes = [&] {
+      std::vector<NodeId> nodes;
+      for (const auto& [peer, role] : descriptor.configuration.members) {
+        if (checksum_reports_[peer.node].index != index) nodes.push_back(peer.node);
+      }
+      return nodes;
     };
-    co_await runner_.wait_until(
-        [&] { return has_all_reports() || !runner_.list_lagging_nodes().empty(); },
-        checksum_timeout);
-    if (!has_all_reports()) break;
+    const absl::Status status = co_await wait_for_replicas(index, list_awaited_nodes);
+    if (absl::IsAborted(status)) {
+      pending_comparison_ = {index, descriptor.epoch,
+                             reactor.get_time() + pending_comparison_timeout};
+    }
+    CO_RETURN_IF_ERROR(status);
     if (all_reports_satisfy([](const auto& report) { return report.checksum.has_value(); })) {
       const std::optional<uint64_t> expected = checksum_reports_[local_node].checksum;
       co_return all_reports_satisfy([&](const auto& report) { return report.checksum == expected; })
@@ -133,14 +148,60 @@ Task<absl::Status> AdminHandler::compare_replicas() {
           : absl::DataLossError(
                 fmt::format("the replicas of shard {} differ at index {}", descriptor.id, index));
     }
-    const auto jitter = static_cast<int64_t>(runner_.get_context().reactor.generate_random() % 100);
+    const auto jitter = static_cast<int64_t>(reactor.generate_random() % 100);
     co_await runner_.sleep_for(checksum_retry_delay * jitter / 50);
   }
-  co_return absl::FailedPreconditionError(
-      fmt::format("a replica of shard {} did not report its checksum", descriptor.id));
+  co_return make_missing_checksum_error();
+}
+
+// It is not an operation, because a repair can be what ends the lag.
+Task<absl::Status> AdminHandler::wait_for_catch_up() {
+  return wait_for_replicas(runner_.get_replica().get_raft().get_commit_index(), [this] {
+    return runner_.is_busy() ? std::vector<NodeId>() : runner_.list_lagging_nodes();
+  });
+}
+
+Task<absl::Status> AdminHandler::wait_for_replicas(
+    raft::Index index, std::function<std::vector<NodeId>()> list_awaited_nodes) {
+  rpc::Endpoint& endpoint = runner_.get_context().endpoint;
+  const ReplicaName name = runner_.get_replica().get_name();
+  const auto has_result = [&] {
+    const std::vector<NodeId> nodes = list_awaited_nodes();
+    return nodes.empty() ||
+           std::ranges::any_of(nodes, [&](NodeId node) { return endpoint.is_peer_down(node); });
+  };
+  absl::btree_map<NodeId, uint64_t> first_step_counts;
+  absl::btree_set<NodeId> progressing_nodes;
+  for (Duration elapsed = 0s; elapsed < checksum_timeout; elapsed += progress_query_interval) {
+    if (co_await runner_.wait_until(has_result, progress_query_interval)) {
+      co_return list_awaited_nodes().empty() ? absl::OkStatus() : make_missing_checksum_error();
+    }
+    for (const NodeId node : list_awaited_nodes()) {
+      // A reply that precedes the first query belongs to an earlier wait.
+      if (const auto reply = progress_reports_.extract(node); reply && elapsed > 0s) {
+        const auto [step_count, is_working] = reply.mapped();
+        const uint64_t first_step_count = first_step_counts.emplace(node, step_count).first->second;
+        if (is_working || step_count != first_step_count) progressing_nodes.insert(node);
+      }
+      endpoint.send_message(
+          {node, name.lane}, message_types::checksum_report,
+          encode(ChecksumReport{.shard = name.shard, .progress_query_index = index}));
+    }
+  }
+  const auto is_progressing = [&](NodeId node) { return progressing_nodes.contains(node); };
+  co_return std::ranges::all_of(list_awaited_nodes(), is_progressing)
+      ? absl::AbortedError(fmt::format(
+            "a replica of shard {} is still catching up or computing its checksum", name.shard))
+      : make_missing_checksum_error();
+}
+
+absl::Status AdminHandler::make_missing_checksum_error() {
+  return absl::FailedPreconditionError(fmt::format(
+      "a replica of shard {} did not report its checksum", runner_.get_replica().get_name().shard));
 }
 
 void AdminHandler::receive_checksum(NodeId node, const ChecksumReport& report) {
+  if (report.progress) progress_reports_[node] = *report.progress;
   if (report.index > checksum_reports_[node].index) checksum_reports_[node] = report;
   runner_.get_replica().schedule_processing();
 }

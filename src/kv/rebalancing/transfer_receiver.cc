@@ -6,14 +6,16 @@
 namespace hivegraph::kv {
 namespace {
 
-void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& receiver) {
-  endpoint.set_call_handler(
-      type, [&receiver](rpc::Address, std::string_view request, rpc::CallResponder respond) {
-        spawn_task(receiver.receive_chunk(std::string(request)),
-                   [respond = std::move(respond)](const absl::Status& status) mutable {
-                     respond(status.ok() ? absl::StatusOr<std::string>("") : status);
-                   });
-      });
+void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& receiver,
+                       uint64_t& chunk_count) {
+  endpoint.set_call_handler(type, [&receiver, &chunk_count](rpc::Address, std::string_view request,
+                                                            rpc::CallResponder respond) {
+    spawn_task(receiver.receive_chunk(std::string(request)),
+               [&chunk_count, respond = std::move(respond)](const absl::Status& status) mutable {
+                 if (status.ok()) ++chunk_count;
+                 respond(status.ok() ? absl::StatusOr<std::string>("") : status);
+               });
+  });
 }
 
 }  // namespace
@@ -37,8 +39,10 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
         if (is_successor) warmer.prepare_for_leadership(shard);
         respond(encode(warmer.is_warm(shard)));
       });
-  set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_);
-  set_chunk_handler(context.endpoint, message_types::snapshot_chunk, snapshot_receiver_);
+  set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_,
+                    received_chunk_count_);
+  set_chunk_handler(context.endpoint, message_types::snapshot_chunk, snapshot_receiver_,
+                    received_chunk_count_);
 }
 
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {

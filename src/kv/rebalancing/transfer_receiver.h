@@ -12,6 +12,8 @@ class TransferReceiver {
                    ReplicaCollector& collector, CacheWarmer& warmer);
 
   bool is_catching_up(ShardId shard) const { return log_receiver_.is_catching_up(shard); }
+  // Of the snapshots and logs of all shards.
+  uint64_t get_received_chunk_count() const { return received_chunk_count_; }
 
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
@@ -20,6 +22,7 @@ class TransferReceiver {
   const ReplicaSet& replicas_;
   LogReceiver log_receiver_;
   SnapshotReceiver snapshot_receiver_;
+  uint64_t received_chunk_count_ = 0;
 };
 
 }  // namespace hivegraph::kv

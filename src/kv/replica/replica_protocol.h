@@ -17,10 +17,19 @@ inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
 inline constexpr rpc::MessageType effects{36};          // EffectsMessage
 }  // namespace message_types
 
+// A replica's progress toward an index of its log, and toward its checksum at that index.
+struct ReplicaProgress {
+  uint64_t step_count = 0;  // Changes with each entry or transferred chunk before that index.
+  bool is_working = false;  // It computes a checksum, or waits for its reactor's replay.
+};
+
+// A leader ignores the checksum at index 0, so older releases ignore progress queries and replies.
 struct ChecksumReport {
   ShardId shard{};
   raft::Index index = 0;
   std::optional<uint64_t> checksum;  // Absent if the replica could not checkpoint at `index`.
+  std::optional<raft::Index> progress_query_index;  // From a leader, which expects `progress`.
+  std::optional<ReplicaProgress> progress;
 };
 
 }  // namespace hivegraph::kv
