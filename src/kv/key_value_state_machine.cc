@@ -7,6 +7,10 @@
 namespace hivegraph::kv {
 namespace {
 
+constexpr Duration idle_check_interval = 500ms;
+// This many outcomes take too little memory to justify a log entry.
+constexpr size_t max_idle_outcome_count = 64;
+
 bool is_condition_met(const KeyValueWrite& write, std::string_view stored_value) {
   switch (write.operation) {
     case KeyValueOperation::Put:
@@ -30,8 +34,9 @@ class KeyValueStateMachine final : public StateMachine {
   explicit KeyValueStateMachine(Shard& shard) : shard_(shard) {}
 
   void prefetch_commands(std::span<const std::string_view> commands) override {
-    for (const std::string_view command : commands) {
-      shard_.get_data().find(decode_trusted<KeyValueCommand>(command).write.key);
+    for (const std::string_view bytes : commands) {
+      const auto command = decode_trusted<KeyValueCommand>(bytes);
+      if (command.expiry != ClusterTime()) shard_.get_data().find(command.write.key);
     }
   }
 
@@ -44,12 +49,15 @@ class KeyValueStateMachine final : public StateMachine {
       shard_.record_loss();
       return Progress::Done;
     }
-    const std::optional<std::string_view> stored_value = shard_.get_data().find(command.write.key);
+    const ClusterTime shard_time = shard_.get_shard_time();
+    const bool is_expired = command.expiry < shard_time;
+    const std::optional<std::string_view> stored_value =
+        is_expired ? "" : shard_.get_data().find(command.write.key);
     if (!stored_value) return Progress::Blocked;
 
-    const ClusterTime shard_time = shard_.get_shard_time();
     outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound({shard_time, 0}));
-    if (command.expiry < shard_time) {
+    was_pruned_ = true;
+    if (is_expired) {
       if (responder) shard_.send_error(*responder, absl::UnavailableError("the deadline passed"));
       return Progress::Done;
     }
@@ -57,6 +65,7 @@ class KeyValueStateMachine final : public StateMachine {
         {command.expiry, command.nonce}, is_condition_met(command.write, *stored_value));
     if (is_new && outcome->second) store_write(command.write);
     if (responder) shard_.send_reply(*responder, encode(outcome->second));
+    schedule_idle_check();
     return Progress::Done;
   }
 
@@ -75,6 +84,8 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   void start_serving() override {
+    idle_timer_ = shard_.get_reactor().create_timer([this] { expire_idle_outcomes(); });
+    schedule_idle_check();
     proposed_loss_id_.reset();
     if (!shard_.has_unrecorded_loss()) return;
     const KeyValueCommand command{
@@ -82,6 +93,8 @@ class KeyValueStateMachine final : public StateMachine {
         .write = {KeyValueOperation::RecordLoss, shard_.get_descriptor().range.start}};
     shard_.propose_command(encode(command), nullptr);
   }
+
+  void stop_serving() override { idle_timer_.reset(); }
 
   Progress execute_read(const Request& request) override {
     const auto read =
@@ -118,6 +131,23 @@ class KeyValueStateMachine final : public StateMachine {
   static constexpr ClusterTime loss_expiry = ClusterTime::max();
 
   Outcomes::iterator find_first_loss() { return outcomes_.lower_bound({loss_expiry, 0}); }
+
+  void schedule_idle_check() {
+    if (idle_timer_ && outcomes_.size() > max_idle_outcome_count && !idle_timer_->is_scheduled()) {
+      idle_timer_->schedule_after(idle_check_interval);
+    }
+  }
+
+  // Only a command removes outcomes, so an idle shard needs one. In every release, a command whose
+  // expiry is zero has no other effect.
+  void expire_idle_outcomes() {
+    if (!std::exchange(was_pruned_, false) && outcomes_.size() > max_idle_outcome_count) {
+      const KeyValueCommand command{
+          .write = {KeyValueOperation::Delete, shard_.get_descriptor().range.start}};
+      shard_.propose_command(encode(command), nullptr);
+    }
+    schedule_idle_check();
+  }
 
   Progress read_losses(const Request& request) {
     if (proposed_loss_id_) return Progress::Blocked;
@@ -157,6 +187,8 @@ class KeyValueStateMachine final : public StateMachine {
   Shard& shard_;
   Outcomes outcomes_;
   std::optional<uint64_t> proposed_loss_id_;  // Until its command has applied.
+  std::unique_ptr<Timer> idle_timer_;         // Only while serving.
+  bool was_pruned_ = false;                   // Since the last idle check.
 };
 
 }  // namespace

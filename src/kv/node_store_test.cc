@@ -60,6 +60,24 @@ TEST_F(NodeStoreTest, EvaluatesWriteConditions) {
   expect_all_rows();
 }
 
+TEST_F(NodeStoreTest, IdleKeyValueShardsDropExpiredOutcomes) {
+  std::vector<StateMachine*> state_machines;
+  options_.key_spaces[user_key_prefix] = [&](Shard& shard) {
+    std::unique_ptr<StateMachine> state_machine = create_key_value_state_machine(shard);
+    state_machines.push_back(state_machine.get());
+    return state_machine;
+  };
+  start_cluster();
+  put_rows(500);
+  expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
+  simulation_.run_for(10s);
+  ASSERT_EQ(state_machines.size(), 6);
+  for (StateMachine* state_machine : state_machines) {
+    EXPECT_LE(state_machine->save_state().size(), 2 * kibibyte);
+  }
+  expect_all_rows();
+}
+
 TEST_F(NodeStoreTest, RefusesWritesWithoutMajorityAndRecovers) {
   start_cluster();
   put_rows(5);
