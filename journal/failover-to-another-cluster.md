@@ -18,3 +18,7 @@ again. The test is `test_backup_fails_over_to_an_address_that_was_down_at_its_st
 A further test found that `import` then exited with `NOAUTH` during an outage if the other cluster had a users file. A client with
 a cluster ID now skips a node that refuses its credentials. The cost: a revoked password ends a data tool at once only if every
 address refuses it, and otherwise after the retry timeout. The test is `test_import_skips_another_cluster_that_requires_a_password`.
+
+An independent test of the clients found that `RoutingClient` did not check the addresses that it had discovered. After one passed to
+another cluster, about 50 of 700 acknowledged adds went there. It now takes the ID with each refresh of its routes, which costs one
+`INFO` request then and for each connection. The test is `SendsNothingToARouteThatLeadsToAnotherCluster`.

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/containers.h"
+#include "client/info.h"
 #include "hivegraph/graph.h"
 
 namespace hivegraph::bulk {
@@ -16,18 +17,6 @@ namespace {
 constexpr size_t connections_per_reactor = 2;
 constexpr size_t max_default_connection_count = 128;
 constexpr std::chrono::seconds bulk_retry_timeout{60};
-
-std::string get_info_field(client::Client& client, std::string_view name) {
-  const std::string info = client.execute({"INFO"}, client::Retry::Always).get_string();
-  const std::string prefix = fmt::format("\n{}:", name);
-  const size_t prefix_index = info.find(prefix);
-  if (prefix_index == std::string::npos) {
-    throw client::Error(client::ErrorCode::Protocol,
-                        fmt::format("INFO has no field {}; expected a Hivegraph node", name));
-  }
-  const size_t value_index = prefix_index + prefix.size();
-  return info.substr(value_index, info.find_first_of("\r\n", value_index) - value_index);
-}
 
 std::string read_cluster_id(client::Client& client) {
   std::string cluster_id = get_info_field(client, "cluster_id");

@@ -197,9 +197,29 @@ TEST(ClientTest, LeavesUnavailableNodeWithoutRetrying) {
   EXPECT_EQ(client.execute({"WRITE"}, Retry::Never).get_integer(), 1);
 }
 
+// A node of the cluster `cluster_id`, which routes every vertex to `leader`.
+FakeNode::Handler reply_as_member(const std::string& cluster_id, const std::string& leader = "") {
+  return [=](const Reply& command) -> std::optional<std::string> {
+    const std::string& name = command.get_element(0).text;
+    if (name == "INFO") return "$15\r\n\ncluster_id:" + cluster_id + "\r\n\r\n";
+    if (name == "EDGE.ROUTES") return "*1\r\n*2\r\n$1\r\n0\r\n+" + leader + "\r\n";
+    return ":" + cluster_id + "\r\n";
+  };
+}
+
+TEST(RoutingClientTest, SendsNothingToARouteThatLeadsToAnotherCluster) {
+  const FakeNode foreign_node(reply_as_member("8"));
+  const FakeNode other_member(reply_as_member("7"));
+  // A FakeNode serves one connection at a time, so the routed client times out on this one.
+  const FakeNode node(reply_as_member("7", foreign_node.get_address()));
+  RoutingClient router(
+      {.addresses = {node.get_address(), other_member.get_address()}, .connect_timeout = 500ms});
+  EXPECT_EQ(router.get_client(1).execute({"WRITE"}).get_integer(), 7);
+}
+
 TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
-  const FakeNode leader(reply_with(":1\r\n"));
-  const FakeNode node(reply_with("*1\r\n*2\r\n$1\r\n0\r\n+" + leader.get_address() + "\r\n"));
+  const FakeNode leader(reply_as_member("7"));
+  const FakeNode node(reply_as_member("7", leader.get_address()));
   RoutingClient router({.addresses = {node.get_address()}, .retry_timeout = 1s});
   Client& client = router.get_client(1);
   leader.stop_listening();
