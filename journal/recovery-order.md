@@ -24,3 +24,9 @@ outranks the cluster's earlier ones, so only [fork detection](recovered-forks.md
 The earlier recovery prevails if the two wall clocks differ by more than the time between the recoveries, even where cluster time
 would have ordered them correctly. No rule can decide this: the same disks and messages result from correct clocks and the
 opposite order. `LaterRecoveryPrevailsIfTheWallClockOfTheEarlierWasAhead` is the expected failure.
+
+An independent test of the fix found a second case, which the fix introduced. After a recovery whose wall clock was ahead, the next level is always
+the known one plus 1, until the clock has reached it. Two further recoveries without a record of each other then tie, and each range
+can keep either history. Adding cluster time instead of 1 would move the level further ahead with each recovery, and make the original
+bug permanent. The fix stays because that bug needed no wrong clock and only two recoveries.
+`RecoveriesAfterOneWithAWallClockAheadGetIncreasingLevels` is the expected failure.

@@ -88,5 +88,27 @@ TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsIfTheWallClockOfTheEarlierWasAhea
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "later"), "Which is: \"earlier\"");
 }
 
+// Expected failure: see journal/recovery-order.md.
+TEST_F(RecoveryOrderTest, RecoveriesAfterOneWithAWallClockAheadGetIncreasingLevels) {
+  nodes_[0].machine.clock.jump_wall_time(1h);
+  recover_and_write(0, "first");
+  nodes_[0].machine.clock.jump_wall_time(-1h);
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(1min);
+  for (const size_t index : {1, 2}) crash_node(index);
+  const auto recover_level = [&](size_t index) {
+    simulation_.run_for(10s);
+    const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
+        index, &Administration::recover_shards);
+    return shards.value().at(0).epoch / kv::recovery_epoch_increment;
+  };
+  const uint64_t earlier_level = recover_level(0);
+  crash_node(0);
+  start_node(1);
+  const uint64_t later_level = recover_level(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(later_level, earlier_level),
+                          fmt::format("{0} vs {0}", earlier_level));
+}
+
 }  // namespace
 }  // namespace hivegraph::cluster
