@@ -215,6 +215,10 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       const absl::Status error = absl::InvalidArgumentError(
           "could be a row or a comment; quote its first field or delete it");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
+    } else if (!row.has_terminator && sample_.format == FileFormat::Export) {
+      const absl::Status error = absl::InvalidArgumentError(
+          "the export could be truncated inside this row; if it is complete, append a line feed");
+      RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
     } else if (status.ok()) {
       if (!layout_.constant_columns.empty()) RETURN_IF_ERROR(check_constant_columns(reader, row));
       RETURN_IF_ERROR(check_absence_of_removal(reader, row));

@@ -172,6 +172,15 @@ TEST_F(EdgeListReaderTest, RefusesTruncatedOrConcatenatedMatricesBeforeAnyEdge) 
   EXPECT_THAT(read_edges(truncated_text, {.columns = {"source", "target"}}), testing::SizeIs(2));
 }
 
+TEST_F(EdgeListReaderTest, ReportsAnExportThatEndsInsideARow) {
+  for (const char* last_row : {"3,4,17", "3,4,1705314600000,", "3,4,1705314600000,aGlo"}) {
+    const ReadResult result =
+        read_text(fmt::format("source,target,time,properties\n1,2,1705314600000,\n{}", last_row));
+    EXPECT_THAT(result.edges, ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("truncated")));
+  }
+}
+
 TEST_F(EdgeListReaderTest, ReadsPostgresDump) {
   EXPECT_THAT(
       read_edges("--\nSET lock_timeout = 0;\nCOPY f (id, \"to\", \"from\", note) FROM stdin;\n"

@@ -154,6 +154,7 @@ absl::StatusOr<Row> RowReader::read_row() {
     }
   }
   row.fields = fields_;
+  row.has_terminator = is_line_terminated_;
   return row;
 }
 
@@ -185,6 +186,7 @@ absl::StatusOr<std::optional<std::string_view>> RowReader::read_line() {
   const std::string_view line = unread_.substr(0, line_size);
   unread_.remove_prefix(std::min(line.size() + 1, unread_.size()));
   ++line_number_;
+  is_line_terminated_ = line_size != not_found || line.ends_with('\n');
   return line_size == not_found ? trim_final_line_feeds(line) : line;
 }
 

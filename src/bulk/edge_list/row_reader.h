@@ -39,6 +39,7 @@ struct Row {
   uint64_t line_number = 0;
   std::span<const std::string_view> fields;  // Unquoted and trimmed. Empty at the end of the file.
   bool is_comment = false;                   // `fields` exclude the comment marker.
+  bool has_terminator = true;
 };
 
 // Skips lines that hold only delimiters or a table rule.
@@ -98,6 +99,7 @@ class RowReader {
   std::string_view unread_;
   bool is_previewing_ = true;
   bool is_file_exhausted_ = false;
+  bool is_line_terminated_ = true;
   char line_terminator_ = '\n';
   Dialect dialect_;
   std::set<size_t> padded_columns_;
