@@ -145,7 +145,11 @@ std::optional<std::string> find_member_id(client::Client& client, const std::str
 }
 
 absl::Status run_decommission(const AdminOptions& options) {
-  client::Client client(options.get_change_connection());
+  // Each poll is answered at once, and is repeated on another address if its node freezes.
+  client::ClientOptions connection = options.connection;
+  connection.reply_timeout = status_reply_timeout;
+  connection.retry_timeout = 2 * status_reply_timeout;
+  client::Client client(connection);
   // An address can pass to another node between two requests.
   const std::optional<std::string> id = find_member_id(client, options.node);
   const client::Command command = {"ADMIN.DECOMMISSION", id.value_or(options.node)};

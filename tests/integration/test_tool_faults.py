@@ -4,6 +4,7 @@ import gzip
 import itertools
 import json
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
@@ -386,3 +387,23 @@ def test_import_refuses_a_time_annotation_that_it_does_not_apply(annotation):
 
 def test_import_accepts_a_column_of_capitalized_words():
     assert is_importable("src,dst,created_at,content\n1,2,2024-01-15 10:30:00,POST\n")
+
+
+def test_decommission_fails_over_from_a_node_that_stops_replying(start_cluster):
+    cluster = start_cluster(2, replica_count=1)
+    cluster.wait_until_healthy()
+    first, second = cluster.nodes
+    finished = threading.Event()
+
+    def block_decommission(data: bytes) -> bool:
+        return b"ADMIN.DECOMMISSION" not in data or not finished.wait()
+
+    with start_proxy(first.port, block_decommission) as port:
+        addresses = f"{HOST}:{port},{second.address}"
+        arguments = ("node", "decommission", first.address, "--address", addresses)
+        with start_program(BINARY_PATH, *arguments) as process:
+            try:
+                assert process.wait(timeout=120) == 0
+            finally:
+                finished.set()
+    wait_until(lambda: first.connect().info()["decommissioned"], "INFO reports the decommission")
