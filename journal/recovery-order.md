@@ -11,11 +11,12 @@ same effect, because a restart counts at most 5 s.
 
 **Fix.** The epoch comes from the coordinator's wall clock, as seconds since 2023, or from cluster time if that is greater.
 The origin is fixed because no store records the cluster's creation. Each plan waits for the next whole second, since two
-consecutive recoveries could otherwise get one epoch.
+consecutive recoveries could otherwise get one epoch. The wait precedes the survey: an independent test found that a wait after it
+superseded a majority that had returned meanwhile, with up to 69 acknowledged adds.
 
 **Tests.** `RecoveryOrderTest` and `test_returning_node_does_not_supersede_a_later_recovery`.
 
-**Cost.** Each attempt of a recovery takes up to 1 s longer. The formats are unchanged. A recovery by an earlier release
+**Cost.** Each attempt of a recovery, and its final check, takes up to 1 s longer. The formats are unchanged. A recovery by an earlier release
 still uses cluster time, so it gives way to any recovery by this one that it has no record of. A restore test's recovery now
 outranks the cluster's earlier ones, so only [fork detection](recovered-forks.md) protects a recovered cluster, as it does any other.
 

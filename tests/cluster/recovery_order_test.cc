@@ -63,6 +63,20 @@ TEST_F(RecoveryOrderTest, ConsecutiveRecoveriesDoNotShareASecond) {
   EXPECT_GT(recover_immediately(1), first_level);
 }
 
+TEST_F(RecoveryOrderTest, MajorityThatReturnsDuringTheWaitForTheNextSecondIsNotRecovered) {
+  simulation_.run_for(10s);
+  const Duration subsecond = nodes_[0].machine.clock.get_wall_time().time_since_epoch() % 1s;
+  simulation_.run_for(1010ms - subsecond);
+  using Shards = absl::StatusOr<std::vector<kv::ShardDescriptor>>;
+  const auto shards = await_result<Shards>([&](auto on_done) {
+    nodes_[0].node->get_administration(reactor_count_ - 1).recover_shards(on_done);
+    simulation_.run_for(300ms);
+    for (const size_t index : {1, 2}) start_node(index);
+  });
+  ASSERT_EQ(shards.status(), absl::OkStatus());
+  EXPECT_EQ(shards->size(), 0);
+}
+
 // The first recovery then has the epoch that an earlier release would assign.
 TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsOverOneWithAnEpochFromClusterTime) {
   nodes_[0].machine.clock.jump_wall_time(-std::chrono::years(50));

@@ -233,17 +233,15 @@ class RecoveryCoordinator {
   }
 
   // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one.
-  Task<WallTime> wait_for_next_second() {
+  Task<> wait_for_next_second() {
     const WallTime now = context_.reactor.get_wall_time();
-    const WallTime next_second = std::chrono::floor<std::chrono::seconds>(now) + 1s;
-    co_await sleep_for(context_.reactor, next_second - now);
-    co_return next_second;
+    co_await sleep_for(context_.reactor, std::chrono::floor<std::chrono::seconds>(now) + 1s - now);
   }
 
   ResultTask<RecoveryPlan> create_plan() {
+    co_await wait_for_next_second();  // Before the survey, because a majority can return meanwhile.
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
-    const WallTime plan_time = co_await wait_for_next_second();
     older_nodes_.clear();
     SurvivorRequest request{.accepts_outline = true};
     for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
@@ -254,8 +252,8 @@ class RecoveryCoordinator {
           return survey_survivors(node, request, survivors, entries_by_node[node]);
         });
     for (const absl::Status& status : statuses) CO_RETURN_IF_ERROR(status);
-    const uint64_t min_epoch =
-        compute_min_epoch(plan_time, peer_client_.endpoint.get_cluster_time());
+    const uint64_t min_epoch = compute_min_epoch(context_.reactor.get_wall_time(),
+                                                 peer_client_.endpoint.get_cluster_time());
     std::mt19937_64 generator(context_.reactor.generate_random());
     co_return co_await run_job(executor_, context_.reactor, [&] {
       LogSurvey log_survey;
