@@ -24,7 +24,7 @@ again. Most clients reconnect only after a close, so the rules above now decide 
 instead of three. `...IsInterruptedBeforeItsLastCommand`,
 `...IsInterruptedRepeatedly` and `ServesReadsButNoWriteAfterAnExpiredBacklogOfReads` are the tests.
 
-The cost: such a backlog ends its connection. If it held only reads, the next write is refused first, however much later it comes.
+The cost: such a backlog ends its connection. One that held only reads [can recover](write-after-read-pipeline.md).
 
 ## What cannot be fixed
 

@@ -27,6 +27,11 @@ constexpr int min_idle_period_count = 2;
 constexpr Duration max_network_stall_duration = 5s;
 // A queue resumes with a full segment, unless less remains of it.
 constexpr size_t min_segment_size_bytes = 512;
+// A write that the network holds for this long is late on any connection. It also exceeds the
+// retransmission delay after a partition that the keepalive probes tolerate.
+constexpr Duration min_drained_idle_duration = 10s;
+// Limits the share of one stall in `max_network_stall_duration`.
+constexpr Duration max_small_read_idle_duration = 1s;
 // Input that arrives within this total wait had been queued.
 constexpr Duration max_backlog_wait_duration = 100ms;
 constexpr Duration min_rate_sample_duration = 400ms;
@@ -51,6 +56,10 @@ rpc::Uptime ArrivalTracker::record_read(const Read& read) {
     if (read.end_time - wait_end_time < min_pause_duration) wait_end_time = read.end_time;
     finish_burst();
     record_wait(wait_end_time - read_start_time_, read);
+  }
+  if (has_backlog_expired()) [[unlikely]] {
+    check_backlog_drained(std::min(wait_end_time - read_start_time_, read.monotonic_duration),
+                          read);
   }
   const bool is_input_new = backpressure_duration_ == 0ns && !has_expired_backlog_ended_;
   if (is_input_new || arrival_time_ > empty_time_) arrival_time_ = empty_time_;
@@ -132,6 +141,22 @@ bool ArrivalTracker::record_idle_period(Duration duration, const Read& read) {
          duration >= max_network_stall_duration ||
          (read.has_drained_socket && read.size_bytes < min_segment_size_bytes) ||
          ++idle_period_count_ >= min_idle_period_count;
+}
+
+// Lets the arrival time advance again if the wait of `wait_duration` before `read` shows that the
+// expired backlog has been delivered. A queue resumes with less than a segment only at its end.
+void ArrivalTracker::check_backlog_drained(Duration wait_duration, const Read& read) {
+  const bool is_idle = read.activity == Activity::Idle;
+  if (is_idle) small_read_idle_duration_ += std::min(wait_duration, max_small_read_idle_duration);
+  if (is_idle && backpressure_duration_ == 0ns &&
+      (wait_duration >= min_drained_idle_duration ||
+       small_read_idle_duration_ >= max_network_stall_duration)) {
+    has_expired_backlog_ended_ = false;
+  }
+  bytes_since_idle_ = (is_idle ? 0 : bytes_since_idle_) + read.size_bytes;
+  if (!has_backlog_expired() || bytes_since_idle_ >= min_segment_size_bytes) {
+    small_read_idle_duration_ = {};
+  }
 }
 
 // Whether the backlog holds about as much as the stream delivers, at its present rate, in the time

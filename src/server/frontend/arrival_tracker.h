@@ -10,8 +10,9 @@ namespace hivegraph::server {
 // That is normally the last time at which the socket was empty. But while the node does not read,
 // input can also queue in a proxy and in the client's kernel, and an empty socket does not show
 // that those queues have drained. After such backpressure the time stands still until the node has
-// waited for input long enough. No wait is a proof, so the time stands still permanently once the
-// queued writes have expired. See journal/late-pipeline-writes.md and interrupted-backlogs.md.
+// waited for input long enough. No wait is a proof, so once the queued writes have expired, it
+// takes a wait that would make a write late on any connection. See journal/late-pipeline-writes.md,
+// interrupted-backlogs.md and write-after-read-pipeline.md.
 class ArrivalTracker {
  public:
   // What the connection was doing when a read completed.
@@ -28,6 +29,7 @@ class ArrivalTracker {
     size_t size_bytes = 0;
     bool has_drained_socket = false;
     Activity activity = Activity::Busy;
+    Duration monotonic_duration{};  // Since its start. Unlike uptime, it has no jumps.
   };
 
   // No input can have arrived before `earliest_input_time`.
@@ -42,7 +44,7 @@ class ArrivalTracker {
   Duration get_backpressure_duration() const;
   // An idle connection that waits this long for input has none on its way.
   Duration get_min_idle_duration() const;
-  // Whether the arrival time stands still permanently.
+  // Whether queued writes have expired, and more of them may be on their way.
   bool has_backlog_expired() const;
   // Whether the input after an expired backlog is probably new.
   bool has_expired_backlog_ended() const { return has_expired_backlog_ended_; }
@@ -52,6 +54,7 @@ class ArrivalTracker {
   void record_wait(Duration duration, const Read& read);
   bool record_idle_period(Duration duration, const Read& read);
   bool has_stream_caught_up() const;
+  void check_backlog_drained(Duration wait_duration, const Read& read);
 
   rpc::Uptime empty_time_;  // The socket had no input then.
   rpc::Uptime arrival_time_ = empty_time_;
@@ -67,6 +70,9 @@ class ArrivalTracker {
   size_t backlog_size_bytes_ = 0;
   size_t paced_size_bytes_ = 0;
   int idle_period_count_ = 0;  // Since the backlog expired.
+  // After an expired backlog: the sum of the latest idle periods that less than a segment followed.
+  Duration small_read_idle_duration_{};
+  size_t bytes_since_idle_ = 0;
   bool is_socket_drained_ = true;
   bool has_expired_backlog_ended_ = false;
 };

@@ -162,8 +162,9 @@ bool Connection::record_read(size_t size_bytes) {
   if (polled_time > read_start_time_) clock_.record_empty_socket(polled_time);
   clock_.record_read();
   if (is_socket_drained_) clock_.record_empty_socket(now);
-  const rpc::Uptime arrival_time = arrivals_.record_read(
-      {frontend_.get_uptime(), polled_uptime, size_bytes, is_socket_drained_, get_activity()});
+  const rpc::Uptime arrival_time =
+      arrivals_.record_read({frontend_.get_uptime(), polled_uptime, size_bytes, is_socket_drained_,
+                             get_activity(), now - read_start_time_});
   input_.commit_read(size_bytes, {clock_.get_input_deadline(),
                                   arrival_time + DeadlineClock::request_timeout, now});
   has_parsed_command_ = false;

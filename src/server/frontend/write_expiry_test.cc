@@ -132,6 +132,17 @@ class WriteExpiryTest : public FrontendTest {
     return started_requests.size();
   }
 
+  // Returns a client that has just received the last reply to a backlog of reads of 15 s.
+  TestClient& serve_expired_read_backlog() {
+    constexpr size_t command_count = 40'000;
+    TestClient& client = connect_client();
+    send_commands(client, repeat_command("READ {:60} a\n", command_count));
+    simulation_.run_for(15s);
+    while (client.count_replies('\n') < command_count) complete_requests("a");
+    client.received.clear();
+    return client;
+  }
+
   // Finishes the TLS handshake of a connection whose TCP accept was at `accept`.
   TestClient& finish_handshake(AcceptTimes accept) {
     listener_.reset();
@@ -435,13 +446,51 @@ TEST_F(WriteExpiryTest, ServesReadsButNoWriteAfterAnExpiredBacklogOfReads) {
   EXPECT_TRUE(client.is_closed);
 }
 
-// Expected failure: see journal/write-after-read-pipeline.md.
 TEST_F(WriteExpiryTest, AcceptsAWriteLongAfterAnExpiredBacklogOfReads) {
   send_commands(connect_client(), repeat_command("READ {:60} a\n", 40'000));
   simulation_.run_for(15s);
   serve_requests(14s);
   send_commands(reconnect_if_closed(), "WRITE 1 fresh\n");
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(get_started_labels(), ElementsAre("fresh")), "Actual: {}");
+  EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+TEST_F(WriteExpiryTest, AcceptsWritesAfterAnExpiredBacklogAndFiveSecondsOfSingleReads) {
+  TestClient& client = serve_expired_read_backlog();
+  for (int index = 0; index < 51; ++index) {
+    send_commands(client, "READ 1 a\n");
+    serve_requests(100ms);
+  }
+  send_commands(client, repeat_command("WRITE {:60} fresh\n", 100));
+  EXPECT_EQ(started_requests.size(), 100);
+}
+
+// A partition that keepalive probes tolerate delays a retransmission by less than 10 s.
+TEST_F(WriteExpiryTest, RefusesAWriteOfAnExpiredBacklogOfReadsAfterOneLongStall) {
+  TestClient& client = serve_expired_read_backlog();
+  simulation_.run_for(9s);
+  send_commands(client, "READ 1 a\n");
+  complete_requests("a");
+  send_commands(client, "WRITE 1 stale\n");
+  EXPECT_THAT(client.received, StartsWith("+a\r\n-UNAVAILABLE the backlog"));
+}
+
+TEST_F(WriteExpiryTest, RefusesAWriteOfAnExpiredBacklogOfReadsAfterASuspension) {
+  TestClient& client = serve_expired_read_backlog();
+  uptime_clock_.suspended_duration = 15s;
+  simulation_.run_for(1s);
+  send_commands(client, "WRITE 1 stale\n");
+  EXPECT_THAT(client.received, StartsWith("-UNAVAILABLE the backlog"));
+}
+
+TEST_F(WriteExpiryTest, RefusesAWriteOfAnExpiredBacklogOfReadsThatDrainsInSegments) {
+  TestClient& client = serve_expired_read_backlog();
+  for (int index = 0; index < 40; ++index) {
+    send_commands(client, repeat_command("READ {:60} a\n", 20));
+    serve_requests(600ms);
+  }
+  client.received.clear();
+  send_commands(client, "WRITE 1 stale\n");
+  EXPECT_THAT(client.received, StartsWith("-UNAVAILABLE the backlog"));
 }
 
 TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpired) {
