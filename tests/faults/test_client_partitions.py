@@ -121,6 +121,24 @@ def test_write_is_not_applied_after_a_partition_that_no_keepalive_probe_reveals(
         assert value is None
 
 
+@expect_known_issue("`tcp-ut` also ends a connection whose receive window stays closed")
+def test_proxy_keeps_a_client_that_reads_its_replies_late(cluster: FaultyCluster) -> None:
+    value = bytes(2**20)
+    cluster.connect().execute_command("KV.PUT", "large", value)
+    with start_haproxy(cluster) as port, socket.create_connection((HOST, port), 10) as connection:
+        connection.sendall(encode_command("KV.GET", "large"))
+        time.sleep(10)
+        expected_reply = b"$%d\r\n%b\r\n" % (len(value), value)
+        is_reset = False
+        try:
+            with connection.makefile("rb") as reader:
+                assert reader.read(len(expected_reply)) == expected_reply
+        except ConnectionResetError:
+            is_reset = True
+    with detect_known_issue():
+        assert not is_reset
+
+
 def test_killed_tool_leaves_no_request_to_retransmit(cluster: FaultyCluster) -> None:
     """The client library cannot rely on a proxy or an earlier release to close the connection."""
     port = cluster.nodes[0].port
