@@ -1,10 +1,30 @@
-# Open: a node that starts during a suspension refutes it
+# A node that started during a suspension refuted it
 
 An independent test of timeouts found this. One node was down, and started while the other two were suspended for 12 s with stopped
 monotonic clocks. They resumed one second apart, and a pending removal applied after 13 s.
 
-A restarted node counts at most 5 s of downtime. After 3 s without a peer, it answers that its clock has not jumped, so the first node to
-resume trusts its stale cluster time.
+## Cause
 
-A restarted node could refute no jump until a peer has confirmed its time. That has not been attempted.
-`NodeThatStartsDuringASuspensionDoesNotRefuteIt` is the expected failure.
+A restarted node counts at most 5 s of downtime. After 3 s without a peer, it answered that its clock had not jumped, so the first node to
+resume trusted its stale cluster time.
+
+If a majority starts during the suspension, it also elects leaders with that stale time. They have seen no jump and defer nothing,
+so they applied a write that the resumed node sent before its decision.
+
+## Fix
+
+- Only a peer whose process had a session with the node before the jump can refute it. Any other response confirms the jump.
+  The stored peer records extend that knowledge across the node's own restart.
+- The router sends no write until the jump is decided.
+
+A minimum contact time for the restarted node was rejected by reasoning: two restarted nodes would give each other that contact.
+No message or format changes.
+
+## Tests and cost
+
+`NodeThatStartsDuringASuspensionDoesNotRefuteIt` and `MajorityThatStartsDuringASuspensionAppliesNoExpiredWrite` in `SuspensionTest`
+fail without the fix. The original case now gets `UNAVAILABLE`, and keeps the edge.
+
+A step of one clock counts as a suspension, and fails the writes in flight, if every peer that responds is a process that the node first
+reached after the step or up to 250 ms before it. After any step, the node's writes wait for a round trip and up to 50 ms.
+Each attempt of a write checks the clocks; that was not measured.

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/status.h"
@@ -82,6 +83,10 @@ class Endpoint : public UptimeClock {
   // True from a Down event until the next Up event. Asking about a peer that is down, like sending
   // to it, keeps the transport trying to reconnect.
   virtual bool is_peer_down(NodeId node) = 0;
+
+  // Returns the peers whose last known process had a session with this node before `time`, possibly
+  // before this node restarted. The peer with the newest session is first.
+  virtual std::vector<NodeId> list_peers_known_before(MonotonicTime /*time*/) const { return {}; }
 
   // Liveness is monitored for watched peers, and for others while messages are being exchanged.
   // Watches are counted.

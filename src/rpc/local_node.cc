@@ -1,5 +1,7 @@
 #include "rpc/local_node.h"
 
+#include <algorithm>
+
 namespace hivegraph::rpc {
 
 LocalNode::LocalNode(Runtime& runtime, const TransportOptions& options)
@@ -9,7 +11,10 @@ LocalNode::LocalNode(Runtime& runtime, const TransportOptions& options)
       start_position_(get_log_progress().durable_position),
       cluster_id_(options.cluster_id),
       cluster_time_offset_(-get_control_reactor().get_time().time_since_epoch()) {
-  for (const PeerRecord& record : options.peer_records) update_peer_record(record);
+  for (const PeerRecord& record : options.peer_records) {
+    update_peer_record(record);
+    peer_processes_[record.node].incarnation = record.incarnation;
+  }
 }
 
 LogProgress LocalNode::get_log_progress() const {
@@ -79,6 +84,29 @@ void LocalNode::update_peer_record(const PeerRecord& record) {
 void LocalNode::erase_peer_record(NodeId node) {
   const std::lock_guard lock(mutex_);
   peer_records_.erase(node);
+  peer_processes_.erase(node);
+}
+
+void LocalNode::record_session(NodeId node, uint64_t incarnation) {
+  const MonotonicTime now = get_control_reactor().get_time();
+  const std::lock_guard lock(mutex_);
+  PeerProcess& process = peer_processes_[node];
+  if (std::exchange(process.incarnation, incarnation) != incarnation) {
+    process.first_session_time = now;
+  }
+  process.last_session_time = now;
+}
+
+std::vector<NodeId> LocalNode::list_peers_known_before(MonotonicTime time) const {
+  const std::lock_guard lock(mutex_);
+  std::vector<NodeId> nodes;
+  for (const auto& [node, process] : peer_processes_) {
+    if (process.first_session_time < time) nodes.push_back(node);
+  }
+  std::ranges::sort(nodes, std::greater{}, [this](NodeId node) {
+    return std::pair(peer_processes_.at(node).last_session_time, node);
+  });
+  return nodes;
 }
 
 }  // namespace hivegraph::rpc

@@ -48,7 +48,19 @@ class LocalNode {
   void update_peer_record(const PeerRecord& record);
   void erase_peer_record(NodeId node);
 
+  // A session with the process `incarnation` of `node` has opened. For the control reactor.
+  void record_session(NodeId node, uint64_t incarnation);
+  // See Endpoint.
+  std::vector<NodeId> list_peers_known_before(MonotonicTime time) const;
+
  private:
+  // The times are the minimum for sessions from before this node's start.
+  struct PeerProcess {
+    uint64_t incarnation = 0;
+    MonotonicTime first_session_time = MonotonicTime::min();
+    MonotonicTime last_session_time = MonotonicTime::min();
+  };
+
   Runtime& runtime_;
   const TransportOptions& options_;
   const uint64_t incarnation_;
@@ -62,6 +74,7 @@ class LocalNode {
 
   mutable std::mutex mutex_;
   absl::btree_map<NodeId, PeerRecord> peer_records_;
+  absl::btree_map<NodeId, PeerProcess> peer_processes_;
 };
 
 }  // namespace hivegraph::rpc

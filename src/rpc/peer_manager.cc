@@ -355,6 +355,7 @@ void PeerManager::report_up(Peer& peer) {
   }
   peer.connecting_ticks = {};
   peer.attempt_count = 0;
+  local_.record_session(peer.node, peer.session->get_remote_incarnation());
   connected_peer_count_.add_value(1);
   handlers_.on_state_changed({.node = peer.node, .session_id = peer.session->get_id()});
 }

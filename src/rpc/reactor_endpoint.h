@@ -30,6 +30,9 @@ class ReactorEndpoint final : public Endpoint {
   void set_call_handler(MessageType type,
                         Callback<Address, std::string_view, CallResponder> handler) override;
   bool is_peer_down(NodeId node) override;
+  std::vector<NodeId> list_peers_known_before(MonotonicTime time) const override {
+    return local_.list_peers_known_before(time);
+  }
   void watch_peer(NodeId node) override;
   void unwatch_peer(NodeId node) override;
   void add_peer_listener(Callback<NodeId, PeerEvent> listener) override;

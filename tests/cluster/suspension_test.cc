@@ -76,7 +76,6 @@ TEST_F(SuspensionTest, MajorityThatResumesInTurnCountsTheWholeSuspension) {
   EXPECT_GT(get_cluster_time_offset(1) - offset, 19900ms);
 }
 
-// Expected failure: see journal/start-during-a-suspension.md.
 TEST_F(SuspensionTest, NodeThatStartsDuringASuspensionDoesNotRefuteIt) {
   create_cluster(3);
   const Duration offset = get_cluster_time_offset();
@@ -91,7 +90,51 @@ TEST_F(SuspensionTest, NodeThatStartsDuringASuspensionDoesNotRefuteIt) {
     simulation_.run_for(1s);
   }
   const Duration counted_duration = get_cluster_time_offset() - offset;
-  EXPECT_NONFATAL_FAILURE(EXPECT_GT(counted_duration, 4900ms), "counted_duration");
+  EXPECT_GT(counted_duration, 4900ms);
+}
+
+TEST_F(SuspensionTest, MajorityThatStartsDuringASuspensionAppliesNoExpiredWrite) {
+  create_cluster(3);
+  ASSERT_TRUE(put_value(0, "key", "old").ok());
+  for (const size_t index : {1, 2}) crash_node(index);
+  simulation_.run_for(8s);
+  const auto result = await_result<absl::StatusOr<bool>>([&](auto on_done) {
+    const MonotonicTime deadline = nodes_[0].runtime->get_reactor(0).get_time() + 5s;
+    nodes_[0].service->write_value({.key = "key", .value = "new"}, deadline, on_done);
+    nodes_[0].runtime->pause();
+    for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(15s);
+    for (const size_t index : {1, 2}) start_node(index);
+    simulation_.run_for(3500ms);
+    EXPECT_EQ(get_value(1, "key").value_or("error"), "old");
+    nodes_[0].runtime->resume();
+  });
+  EXPECT_FALSE(result.ok());
+  EXPECT_EQ(get_value(1, "key").value_or("error"), "old");
+}
+
+TEST_F(SuspensionTest, PeersThatRestartedBeforeAJumpRefuteIt) {
+  create_cluster(3);
+  for (const size_t index : {1, 2}) {
+    crash_node(index);
+    start_node(index);
+    ASSERT_TRUE(wait_until_healthy(30s));
+  }
+  EXPECT_TRUE(write_across_jump(1));
+}
+
+TEST_F(SuspensionTest, PeersRefuteAJumpBeforeTheFirstSessionOfARestartedNode) {
+  create_cluster(3);
+  put_all_keys("value");
+  simulation_.run_for(2s);
+  const Duration offset = get_cluster_time_offset();
+  for (const size_t index : {0, 1}) nodes_[index].runtime->pause();
+  crash_node(2);
+  start_node(2);
+  simulation_.run_for(500ms);
+  nodes_[2].machine.clock.jump_wall_time(1h);
+  for (const size_t index : {0, 1}) nodes_[index].runtime->resume();
+  simulation_.run_for(10s);
+  EXPECT_LT(get_cluster_time_offset() - offset, 1s);
 }
 
 TEST_F(SuspensionTest, WriteSurvivesClocksThatAreCorrectedInTurn) {

@@ -21,6 +21,7 @@ RequestDispatcher::RequestDispatcher(StoreContext& context, const ReplicaSet& re
             deferred_requests_.drain_requests(
                 std::bind_front(&RequestDispatcher::accept_request, this));
           }) {
+  context.router.set_cluster_time_check([this] { return check_cluster_time(); });
   context.endpoint.set_message_handler(message_types::request,
                                        std::bind_front(&RequestDispatcher::receive_request, this));
   context.endpoint.set_message_handler(

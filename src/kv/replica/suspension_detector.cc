@@ -43,7 +43,7 @@ SuspensionDetector::SuspensionDetector(Reactor& reactor, rpc::Endpoint& endpoint
 
 SuspensionDetector::ClockOffsets SuspensionDetector::read_offsets() const {
   const Duration now = reactor_.get_time().time_since_epoch();
-  return {reactor_.get_wall_time().time_since_epoch() - now,
+  return {reactor_.get_time(), reactor_.get_wall_time().time_since_epoch() - now,
           endpoint_.get_cluster_time().time_since_epoch() - now};
 }
 
@@ -52,7 +52,7 @@ bool SuspensionDetector::check_cluster_time() {
   const Duration jump_duration = offsets_.wall_offset - previous.wall_offset;
   if (jump_duration >= min_jump_duration) [[unlikely]] {
     // Based on the time before the jump, so the corrections of several reactors do not add up.
-    last_jump_ = Jump{reactor_.get_time(), jump_duration,
+    last_jump_ = Jump{previous.read_time, reactor_.get_time(), jump_duration,
                       previous.cluster_offset + std::min(jump_duration, max_counted_jump_duration)};
     timer_->schedule_after(Duration::zero());
   }
@@ -76,8 +76,20 @@ void SuspensionDetector::handle_tick() {
 std::vector<NodeId> SuspensionDetector::choose_peers() {
   absl::btree_set<NodeId> nodes = routes_.list_nodes();
   nodes.erase(endpoint_.get_local_address().node);
-  std::vector<NodeId> peers(nodes.begin(), nodes.end());
-  std::ranges::partition(peers, [this](NodeId node) { return !endpoint_.is_peer_down(node); });
+  // Only the known peers can refute the jump.
+  std::vector<NodeId> peers;
+  for (const NodeId node : endpoint_.list_peers_known_before(last_jump_->previous_check_time)) {
+    if (nodes.erase(node) != 0) peers.push_back(node);
+  }
+  peers.insert(peers.end(), nodes.begin(), nodes.end());
+  // The peers that are up keep their order, followed by those that are down.
+  std::vector<NodeId> down_peers;
+  std::erase_if(peers, [&](NodeId node) {
+    const bool is_down = endpoint_.is_peer_down(node);
+    if (is_down) down_peers.push_back(node);
+    return is_down;
+  });
+  peers.insert(peers.end(), down_peers.begin(), down_peers.end());
   peers.resize(std::min(peers.size(), max_queried_peer_count));
   return peers;
 }
@@ -99,10 +111,14 @@ void SuspensionDetector::query_peers() {
       if (last_jump_->is_decided || last_jump_->detection_time != round->detection_time) return;
       // An earlier release refuses the call. Any response carries the cluster time of its sender.
       // Suspensions can overlap in part, so a jump at any time during the local one counts.
-      last_jump_->is_refuted =
+      const bool has_seen_no_jump =
           response.ok()
               ? decode_trusted<Duration>(*response) > last_jump_->duration + max_write_lifetime
               : reactor_.get_time() < round->deadline && !endpoint_.is_peer_down(peer);
+      // A process that started during the suspension has a cluster time that can lack all of it.
+      const std::vector<NodeId> known_peers =
+          endpoint_.list_peers_known_before(last_jump_->previous_check_time);
+      last_jump_->is_refuted = has_seen_no_jump && std::ranges::count(known_peers, peer) != 0;
       if (last_jump_->is_refuted) return finish_decision(/*was_suspended=*/false);
       round->is_confirmed |= response.ok();
       if (--round->pending_count == 0 && round->is_confirmed)

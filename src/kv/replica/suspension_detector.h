@@ -15,8 +15,8 @@ namespace hivegraph::kv {
 // the writes from before it expire. One for each reactor; not thread-safe.
 //
 // Only the wall clocks show such a suspension, and one that was merely set forward must fail no
-// write. So a jump counts unless a peer has seen none, and no request may be served until that is
-// decided. See journal/suspended-clusters.md.
+// write. So a jump counts unless a peer that was known before it has seen none, and no request may
+// be served or write be sent until that is decided. See journal/suspended-clusters.md.
 class SuspensionDetector {
  public:
   // `on_decided` runs when cluster time is reliable again. Until `is_started`, it can lack a part
@@ -29,11 +29,13 @@ class SuspensionDetector {
 
  private:
   struct ClockOffsets {  // From the monotonic clock.
+    MonotonicTime read_time;
     Duration wall_offset;
     Duration cluster_offset;
   };
 
   struct Jump {
+    MonotonicTime previous_check_time;
     MonotonicTime detection_time;
     Duration duration;
     Duration cluster_offset;  // The right one, if the jump was a suspension.

@@ -133,6 +133,11 @@ void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was
   request.attempt_id += attempt_increment;
   request.shard = shard;
   request.has_ticket = false;
+  // A leader that started during a suspension of this node would not see that the write has
+  // expired.
+  if (request.options.kind == RequestKind::Write && !check_cluster_time_()) [[unlikely]] {
+    return schedule_retry(request);
+  }
   if (shard != ShardId{}) {
     if (const NodeId proxy = select_proxy(request, leader); proxy != NodeId{}) {
       return send_attempt(request, {proxy, lane}, message_types::proxy_request);

@@ -3,6 +3,7 @@
 #include <absl/container/inlined_vector.h>
 
 #include <array>
+#include <functional>
 #include <memory>
 #include <string_view>
 #include <vector>
@@ -54,6 +55,10 @@ class Router {
   // See LeaderFinder.
   void set_unreachable_listener(Callback<const ShardDescriptor&> listener) {
     leader_finder_.set_unreachable_listener(std::move(listener));
+  }
+  // No write is sent while `check` returns false. See SuspensionDetector.
+  void set_cluster_time_check(std::function<bool()> check) {
+    check_cluster_time_ = std::move(check);
   }
   // Starts to correct `route` if its leader is down, for a caller that sends it no request.
   void refresh_route(const Route& route);
@@ -140,6 +145,7 @@ class Router {
   NodeGrid grid_;
   size_t router_count_ = 1;
   FullNodes full_nodes_;
+  std::function<bool()> check_cluster_time_ = [] { return true; };
   absl::btree_set<ShardId> queried_shards_;  // By verify_leader(), until the following time.
   MonotonicTime query_interval_end_time_;
   absl::btree_map<NodeId, MonotonicTime> next_refresh_times_;  // By leader.
