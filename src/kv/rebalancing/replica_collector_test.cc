@@ -1,0 +1,61 @@
+#include <gtest/gtest-spi.h>
+
+#include "base/codec.h"
+#include "kv/routing/protocol.h"
+#include "kv/testing/node_store_fixture.h"
+
+namespace hivegraph::kv {
+namespace {
+
+// Node 2 was removed from the shard while it was down.
+class RemovedWhileDownTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    start_cluster();
+    put_rows(30);
+    simulation_.run_for(2s);
+    nodes_[2].reset();
+    expect_admin_success(
+        {.operation = AdminOperation::ChangeReplicas, .nodes = {get_node_id(0), get_node_id(1)}});
+    simulation_.run_for(2s);
+    status_ =
+        wait_for_result<ShardStatus>([](TestNode& client, MonotonicTime deadline, auto on_done) {
+          send_admin_request(client.get_store().get_router(), "k", {}, deadline, on_done);
+        }).value();
+  }
+
+  // The members answer every request with `status_` from then on.
+  void restart_removed_node() {
+    for (const size_t index : {0, 1}) {
+      for (rpc::Endpoint* endpoint : nodes_[index]->transport->get_endpoints()) {
+        endpoint->set_message_handler(
+            message_types::request,
+            [this, endpoint](rpc::Address source, std::string_view message) {
+              const Responder responder = parse_request(source, message, {}).request.responder;
+              const std::string reply = encode(status_);
+              std::ranges::copy(reply, allocate_reply(*endpoint, responder, reply.size()));
+            });
+      }
+    }
+    start_node(2);
+    simulation_.run_for(30s);
+    EXPECT_EQ(get_statistics(2).replica_count, 0U);
+  }
+
+  ShardStatus status_;
+};
+
+TEST_F(RemovedWhileDownTest, ReplicaIsNotSavedIfTheLeaderReportsItsHistory) {
+  restart_removed_node();
+  EXPECT_EQ(superseded_payloads_.size(), 0U);
+}
+
+// Expected failure: see journal/superseded-copies-during-upgrade.md.
+TEST_F(RemovedWhileDownTest, KnownIssueReplicaIsSavedIfTheLeaderReportsNoHistory) {
+  status_.history = {};  // As in the reply of an earlier release.
+  restart_removed_node();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(superseded_payloads_.size(), 0U), "superseded_payloads_");
+}
+
+}  // namespace
+}  // namespace hivegraph::kv
