@@ -19,7 +19,8 @@ a snapshot. The test is `SlowCatchUpTest.ReleasesTransferredEntriesWhenLeaderDis
 
 ## Open: a transfer that is slower than the writes
 
-`KnownIssueTransferDoesNotOvertakeFasterWrites` is the expected failure. Whether the original failures had such a transfer is unknown.
+`KnownIssueTransferDoesNotOvertakeFasterWrites` is the expected failure, and `KnownIssueTransferTakesTheLeaderIntoItsDiskReserve`
+the one for `FULL`. Whether the original failures had such a transfer is unknown.
 
 Commit 2272ee6 limited what a reactor's leaders apply to half of the log that the lagging node acknowledges, with a delay of at
 most 500 ms for each entry. A limit for each shard had not sufficed, because the shards without a running transfer saturated the

@@ -13,7 +13,8 @@ No fix was attempted, and the tests are unchanged.
 ## The timeouts during growth
 
 Hundreds of other requests took 2.5 to 4.7 s in the seconds before the first error, and nodes had logged scheduling delays.
-A lack of CPU time is the probable cause, but that is not shown.
+A lack of CPU time is the probable cause, but that is not shown. `test_starved_nodes_reply_in_time` is the expected failure: three nodes
+at the lowest priority share one CPU with eight busy processes, and time out or reply late, but break no other promise.
 
 ## The late replies
 
@@ -26,3 +27,4 @@ connection flow. The page followed a write to its list, so it can have started l
 one of them has waited for memory or for the connection's window, and both are scarce while blocked requests accumulate. The logs
 do not show such a wait. [The manual](../docs/commands.md#deadlines-and-errors) allows the delay after a wait for memory, but the
 checker does not. Without the extension, the later reads of a short pipeline with large replies could time out while the node works on it.
+`KeepsTheDeadlineOfAShortPipelineThatWaitsForItsWindow` is the expected failure, with a pipeline of 13 reads.

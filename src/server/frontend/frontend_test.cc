@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "server/frontend/frontend_fixture.h"
 
 namespace hivegraph::server {
@@ -119,6 +121,20 @@ TEST_F(FrontendTest, DoesNotExtendTheDeadlineOfReadsBehindABlockedWindow) {
   EXPECT_EQ(client.count_replies('-'), 9 * window_request_count);
   send_commands(client, "WRITE 1 fresh\n");
   EXPECT_THAT(get_started_labels(), ElementsAre("fresh"));
+}
+
+// Expected failure: see journal/late-replies-under-overload.md.
+TEST_F(FrontendTest, KeepsTheDeadlineOfAShortPipelineThatWaitsForItsWindow) {
+  TestClient& client = connect_client();
+  const MonotonicTime send_time = server_.get_reactor(0).get_time();
+  send_commands(client, repeat_command("SCAN {} a\n", 12) + "READ 12 last\n");
+  for (int round = 0; round < 3; ++round) {
+    simulation_.run_for(400ms);
+    complete_requests("a");
+  }
+  ASSERT_THAT(get_started_labels(), ElementsAre("last"));
+  const Duration timeout = started_requests.front().request->get_deadline() - send_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(timeout, 5s), "timeout");
 }
 
 TEST_F(FrontendTest, StartsCommandsBehindLargeReadsThatStayBlocked) {
