@@ -13,4 +13,5 @@ downtime counts and no cluster version is needed. Until then the node refutes no
 `JumpDuringAQuickRestartLeavesClusterTimeUnchanged` in `SuspensionTest` fails without the fix, and
 `SuspensionDuringARestartOfAllNodesCountsAsDowntime` covers the other outcome.
 
-Such a start takes up to 500 ms longer. By reading, a reboot in under 5 s still advances cluster time by the difference.
+Such a start takes up to 500 ms longer. A reboot in under 5 s still advances cluster time by the difference, with or without a
+clock step, because a new boot ID counts as 5 s. `QuickRebootLeavesClusterTimeUnchanged` is the expected failure.

@@ -187,6 +187,41 @@ TEST_F(SuspensionTest, JumpDuringAQuickRestartLeavesClusterTimeUnchanged) {
   EXPECT_LT(get_cluster_time_offset() - offset, 1s);
 }
 
+// Node 2 still waits for its peers when node 0 resumes and queries it.
+TEST_F(SuspensionTest, NodeThatHasNotFinishedItsStartRefutesNoJump) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  crash_node(2);
+  for (const size_t index : {0, 1}) nodes_[index].runtime->pause();
+  for (const TestNode& node : nodes_) node.machine.clock.jump_wall_time(15s);
+  start_node(2);
+  simulation_.run_for(100ms);
+  for (const size_t index : {0, 1}) {
+    nodes_[index].runtime->resume();
+    simulation_.run_for(1s);
+  }
+  EXPECT_GT(get_cluster_time_offset() - offset, 14900ms);
+}
+
+// Expected failure: a new boot ID counts as 5 s of downtime, whatever the wall clock shows. That
+// expires the writes in flight on the other nodes. See journal/clock-step-during-restart.md.
+TEST_F(SuspensionTest, QuickRebootLeavesClusterTimeUnchanged) {
+  create_cluster(3);
+  for (const Duration wall_clock_step : {0s, 10s}) {
+    put_all_keys("value");
+    const Duration offset = get_cluster_time_offset();
+    crash_node(2);
+    simulation_.run_for(1s);
+    nodes_[2].options.boot_id += "-rebooted";
+    nodes_[2].machine.clock.jump_wall_time(wall_clock_step);
+    start_node(2);
+    ASSERT_TRUE(wait_until_healthy(30s));
+    const Duration cluster_time_jump = get_cluster_time_offset() - offset;
+    EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster_time_jump, 1s), "cluster_time_jump");
+    EXPECT_LT(cluster_time_jump, 5s);
+  }
+}
+
 TEST_F(SuspensionTest, SuspensionDuringARestartOfAllNodesCountsAsDowntime) {
   create_cluster(3);
   put_all_keys("value");
