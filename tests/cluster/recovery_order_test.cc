@@ -77,6 +77,24 @@ TEST_F(RecoveryOrderTest, MajorityThatReturnsDuringTheWaitForTheNextSecondIsNotR
   EXPECT_EQ(shards->size(), 0);
 }
 
+TEST_F(RecoveryOrderTest, CommandsOnTwoNodesDoNotSurveyAtTheSameInstant) {
+  using Shards = absl::StatusOr<std::vector<kv::ShardDescriptor>>;
+  std::vector<Duration> end_times;
+  for (const size_t index : {1, 2}) start_node(index);
+  simulation_.run_for(10s);
+  const Duration subsecond = nodes_[0].machine.clock.get_wall_time().time_since_epoch() % 1s;
+  simulation_.run_for(1010ms - subsecond);
+  for (const size_t index : {0, 1}) {
+    nodes_[index].node->get_administration(reactor_count_ - 1).recover_shards([&](const Shards&) {
+      end_times.push_back(simulation_.get_elapsed_time());
+    });
+    simulation_.run_for(500ms);
+  }
+  simulation_.run_for(10s);
+  ASSERT_EQ(end_times.size(), 2);
+  EXPECT_GT(end_times[1] - end_times[0], 400ms);
+}
+
 // The first recovery then has the epoch that an earlier release would assign.
 TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsOverOneWithAnEpochFromClusterTime) {
   nodes_[0].machine.clock.jump_wall_time(-std::chrono::years(50));

@@ -232,14 +232,10 @@ class RecoveryCoordinator {
     });
   }
 
-  // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one.
-  Task<> wait_for_next_second() {
-    const WallTime now = context_.reactor.get_wall_time();
-    co_await sleep_for(context_.reactor, std::chrono::floor<std::chrono::seconds>(now) + 1s - now);
-  }
-
   ResultTask<RecoveryPlan> create_plan() {
-    co_await wait_for_next_second();  // Before the survey, because a majority can return meanwhile.
+    // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one. The
+    // survey follows the wait, because a majority can return meanwhile.
+    co_await sleep_for(context_.reactor, 1s);
     CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
     if (lost_ranges.empty()) co_return RecoveryPlan();
     older_nodes_.clear();
