@@ -18,7 +18,7 @@ Independent tests of the data tools collected 15 small files that were misread, 
 | Rounded IDs beside exact ones | One exact ID cleared the file. | Refused if chance gives that many round IDs in under one of a million files, or if a small file has one ID in both forms. |
 | Damaged gzip on a pipe | The checksum follows the rows. | The compressed input is copied to `TMPDIR` and verified first. |
 
-An independent test of the clients found seven more, all with status 0.
+An independent test of the clients found eight more, all with status 0.
 
 | Input | Cause | Now |
 |---|---|---|
@@ -29,6 +29,7 @@ An independent test of the clients found seven more, all with status 0.
 | Two Matrix Market files, concatenated | The second line of dimensions became an edge. | Refused. |
 | A truncated Matrix Market file | The declared number of entries was ignored. | Refused without `--columns`. |
 | An export that ends inside a row | The time's first digits were stored, and a second import keeps an edge's first time. | An export's last row is invalid without its line ending. |
+| A split file whose last column is empty | The parts without a header seemed to have fewer columns, so the first part's reversed header was ignored. | Refused. |
 
 **What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
@@ -38,7 +39,7 @@ ordinary files. Hours or zone offsets in a column with an unknown name likewise 
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the
 refusals and similar files that must still be read. `test_damaged_gzip_on_a_pipe_stores_nothing` covers the pipe.
-The six tests from `RefusesAnotherHeaderInAComment` on cover the second table.
+The six tests from `RefusesAnotherHeaderInAComment` on, and `test_split_file_with_an_empty_last_column_is_refused`, cover the second table.
 
 **Cost.** Some valid files now need `--columns` or `--allow-rounded-ids`; the message says so. A compressed pipe
 needs its size in `TMPDIR`, and is decompressed twice. A Matrix Market file is read twice. Speed was not measured.

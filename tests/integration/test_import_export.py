@@ -125,6 +125,11 @@ def test_header_file_applies_to_following_files(shared_cluster, edge_type, tmp_p
     assert set(export_edges(shared_cluster, edge_type)) == {(1, 2)}
 
 
+def test_split_file_with_an_empty_last_column_is_refused(shared_cluster, edge_type, tmp_path):
+    paths = write_files(tmp_path, {"xaa": "dst,src,note\n2,1,\n", "xab": "4,3,\n"})
+    assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)
+
+
 def test_split_file_with_reversed_header_is_refused(shared_cluster, edge_type, tmp_path):
     paths = write_files(tmp_path, {"xaa": "dst,src\n2,1\n", "xab": "4,3\n"})
     assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)

@@ -158,8 +158,12 @@ bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
     return std::tie(layout.source, layout.target, layout.time, layout.base64_properties,
                     layout.edge_type, layout.constant_columns);
   };
-  return sample_.column_count == other.sample_.column_count &&
-         get_roles(layout_) != get_roles(other.layout_);
+  // Without a header, `column_count` omits the empty columns at the end.
+  const bool has_equal_width =
+      sample_.column_count == other.sample_.column_count ||
+      (has_rows() && other.has_rows() &&
+       sample_.rows.front().fields.size() == other.sample_.rows.front().fields.size());
+  return has_equal_width && get_roles(layout_) != get_roles(other.layout_);
 }
 
 absl::Status EdgeListFile::verify_content() {
