@@ -2,8 +2,8 @@
 
 python3 examples/replay_changes.py --type follow < changes.csv
 
-Each line is `add,SOURCE,TARGET,TIME_MS` or `remove,SOURCE,TARGET`. An add of an existing edge sets
-its time and keeps its properties.
+Each line is `add,SOURCE,TARGET,TIME_MS` or `remove,SOURCE,TARGET`, and ends with a line feed.
+An add of an existing edge sets its time and keeps its properties.
 """
 
 import argparse
@@ -59,13 +59,15 @@ def read_batches(edge_type: str) -> Iterator[list[Change]]:
     """Yields the changes that have arrived, without waiting for a full batch."""
     line_count = 0
     incomplete_line = b""
-    while data := os.read(sys.stdin.fileno(), READ_SIZE_BYTES) or (incomplete_line and b"\n"):
+    while data := os.read(sys.stdin.fileno(), READ_SIZE_BYTES):
         *lines, incomplete_line = (incomplete_line + data).split(b"\n")
         rows = enumerate(lines, start=line_count + 1)
         changes = [parse_change(edge_type, number, line) for number, line in rows if line.strip()]
         line_count += len(lines)
         for start in range(0, len(changes), BATCH_SIZE):
             yield changes[start : start + BATCH_SIZE]
+    if incomplete_line.strip():
+        raise SystemExit(f"line {line_count + 1}: has no line feed, so it could be truncated")
 
 
 def combine_changes(changes: list[Change]) -> list[Change]:

@@ -125,6 +125,17 @@ def test_live_migration_does_not_restore_removed_edges(cluster):
     assert cluster.run_json("verify")["reverse_link_count"] == len(store.edges)
 
 
+def test_replay_refuses_a_truncated_last_line(shared_cluster, edge_type):
+    edges = {(7, 17): (10, b"")}
+    import_edges(shared_cluster, edge_type, {**edges, (7, 1740): (10, b"")})
+    node = shared_cluster.nodes[0]
+    command = build_example_command("replay_changes.py", node, "--type", edge_type)
+    result = run_program(*command, input="remove,7,1740\nremove,7,17", check=False)
+    assert export_edges(shared_cluster, edge_type) == edges
+    assert result.returncode == 1
+    assert "line 2" in result.stderr
+
+
 def test_replayed_add_sets_time_and_keeps_properties(shared_cluster, edge_type):
     import_edges(shared_cluster, edge_type, {(1, 2): (10, b"\xff"), (3, 4): (10, b"old")})
     node = shared_cluster.nodes[0]
