@@ -10,4 +10,7 @@ An independent test of the tools found this.
 
 **Test.** `test_decommission_fails_over_from_a_node_that_stops_replying`.
 
+Its first query, and those of `status`, `ok-to-stop` and `shard list`, also failed if their connection closed. They only read, and are now
+retried. That test is `test_status_fails_over_if_its_connection_closes`.
+
 **Cost.** None was measured.

@@ -14,8 +14,9 @@ constexpr Duration retry_interval = 100ms;
 
 }  // namespace
 
-nlohmann::ordered_json fetch_report(client::Client& client, const client::Command& command) {
-  return nlohmann::ordered_json::parse(client.execute(command).get_string());
+nlohmann::ordered_json fetch_report(client::Client& client, const client::Command& command,
+                                    client::Retry retry) {
+  return nlohmann::ordered_json::parse(client.execute(command, retry).get_string());
 }
 
 void initialize_cluster(const client::ClientOptions& options, uint32_t replica_count,

@@ -223,7 +223,8 @@ Json request_recovery(client::ClientOptions connection) {
   for (;; connection.addresses.erase(connection.addresses.begin())) {
     try {
       client::Client client(connection);
-      return fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"});
+      return fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"},
+                          client::Retry::IfNotApplied);
     } catch (const client::Error& error) {
       const bool is_wiped =
           std::string_view(error.what()).find("belongs to no cluster") != std::string_view::npos;

@@ -407,3 +407,10 @@ def test_decommission_fails_over_from_a_node_that_stops_replying(start_cluster):
             finally:
                 finished.set()
     wait_until(lambda: first.connect().info()["decommissioned"], "INFO reports the decommission")
+
+
+def test_status_fails_over_if_its_connection_closes(shared_cluster):
+    first, second = shared_cluster.nodes[:2]
+    with start_proxy(first.port, lambda data: b"ADMIN.STATUS" not in data) as port:
+        result = run_hivegraph("status", "--json", "--address", f"{HOST}:{port},{second.address}")
+    assert json.loads(result.stdout)["shard_count"] > 0
