@@ -18,7 +18,7 @@ missing tombstone to mean that it had lost the add.
    or a repair version is later, so the repair still restores an add that followed the removal.
 3. A remote loss leaves the index authoritative. It is logged as a presumed loss with one appended flag, which only the leader
    reads. A build that drops the flag applies the same entries, and restores a doubtful edge instead of deleting it.
-4. `verify --repair` ends the losses in two passes. The second covers notices and tombstones that the first has overlapped.
+4. Tombstones in intact shards need [more add records, and an ordered end of the repair](restored-tombstones.md).
 
 Comparing the time of the target's loss with the source's last surviving write would need no notice. It was rejected by argument:
 links store no version, and a restore can roll back cluster time, so the repair could delete an add.

@@ -127,6 +127,50 @@ TEST_F(RemoteLossTest, RemovalWithTombstoneDoesNotPreventPresumedLoss) {
   expect_edge_time(edge, time_ms);
 }
 
+// The index's shard lacks a tombstone that a later restore brings back.
+class RestoredTombstoneTest : public RemoteLossTest {
+ protected:
+  RestoredTombstoneTest() {
+    report_loss(reverse_start);
+    EXPECT_TRUE(remove_edge(edge).value());
+    simulation.run_for(1s);
+    tombstone_ = std::string(data.find(get_tombstone_key(edge).view()).value());
+    EXPECT_FALSE(tombstone_.empty());
+    data.put(get_tombstone_key(edge).view(), {});
+  }
+
+  void expect_add_to_survive_restore() {
+    EXPECT_TRUE(add_edge(edge, time_ms).value());
+    simulation.run_for(1s);
+    erase_forward_list();
+    data.put(get_tombstone_key(edge).view(), tombstone_);
+    report_loss(index_start);
+    expect_success(&GraphService::repair_edge, edge, time_ms);
+    expect_edge_time(edge, time_ms);
+  }
+
+ private:
+  std::string tombstone_;
+};
+
+TEST_F(RestoredTombstoneTest, RepairRestoresAddDuringALossOfTheSource) {
+  end_loss(reverse_start);
+  expect_add_to_survive_restore();
+}
+
+TEST_F(RestoredTombstoneTest, RepairRestoresAddDuringALossOfTheTarget) {
+  end_loss(index_start);
+  expect_add_to_survive_restore();
+}
+
+TEST_F(RestoredTombstoneTest, RepairRestoresAddDuringCleaning) {
+  for (const std::string& key : {index_start, reverse_start}) {
+    expect_success(&GraphService::end_repair, key, read_loss(key).id);
+    ASSERT_EQ(read_loss(key).phase, LossPhase::Cleaning);
+  }
+  expect_add_to_survive_restore();
+}
+
 // Expected failure. Only a follower of the index's shard has the mark of a copy.
 TEST_F(RemoteLossTest, RepairRestoresLostAddUnderALeaderThatWasNeverCopied) {
   network.cluster_version = loss_record_version - 1;

@@ -1,13 +1,16 @@
 """Requests between a restore from snapshots of different moments and `verify --repair`."""
 
 import shutil
+import subprocess
+import threading
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 import redis
+from client_proxy import start_proxy
 from edge_files import export_edges, import_edges
-from harness import Cluster, execute_pipeline
+from harness import BINARY_PATH, HOST, Cluster, execute_pipeline, run_hivegraph, wait_until
 
 Edge = tuple[int, int]
 
@@ -52,13 +55,24 @@ def list_reverse_only_edges(cluster: Cluster) -> list[Edge]:
     ]
 
 
-def list_loss_phases(cluster: Cluster) -> set[bytes]:
-    client, phases, cursor = cluster.connect(), set(), b"0"
+def list_shard_phases(cluster: Cluster) -> list[set[bytes]]:
+    client, phases, cursor = cluster.connect(), [], b"0"
     while True:
         cursor, losses = client.execute_command("EDGE.LOSSES", cursor)
-        phases |= {phase for _, phase in losses}
+        phases.append({phase for _, phase in losses})
         if cursor == b"0":
             return phases
+
+
+def list_loss_phases(cluster: Cluster) -> set[bytes]:
+    return set().union(*list_shard_phases(cluster))
+
+
+def wait_for_loss_notices(cluster: Cluster) -> None:
+    wait_until(
+        lambda: all(phases == {b"unrepaired"} for phases in list_shard_phases(cluster)),
+        "every shard has recorded the loss",
+    )
 
 
 def test_repair_restores_only_edges_that_no_client_has_removed(
@@ -151,12 +165,103 @@ def test_repair_keeps_removals_between_the_losses_of_target_and_source(
     lose_writes_of_first_node(
         cluster, tmp_path / "first", lambda: remove_edges(cluster, list(EDGES))
     )
+    wait_for_loss_notices(cluster)
     remove_edges(cluster, list(EDGES))
     cluster.nodes.reverse()
     lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
     cluster.run("verify", "--repair")
     edges = export_edges(cluster, "follow")
     assert not edges
+
+
+def interrupt_repair(cluster: Cluster, step_count: int) -> None:
+    """Kills `verify --repair` after `step_count` EDGE.ENDREPAIR commands."""
+    steps: list[bytes] = []
+    is_blocked = threading.Event()
+
+    def limit_steps(request: bytes) -> bool:
+        if b"EDGE.ENDREPAIR" in request:
+            steps.append(request)
+        if len(steps) > step_count:
+            is_blocked.set()
+        return not is_blocked.is_set()
+
+    with start_proxy(cluster.nodes[0].port, limit_steps) as port:
+        command = [str(BINARY_PATH), "verify", "--repair", "--address", f"{HOST}:{port}"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                assert is_blocked.wait(60)
+            finally:
+                process.kill()
+
+
+# Each of the 8 shards takes three steps.
+@pytest.mark.parametrize("step_count", [4, 12, 20])
+def test_repair_restores_adds_that_follow_an_interrupted_repair(
+    two_nodes: Cluster, tmp_path: Path, step_count: int
+) -> None:
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    wait_for_loss_notices(cluster)
+    remove_edges(cluster, list(EDGES))
+    cluster.nodes.reverse()
+
+    def interrupt_repair_and_add_edges() -> None:
+        interrupt_repair(cluster, step_count)
+        import_edges(cluster, "follow", EDGES)
+
+    lose_writes_of_first_node(cluster, tmp_path / "second", interrupt_repair_and_add_edges)
+    added_edges = list_reverse_only_edges(cluster)
+    assert added_edges
+    cluster.run("verify", "--repair")
+    assert export_edges(cluster, "follow").keys() >= set(added_edges)
+
+
+def test_repair_sets_versions_after_the_last_tombstone_and_before_the_first_deletion(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
+    wait_for_loss_notices(cluster)
+    phases_at_versions: list[set[bytes]] = []
+    status_outputs: list[str] = []
+
+    def observe_step(request: bytes) -> bool:
+        if b"EDGE.ENDREPAIR" in request:
+            status_outputs.append(cluster.run("status").stdout)
+            if request.endswith(b"\r\n0\r\n"):
+                phases_at_versions.append(list_loss_phases(cluster))
+        return True
+
+    with start_proxy(cluster.nodes[0].port, observe_step) as port:
+        run_hivegraph("verify", "--repair", "--address", f"{HOST}:{port}")
+    assert phases_at_versions == [{b"cleaning"}] * len(list_shard_phases(cluster))
+    assert all("verify --repair" in output for output in status_outputs)
+    assert list_loss_phases(cluster) == {b"repaired"}
+
+
+def test_repair_restores_adds_between_restores_of_target_and_source(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    """The snapshots bring back tombstones, and revert the repair versions that covered them."""
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    wait_for_loss_notices(cluster)
+    remove_edges(cluster, list(EDGES))
+
+    def restore_other_node_and_add_edges() -> None:
+        cluster.nodes.reverse()
+        lose_writes_of_first_node(
+            cluster, tmp_path / "target", lambda: cluster.run("verify", "--repair")
+        )
+        import_edges(cluster, "follow", EDGES)
+
+    cluster.nodes.reverse()
+    lose_writes_of_first_node(cluster, tmp_path / "source", restore_other_node_and_add_edges)
+    added_edges = list_reverse_only_edges(cluster)
+    assert added_edges
+    cluster.run("verify", "--repair")
+    assert export_edges(cluster, "follow").keys() >= set(added_edges)
 
 
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
@@ -171,6 +276,7 @@ def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -
     assert "repair" not in two_nodes.run("status").stdout.lower()
     lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
     assert list_loss_phases(two_nodes) == {b"unrepaired"}
+    wait_for_loss_notices(two_nodes)
     output = two_nodes.run("status", check=False).stdout
     assert output
     assert "repair" in output.lower()

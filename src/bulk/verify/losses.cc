@@ -20,21 +20,33 @@ LossPage read_loss_page(client::Client& client, const std::string& cursor,
   return page;
 }
 
-void end_losses(client::Client& client, const LossSummary& losses) {
-  std::string cursor = "0";
+// Advances the losses that are in `phase`, from `cursor` to the last shard. Returns false if there
+// were none.
+bool advance_losses(client::Client& client, const LossSummary& losses, std::string_view phase,
+                    std::string cursor = "0") {
+  bool has_advanced = false;
   while (true) {
     const LossPage page = read_loss_page(client, cursor);
-    const auto unfinished = std::ranges::find_if(page.losses, [&](const auto& loss) {
-      return losses.ids.contains(loss.first) && loss.second != "repaired";
+    const auto match = std::ranges::find_if(page.losses, [&](const auto& loss) {
+      return losses.ids.contains(loss.first) && loss.second == phase;
     });
-    if (unfinished != page.losses.end()) {
-      client.execute({"EDGE.ENDREPAIR", cursor, unfinished->first}, client::Retry::Always);
+    if (match != page.losses.end()) {
+      client.execute({"EDGE.ENDREPAIR", cursor, match->first}, client::Retry::Always);
+      has_advanced = true;
       continue;
     }
-    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
-    if (page.next_cursor == "0") return;
+    if (page.next_cursor == "0") return has_advanced;
     cursor = page.next_cursor;
   }
+}
+
+void set_repair_versions(client::Client& client) {
+  std::string cursor = "0";
+  do {
+    const LossPage page = read_loss_page(client, cursor);
+    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
+    cursor = page.next_cursor;
+  } while (cursor != "0");
 }
 
 }  // namespace
@@ -58,7 +70,7 @@ std::optional<LossSummary> read_losses(client::Client& client) try {
 
 bool is_repair_due(client::Client& client) try {
   return std::ranges::any_of(read_loss_page(client, "0", client::Retry::Never).losses,
-                             [](const auto& loss) { return loss.second == "unrepaired"; });
+                             [](const auto& loss) { return loss.second != "repaired"; });
 } catch (const client::Error&) {
   return false;
 }
@@ -85,10 +97,15 @@ absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client) try
 }
 
 void end_repair(client::Client& client, const LossSummary& losses) {
-  end_losses(client, losses);
-  // Until the first pass has ended every loss, a shard can store a tombstone that is later than
-  // another's repair version, or record a remote loss.
-  if (losses.needs_repair) end_losses(client, losses);
+  // A shard can record a remote loss behind the cursor, until every local loss is "cleaning".
+  while (advance_losses(client, losses, "unrepaired")) {
+  }
+  // No shard stores tombstones now, so these versions follow all of them. A "repaired" shard
+  // requests no add records, so no loss may reach that phase before every version is set.
+  set_repair_versions(client);
+  // The first shard ends last, because is_repair_due() reads it.
+  advance_losses(client, losses, "cleaning", read_loss_page(client, "0").next_cursor);
+  advance_losses(client, losses, "cleaning");
 }
 
 }  // namespace hivegraph::bulk

@@ -67,6 +67,14 @@ bool has_intent_memory(LeaderContext& context) {
   return count <= std::min(context.expired_intent_count + max_count / 4, max_count);
 }
 
+// Until a repair has ended, a restore can bring back a tombstone that the source's shard lacks now,
+// and that the repair version of the target's shard does not cover.
+bool needs_add_records(const ShardState& state) {
+  return state.shard.has_unrecorded_loss() ||
+         std::ranges::any_of(state.loss_set.losses,
+                             [](const Loss& loss) { return loss.phase != LossPhase::Repaired; });
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
@@ -106,9 +114,9 @@ void Coordinator::receive_write(const kv::Request& request) {
   propose_confirmations();
   const std::string_view payload =
       step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
-  // This cannot depend on `loss_set`: a proposed loss record can apply before this command.
+  // A Begin cannot depend on `loss_set`: a proposed loss record can apply before this command.
   const bool uses_add_records =
-      step == WriteStep::Begin &&
+      (step == WriteStep::Begin || (step == WriteStep::Commit && needs_add_records(state_))) &&
       context_.common.endpoint.get_cluster_version() >= add_record_version;
   if (!request.is_retry && !uses_add_records) {
     state_.shard.propose_command(payload, &request.responder);
@@ -312,7 +320,10 @@ std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
   WriteHeader header = make_step_header(step, *intents.front(), intents.size());
-  if (step == WriteStep::Commit && std::ranges::any_of(intents, &Intent::has_tombstone)) {
+  if (step == WriteStep::Commit &&
+      (std::ranges::any_of(intents, &Intent::has_tombstone) ||
+       (needs_add_records(state_) &&
+        context_.common.endpoint.get_cluster_version() >= add_record_version))) {
     header.uses_add_records = 1;
   }
   buffer.append_value(header);
