@@ -48,7 +48,8 @@ remedies are less work and a steady pace.
   bytes have nearly stopped growing, up to a change file of five times the log limit. The first
   criterion compared the oldest partition with the mean. A unit test showed that it latches: once
   write-backs stop, all partitions look alike. The price is a longer restart.
-- **Size measurements** for splits run at urgency 0.5 under load.
+- **Size measurements** for splits ran at urgency 0.5 under load. They no longer have an urgency, and
+  [can be slow](slow-size-measurements.md).
 
 One run each at 1.5M operations/s, with the same graph and seed. The second and third had 16 GiB per
 node instead of 8.

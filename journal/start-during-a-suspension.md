@@ -28,3 +28,12 @@ fail without the fix. The original case now gets `UNAVAILABLE`, and keeps the ed
 A step of one clock counts as a suspension, and fails the writes in flight, if every peer that responds is a process that the node first
 reached after the step or up to 250 ms before it. After any step, the node's writes wait for a round trip and up to 50 ms.
 Each attempt of a write checks the clocks; that was not measured.
+
+## Open: a step of one clock fails writes on all nodes
+
+An independent test of this fix stepped one clock by 30 s: on a node that had just joined, and on one that was down or paused while
+its peers restarted. In each of six runs, the other nodes answered 43 to 200 writes with `UNAVAILABLE`; before the fix, none.
+The node knows no peer process from before the step, so peers that saw no jump confirm it.
+
+The fix stays, because a late write is worse than a refused one. Letting a peer refute if its process is older than the jump's duration
+was not attempted. `StepOfAClockThatMissedThePeersRestartsLeavesClusterTimeUnchanged` is the expected failure.

@@ -122,6 +122,26 @@ TEST_F(SuspensionTest, PeersThatRestartedBeforeAJumpRefuteIt) {
   EXPECT_TRUE(write_across_jump(1));
 }
 
+// Expected failure: see journal/start-during-a-suspension.md.
+TEST_F(SuspensionTest, StepOfAClockThatMissedThePeersRestartsLeavesClusterTimeUnchanged) {
+  create_cluster(3);
+  put_all_keys("value");
+  nodes_[0].runtime->pause();
+  for (const size_t index : {1, 2}) {
+    crash_node(index);
+    start_node(index);
+    simulation_.run_for(5s);
+  }
+  simulation_.run_for(60s);
+  const Duration offset = get_cluster_time_offset(1);
+  nodes_[0].machine.clock.jump_wall_time(30s);
+  nodes_[0].runtime->resume();
+  simulation_.run_for(10s);
+  const Duration cluster_time_jump = get_cluster_time_offset(1) - offset;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(cluster_time_jump, 1s), "cluster_time_jump");
+  put_all_keys("later value");
+}
+
 TEST_F(SuspensionTest, PeersRefuteAJumpBeforeTheFirstSessionOfARestartedNode) {
   create_cluster(3);
   put_all_keys("value");
