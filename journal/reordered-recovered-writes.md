@@ -44,3 +44,12 @@ So are `BusyWriteAppliesAtItsRetryAfterAFailover` and `BusyWriteAppliesAtItsRetr
 result in a replay that lacks no keys. In the first, the earlier intent outlives its expiry, at which the estimate drops it. Without that
 limit, an inexact number would keep an intent open for good. In the second, the right shard starts its estimate from the replay's intents,
 which another edge's confirmation has finalized. No fix was attempted: that shard's numbers also count the lost list's intents.
+
+## Open: sequential adds beside a slow write of the lost list
+
+An independent test of recovery added one edge with the times 100, 200 and 100, each acknowledged before the next, while a removal in the
+lost list waited for a paused node. After the recovery, the forward direction had time 200 and the reverse one 100.
+
+The matching of retries by their arguments caused this. `OpenIntentEstimator` does not count the lost list's intent, so it misses the
+confirmation of the edge's earlier write, and the first add looks like a busy attempt of the third. No fix was attempted.
+`SequentialAddsKeepTheirOrderDuringASlowWriteOfTheLostList` is the expected failure.

@@ -26,3 +26,6 @@ without the fix. The `RefusesAWriteOfAnExpiredBacklogOfReads...` tests cover a s
 
 A proxy that holds a write back in one of those two patterns now makes it late on an expired connection too. An earlier write is still
 refused and closes the connection, because a queued one would be the same input.
+
+An independent test confirmed that the original case, a write after 6 s of idleness, still fails.
+`AcceptsAWriteSixSecondsAfterAnExpiredBacklogOfReads` is its expected failure.

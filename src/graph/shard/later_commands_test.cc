@@ -309,5 +309,22 @@ TEST_F(LostListReplayTest, BusyWriteAppliesAtItsRetryAfterASplit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(intent_time_ms_, 7), "Which is: 6");
 }
 
+// Expected failure: see journal/reordered-recovered-writes.md.
+TEST_F(LostListReplayTest, SequentialAddsKeepTheirOrderDuringASlowWriteOfTheLostList) {
+  append_add(1, "first");
+  append_confirmation(3);
+  append_write({.version = 103}, {VertexId{lost_source}, VertexId{103}});
+  append_removal(2);
+  append_confirmation(5);
+  append_timed_add(3, /*time_ms=*/6);
+  append_confirmation(6);
+  append_timed_add(4, /*time_ms=*/7);
+  append_timed_add(5, /*time_ms=*/6);
+  append_confirmation(4);
+  append_removal(6);
+  replay_log();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(intent_time_ms_, 6), "Which is: 7");
+}
+
 }  // namespace
 }  // namespace hivegraph::graph

@@ -493,6 +493,19 @@ TEST_F(WriteExpiryTest, RefusesAWriteOfAnExpiredBacklogOfReadsThatDrainsInSegmen
   EXPECT_THAT(client.received, StartsWith("-UNAVAILABLE the backlog"));
 }
 
+// Expected failure: see journal/write-after-read-pipeline.md.
+TEST_F(WriteExpiryTest, AcceptsAWriteSixSecondsAfterAnExpiredBacklogOfReads) {
+  TestClient& client = connect_client();
+  send_commands(client, repeat_command("READ {:60} a\n", 40'000));
+  simulation_.run_for(15s);
+  while (!started_requests.empty()) complete_requests("a");
+  ASSERT_EQ(client.count_replies('\n'), 40'000);
+  simulation_.run_for(6s);
+  client.received.clear();
+  send_commands(client, "WRITE 1 fresh\n");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(client.received, ""), "-UNAVAILABLE the backlog");
+}
+
 TEST_F(WriteExpiryTest, AcceptsWritesAgainFromABoundedPipelineWhoseBacklogExpired) {
   TestClient& client = connect_client();
   const std::string batch = repeat_command("WRITE {:300} a\n", 8 * window_request_count);
