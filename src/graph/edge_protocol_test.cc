@@ -455,5 +455,29 @@ TEST_F(WriteMemoryTest, DelaysWritesUntilOutcomesExpireAndRefusesThemNearTheirDe
   EXPECT_TRUE(add_edge(edge, time_ms).value());
 }
 
+TEST_F(WriteMemoryTest, AcceptsWritesBesideExpiredOutcomesOfAShardWithoutALeader) {
+  const auto find_source_shard = [&](uint64_t source) {
+    return &find_shard(Section(make_edge(source, source).get_forward_list()).get_start_key());
+  };
+  simulation.run_for(10ms);
+  std::vector<BulkEdge> edges(1000);
+  for (uint64_t id = 0; id < edges.size(); ++id) edges[id] = {VertexId{1}, VertexId{id}, 1};
+  ASSERT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 1000);
+  simulation.run_for(100ms);
+  TestShard& stopped_shard = *find_source_shard(1);
+  stopped_shard.stop_serving();
+  uint64_t source = 2;
+  while (find_source_shard(source) == &stopped_shard) ++source;
+  while (find_source_shard(source)->route.leader != stopped_shard.route.leader) {
+    replace_leader(*find_source_shard(source));
+  }
+  simulation.run_for(15s);
+  EXPECT_EQ(add_edge(make_edge(source, source), time_ms).status(), absl::OkStatus());
+  simulation.run_for(7s);
+  edges = {{VertexId{source}, VertexId{source}, 1}};
+  EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).status(),
+            absl::OkStatus());
+}
+
 }  // namespace
 }  // namespace hivegraph::graph

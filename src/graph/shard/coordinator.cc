@@ -75,6 +75,17 @@ bool needs_add_records(const ShardState& state) {
                              [](const Loss& loss) { return loss.phase != LossPhase::Repaired; });
 }
 
+// A shard without a leader keeps its expired outcomes, so delaying other writes would not free
+// their memory. Recent outcomes can always use a quarter of the limit.
+size_t count_limited_outcome_bytes(LeaderContext& context, size_t limit_bytes) {
+  const OutcomeMemory& memory = context.memory.outcomes;
+  const size_t reactor_count = context.common.reactor_count;
+  const size_t total_bytes = memory.get_total_bytes() * reactor_count;
+  if (total_bytes < limit_bytes / 2) return total_bytes;
+  const ClusterTime recent_time = context.common.endpoint.get_cluster_time() - 4 * expiry_interval;
+  return std::min(total_bytes, 4 * memory.count_bytes_since(recent_time) * reactor_count);
+}
+
 }  // namespace
 
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
@@ -210,9 +221,8 @@ void Coordinator::propose_released_writes() {
 bool Coordinator::refuse_if_memory_is_full(const kv::Request& request) {
   // Refusing a retry would leave its outcome unknown.
   if (request.is_retry) return false;
-  const size_t reactor_count = context_.common.reactor_count;
-  const size_t used_bytes = context_.memory.outcome_bytes * reactor_count;
   const size_t limit_bytes = context_.common.options.write_state_bytes;
+  const size_t used_bytes = count_limited_outcome_bytes(context_, limit_bytes);
   if (request.priority == kv::Priority::Bulk &&
       (used_bytes >= limit_bytes / 4 * 3 || !has_intent_memory(context_))) {
     send_stalled_reply(request);

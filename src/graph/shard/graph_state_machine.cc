@@ -34,7 +34,7 @@ GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& optio
     : state_{.shard = shard,
              .options = options,
              .intents = IntentTable({memory, &memory->intents}),
-             .outcomes = OutcomeTable({memory, &memory->outcome_bytes})},
+             .outcomes = OutcomeTable({memory, &memory->outcomes})},
       loader_(state_),
       split_policy_(state_),
       context_(context) {}

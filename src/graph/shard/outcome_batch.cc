@@ -9,12 +9,12 @@ OutcomeBatch::Id OutcomeBatch::Id::from_header(const WriteHeader& header) {
 
 // The second sizeof() stands for the allocations' headers and the entry of the owner's map.
 OutcomeBatch::OutcomeBatch(const Id& id, size_t capacity_bytes,
-                           std::shared_ptr<size_t> total_size_bytes)
+                           std::shared_ptr<OutcomeMemory> memory)
     : id_(id),
       charged_bytes_(capacity_bytes + sizeof(OutcomeBatch) + sizeof(OutcomeBatch)),
-      total_size_bytes_(std::move(total_size_bytes)) {
+      memory_(std::move(memory)) {
   elements_.reserve(capacity_bytes);
-  *total_size_bytes_ += charged_bytes_;
+  memory_->add_bytes(id_.expiry, charged_bytes_);
 }
 
 void OutcomeBatch::add_outcome(const OutcomeKey& key, Outcome outcome) {

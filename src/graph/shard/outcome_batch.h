@@ -4,6 +4,7 @@
 
 #include <memory>
 
+#include "graph/shard/outcome_memory.h"
 #include "graph/write_messages.h"
 
 namespace hivegraph::graph {
@@ -33,10 +34,10 @@ class OutcomeBatch {
     auto operator<=>(const Id&) const = default;
   };
 
-  // Keeps its size included in `total_size_bytes`.
-  OutcomeBatch(const Id& id, size_t capacity_bytes, std::shared_ptr<size_t> total_size_bytes);
+  // Keeps its size included in `memory`.
+  OutcomeBatch(const Id& id, size_t capacity_bytes, std::shared_ptr<OutcomeMemory> memory);
   OutcomeBatch(const OutcomeBatch&) = delete;
-  ~OutcomeBatch() { *total_size_bytes_ -= charged_bytes_; }
+  ~OutcomeBatch() { memory_->remove_bytes(id_.expiry, charged_bytes_); }
 
   // `outcome` is Applied, Unchanged or Aborted.
   void add_outcome(const OutcomeKey& key, Outcome outcome);
@@ -50,7 +51,7 @@ class OutcomeBatch {
   // Each is the ordinal of a request or the scope of a fence, above two bits with the outcome.
   std::string elements_;
   size_t charged_bytes_;
-  std::shared_ptr<size_t> total_size_bytes_;
+  std::shared_ptr<OutcomeMemory> memory_;
 };
 
 }  // namespace hivegraph::graph

@@ -123,9 +123,10 @@ void OutcomeTable::allocate_slots(Generation& generation, size_t slot_count) {
   for (const Slot& slot : generation.slots) {
     if (slot.outcome != 0) find_slot(slots, slot) = slot;
   }
-  *total_size_bytes_ += slots.size_bytes();
-  std::shared_ptr<void> charge(
-      nullptr, [total = total_size_bytes_, slots](void*) { *total -= slots.size_bytes(); });
+  memory_->add_bytes(generation.end, slots.size_bytes());
+  std::shared_ptr<void> charge(nullptr, [memory = memory_, end = generation.end, slots](void*) {
+    memory->remove_bytes(end, slots.size_bytes());
+  });
   generation = {generation.end,           slots,
                 generation.outcome_count, /*is_shared=*/false,
                 std::move(owner),         std::move(charge)};
@@ -182,7 +183,7 @@ void OutcomeTable::record_command_outcome(const WriteHeader& header, const Outco
 OutcomeBatch& OutcomeTable::open_batch(const OutcomeBatch::Id& id, size_t capacity_bytes) {
   create_generation(get_generation_end(id.expiry));
   std::shared_ptr<OutcomeBatch>& batch = batches_[id];
-  if (!batch) batch = std::make_shared<OutcomeBatch>(id, capacity_bytes, total_size_bytes_);
+  if (!batch) batch = std::make_shared<OutcomeBatch>(id, capacity_bytes, memory_);
   return *batch;
 }
 

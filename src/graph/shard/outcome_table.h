@@ -27,9 +27,8 @@ OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
 // generation's table only if a command arrives that can repeat one of them, which is rare.
 class OutcomeTable {
  public:
-  // Keeps its size included in `total_size_bytes`, which the tables of one reactor share.
-  explicit OutcomeTable(std::shared_ptr<size_t> total_size_bytes)
-      : total_size_bytes_(std::move(total_size_bytes)) {}
+  // Keeps its size included in `memory`, which the tables of one reactor share.
+  explicit OutcomeTable(std::shared_ptr<OutcomeMemory> memory) : memory_(std::move(memory)) {}
   OutcomeTable(const OutcomeTable&) = delete;
 
   // Call it once before the first edge of a command, and not again when the command resumes.
@@ -118,7 +117,7 @@ class OutcomeTable {
   // A batch expires with its generation, which can lack slots. The halves of a split share batches.
   absl::btree_map<OutcomeBatch::Id, std::shared_ptr<OutcomeBatch>> batches_;
   std::deque<Generation> older_generations_;  // Oldest first.
-  std::shared_ptr<size_t> total_size_bytes_;
+  std::shared_ptr<OutcomeMemory> memory_;
   std::shared_ptr<SplitCopies> split_copies_;  // Null before the first split.
 };
 

@@ -6,31 +6,31 @@ namespace hivegraph::graph {
 namespace {
 
 TEST(OutcomeTableTest, CountsMemorySharedBySplitOnceUntilBothHalvesExpire) {
-  const auto total_size_bytes = std::make_shared<size_t>();
-  OutcomeTable left(total_size_bytes);
-  OutcomeTable right(total_size_bytes);
+  const auto memory = std::make_shared<OutcomeMemory>();
+  OutcomeTable left(memory);
+  OutcomeTable right(memory);
   const OutcomeKey key{ClusterTime(1s), /*sequence=*/1, /*scope=*/2};
   left.record_outcome(key, Outcome::Applied);
-  const size_t size_bytes = *total_size_bytes;
+  const size_t size_bytes = memory->get_total_bytes();
   EXPECT_GT(size_bytes, 0);
 
   right.add_outcomes(left);
-  EXPECT_EQ(*total_size_bytes, size_bytes);
+  EXPECT_EQ(memory->get_total_bytes(), size_bytes);
   left.remove_expired(ClusterTime(2s));
   EXPECT_EQ(right.find_outcome(key), Outcome::Applied);
-  EXPECT_EQ(*total_size_bytes, size_bytes);
+  EXPECT_EQ(memory->get_total_bytes(), size_bytes);
   right.remove_expired(ClusterTime(2s));
-  EXPECT_EQ(*total_size_bytes, 0);
+  EXPECT_EQ(memory->get_total_bytes(), 0);
 }
 
 TEST(OutcomeTableTest, SplitsShareCopyLimitUntilCopiedOutcomesExpire) {
-  const auto total_size_bytes = std::make_shared<size_t>();
-  OutcomeTable first(total_size_bytes);
-  OutcomeTable second(total_size_bytes);
-  OutcomeTable third(total_size_bytes);
-  OutcomeTable fourth(total_size_bytes);
-  OutcomeTable fifth(total_size_bytes);
-  for (uint64_t sequence = 0; *total_size_bytes < 4 * mebibyte; ++sequence) {
+  const auto memory = std::make_shared<OutcomeMemory>();
+  OutcomeTable first(memory);
+  OutcomeTable second(memory);
+  OutcomeTable third(memory);
+  OutcomeTable fourth(memory);
+  OutcomeTable fifth(memory);
+  for (uint64_t sequence = 0; memory->get_total_bytes() < 4 * mebibyte; ++sequence) {
     first.record_outcome({ClusterTime(1s), sequence}, Outcome::Applied);
   }
   first.copy_for_split(second);
@@ -88,20 +88,20 @@ class OutcomeBatchTest : public testing::TestWithParam<WriteStep> {
     EXPECT_EQ(table.find_outcome(make_key(edge_count)), std::nullopt);
   }
 
-  std::shared_ptr<size_t> total_size_bytes = std::make_shared<size_t>();
-  OutcomeTable left{total_size_bytes};
-  OutcomeTable right{total_size_bytes};
+  std::shared_ptr<OutcomeMemory> memory = std::make_shared<OutcomeMemory>();
+  OutcomeTable left{memory};
+  OutcomeTable right{memory};
 };
 
 TEST_P(OutcomeBatchTest, TakesUnderNineBytesForEachEdgeUntilBothHalvesExpire) {
   record_command(left, 0, edge_count);
   right.add_outcomes(left);
-  EXPECT_LT(*total_size_bytes, 9 * edge_count);
+  EXPECT_LT(memory->get_total_bytes(), 9 * edge_count);
   left.remove_expired(ClusterTime(2s));
   right.remove_expired(ClusterTime(1s));
   expect_all_outcomes(right);
   right.remove_expired(ClusterTime(2s));
-  EXPECT_EQ(*total_size_bytes, 0);
+  EXPECT_EQ(memory->get_total_bytes(), 0);
 }
 
 TEST_P(OutcomeBatchTest, MergeJoinsPartsOfOneRequest) {

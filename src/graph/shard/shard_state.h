@@ -29,7 +29,7 @@ struct CommandProgress {
 // What the replicas of one reactor share.
 struct ReactorMemory {
   ObjectPool<Intent> intents;
-  size_t outcome_bytes = 0;
+  OutcomeMemory outcomes;
 };
 
 // The state of one replica that its components share.
