@@ -7,7 +7,6 @@ namespace hivegraph::cluster {
 namespace {
 
 using testing::AnyOf;
-using testing::Contains;
 using testing::ElementsAre;
 using testing::Field;
 using testing::IsEmpty;
@@ -76,7 +75,10 @@ TEST(RecoveryPlanTest, OlderNodeNeitherBlocksARecoveryNorLosesItsKeys) {
        {.node = NodeId{2}, .origin = {shard}, .is_damaged = true, .is_on_older_node = true},
        {.node = NodeId{3}, .origin = {shard}, .is_damaged = true}});
   ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-d"));
-  EXPECT_THAT(plan.steps.front().other_sources, Contains(Field(&ReplaySource::node, NodeId{3})));
+  std::vector<ReplaySource> current_sources = plan.steps.front().other_sources;
+  std::erase_if(current_sources,
+                [](const ReplaySource& source) { return source.node == NodeId{2}; });
+  EXPECT_THAT(current_sources, ElementsAre(Field(&ReplaySource::node, NodeId{3})));
   EXPECT_NONFATAL_FAILURE(
       EXPECT_THAT(classify_older_replica(plan, shard.id, NodeId{2}),
                   AnyOf("is replayed by its node", "is reported as unrecovered")),
