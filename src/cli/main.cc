@@ -15,6 +15,7 @@
 #include "cli/command.h"
 #include "cli/data_commands.h"
 #include "cli/operator_commands.h"
+#include "runtime/descriptor_budget.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -63,6 +64,7 @@ void flush_output() {
 int main(int argument_count, char** arguments) {
   try {
     hivegraph::cli::reserve_standard_descriptors();
+    hivegraph::raise_descriptor_limit();
     const int exit_status = hivegraph::cli::run_command_line(argument_count, arguments);
     hivegraph::cli::flush_output();
     return exit_status;

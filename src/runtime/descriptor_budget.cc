@@ -14,4 +14,10 @@ DescriptorBudget get_descriptor_budget() {
   return {.limit = limit.rlim_max};
 }
 
+void raise_descriptor_limit() {
+  const rlim_t count = get_descriptor_budget().limit;
+  const rlimit limit{count, count};
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
 }  // namespace hivegraph

@@ -20,4 +20,7 @@ struct DescriptorBudget {
 
 DescriptorBudget get_descriptor_budget();
 
+// Raises the soft limit to the hard one, which get_descriptor_budget() assumes.
+void raise_descriptor_limit();
+
 }  // namespace hivegraph

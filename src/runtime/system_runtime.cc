@@ -10,6 +10,7 @@
 #include <csignal>
 #include <list>
 
+#include "runtime/descriptor_budget.h"
 #include "runtime/system_network.h"
 #include "runtime/system_reactor.h"
 #include "runtime/termination_signal.h"
@@ -149,14 +150,11 @@ class ThreadedRuntime final : public SystemRuntime {
 void configure_process() {
   // OpenSSL writes to sockets without MSG_NOSIGNAL.
   std::signal(SIGPIPE, SIG_IGN);
-  rlimit limit{};
-  if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {
-    limit.rlim_cur = limit.rlim_max;
-    setrlimit(RLIMIT_NOFILE, &limit);
-    // Once there are threads, each growth of the descriptor table blocks its caller for 30 ms.
-    constexpr rlim_t reserved_descriptor_count = 16'384;
-    close(fcntl(STDERR_FILENO, F_DUPFD, std::min(limit.rlim_cur, reserved_descriptor_count) - 1));
-  }
+  raise_descriptor_limit();
+  // Once there are threads, each growth of the descriptor table blocks its caller for 30 ms.
+  constexpr size_t reserved_descriptor_count = 16'384;
+  const size_t count = std::min(get_descriptor_budget().limit, reserved_descriptor_count);
+  close(fcntl(STDERR_FILENO, F_DUPFD, count - 1));
 }
 
 }  // namespace
