@@ -57,9 +57,15 @@ Json wait_until_healthy(client::Client& client, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (std::string last_error; std::chrono::steady_clock::now() < deadline;) {
     try {
-      if (Json status = fetch_report(client, {"ADMIN.STATUS"}); status.at("healthy")) {
+      Json status = fetch_report(client, {"ADMIN.STATUS"});
+      if (status.at("healthy")) {
         std::this_thread::sleep_for(route_refresh_delay);
         return status;
+      }
+      // An outdated address can belong to another cluster, which can be healthy.
+      if (client::ClientOptions options = client.get_options(); options.cluster_id.empty()) {
+        options.cluster_id = status.value("cluster_id", "");
+        client = client.clone_with_options(std::move(options));
       }
     } catch (const client::Error& error) {
       if (error.get_code() == client::ErrorCode::AccessDenied) throw;

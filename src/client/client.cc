@@ -206,7 +206,8 @@ void Client::connect() {
     } catch (const Error& error) {
       const ErrorCode code = error.get_code();
       const bool is_address_outdated =
-          code == ErrorCode::Protocol && has_connected_ && !options_.cluster_id.empty();
+          (code == ErrorCode::Protocol || code == ErrorCode::InvalidRequest) && has_connected_ &&
+          !options_.cluster_id.empty();
       // Unlike the password, a certificate belongs to one node. A node that refuses the password
       // does not report its `cluster_id`, so it can belong to another cluster.
       if (code == ErrorCode::AccessDenied && (!connection_ || !options_.cluster_id.empty())) {

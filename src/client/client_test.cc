@@ -239,6 +239,17 @@ TEST(ClientTest, SkipsAnAddressThatNoLongerSpeaksResp) {
   EXPECT_EQ(client.get_address(), node.get_address());
 }
 
+TEST(ClientTest, SkipsAnAddressThatNowBelongsToAnotherRespServer) {
+  const FakeNode node(reply_with("$15\r\n\ncluster_id:7\r\n\r\n"));
+  const FakeNode other_server(reply_with("-LOADING the data set\r\n"));
+  Client client({.addresses = {node.get_address()}, .cluster_id = "7"});
+  client.execute({"INFO"});
+  client = client.clone_with_options(
+      {.addresses = {other_server.get_address(), node.get_address()}, .cluster_id = "7"});
+  client.execute({"INFO"});
+  EXPECT_EQ(client.get_address(), node.get_address());
+}
+
 TEST(ClientTest, KeyFileImpliesTls) {
   const FakeNode plaintext_node(reply_with(":1\r\n"));
   Client client({.addresses = {plaintext_node.get_address()},

@@ -414,3 +414,32 @@ def test_status_fails_over_if_its_connection_closes(shared_cluster):
     with start_proxy(first.port, lambda data: b"ADMIN.STATUS" not in data) as port:
         result = run_hivegraph("status", "--json", "--address", f"{HOST}:{port},{second.address}")
     assert json.loads(result.stdout)["shard_count"] > 0
+
+
+def test_wait_for_health_ignores_another_cluster(cluster, shared_cluster):
+    shared_cluster.wait_until_healthy()
+    first, second, _ = cluster.nodes
+    second.kill()
+    wait_until(lambda: not cluster.run_json("status")["healthy"], "the cluster is unhealthy")
+    query_indexes = itertools.count()
+
+    def fail_after_first_query(data: bytes) -> bool:
+        return b"ADMIN.STATUS" not in data or next(query_indexes) == 0
+
+    with start_proxy(first.port, fail_after_first_query) as port:
+        addresses = f"{HOST}:{port},{shared_cluster.nodes[0].address}"
+        result = run_hivegraph(
+            "status", "--wait-healthy", "--timeout", 2, "--address", addresses, check=False
+        )
+    assert next(query_indexes) > 1
+    assert result.returncode == 1
+
+
+def test_import_raises_the_soft_limit_of_open_files(shared_cluster, edge_type):
+    edges = {(source, 1): (5, b"") for source in range(1000)}
+    run_program(
+        *("prlimit", "--nofile=64:", BINARY_PATH, "import", "-", "--type", edge_type),
+        *("--connections", 32, "--address", shared_cluster.get_addresses()),
+        input=format_edges(edges),
+    )
+    assert export_edges(shared_cluster, edge_type) == edges
