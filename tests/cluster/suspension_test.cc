@@ -55,6 +55,18 @@ TEST_F(SuspensionTest, WriteExpiresWhileAllRunningNodesAreSuspended) {
   EXPECT_FALSE(write_across_jump(2));
 }
 
+TEST_F(SuspensionTest, SecondSuspensionDoesNotEraseAnUndecidedOne) {
+  create_cluster(3);
+  const Duration offset = get_cluster_time_offset();
+  nodes_[2].runtime->pause();  // Its silence delays the decision.
+  for (const Duration duration : {12s, 2s}) {
+    for (const size_t index : {0, 1}) nodes_[index].machine.clock.jump_wall_time(duration);
+    simulation_.run_for(300ms);
+  }
+  simulation_.run_for(10s);
+  EXPECT_LT(std::chrono::abs(get_cluster_time_offset() - offset - 14s), 100ms);
+}
+
 TEST_F(SuspensionTest, WriteSurvivesAJumpOfSomeWallClocks) {
   create_cluster(3);
   const Duration offset = get_cluster_time_offset();

@@ -52,8 +52,14 @@ bool SuspensionDetector::check_cluster_time() {
   const Duration jump_duration = offsets_.wall_offset - previous.wall_offset;
   if (jump_duration >= min_jump_duration) [[unlikely]] {
     // Based on the time before the jump, so the corrections of several reactors do not add up.
-    last_jump_ = Jump{previous.read_time, reactor_.get_time(), jump_duration,
-                      previous.cluster_offset + std::min(jump_duration, max_counted_jump_duration)};
+    Jump jump{previous.read_time, reactor_.get_time(), jump_duration, previous.cluster_offset};
+    if (last_jump_ && !last_jump_->is_decided) {  // One decision then covers both jumps.
+      jump.previous_check_time = last_jump_->previous_check_time;
+      jump.duration += last_jump_->duration;
+      jump.cluster_offset = std::max(jump.cluster_offset, last_jump_->cluster_offset);
+    }
+    jump.cluster_offset += std::min(jump_duration, max_counted_jump_duration);
+    last_jump_ = jump;
     timer_->schedule_after(Duration::zero());
   }
   return !last_jump_ || last_jump_->is_decided;
