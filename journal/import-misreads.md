@@ -22,7 +22,7 @@ An independent test of the clients found eight more, all with status 0.
 
 | Input | Cause | Now |
 |---|---|---|
-| Concatenated files whose headers are comments, in opposite orders | Comments were skipped before the check for a second header, so edges were reversed. | Refused. |
+| Concatenated files whose headers are comments, in opposite orders | Comments were skipped before the check for a second header, so edges were reversed. | Refused, unless its names agree with the columns. The first fix also refused prose such as `# from user 42`. |
 | Carriage returns as line endings, and one final line feed | Any line feed selected that ending, so the file was one comment. | Read. A comment that contains another line ending is refused. |
 | `103000` in a column `time`, beside a column of dates | Only a chosen column of dates was checked for its other parts. | Refused without `--time-unit` or `--columns`. |
 | `NULL` as properties | It is valid Base64. | An invalid row, except in an export or with `--columns`. |

@@ -125,8 +125,9 @@ def test_header_file_applies_to_following_files(shared_cluster, edge_type, tmp_p
     assert set(export_edges(shared_cluster, edge_type)) == {(1, 2)}
 
 
-def test_split_file_with_an_empty_last_column_is_refused(shared_cluster, edge_type, tmp_path):
-    paths = write_files(tmp_path, {"xaa": "dst,src,note\n2,1,\n", "xab": "4,3,\n"})
+@pytest.mark.parametrize("row", ["4,3,\n", "4,3\n"])
+def test_split_file_with_an_empty_last_column_is_refused(shared_cluster, edge_type, tmp_path, row):
+    paths = write_files(tmp_path, {"xaa": "dst,src,note\n2,1,\n", "xab": row})
     assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)
 
 

@@ -65,6 +65,20 @@ absl::StatusOr<TimeParser> create_time_parser(TimeOptions options, const ColumnL
   return TimeParser(options, values);
 }
 
+bool has_leading_digit(std::string_view word) { return word.find_first_of("0123456789") == 0; }
+
+// Whether a header with `names` would have the vertices and the time in the same columns.
+bool agrees_with_layout(const std::vector<std::string>& names, const ColumnLayout& layout) {
+  using enum ColumnRole;
+  for (size_t index = 0; index < names.size(); ++index) {
+    const ColumnRole role = classify_column_name(names[index]);
+    if (index == layout.source && role != Source && role != Actor) return false;
+    if (index == layout.target && role != Target && role != Object) return false;
+    if (role == Time && index != layout.time) return false;
+  }
+  return true;
+}
+
 absl::Status check_absence_of_second_table(RowReader& reader) {
   while (true) {
     ASSIGN_OR_RETURN(const Row row, reader.read_row());
@@ -163,7 +177,12 @@ bool EdgeListFile::conflicts_with(const EdgeListFile& other) const {
       sample_.column_count == other.sample_.column_count ||
       (has_rows() && other.has_rows() &&
        sample_.rows.front().fields.size() == other.sample_.rows.front().fields.size());
-  return has_equal_width && get_roles(layout_) != get_roles(other.layout_);
+  if (has_equal_width) return get_roles(layout_) != get_roles(other.layout_);
+  // Rows can also omit those columns.
+  return std::max(other.layout_.source, other.layout_.target) < sample_.column_count &&
+         sample_.column_count < other.sample_.column_count && other.has_rows() &&
+         std::tie(layout_.source, layout_.target) !=
+             std::tie(other.layout_.source, other.layout_.target);
 }
 
 absl::Status EdgeListFile::verify_content() {
@@ -253,8 +272,10 @@ absl::Status EdgeListFile::check_comment(const RowReader& reader, const Row& row
                                "a second matrix starts here; save it as a separate file");
   }
   const auto names = parse_vertex_header(comment, sample_.column_count);
-  if (!names || *names == sample_.header || comment.fields == sample_.header)
+  if (!names || *names == sample_.header || comment.fields == sample_.header ||
+      std::ranges::any_of(*names, has_leading_digit) || agrees_with_layout(*names, layout_)) {
     return absl::OkStatus();
+  }
   return reader.create_error(row.line_number, second_header_message);
 }
 

@@ -25,7 +25,7 @@ class EdgeListFile {
   // The value that all imported rows have in each type or state column, by its description.
   const std::map<std::string, std::string>& get_labels() const { return labels_; }
 
-  // Whether `other` has as many columns, but not in the same roles.
+  // Whether the header of `other` could apply to this file, and would give its columns other roles.
   bool conflicts_with(const EdgeListFile& other) const;
 
   // Reads the whole file if its end can invalidate earlier rows, and it is not a pipe.

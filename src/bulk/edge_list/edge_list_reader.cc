@@ -39,7 +39,8 @@ absl::Status check_files_without_header(const std::vector<EdgeListFile>& files) 
       return absl::InvalidArgumentError(fmt::format(
           "{}:1: the file has no header, and that of {} ({}) could apply to it; list a file with "
           "only "
-          "the header first, or pass --columns source=NUMBER,target=NUMBER[,time=NUMBER]",
+          "the header first, or pass --columns "
+          "source=NUMBER,target=NUMBER[,time=NUMBER][,properties=NUMBER]",
           file.get_path(), other.get_path(),
           quote_field(fmt::format("{}", fmt::join(other.get_header(), ",")))));
     }

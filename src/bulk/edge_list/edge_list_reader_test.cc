@@ -128,7 +128,9 @@ TEST_F(EdgeListReaderTest, RefusesAnotherHeaderInAComment) {
        {"# src\tdst\n1\t2\n# dst\tsrc\n4\t3\n", "1,2\n% Columns: to from\n4,3\n"}) {
     EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("another header"))) << text;
   }
-  for (const char* text : {"# src dst\n1\t2\n# Nodes: 2\n# src dst\n3\t4\n",
+  for (const char* text : {"src,dst,note\n1,2,a\n# from user 42\n# source to target\n3,4,b\n",
+                           "# FromNodeId ToNodeId\n1 2\n# SrcNId DstNId\n3 4\n",
+                           "# src dst\n1\t2\n# Nodes: 2\n# src dst\n3\t4\n",
                            "src,dst\n1,2\n# from the source to the target\n#src,dst\n3,4\n"}) {
     EXPECT_THAT(read_edges(text), ElementsAre(TimedEdge{1, 2}, TimedEdge{3, 4})) << text;
   }
