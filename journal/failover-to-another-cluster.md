@@ -21,7 +21,8 @@ address refuses it, and otherwise after the retry timeout. The test is `test_imp
 
 An independent test of the clients found that `RoutingClient` did not check the addresses that it had discovered. After one passed to
 another cluster, about 50 of 700 acknowledged adds went there. It now takes the ID with each refresh of its routes, which costs one
-`INFO` request then and for each connection. The test is `SendsNothingToARouteThatLeadsToAnotherCluster`.
+`INFO` request then and for each connection. The test is `SendsNothingToARouteThatLeadsToAnotherCluster`. A further test showed that it
+still follows a configured address to another cluster, like a `Client`; that needs `ClientOptions::cluster_id`, for the reason above.
 
 The same test found that `status --wait-healthy` could fail over to another cluster and succeed, and that an outdated address ended `import`
 if it replied with an error, as a Redis server can. The wait now keeps the ID of its first report, and the client skips such an address. The tests are

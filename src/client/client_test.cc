@@ -1,5 +1,6 @@
 #include "hivegraph/client.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -215,6 +216,20 @@ TEST(RoutingClientTest, SendsNothingToARouteThatLeadsToAnotherCluster) {
   RoutingClient router(
       {.addresses = {node.get_address(), other_member.get_address()}, .connect_timeout = 500ms});
   EXPECT_EQ(router.get_client(1).execute({"WRITE"}).get_integer(), 7);
+}
+
+// Expected failure: see journal/failover-to-another-cluster.md.
+TEST(ClientTest, DoesNotFailOverToAnotherClusterByDefault) {
+  const FakeNode node([member = reply_as_member("7")](const Reply& command) {
+    return command.get_element(0).text == "WRITE" ? std::nullopt : member(command);
+  });
+  const FakeNode foreign_node(reply_as_member("8"));
+  Client client(
+      {.addresses = {node.get_address(), foreign_node.get_address()}, .retry_timeout = 1s});
+  ASSERT_EQ(client.execute({"READ"}).get_integer(), 7);
+  const Reply reply =
+      client.execute_pipeline(std::vector<Command>{{"WRITE"}}, Retry::Always).front();
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.integer, 8), "8 vs 8");
 }
 
 TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
