@@ -35,6 +35,7 @@ An independent test of the clients found eight more, all with status 0.
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
 valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
 ordinary files. Hours or zone offsets in a column with an unknown name likewise look like any other small integers.
+A file without a final line ending can be complete or truncated; only an unchanged export is known to have one.
 `RefusesUndecidableFiles` has the expected failures.
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the

@@ -10,6 +10,8 @@ Independent tests and reviews left these. Each comes from reading unless it give
 | | After its coordinator was killed, an immediate second `shard recover` was refused, and a third succeeded. |
 | | With both record tables damaged, a retired store's intact log was not used, and a lagging replica lost writes. |
 | | If every running node has retired its store, a recovery is not ordered after an earlier one that they never saw. |
+| | Two `shard recover` commands that started at the same instant both failed once; a third succeeded. |
+| | Two recoveries by an earlier release, after one by this release, could get one level. |
 | Restores | A lost route whose quorum is on other nodes needs `shard recover`. So may a shard that waits for an emptied member. |
 | | A delayed reply could mark a shard's history as verified. Two restores of one node hid no fork in 128 scenarios. |
 | | For 1 s after a recovery at new addresses, `status` listed the old ones. |
@@ -19,11 +21,19 @@ Independent tests and reviews left these. Each comes from reading unless it give
 | Storage, repair | [Several observations near capacity](failures-near-capacity.md) did not repeat. |
 | | The first checkpoint after a start can be partial on a nearly full disk. |
 | | The limit on [copied outcomes](split-burst-disk-use.md) omits manual splits and `KV` shards, and the disk reserve omits outcomes. |
-| Edge repair | A tombstone that is written while a repair ends, and that a snapshot brings back, could delete a later add. |
+| | A `KV` shard with over 64 merged loss records would log an entry every second. |
+| | Each further shard that loses its leader can keep another quarter of the outcome limit. Loads and merges turn shared outcomes into copies. |
+| | A superseded copy that does not fit keeps its range reserved. |
+| Edge repair | A resent `EDGE.ENDREPAIR` can end one shard's loss early. |
 | | A shard that merges with one that has a loss record never records its own presumed loss. |
 | Requests | With 25% packet loss on one peer link for 20 s, about 40 writes failed. |
 | | A TLS handshake of 4 s expires its connection. A handshake with a SYN cookie has no 3 s limit. |
 | | `EDGE.TYPES` behind a long cluster change in one pipeline can get `UNAVAILABLE`. |
 | | A write-only connection once got `OVERLOADED` at 128 MiB. That did not repeat in 1.05M adds. |
-| Clients | `RoutingClient` refreshes its routes only through the configured addresses, and does not learn the cluster's ID. |
+| | One of 800 `EDGE.ADDMANY`s got `INDETERMINATE` while two hubs split on saturated CPUs. |
+| | With a retransmission timeout of about 330 or 700 ms, or a lost window update, a partition of under 5 s could deliver a write after 10 s. |
+| Import | Each seen once, with status 0: `text` in a space-delimited file keeps only its first word; `;` in a text field of a headerless CSV file becomes the delimiter; `%H` with `%p` ignores PM; `%s.%E*f` drops the fraction; flags or counts named `following` are read as IDs; a matrix with only its dimensions has no rows. |
+| Tools | `status`, `ok-to-stop` and `shard list` do not fail over from an empty node, and can report on another cluster at a given address. |
+| | `status --wait-healthy` can exceed its `--timeout` by 30 s if no node answers. |
+| Clients | `RoutingClient` refreshes its routes only through the configured addresses. |
 | | The `KV` writes of `replay_changes.py` have no deadline. |

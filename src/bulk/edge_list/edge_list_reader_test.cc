@@ -166,6 +166,7 @@ TEST_F(EdgeListReaderTest, RefusesTruncatedOrConcatenatedMatricesBeforeAnyEdge) 
   const std::string truncated_text = banner + "30 30 3\n2 1 1\n3 1";
   for (const auto& [text, message] :
        {std::pair(truncated_text, "truncated"),
+        std::pair(banner + "% source target weight\n30 30 3\n2 1 1\n", "truncated"),
         std::pair(fmt::format("{0}3 3 1\n2 1 1\n{0}9 9 1\n4 5 1\n", banner), "second matrix")}) {
     const ReadResult result = read_text(text);
     EXPECT_THAT(result.errors, ElementsAre(HasSubstr(message)));
@@ -488,6 +489,8 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
            "1234567890123450000,1\n2234567890123456789,2\n",  // One rounded ID
            "src,dst,date,slot\n1,2,2024-01-15,10\n",          // Hours under an unknown name
            "src,dst,date,shift\n1,2,2024-01-15 10:30,-5\n",   // Zones under an unknown name
+           "source,target,time,properties\r\n1,2,17",  // A truncated export with other line endings
+           "%%MatrixMarket\n30 30 2\n2 1\n3 1",        // A matrix that ends inside its last entry
        }) {
     SCOPED_TRACE(text);
     const bool is_refused = !read_text(text).errors.empty();

@@ -152,6 +152,7 @@ class LayoutDetector {
       layout_.base64_properties = select_column("the properties", find_role({Properties}));
       layout_.has_nullable_properties = sample_.format != FileFormat::Export;
     }
+    layout_.min_row_count = sample_.declared_row_count;
     if (layout_.time) check_absence_of_time_parts();
     assign_type_and_state();
     if (!layout_.time) check_absence_of_time();
@@ -193,7 +194,7 @@ class LayoutDetector {
 
   // Columns 1 and 2 are the vertices if the format says so or no other column could be one.
   void assign_by_position() {
-    layout_ = {.source = 0, .target = 1, .min_row_count = sample_.declared_row_count};
+    layout_ = {.source = 0, .target = 1};
     if (sample_.format == FileFormat::MatrixMarket) return;
     const bool is_konect = sample_.format == FileFormat::Konect;
     const bool is_last_column_time = columns_.size() == (is_konect ? 4 : 3) && has_time_option_;
