@@ -1,14 +1,14 @@
 # The total cost of the correctness fixes
 
-Commits fbbd12c and 741898f each ran `benchmarks/run_benchmark.py --scale 0.25 --rate 500000 --duration 20` three times, in
-turn, on an otherwise idle 32-vCPU AMD EPYC virtual machine. The table has medians and ranges.
+Commits fbbd12c and 30b4bb1 each ran `benchmarks/run_benchmark.py --scale 0.25 --rate 500000 --duration 20` three times, in
+turn, on an otherwise idle 32-vCPU AMD EPYC virtual machine whose host took up to 9% of its CPU time. The p99 mostly follows that. The table has medians and ranges.
 
-| Figure | fbbd12c | 741898f |
+| Figure | fbbd12c | 30b4bb1 |
 |---|---|---|
-| Worst p99, ms | 5.44 (5.12 to 5.57) | 5.70 (5.44 to 5.82) |
-| Server CPU per operation, µs | 34.5 (34.1 to 34.6) | 34.6 (34.5 to 34.7) |
-| Load rate, million edges/s | 1.72 (1.61 to 1.75) | 1.61 (1.57 to 1.66) |
-| Disk bytes per edge and replica right after the load, with logs | 118 (118 to 120) | 209 (207 to 217) |
+| Worst p99, ms | 10.11 (7.04 to 11.26) | 10.49 (5.95 to 11.13) |
+| Server CPU per operation, µs | 33.8 (33.1 to 34.4) | 34.5 (34.3 to 34.7) |
+| Load rate, million edges/s | 1.65 (1.41 to 1.67) | 1.58 (1.51 to 1.68) |
+| Disk bytes per edge and replica right after the load, with logs | 118 (117 to 120) | 214 (209 to 216) |
 
 The servers used 17 of their 18 cores in every run, so the CPU figure says little about the greatest rate, which was not
 measured.
