@@ -34,3 +34,11 @@ the repair version of the target's shard. Both were missing in these cases:
 
 Each add between a loss and the end of its repair stores 35 bytes. They remain unless the edge is removed during a loss.
 The end of a repair reads the losses of each shard in five passes. No times were measured.
+
+## Found by a test of this fix
+
+| Case | Result | Now |
+|---|---|---|
+| A shard split while the repair set its version. | The right half got none, and a later repair deleted 126 of 251 last copies. | The step repeats until the shard's end is the same before and after it. A split and a merge within one step would still go unnoticed. The test is `test_repair_sets_the_versions_of_both_halves_of_a_concurrent_split`. |
+| A node was restored while the repair ended. | The repair succeeded, and `status` hid the new loss. | The repair fails and asks for another run. The test is `test_repair_fails_if_a_shard_is_restored_while_it_ends`. |
+| Both shards were restored from before a removal, an add replied 0, and the source's shard was restored from after the removal. | The repair applies that removal. | Open, and not attempted: such an add sends nothing to the target's shard. Tombstones in every shard introduced this case, and stay because the bug that they fix needs only two restores. `RepairRestoresAddThatChangedNothing` is the expected failure. |

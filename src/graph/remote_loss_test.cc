@@ -171,6 +171,25 @@ TEST_F(RestoredTombstoneTest, RepairRestoresAddDuringCleaning) {
   expect_add_to_survive_restore();
 }
 
+// Expected failure. Restores have undone the removal, so the add changes nothing.
+TEST_F(RemoteLossTest, RepairRestoresAddThatChangedNothing) {
+  report_loss(reverse_start);
+  const auto earlier_rows = read_rows(kv::get_key_space_range(key_space_prefix));
+  EXPECT_TRUE(remove_edge(edge).value());
+  simulation.run_for(1s);
+  const std::string tombstone(data.find(get_tombstone_key(edge).view()).value());
+  data.put(get_tombstone_key(edge).view(), {});
+  for (const auto& [key, value] : earlier_rows) data.put(key, value);
+  ASSERT_FALSE(add_edge(edge, time_ms).value());
+  simulation.run_for(1s);
+  erase_forward_list();
+  data.put(get_tombstone_key(edge).view(), tombstone);
+  report_loss(index_start);
+  expect_success(&GraphService::repair_edge, edge, time_ms);
+  const bool is_restored = get_edge(edge).has_value();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_restored), "is_restored");
+}
+
 // Expected failure. Only a follower of the index's shard has the mark of a copy.
 TEST_F(RemoteLossTest, RepairRestoresLostAddUnderALeaderThatWasNeverCopied) {
   network.cluster_version = loss_record_version - 1;

@@ -11,6 +11,7 @@ import redis
 from client_proxy import start_proxy
 from edge_files import export_edges, import_edges
 from harness import BINARY_PATH, HOST, Cluster, execute_pipeline, run_hivegraph, wait_until
+from known_issues import detect_known_issue, expect_known_issue
 
 Edge = tuple[int, int]
 
@@ -157,21 +158,30 @@ def test_repair_ignores_tombstones_that_a_restore_brings_back(
     assert export_edges(cluster, "follow").keys() & {removed_edge, *kept_edges} == set(kept_edges)
 
 
+NOTICE_RACE = expect_known_issue("the cluster is healthy before the loss notices", strict=False)
+with_and_without_notices = pytest.mark.parametrize(
+    "waits_for_notices", [True, pytest.param(False, marks=NOTICE_RACE)]
+)
+
+
+@with_and_without_notices
 def test_repair_keeps_removals_between_the_losses_of_target_and_source(
-    two_nodes: Cluster, tmp_path: Path
+    two_nodes: Cluster, tmp_path: Path, waits_for_notices: bool
 ) -> None:
     cluster = two_nodes
     import_edges(cluster, "follow", EDGES)
     lose_writes_of_first_node(
         cluster, tmp_path / "first", lambda: remove_edges(cluster, list(EDGES))
     )
-    wait_for_loss_notices(cluster)
+    if waits_for_notices:
+        wait_for_loss_notices(cluster)
     remove_edges(cluster, list(EDGES))
     cluster.nodes.reverse()
     lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
     cluster.run("verify", "--repair")
     edges = export_edges(cluster, "follow")
-    assert not edges
+    with detect_known_issue():
+        assert not edges
 
 
 def interrupt_repair(cluster: Cluster, step_count: int) -> None:
@@ -240,6 +250,55 @@ def test_repair_sets_versions_after_the_last_tombstone_and_before_the_first_dele
     assert list_loss_phases(cluster) == {b"repaired"}
 
 
+def test_repair_sets_the_versions_of_both_halves_of_a_concurrent_split(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", EDGES)
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
+    wait_for_loss_notices(cluster)
+    shard_count = len(list_shard_phases(cluster))
+    version_requests: set[bytes] = set()
+
+    def split_before_first_version(request: bytes) -> bool:
+        if b"EDGE.ENDREPAIR" in request and request.endswith(b"\r\n0\r\n"):
+            if not version_requests:
+                shards = cluster.run_json("shard", "list")
+                first = next(shard for shard in shards if shard["start"].startswith(b"g".hex()))
+                cluster.run("shard", "split", first["id"])
+            version_requests.add(request)
+        return True
+
+    with start_proxy(cluster.nodes[0].port, split_before_first_version) as port:
+        run_hivegraph("verify", "--repair", "--address", f"{HOST}:{port}")
+    assert len(list_shard_phases(cluster)) == shard_count + 1
+    assert len(version_requests) == shard_count + 1
+
+
+def test_repair_fails_if_a_shard_is_restored_while_it_ends(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    proxied_node = cluster.nodes[0]
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    wait_for_loss_notices(cluster)
+    cluster.nodes.reverse()
+    snapshot = tmp_path / "second"
+    restore_lock = threading.Lock()
+
+    def restore_at_first_step(request: bytes) -> bool:
+        if b"EDGE.ENDREPAIR" in request:
+            with restore_lock:
+                if not snapshot.exists():
+                    lose_writes_of_first_node(cluster, snapshot, lambda: None)
+        return True
+
+    with start_proxy(proxied_node.port, restore_at_first_step) as port:
+        result = run_hivegraph("verify", "--repair", "--address", f"{HOST}:{port}", check=False)
+    assert result.returncode == 1
+    assert "was recovered or restored" in result.stderr
+
+
 def test_repair_restores_adds_between_restores_of_target_and_source(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
@@ -272,14 +331,19 @@ def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     assert export_edges(two_nodes, "follow") == EDGES
 
 
-def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -> None:
+@with_and_without_notices
+def test_status_reports_an_unrepaired_loss(
+    two_nodes: Cluster, tmp_path: Path, waits_for_notices: bool
+) -> None:
     assert "repair" not in two_nodes.run("status").stdout.lower()
     lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
     assert list_loss_phases(two_nodes) == {b"unrepaired"}
-    wait_for_loss_notices(two_nodes)
+    if waits_for_notices:
+        wait_for_loss_notices(two_nodes)
     output = two_nodes.run("status", check=False).stdout
     assert output
-    assert "repair" in output.lower()
+    with detect_known_issue():
+        assert "repair" in output.lower()
     two_nodes.run("verify", "--repair")
     assert "repair" not in two_nodes.run("status").stdout.lower()
 

@@ -41,12 +41,14 @@ bool advance_losses(client::Client& client, const LossSummary& losses, std::stri
 }
 
 void set_repair_versions(client::Client& client) {
-  std::string cursor = "0";
-  do {
-    const LossPage page = read_loss_page(client, cursor);
+  for (std::string cursor = "0";;) {
+    const std::string next_cursor = read_loss_page(client, cursor).next_cursor;
     client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
-    cursor = page.next_cursor;
-  } while (cursor != "0");
+    // After a split or merge, the command can have covered another range.
+    if (read_loss_page(client, cursor).next_cursor != next_cursor) continue;
+    if (next_cursor == "0") return;
+    cursor = next_cursor;
+  }
 }
 
 }  // namespace

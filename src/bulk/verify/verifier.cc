@@ -313,6 +313,7 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
   if (losses && summary.repaired_count == summary.inconsistent_edge_count) {
     RETURN_IF_ERROR(check_no_loss_since(client, *losses));
     end_repair(client, *losses);
+    RETURN_IF_ERROR(check_no_loss_since(client, *losses));
   }
   return summary;
 }
