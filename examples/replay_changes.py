@@ -2,13 +2,14 @@
 
 python3 examples/replay_changes.py --type follow < changes.csv
 
-Each line is `add,SOURCE,TARGET,TIME_MS` or `remove,SOURCE,TARGET`, and ends with a line feed.
-An add of an existing edge sets its time and keeps its properties.
+Each line is `add,SOURCE,TARGET,TIME_MS` or `remove,SOURCE,TARGET`. An add of an existing edge sets
+its time and keeps its properties.
 """
 
 import argparse
 import csv
 import os
+import stat
 import sys
 import time
 from collections.abc import Iterator
@@ -59,7 +60,9 @@ def read_batches(edge_type: str) -> Iterator[list[Change]]:
     """Yields the changes that have arrived, without waiting for a full batch."""
     line_count = 0
     incomplete_line = b""
-    while data := os.read(sys.stdin.fileno(), READ_SIZE_BYTES):
+    # A pipe can end inside a line, if its producer is killed.
+    terminator = b"\n" if stat.S_ISREG(os.fstat(sys.stdin.fileno()).st_mode) else b""
+    while data := os.read(sys.stdin.fileno(), READ_SIZE_BYTES) or (incomplete_line and terminator):
         *lines, incomplete_line = (incomplete_line + data).split(b"\n")
         rows = enumerate(lines, start=line_count + 1)
         changes = [parse_change(edge_type, number, line) for number, line in rows if line.strip()]

@@ -18,7 +18,7 @@ Independent tests of the data tools collected 15 small files that were misread, 
 | Rounded IDs beside exact ones | One exact ID cleared the file. | Refused if chance gives that many round IDs in under one of a million files, or if a small file has one ID in both forms. |
 | Damaged gzip on a pipe | The checksum follows the rows. | The compressed input is copied to `TMPDIR` and verified first. |
 
-An independent test of the clients found eight more, all with status 0.
+An independent test of the clients found nine more, all with status 0.
 
 | Input | Cause | Now |
 |---|---|---|
@@ -28,15 +28,19 @@ An independent test of the clients found eight more, all with status 0.
 | `NULL` as properties | It is valid Base64. | An invalid row, except in an export or with `--columns`. |
 | Two Matrix Market files, concatenated | The second line of dimensions became an edge. | Refused. |
 | A truncated Matrix Market file | The declared number of entries was ignored. | Refused without `--columns`. |
-| An export that ends inside a row | The time's first digits were stored, and a second import keeps an edge's first time. | An export's last row is invalid without its line ending. |
+| An export that ends inside a row | The time's first digits were stored, and a second import keeps an edge's first time. | An export's last row without a line ending is invalid on a pipe, or if it lacks a field. |
+| `%H` with `%p`, or `%s` with a fraction | Abseil ignores PM and the fraction. | Refused (`RefusesTimeFormatsWhosePartsTheParserIgnores`). |
 | A split file whose last column is empty | The parts without a header seemed to have fewer columns, so the first part's reversed header was ignored. | Refused. |
 
 **What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
 valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
 ordinary files. Hours or zone offsets in a column with an unknown name likewise look like any other small integers.
-A file without a final line ending can be complete or truncated; only an unchanged export is known to have one.
-`RefusesUndecidableFiles` has the expected failures.
+A file without a final line ending can be complete or truncated.
+`RefusesUndecidableFiles` has the expected failures, also for flags in a column named `following`.
+
+**Open, not attempted.** Unquoted text that contains a delimiter is cut there, or makes that character the delimiter.
+`KeepsDelimitersInsideUnquotedText` is the expected failure.
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the
 refusals and similar files that must still be read. `test_damaged_gzip_on_a_pipe_stores_nothing` covers the pipe.

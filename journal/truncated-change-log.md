@@ -6,6 +6,6 @@ An independent test of the examples found this.
 
 **Cause.** It completed an unterminated last line.
 
-**Fix.** It applies the complete lines, and fails at that one. The test is `test_replay_refuses_a_truncated_last_line`.
+**Fix.** On a pipe, it applies the complete lines, and fails at that one. The test is `test_replay_refuses_a_truncated_last_line`.
 
-**Cost.** A log must end with a line feed.
+**Cost.** A piped log must end with a line feed. A regular file need not, so a truncated one goes unnoticed.

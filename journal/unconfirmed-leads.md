@@ -32,7 +32,7 @@ Independent tests and reviews left these. Each comes from reading unless it give
 | | A write-only connection once got `OVERLOADED` at 128 MiB. That did not repeat in 1.05M adds. |
 | | One of 800 `EDGE.ADDMANY`s got `INDETERMINATE` while two hubs split on saturated CPUs. |
 | | With a retransmission timeout of about 330 or 700 ms, or a lost window update, a partition of under 5 s could deliver a write after 10 s. |
-| Import | Each seen once, with status 0: `text` in a space-delimited file keeps only its first word; `;` in a text field of a headerless CSV file becomes the delimiter; `%H` with `%p` ignores PM; `%s.%E*f` drops the fraction; flags or counts named `following` are read as IDs; a matrix with only its dimensions has no rows. |
+| Import | Each seen once: a matrix with only its dimensions has no rows; a part that omits its last column ignores the time unit in the first part's header; `# from Alice to` is refused as a header. |
 | Tools | `status`, `ok-to-stop` and `shard list` do not fail over from an empty node, and can report on another cluster at a given address. |
 | | `status --wait-healthy` can exceed its `--timeout` by 30 s if no node answers. |
 | Clients | `RoutingClient` refreshes its routes only through the configured addresses. |

@@ -131,6 +131,11 @@ def test_split_file_with_an_empty_last_column_is_refused(shared_cluster, edge_ty
     assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)
 
 
+def test_export_that_ends_inside_properties_on_a_pipe_is_refused(shared_cluster, edge_type):
+    text = "source,target,time,properties\n3,4,1705314600000,aGlo"
+    assert "truncated" in run_refused_import(shared_cluster, edge_type, "-", input=text)
+
+
 def test_split_file_with_reversed_header_is_refused(shared_cluster, edge_type, tmp_path):
     paths = write_files(tmp_path, {"xaa": "dst,src\n2,1\n", "xab": "4,3\n"})
     assert "has no header" in run_refused_import(shared_cluster, edge_type, *paths)

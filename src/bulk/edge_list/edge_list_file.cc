@@ -65,16 +65,23 @@ absl::StatusOr<TimeParser> create_time_parser(TimeOptions options, const ColumnL
   return TimeParser(options, values);
 }
 
-bool has_leading_digit(std::string_view word) { return word.find_first_of("0123456789") == 0; }
+bool is_number_or_date(std::string_view word) {
+  return word.find_first_not_of("0123456789-./:") == std::string_view::npos;
+}
 
-// Whether a header with `names` would have the vertices and the time in the same columns.
-bool agrees_with_layout(const std::vector<std::string>& names, const ColumnLayout& layout) {
+// Whether `names` give every column the role that it has under `header`.
+bool agrees_with_layout(const std::vector<std::string>& names,
+                        const std::vector<std::string>& header, const ColumnLayout& layout) {
   using enum ColumnRole;
   for (size_t index = 0; index < names.size(); ++index) {
     const ColumnRole role = classify_column_name(names[index]);
     if (index == layout.source && role != Source && role != Actor) return false;
     if (index == layout.target && role != Target && role != Object) return false;
-    if (role == Time && index != layout.time) return false;
+    if ((role == Time) != (index == layout.time)) return false;
+    if ((role == Properties) != (index == layout.base64_properties)) return false;
+    if (role == Time && find_unit_in_column_name(names[index]) !=
+                            find_unit_in_column_name(get_field(header, index)))
+      return false;
   }
   return true;
 }
@@ -238,7 +245,8 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       const absl::Status error = absl::InvalidArgumentError(
           "could be a row or a comment; quote its first field or delete it");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
-    } else if (!row.has_terminator && sample_.format == FileFormat::Export) {
+    } else if (!row.has_terminator && sample_.format == FileFormat::Export &&
+               (pipe_reader_ || row.fields.size() < sample_.column_count)) {
       const absl::Status error = absl::InvalidArgumentError(
           "the export could be truncated inside this row; if it is complete, append a line feed");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
@@ -273,7 +281,8 @@ absl::Status EdgeListFile::check_comment(const RowReader& reader, const Row& row
   }
   const auto names = parse_vertex_header(comment, sample_.column_count);
   if (!names || *names == sample_.header || comment.fields == sample_.header ||
-      std::ranges::any_of(*names, has_leading_digit) || agrees_with_layout(*names, layout_)) {
+      std::ranges::any_of(*names, is_number_or_date) ||
+      agrees_with_layout(*names, sample_.header, layout_)) {
     return absl::OkStatus();
   }
   return reader.create_error(row.line_number, second_header_message);

@@ -125,7 +125,11 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
 
 TEST_F(EdgeListReaderTest, RefusesAnotherHeaderInAComment) {
   for (const char* text :
-       {"# src\tdst\n1\t2\n# dst\tsrc\n4\t3\n", "1,2\n% Columns: to from\n4,3\n"}) {
+       {"# src\tdst\n1\t2\n# dst\tsrc\n4\t3\n", "1,2\n% Columns: to from\n4,3\n",
+        "# src dst time_ms\n1 2 1700000000000\n# src dst time_s\n3 4 1700000000\n",
+        "# src dst time\n1 2 1700000000\n# src dst weight\n3 4 7\n",
+        "# src dst properties\n1 2 YQ==\n# src dst note\n3 4 abcd\n",
+        "# src dst 7d_count\n1 2 5\n# dst src 7d_count\n4 3 7\n"}) {
     EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("another header"))) << text;
   }
   for (const char* text : {"src,dst,note\n1,2,a\n# from user 42\n# source to target\n3,4,b\n",
@@ -176,12 +180,9 @@ TEST_F(EdgeListReaderTest, RefusesTruncatedOrConcatenatedMatricesBeforeAnyEdge) 
 }
 
 TEST_F(EdgeListReaderTest, ReportsAnExportThatEndsInsideARow) {
-  for (const char* last_row : {"3,4,17", "3,4,1705314600000,", "3,4,1705314600000,aGlo"}) {
-    const ReadResult result =
-        read_text(fmt::format("source,target,time,properties\n1,2,1705314600000,\n{}", last_row));
-    EXPECT_THAT(result.edges, ElementsAre(TimedEdge{1, 2, sample_time_ms}));
-    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("truncated")));
-  }
+  const ReadResult result = read_text("source,target,time,properties\n1,2,1705314600000,\n3,4,17");
+  EXPECT_THAT(result.edges, ElementsAre(TimedEdge{1, 2, sample_time_ms}));
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr("truncated")));
 }
 
 TEST_F(EdgeListReaderTest, ReadsPostgresDump) {
@@ -435,6 +436,15 @@ TEST_F(EdgeListReaderTest, AppliesOrRefusesEachTimeFormat) {
   }
 }
 
+TEST_F(EdgeListReaderTest, RefusesTimeFormatsWhosePartsTheParserIgnores) {
+  for (const auto& [format, value] : {std::pair("%Y-%m-%d %H:%M %p", "2024-01-15 10:30 PM"),
+                                      std::pair("%s.%E*f", "1705314600.5")}) {
+    const ReadResult result =
+        read_text(fmt::format("src,dst,date\n1,2,{}\n", value), {.time = {.format = format}});
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":1: --time-format"))) << format;
+  }
+}
+
 TEST_F(EdgeListReaderTest, RefusesRemovalsOfDynamicKonectNetwork) {
   for (const std::string& text : {std::string("% asym positive\n1 2 +1\n1 2 -1\n"),
                                   "% asym positive\n" + repeat_row("{} 2 1\n", 2000) + "1 2 -1\n",
@@ -489,6 +499,7 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
            "1234567890123450000,1\n2234567890123456789,2\n",  // One rounded ID
            "src,dst,date,slot\n1,2,2024-01-15,10\n",          // Hours under an unknown name
            "src,dst,date,shift\n1,2,2024-01-15 10:30,-5\n",   // Zones under an unknown name
+           "user_id,following\n41,1\n42,0\n",                 // Flags under the name of a vertex
            "source,target,time,properties\r\n1,2,17",  // A truncated export with other line endings
            "%%MatrixMarket\n30 30 2\n2 1\n3 1",        // A matrix that ends inside its last entry
        }) {
@@ -496,6 +507,18 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
     const bool is_refused = !read_text(text).errors.empty();
     EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_refused), "is_refused");
   }
+}
+
+// Expected failure: see journal/import-misreads.md.
+TEST_F(EdgeListReaderTest, KeepsDelimitersInsideUnquotedText) {
+  const ReadResult spaces =
+      read_text("1 2 hello world\n3 4 hi there\n", {.columns = {"source", "target", "text"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(spaces.properties, testing::Not(testing::Contains("hello"))),
+                          "hello");
+  const ReadResult tags =
+      read_text("1,2,7;3;4\n5,6,9;7;8\n", {.columns = {"skip", "source", "target"}});
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(tags.edges, testing::Not(testing::Contains(TimedEdge{3, 4}))),
+                          "3->4");
 }
 
 TEST_F(EdgeListReaderTest, IgnoresRatingsWithoutHeader) {

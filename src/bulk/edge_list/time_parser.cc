@@ -209,7 +209,17 @@ absl::Status check_time_format(const std::string& format) {
     return absl::InvalidArgumentError(
         fmt::format("--time-format does not support %{}", conversions[index]));
   }
-  if (conversions.find_first_of("DFYcsxy") != std::string::npos) return absl::OkStatus();
+  const auto has_conversion = [&](std::string_view letters) {
+    return conversions.find_first_of(letters) != std::string::npos;
+  };
+  if (has_conversion("p") && !has_conversion("Il")) {
+    return absl::InvalidArgumentError("--time-format needs %I for the hour if it has %p");
+  }
+  if (has_conversion("s") && has_conversion("f")) {
+    return absl::InvalidArgumentError(
+        "--time-format ignores a fraction after %s; use --time-unit s");
+  }
+  if (has_conversion("DFYcsxy")) return absl::OkStatus();
   return absl::InvalidArgumentError(
       fmt::format("--time-format must have a year, such as %Y, got '{}'", format));
 }
