@@ -45,7 +45,35 @@ class RestoredReplicaTest : public ClusterFixture {
     start_node(index);
     ASSERT_TRUE(simulation_.run_until([&] { return nodes_[index].node->is_serving(); }, 20s));
   }
+
+  // Decommissions a fourth node, and replaces the other disks with copies after `delay`.
+  void copy_disks_after_decommission(Duration delay) {
+    create_cluster_with_key(4, /*replication_factor=*/3);
+    decommission_node(3);
+    simulation_.run_for(delay);
+    for (size_t index = 0; index < 4; ++index) crash_node(index);
+    for (size_t index = 0; index < 3; ++index) {
+      simulation::SimulatedDisk& disk = nodes_[index].machine.disk;
+      disk.restore_image(disk.copy_image(), simulation::RestoreLevel::File);
+      start_node(index);
+    }
+    simulation_.run_for(1min);
+  }
 };
+
+TEST_F(RestoredReplicaTest, CopiesFromLongAfterADecommissionServe) {
+  copy_disks_after_decommission(5s);
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
+}
+
+// Expected failure: see journal/copies-after-a-decommission.md.
+TEST_F(RestoredReplicaTest, KnownIssueCopiesFromJustAfterADecommissionWaitForThatNode) {
+  copy_disks_after_decommission(0s);
+  const std::string value = get_value(0, "key").value_or("error");
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(value, "old"), "Which is: \"error\"");
+  recover_shards();
+  EXPECT_EQ(get_value(0, "key").value_or("error"), "old");
+}
 
 TEST_F(RestoredReplicaTest, FormerSoleVoterServesNoOldValue) {
   create_cluster_with_key(2, /*replication_factor=*/1);
