@@ -107,7 +107,8 @@ configure-tests:
 
 build-fault-tools: configure-tests install-test-tools
 	@$(INSTALL_PACKAGES) fault-test
-	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload hivegraph_file_fault
+	ninja -C build -j $(JOBS) hivegraph hivegraph_history hivegraph_preload hivegraph_file_fault \
+		hivegraph_simulate
 
 install-test-tools:
 	@$(INSTALL_PACKAGES) test package
