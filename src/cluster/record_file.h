@@ -10,7 +10,7 @@
 namespace hivegraph::cluster {
 
 // Covers the layout of the data directory and every record and key in it.
-inline constexpr uint32_t store_format_version = 6;
+inline constexpr uint32_t store_format_version = 7;
 inline constexpr uint32_t min_store_format_version = 1;
 
 // Replaces the file atomically and durably.

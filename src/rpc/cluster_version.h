@@ -15,7 +15,7 @@ using ClusterVersion = uint32_t;
 // The cluster versions in which a node can run, with both bounds. The defaults are this release's.
 struct VersionRange {
   ClusterVersion min_version = 1;
-  ClusterVersion max_version = 6;
+  ClusterVersion max_version = 7;
 
   // Returns FailedPrecondition, naming the node as `node_name`, if `version` is out of range.
   absl::Status validate_version(ClusterVersion version, std::string_view node_name) const {

@@ -20,7 +20,7 @@
 
 namespace hivegraph::rpc {
 
-inline constexpr uint32_t protocol_version = 3;
+inline constexpr uint32_t protocol_version = 4;
 inline constexpr size_t max_address_length = 259;
 
 struct Greeting {

@@ -404,7 +404,7 @@ TEST_F(DiskTest, RaisesTheFormatVersionBeforeOpeningTheEngine) {
     return simulation::open_memory_engine(get_disk(), directory);
   };
   start_node(2);
-  EXPECT_EQ(format_version, 6);
+  EXPECT_EQ(format_version, 7);
   expect_catch_up("old");
 }
 

@@ -26,4 +26,4 @@ def test_opens_cluster_that_was_killed_under_writes(start_cluster, archive_path)
     assert contents == expected["store"]
     assert is_hub_split(cluster.connect())
     assert cluster.run_json("verify")["findings"] == []
-    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 6, "the version has risen")
+    wait_until(lambda: cluster.run_json("status")["cluster_version"] == 7, "the version has risen")
