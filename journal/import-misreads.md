@@ -32,15 +32,23 @@ An independent test of the clients found nine more, all with status 0.
 | `%H` with `%p`, or `%s` with a fraction | Abseil ignores PM and the fraction. | Refused (`RefusesTimeFormatsWhosePartsTheParserIgnores`). |
 | A split file whose last column is empty | The parts without a header seemed to have fewer columns, so the first part's reversed header was ignored. | Refused. |
 
+**Lists of dangerous names did not converge.** A third test stored two edge types from a column `atype`, and the
+proposed `--columns` reversed `post_id,user_id`. Each round had added names and value patterns for columns that must not
+be ignored. The list is now of the columns that may be ignored, and any other is refused. That deleted the recognition of
+zones, hours, AM and PM, state words, Boolean columns and ratings, and the code that guessed a proposal.
+
+| Input | Now | Rejected alternative |
+|---|---|---|
+| An unknown column | Refused. | Accepting one that has a single value: a constant hour or zone still changes every time. |
+| `1,2,7;3;4` | Refused if two delimiters fit equally and give different IDs; `--delimiter` decides. | |
+| A last row cut to `1028,900` | Invalid if it has no line ending, and its last imported field is shorter than every earlier one. | Refusing every file without a final line feed, which many editors write. Comparing with the longest value, which refused the public email-Eu-core data set. |
+| Unquoted text with the delimiter | Refused until `--columns` names every column. | |
+
 **What cannot be fixed.** Row numbers and rounded IDs are valid IDs, so those two rules are heuristics. A
 table whose row IDs start high or have many gaps, and a few rounded IDs among many exact ones, are byte for byte
 valid edge lists. Of 10,000 exact IDs of 19 digits, one ends in four zeros. Stricter rules would refuse
-ordinary files. Hours or zone offsets in a column with an unknown name likewise look like any other small integers.
-A file without a final line ending can be complete or truncated.
-`RefusesUndecidableFiles` has the expected failures, also for flags in a column named `following`.
-
-**Open, not attempted.** Unquoted text that contains a delimiter is cut there, or makes that character the delimiter.
-`KeepsDelimitersInsideUnquotedText` is the expected failure.
+ordinary files. A truncated value that is still as long as an earlier one looks complete.
+`RefusesUndecidableFiles` has the expected failures.
 
 **Tests.** Seven tests in `edge_list_reader_test.cc`, from `RefusesTimeWhosePartIsElsewhere` on, cover the
 refusals and similar files that must still be read. `test_damaged_gzip_on_a_pipe_stores_nothing` covers the pipe.

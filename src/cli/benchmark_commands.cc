@@ -172,7 +172,8 @@ void add_generate_command(CLI::App& app, const StoreFactory& open_store) {
   const auto options = std::make_shared<GenerateOptions>();
   CLI::App& command = add_command(app, "generate", "Generate a power-law graph",
                                   [=] { return run_generate(*options, open_store); });
-  command.add_option("FILE", options->path, "CSV file for import; - is standard output");
+  command.add_option("FILE", options->path, "CSV file for import; - is standard output")
+      ->check(require_local_file());
   auto* load = command.add_flag("--load", options->loads_store, "Load all types into the cluster");
   command.add_option("--type", options->edge_type, "The edge type to write to FILE")
       ->check(CLI::IsMember({"follow", "like", "member"}))
@@ -251,7 +252,8 @@ void add_bench_command(CLI::App& app, const StoreFactory& open_store) {
   add_foreign_data_flag(command, options->allows_foreign_data);
   command.add_flag("--timeline", options->prints_timeline, "Print a line for each second");
   command.add_flag("--json", options->json, "Print the report as JSON");
-  command.add_option("--output", options->output_path, "Also write the JSON report to this file");
+  command.add_option("--output", options->output_path, "Also write the JSON report to this file")
+      ->check(require_local_path());
   command.add_option("--merge", options->merge_paths, "Merge clients' JSON reports instead")
       ->check(CLI::ExistingFile);
   add_connection_options(command, options->connection);

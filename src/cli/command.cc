@@ -1,5 +1,8 @@
 #include "cli/command.h"
 
+#include <fmt/format.h>
+
+#include <regex>
 #include <stdexcept>
 #include <utility>
 
@@ -12,7 +15,33 @@ void throw_if_error(const absl::Status& status) {
   if (!status.ok()) throw std::runtime_error(std::string(status.message()));
 }
 
+// Returns an error message, or an empty string.
+std::string validate_local_path(const std::string& path) {
+  // A URL, HOST:/PATH, REMOTE:BUCKET/PATH, USER@HOST:PATH or a Windows drive.
+  static const std::regex remote_prefix(
+      R"(^([^/]{0,255}:[^/]{0,255}/|[^/:]{1,255}@[^/]{1,255}:|[^/]{1,255}:$|[A-Za-z]:\\))");
+  std::string_view meaning;
+  if (path == "-") {
+    meaning = "a stream";
+  } else if (path == "~" || path.starts_with("~/")) {
+    meaning = "a home directory that no shell has expanded";
+  } else if (std::regex_search(path, remote_prefix)) {
+    meaning = "a URL or a remote path";
+  } else {
+    return "";
+  }
+  return fmt::format(
+      "must be a local path, but '{0}' is {1}; for a local one of that name, pass ./{0}", path,
+      meaning);
+}
+
 }  // namespace
+
+CLI::Validator require_local_path() { return {validate_local_path, ""}; }
+
+CLI::Validator require_local_file() {
+  return {[](const std::string& path) { return path == "-" ? "" : validate_local_path(path); }, ""};
+}
 
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       std::function<absl::Status()> run) {

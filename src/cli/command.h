@@ -17,6 +17,11 @@ namespace hivegraph::cli {
 CLI::App& add_command(CLI::App& parent, const std::string& name, const std::string& description,
                       std::function<absl::Status()> run);
 
+// For an argument that names a file or directory to create. They refuse text that a user means as
+// something else, such as a URL, but that the kernel would take for a relative path.
+CLI::Validator require_local_file();  // Accepts "-", for standard input or output.
+CLI::Validator require_local_path();
+
 // Adds --address, --user, --password-file and the TLS options. Parsing stores them in `options`.
 void add_connection_options(CLI::App& command, client::ClientOptions& options);
 

@@ -208,7 +208,8 @@ void add_import_options(CLI::App& command, DataOptions& options) {
   command
       .add_option("FILE", options.import.paths,
                   "Text or gzip files, or directories; - is standard input")
-      ->required();
+      ->required()
+      ->check(require_local_file());
   command.add_option("--type", format.edge_type, "Edge type")->required();
   command
       .add_option("--columns", format.columns,
@@ -231,6 +232,18 @@ void add_import_options(CLI::App& command, DataOptions& options) {
           [&format, quotings](const std::string& name) { format.quoting = quotings.at(name); },
           "How quotes inside fields are escaped. Default: detected")
       ->check(CLI::IsMember(quotings));
+  const std::map<std::string, char> delimiters = {
+      {",", ','},    {";", ';'},
+      {"|", '|'},    {"::", bulk::double_colon_delimiter},
+      {"tab", '\t'}, {"space", bulk::whitespace_delimiter}};
+  command
+      .add_option_function<std::string>(
+          "--delimiter",
+          [&format, delimiters](const std::string& name) {
+            format.delimiter = delimiters.at(name);
+          },
+          "What separates the columns. Default: detected")
+      ->check(CLI::IsMember(delimiters));
   command.add_option("--rate", options.import.max_rows_per_second, "Maximum rows per second")
       ->check(CLI::Range(1, 1'000'000'000));
   command.add_flag("--allow-rounded-ids", format.allow_rounded_ids,
@@ -287,7 +300,8 @@ void add_data_commands(CLI::App& app) {
   CLI::App& export_command =
       add_data_command("export", "Write one type's edges as CSV", run_export);
   export_command.add_option("FILE", options->path, "- is standard output; *.gz is compressed")
-      ->required();
+      ->required()
+      ->check(require_local_file());
   export_command.add_option("--type", options->edge_type, "Edge type")->required();
 
   CLI::App& purge = add_data_command("purge", "Remove the edges from and to a vertex", run_purge);
@@ -300,11 +314,15 @@ void add_data_commands(CLI::App& app) {
 
   CLI::App& backup =
       add_data_command("backup", "Back up edges, types and keys, online", run_backup);
-  backup.add_option("DIR", options->path, "New or empty directory")->required();
+  backup.add_option("DIR", options->path, "New or empty directory")
+      ->required()
+      ->check(require_local_path());
 
   CLI::App& restore =
       add_data_command("restore", "Load a backup into an empty cluster", run_restore);
-  restore.add_option("DIR", options->path, "Directory that backup wrote")->required();
+  restore.add_option("DIR", options->path, "Directory that backup wrote")
+      ->required()
+      ->check(require_local_path());
   restore.add_flag("--resume", options->resume, "Complete an interrupted restore of this backup");
   restore.add_flag("--dry-run", options->dry_run, "Check the backup without contacting a cluster");
 }

@@ -114,7 +114,7 @@ def test_ambiguous_last_file_prevents_all_writes(shared_cluster, edge_type, tmp_
     paths = write_files(tmp_path, {"a.csv": "5,6\n", "b.csv": "1,41,72,1970-01-02\n"})
     message = run_refused_import(shared_cluster, edge_type, *paths)
     assert "column 2: '41'" in message
-    shared_cluster.run("import", paths[1], "--type", edge_type, *message.split()[-2:])
+    shared_cluster.run("import", paths[1], "--type", edge_type, "--columns=skip,source,target,time")
     assert export_edges(shared_cluster, edge_type) == {(41, 72): (86_400_000, b"")}
 
 
@@ -183,7 +183,7 @@ def test_pipe_with_unverifiable_type_column_is_refused(shared_cluster, edge_type
 
 @pytest.mark.parametrize("damaged_offset", [0, 102], ids=["header", "content"])
 def test_damaged_gzip_member_stores_nothing(shared_cluster, edge_type, tmp_path, damaged_offset):
-    member = gzip.compress((b"1" * 18 + b",2," + b"x" * 63 + b"\n") * 30_000, compresslevel=0)
+    member = gzip.compress((b"1" * 18 + b",2,0." + b"5" * 61 + b"\n") * 30_000, compresslevel=0)
     damaged_member = bytearray(member)
     damaged_member[damaged_offset] ^= 2
     path = tmp_path / "edges.csv.gz"

@@ -129,6 +129,14 @@ absl::StatusOr<ColumnLayout> parse_layout(std::span<const std::string> items,
                     "properties and text, got '{}'",
                     fmt::join(items, ",")));
   }
+  // In "1 2 hello world", the fourth field is a column or the rest of the text.
+  if (layout.text_properties && sample.header.empty() &&
+      *layout.text_properties + 1 < sample.column_count && items.size() < sample.column_count) {
+    return absl::InvalidArgumentError(fmt::format(
+        "the text in {} could continue in the next column; quote text that contains the delimiter, "
+        "or give --columns a role or 'skip' for each of the {} columns",
+        describe_column(sample, *layout.text_properties), sample.column_count));
+  }
   return layout;
 }
 

@@ -34,7 +34,7 @@ inline bool is_removal_weight(std::string_view weight) { return weight.starts_wi
 absl::StatusOr<ColumnLayout> parse_layout(std::span<const std::string> items,
                                           const TableSample& sample);
 
-// Returns text such as "--columns source=2,target=3".
+// Returns text such as "--columns source=2,target=COLUMN", with a placeholder for a missing vertex.
 std::string format_columns_option(const ColumnLayout& layout);
 
 // Returns text such as "column 1 'fan'".

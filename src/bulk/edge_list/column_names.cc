@@ -16,7 +16,7 @@ constexpr size_t max_name_size = 200;
 // Patterns for whole normalized names. The first match decides.
 std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
   using enum ColumnRole;
-  const std::string qualifiers = "([ufn]?id|node|vertex|user|account|profile|person)*";
+  const std::string qualifiers = "([ufnv]?id|node|vertex|user|account|profile|person)*";
   const auto qualify = [&](const char* words) {
     return std::regex(qualifiers + "(" + words + ")" + qualifiers);
   };
@@ -25,6 +25,7 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
       {qualify("source|src|from|start(id|node|vertex)|follower|fan|subscriber|liker|sender|"
                "(followed|liked)by"),
        Source},
+      {std::regex("followed|following|follows"), TargetOrFlag},
       {qualify("target|tgt|dst|dest|destination|to|end(id|node|vertex)|followee|followed|"
                "following|follows|recipient|receiver"),
        Target},
@@ -43,7 +44,11 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
                   "rel|relation|relationship|predicate"),
        EdgeType},
       {std::regex("|id|index|row|no|unnamed0|(row|edge|rel|relationship)(id|number)"), RowId},
-      {std::regex("weight|rating|score|sign|count"), Attribute},
+      {std::regex(
+           "weight|rating|score|sign|count|rank|notes?|description|text|content|message|title|"
+           "ur[il]|(source|target|follower|followee|user|screen|display|first|last|full)?"
+           "(name|email)"),
+       Attribute},
       {std::regex(".*(delet|remov|unfollow|unlike|unsubscrib|revok|cancel|archiv|discard|expir).*|"
                   "(is)?del(flag)?|(end|ended|left)(at|on|date|time)|valid(to|until)|until"),
        Deletion},
@@ -61,9 +66,8 @@ std::vector<std::pair<std::regex, ColumnRole>> compile_name_patterns() {
                   "subscribed|(member|following|friends?)?since)(at|on|date|time)?" +
                   unit),
        Time},
-      {std::regex("(time)?zone|tz|(utc|tz)offset"), TimeZone},
-      {std::regex("year|day|(time|date|created).*|.*(time|timestamp|updated|updatedat|modified)"),
-       OtherTime},
+      {std::regex("(gmt|last|date)?(updated?|modified|mtime)(at|on|date|time)?" + unit),
+       UpdateTime},
   };
 }
 
@@ -112,7 +116,7 @@ ColumnRole classify_column_name(std::string_view name) {
   const std::string normalized = normalize_column_name(name);
   for (const auto& [pattern, role] : patterns) {
     if (!std::regex_match(normalized, pattern)) continue;
-    return role == ColumnRole::Time && has_unknown_time_annotation(name) ? ColumnRole::OtherTime
+    return role == ColumnRole::Time && has_unknown_time_annotation(name) ? ColumnRole::Unknown
                                                                          : role;
   }
   return ColumnRole::Unknown;
@@ -122,7 +126,8 @@ bool names_two_vertices(std::span<const std::string> names) {
   return std::ranges::count_if(names, [](const std::string& name) {
            using enum ColumnRole;
            const ColumnRole role = classify_column_name(name);
-           return role == Source || role == Target || role == Actor || role == Object;
+           return role == Source || role == Target || role == TargetOrFlag || role == Actor ||
+                  role == Object;
          }) >= 2;
 }
 

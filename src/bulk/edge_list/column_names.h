@@ -15,17 +15,17 @@ enum class ColumnRole : uint8_t {
   Unknown,
   Source,
   Target,
-  Actor,   // A vertex that could be either end, such as user_id.
-  Object,  // A vertex that an actor refers to, such as post_id.
+  TargetOrFlag,  // A name such as following, which can also hold a flag or a count.
+  Actor,         // A vertex that could be either end, such as user_id.
+  Object,        // A vertex that an actor refers to, such as post_id.
   Time,
-  OtherTime,  // Not known to be the creation time, such as updated_at.
-  TimeZone,
+  UpdateTime,
   Properties,
   EdgeType,
   State,     // May distinguish existing edges from others, such as status.
   Deletion,  // Set for removed edges, such as deleted_at.
   RowId,
-  Attribute,  // Never imported, such as weight.
+  Attribute,  // Known not to select edges or to be part of one, such as weight.
 };
 
 // Keeps only letters and digits, in lower case, and drops Neo4j's ID space and type annotations.

@@ -76,7 +76,8 @@ bool agrees_with_layout(const std::vector<std::string>& names,
   for (size_t index = 0; index < names.size(); ++index) {
     const ColumnRole role = classify_column_name(names[index]);
     if (index == layout.source && role != Source && role != Actor) return false;
-    if (index == layout.target && role != Target && role != Object) return false;
+    if (index == layout.target && role != Target && role != TargetOrFlag && role != Object)
+      return false;
     if ((role == Time) != (index == layout.time)) return false;
     if ((role == Properties) != (index == layout.base64_properties)) return false;
     if (role == Time && find_unit_in_column_name(names[index]) !=
@@ -106,7 +107,7 @@ absl::StatusOr<EdgeListFile> EdgeListFile::open(const std::string& path,
   file.path_ = path;
   TableSample& sample = file.sample_;
   ASSIGN_OR_RETURN(RowReader reader, RowReader::open(path));
-  ASSIGN_OR_RETURN(sample, sample_table(reader, options.quoting));
+  ASSIGN_OR_RETURN(sample, sample_table(reader, options.quoting, options.delimiter));
   const auto create_error = [&](std::string_view message) {
     return reader.create_error(std::max<uint64_t>(sample.last_preamble_line, 1), message);
   };
@@ -231,6 +232,7 @@ absl::Status EdgeListFile::read_edges(EdgeListHandler& handler) {
 absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler) {
   const bool is_dump = sample_.format == FileFormat::PostgresDump;
   uint64_t row_count = 0;
+  std::optional<size_t> min_last_field_size;
   while (true) {
     ASSIGN_OR_RETURN(const Row& row, reader.read_row());
     if (row.fields.empty()) break;
@@ -245,12 +247,14 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
       const absl::Status error = absl::InvalidArgumentError(
           "could be a row or a comment; quote its first field or delete it");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
-    } else if (!row.has_terminator && sample_.format == FileFormat::Export &&
-               (pipe_reader_ || row.fields.size() < sample_.column_count)) {
+    } else if (!row.has_terminator && status.ok() &&
+               could_be_truncated(row, min_last_field_size.value_or(0))) {
       const absl::Status error = absl::InvalidArgumentError(
-          "the export could be truncated inside this row; if it is complete, append a line feed");
+          "the file could be truncated inside this row; if it is complete, append a line feed");
       RETURN_IF_ERROR(report_invalid_row(reader, row, error, handler));
     } else if (status.ok()) {
+      min_last_field_size =
+          std::min(min_last_field_size.value_or(SIZE_MAX), row.fields.back().size());
       if (!layout_.constant_columns.empty()) RETURN_IF_ERROR(check_constant_columns(reader, row));
       RETURN_IF_ERROR(check_absence_of_removal(reader, row));
       RETURN_IF_ERROR(handler.handle_edge(record));
@@ -270,6 +274,17 @@ absl::Status EdgeListFile::read_rows(RowReader& reader, EdgeListHandler& handler
   if (!is_dump) return absl::OkStatus();
   return reader.create_error(sample_.last_preamble_line,
                              "COPY has no terminator, so the dump is truncated");
+}
+
+// Editors save files without a final line ending, so such a row is valid unless it can have lost
+// a part of its edge: a field, or the end of a value that is shorter than every earlier row's.
+bool EdgeListFile::could_be_truncated(const Row& row, size_t min_last_field_size) const {
+  const size_t last_index = row.fields.size() - 1;
+  const size_t last_used_index = *std::max({layout_.source, layout_.target, layout_.time,
+                                            layout_.base64_properties, layout_.text_properties});
+  if (last_index != last_used_index) return last_index < last_used_index;
+  return row.fields.back().size() < min_last_field_size ||
+         (sample_.format == FileFormat::Export && pipe_reader_);
 }
 
 // In concatenated files, a comment can start a table with another layout.

@@ -37,6 +37,7 @@ class EdgeListFile {
   absl::Status determine_layout(const EdgeListOptions& options);
   bool requires_all_rows() const;
   absl::Status read_rows(RowReader& reader, EdgeListHandler& handler);
+  bool could_be_truncated(const Row& row, size_t min_last_field_size) const;
   absl::Status check_comment(const RowReader& reader, const Row& row) const;
   absl::Status check_absence_of_removal(const RowReader& reader, const Row& row) const;
   absl::Status check_constant_columns(const RowReader& reader, const Row& row) const;

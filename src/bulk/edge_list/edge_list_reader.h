@@ -15,7 +15,9 @@ struct EdgeListOptions {
   std::string edge_type;
   std::vector<std::string> columns;  // See parse_layout(). Empty means that they are detected.
   TimeOptions time;
-  std::optional<Quoting> quoting;  // Detected if absent.
+  // These two are detected if absent.
+  std::optional<Quoting> quoting;
+  std::optional<char> delimiter;
   bool allow_rounded_ids = false;
 };
 

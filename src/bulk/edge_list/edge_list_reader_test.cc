@@ -97,14 +97,17 @@ TEST_F(EdgeListReaderTest, ReadsLayoutsWithoutTimes) {
            "Export\nu,v\n1,2\n3,4\n",
            ",a,b\n0,1,2\n1,3,4\n",
            "id,user_id,follower_id\n9,2,1\n8,4,3\n",
-           "user_id,post_id,source\n1,2,web\n3,4,app\n",
+           "user_id,post_id,title\n1,2,a\n3,4,b\n",
+           "follower,following\n1,2\n3,4\n",
+           "user_id,following_id\n1,2\n3,4\n",
+           ":DST_VID(int),:SRC_VID(int),:RANK\n2,1,0\n4,3,0\n",
            "user_id,friend_id\n1,2\n3,4\n",
            "user_id,followed_by\n2,1\n4,3\n",
            "# Columns: user_id, follower_id\n2\t1\n4\t3\n",
            "From;May;To;June\nto;from\n2;1\n4;3\n",
            "%MatrixMarket matrix coordinate integer general\n4 4 2\n1 2 50\n3 4 60\n",
            "% asym posweighted\n1 2 50\n3 4 60\n",
-           "1 2 {}\n3 4 {'weight': 2, \"color\": \"red\"}\n",
+           "1 2 {}\n3 4 {'weight': 2, \"title\": \"red\"}\n",
            "```csv\nsrc,dst\n1,2\n3,4\n```\n",
            "# SrcNId\tDstNId\n1\t2\n3\t4\n",
            "% asym\tunweighted\n1\t2\n3\t4\n",
@@ -129,7 +132,7 @@ TEST_F(EdgeListReaderTest, RefusesAnotherHeaderInAComment) {
         "# src dst time_ms\n1 2 1700000000000\n# src dst time_s\n3 4 1700000000\n",
         "# src dst time\n1 2 1700000000\n# src dst weight\n3 4 7\n",
         "# src dst properties\n1 2 YQ==\n# src dst note\n3 4 abcd\n",
-        "# src dst 7d_count\n1 2 5\n# dst src 7d_count\n4 3 7\n"}) {
+        "# src dst 7d_count\n1 2 0.5\n# dst src 7d_count\n4 3 0.7\n"}) {
     EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("another header"))) << text;
   }
   for (const char* text : {"src,dst,note\n1,2,a\n# from user 42\n# source to target\n3,4,b\n",
@@ -149,8 +152,8 @@ TEST_F(EdgeListReaderTest, ReadsCarriageReturnsBeforeAFinalLineFeed) {
 
 TEST_F(EdgeListReaderTest, RefusesANumericTimeOfDayBesideItsDate) {
   const std::string text = "source,target,day,time\n1,2,2024-01-15,103000\n";
-  EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("'day' could be the date")));
-  EXPECT_THAT(read_edges(text, {.time = {.unit = TimeUnit::Milliseconds}}),
+  EXPECT_THAT(read_text(text).errors, ElementsAre(HasSubstr("'day' has no known role")));
+  EXPECT_THAT(read_edges(text, {.columns = {"source", "target", "skip", "time"}}),
               ElementsAre(TimedEdge{1, 2, 103'000}));
 }
 
@@ -289,12 +292,12 @@ TEST_F(EdgeListReaderTest, RefusesRolesWithoutEvidence) {
       {"1,41,72\n2,58,63\n", "column 3 could be a vertex ID"},
       {"21,41,7\n22,58,7\n", "column 3 could be a vertex ID"},
       {"41,1,7\n41,1,8\n", "column 3 could be a vertex ID"},
-      {"1705314600000|41|72\n", "pass --columns source=2,target=3,time=1"},
+      {"1705314600000|41|72\n", "column 3 could be a vertex ID"},
       {"1,1305314600,1405314600\n", "column 3 could be a vertex ID"},
       {"1,41,1705314600123456789\n", "column 3 could be a vertex ID"},
       {repeat_row("{},41,1705314600\n", 20), "column 3 could be a vertex ID"},
       {"1,2,2024-01-15,\\N\n3,4,2024-01-15,2024-02-15\n", "could be the time"},
-      {"id,user_id,follow_id,status\n1,41,72,1\n", "pass --columns source=2,target=3"},
+      {"id,user_id,follow_id,status\n1,41,72,1\n", "names no source"},
       {"id,friend_id\n1,2\n", "names no source"},
       {"follower_id,tenant_id\n1,2\n", "names no target"},
       {"region,followee_id\n1,2\n", "names no source"},
@@ -304,30 +307,30 @@ TEST_F(EdgeListReaderTest, RefusesRolesWithoutEvidence) {
       {"# leader,supporter\n1,2\n", "names no source"},
       {"leader\tsupporter\n1\t2\t2024-01-15\n", "names no source"},
       {repeat_row("{},41,bob\n", 20), "column 3 could be a vertex ID"},
-      {"src,dst,date,hour\n1,2,2024-01-15,10:30\n", "could be the time of day"},
+      {"src,dst,date,hour\n1,2,2024-01-15,10:30\n", "has no known role"},
       {"src,dst,jour\n1,2,3 avril 2024\n", "could be the creation time"},
-      {"src,dst,year\n1,2,2010\n", "could be the creation time"},
+      {"src,dst,year\n1,2,2010\n", "has no known role"},
       {"src,dst,is_following\n1,2,true\n3,4,false\n", "mixes 'true' and 'false'"},
-      {"src,dst,inactive\n1,2,0\n3,4,1\n", "mixes '0' and '1'"},
-      {"follower,followee,following\n1,2,true\n3,4,false\n", "mixes 'true' and 'false'"},
+      {"src,dst,inactive\n1,2,0\n3,4,1\n", "has no known role"},
+      {"follower,followee,following\n1,2,true\n3,4,false\n", "has no known role"},
       {"user_id,group_id,from,to\n1,2,2020-01-02,2021-01-02\n", "could be the creation time"},
-      {"41,72,add\n41,72,remove\n", "mixes 'add' and 'remove'"},
-      {"41,72,1\n41,95,0\n", "mixes '1' and '0'"},
-      {"src,dst,_change_type\n1,2,insert\n1,2,delete\n", "mixes 'insert' and 'delete'"},
-      {"src,dst,role\n1,2,member\n3,4,banned\n", "mixes 'member' and 'banned'"},
+      {"41,72,add\n41,72,remove\n", "has no known role"},
+      {"41,72,1\n41,95,0\n", "column 3 could be a vertex ID"},
+      {"src,dst,_change_type\n1,2,insert\n1,2,delete\n", "has no known role"},
+      {"src,dst,role\n1,2,member\n3,4,banned\n", "has no known role"},
       {"user_id,post_id,liked\n41,72,1\n58,63,0\n", "mixes '1' and '0'"},
       {"post_id,user_id\n1,2\n", "names no source"},
       {"follower_id,leader,tenant_id\n1,bob,3\n", "names no target"},
       {"user_id,post_id,source\n41,72,1\n", "could be a vertex ID"},
       {"src,dst,last_seen\n1,2,2024-01-15\n", "could be the creation time"},
-      {"src,dst,erstellt\n1,2,1705314600\n", "pass --columns source=1,target=2,time=3"},
+      {"src,dst,erstellt\n1,2,1705314600\n", "pass --columns source=1,target=2[,time=COLUMN]"},
       {"src,dst,Time (PST)\n1,2,2024-01-15 10:30\n", "could be the creation time"},
-      {"src,dst,time,tz\n1,2,2024-01-15 10:30,PST\n", "could be the zone"},
-      {"1 2 {'timestamp': 1705314600}\n", "has a time attribute"},
+      {"src,dst,time,tz\n1,2,2024-01-15 10:30,PST\n", "has no known role"},
+      {"1 2 {'timestamp': 1705314600}\n", "has no known role"},
       {"src,dst,deleted_at\n1,2,\n3,4,2024-01-15\n", "'deleted_at' could mark removed edges"},
       {"src,dst,is_active\n1,2,t\n3,4,f\n", "mixes 't' and 'f'"},
       {"~from,~to,~label\n1,2,knows\n3,4,mutes\n", "mixes 'knows' and 'mutes'"},
-      {"1,2,follow\n3,4,unfollow\n", "mixes 'follow' and 'unfollow'"},
+      {"1,2,follow\n3,4,unfollow\n", "has no known role"},
       {"src,dst,type\n" + repeat_row("{},2,blocks\n", 2000) + "3,4,follow\n",
        ":2002: column 3 'type' mixes"},
       {repeat_row("{}\t2\t\\N\n", 2000) + "3\t4\t2024-01-15\n", ":2001: column 3 mixes"},
@@ -346,24 +349,24 @@ TEST_F(EdgeListReaderTest, RefusesTimeWhosePartIsElsewhere) {
       {"created_at:PST\n1,2,2024-01-15 02:30", "could be the creation time"},
       {"Time (Pacific US)\n1,2,2024-01-15 02:30", "could be the creation time"},
       {"Time (UTC+2)\n1,2,2024-01-15 02:30", "could be the creation time"},
-      {"date,offset\n1,2,2024-01-15 02:30,-08:00", "could be the zone"},
-      {"date,offset_minutes\n1,2,2024-01-15 02:30,330", "could be the zone"},
-      {"date,timezone_name\n1,2,2024-01-15 02:30,Berlin", "could be the zone"},
-      {"date,region\n1,2,2024-01-15 02:30,Europe/Berlin", "could be the zone"},
-      {"date,timezone\n1,2,20240115023000,PST", "could be the zone"},
+      {"date,offset\n1,2,2024-01-15 02:30,-08:00", "has no known role"},
+      {"date,offset_minutes\n1,2,2024-01-15 02:30,330", "has no known role"},
+      {"date,timezone_name\n1,2,2024-01-15 02:30,Berlin", "has no known role"},
+      {"date,region\n1,2,2024-01-15 02:30,Europe/Berlin", "has no known role"},
+      {"date,timezone\n1,2,20240115023000,PST", "has no known role"},
       {"date,tz\n" + repeat_row("{},2,2024-01-15,UTC\n", 2000) + "1,3,2024-01-15,PST",
-       "mixes 'UTC' and 'PST'"},
-      {"date,time_of_day\n1,2,20240115,10:30:00", "could be the time of day"},
-      {"date,hour\n1,2,2024-01-15,10", "could be the time of day"},
-      {"date,hour\n1,2,2024-01-15 00:00:00,10", "could be the time of day"},
-      {"date,hour\n1,2,2024-01-15T00:00:00.000Z,10", "could be the time of day"},
-      {"date,hour\n1,2,20240115.0,10", "could be the time of day"},
-      {"date,hour\n1,2,1/15/2024 12:00:00 AM,10", "could be the time of day"},
-      {"date,hour\n1,2,2024-01-15,10 PM", "could be the time of day"},
-      {"date,time_of_day\n1,2,2024-01-15,0.4375", "could be the time of day"},
-      {"date,locale\n1,2,2024-01-15 10:30,America/New_York", "could be the zone"},
+       "has no known role"},
+      {"date,time_of_day\n1,2,20240115,10:30:00", "has no known role"},
+      {"date,hour\n1,2,2024-01-15,10", "has no known role"},
+      {"date,hour\n1,2,2024-01-15 00:00:00,10", "has no known role"},
+      {"date,hour\n1,2,2024-01-15T00:00:00.000Z,10", "has no known role"},
+      {"date,hour\n1,2,20240115.0,10", "has no known role"},
+      {"date,hour\n1,2,1/15/2024 12:00:00 AM,10", "has no known role"},
+      {"date,hour\n1,2,2024-01-15,10 PM", "has no known role"},
+      {"date,time_of_day\n1,2,2024-01-15,0.4375", "has no known role"},
+      {"date,locale\n1,2,2024-01-15 10:30,America/New_York", "has no known role"},
       {"date,tz\n" + repeat_row("{},2,,\n", 2000) + "1,3,2024-01-15,PST", "mixes '' and 'PST'"},
-      {"date,ampm\n1,2,2024-01-15 02:30,PM", "could be the time of day"},
+      {"date,ampm\n1,2,2024-01-15 02:30,PM", "has no known role"},
       {"date\n1,2,240115103000.0", "could be a date or milliseconds"},
       {"date\n1,2,240115103000", "could be a date or milliseconds"},
       {"time,properties\n1,2,202401151030,", "could be dates"},
@@ -374,41 +377,27 @@ TEST_F(EdgeListReaderTest, RefusesTimeWhosePartIsElsewhere) {
     EXPECT_THAT(result.edges, IsEmpty()) << expected_message;
   }
   EXPECT_THAT(read_text("1,2,2024-01-15 02:30,PST\n3,4,2024-01-15 05:30,EST\n").errors,
-              ElementsAre(HasSubstr("column 4 could be the zone")));
+              ElementsAre(HasSubstr("column 4 has no known role")));
 }
 
-TEST_F(EdgeListReaderTest, ReadsCompleteTimeBesideOtherColumns) {
+TEST_F(EdgeListReaderTest, ReadsTimeUnderAnAnnotatedName) {
   for (const char* text : {
            "created_at\n1,2,202401151030",
            "created_at:datetime\n1,2,2024-01-15T10:30:00",
            "creationDate:LONG\n1,2,1705314600000",
            "Time (Unix ms)\n1,2,1705314600000",
-           "date,timezone_name\n1,2,2024-01-15 10:30,UTC",
-           "date,user_timezone\n1,2,2024-01-15T02:30:00-08:00,America/Los_Angeles",
-           "date,timezone\n1,2,1705314600,PST",
-           "date,offset\n1,2,2024-01-15 10:30,918273",
-           "date,country,hour\n1,2,2024-01-15 10:30,USA,10",
            "created_at\n1,2,202401151030.0",
            "created_at:timestamp with time zone\n1,2,2024-01-15 10:30:00+00",
            "created_at:datetime64[ns]\n1,2,2024-01-15 10:30:00",
            "created_at:varchar\n1,2,2024-01-15 10:30:00",
            "created_at:datetime{timezone:+00:00}\n1,2,2024-01-15T10:30:00",
            "timestamp (unixtime ms)\n1,2,1705314600000",
-           "date,content,api,coin,country\n1,2,2024-01-15 10:30,POST,REST,USDT,PT",
-           "date,feed_offset\n1,2,2024-01-15 10:30,3",
-           "date,ampm\n1,2,2024-01-15 10:30 AM,AM",
-           "date,duration\n1,2,20240115103000,3:25",
        }) {
     EXPECT_THAT(read_edges(fmt::format("src,dst,{}", text)),
                 ElementsAre(TimedEdge{1, 2, sample_time_ms}));
   }
   EXPECT_THAT(read_edges("src,dst,ts\n1,2,202401151030\n3,4,999999999999\n5,6,1705314600000"),
               testing::Contains(TimedEdge{1, 2, 202'401'151'030}));
-}
-
-TEST_F(EdgeListReaderTest, ReadsDateBesideADuration) {
-  EXPECT_THAT(read_edges("src,dst,date,watch_time\n1,2,1970-01-02,35"),
-              ElementsAre(TimedEdge{1, 2, 86'400'000}));
 }
 
 TEST_F(EdgeListReaderTest, ReadsMillisecondsOf12DigitsIfNoValueIsADate) {
@@ -497,11 +486,7 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
            "5001,700\n5002,815\n5003,700\n",                  // Row IDs that start high
            "1,700\n14,815\n37,700\n",                         // Row IDs with gaps
            "1234567890123450000,1\n2234567890123456789,2\n",  // One rounded ID
-           "src,dst,date,slot\n1,2,2024-01-15,10\n",          // Hours under an unknown name
-           "src,dst,date,shift\n1,2,2024-01-15 10:30,-5\n",   // Zones under an unknown name
-           "user_id,following\n41,1\n42,0\n",                 // Flags under the name of a vertex
-           "source,target,time,properties\r\n1,2,17",  // A truncated export with other line endings
-           "%%MatrixMarket\n30 30 2\n2 1\n3 1",        // A matrix that ends inside its last entry
+           "1,999\n2,100",  // A truncated value that is as long as an earlier one
        }) {
     SCOPED_TRACE(text);
     const bool is_refused = !read_text(text).errors.empty();
@@ -509,19 +494,79 @@ TEST_F(EdgeListReaderTest, RefusesUndecidableFiles) {
   }
 }
 
-// Expected failure: see journal/import-misreads.md.
-TEST_F(EdgeListReaderTest, KeepsDelimitersInsideUnquotedText) {
-  const ReadResult spaces =
-      read_text("1 2 hello world\n3 4 hi there\n", {.columns = {"source", "target", "text"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(spaces.properties, testing::Not(testing::Contains("hello"))),
-                          "hello");
-  const ReadResult tags =
-      read_text("1,2,7;3;4\n5,6,9;7;8\n", {.columns = {"skip", "source", "target"}});
-  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(tags.edges, testing::Not(testing::Contains(TimedEdge{3, 4}))),
-                          "3->4");
+TEST_F(EdgeListReaderTest, RefusesUnknownColumnsBeforeAnyEdge) {
+  for (const char* text : {
+           "id1,atype,id2,time\n41,7,72,1705314600\n58,8,63,1705314700\n",
+           "id1,assoc_type,id2\n41,7,72\n58,8,63\n",
+           "src,dst,art\n1,2,folgt\n3,4,sperrt\n",
+           "src,dst,date,slot\n1,2,2024-01-15,10\n",
+           "src,dst,date,part\n1,2,20240115,0.4375\n",
+           "src,dst,date,shift\n1,2,2024-01-15 10:30,-5\n",
+           "src,dst,post_id\n1,2,3\n",
+           "1 2 {'kind': 'mute'}\n",
+       }) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("has no known role"))) << text;
+    EXPECT_THAT(result.edges, IsEmpty()) << text;
+  }
+  EXPECT_THAT(read_text("src,dst,x\n" + repeat_row("{},2,\n", 2000) + "3,4,8\n").errors,
+              ElementsAre(HasSubstr(":2002: column 3 'x' mixes")));
 }
 
-TEST_F(EdgeListReaderTest, IgnoresRatingsWithoutHeader) {
+TEST_F(EdgeListReaderTest, ProposesOnlyRolesThatTheHeaderStates) {
+  const std::pair<const char*, const char*> cases[] = {
+      {"post_id,user_id\n72,41\n", "source=COLUMN,target=COLUMN"},
+      {"like_id,post_id,user_id,created_at\n1,72,41,2024-01-15\n",
+       "source=COLUMN,target=COLUMN,time=4"},
+      {"user_id,following\n41,1\n42,0\n", "source=COLUMN,target=COLUMN"},
+      {"user_id,following\n41,152\n42,30\n", "source=COLUMN,target=COLUMN"},
+      {"follower,following\n41,1\n42,0\n", "source=1,target=COLUMN"},
+      {"follower,creator,following\n41,72,5\n", "source=1,target=COLUMN[,time=COLUMN]"},
+      {"src,from,dst\n1,2,3\n", "source=COLUMN,target=3[,time=COLUMN]"},
+      {"41,72,7,1705314600\n41,95,8,1705314600\n", "source=COLUMN,target=COLUMN[,time=COLUMN]"},
+      {"id1,atype,id2,time\n41,7,72,1705314600\n", "source=1,target=3,time=4"},
+  };
+  for (const auto& [text, proposal] : cases) {
+    EXPECT_THAT(read_text(text).errors,
+                ElementsAre(testing::EndsWith(fmt::format("--columns {}", proposal))));
+  }
+}
+
+TEST_F(EdgeListReaderTest, ReportsALastRowThatCouldBeTruncated) {
+  for (const char* text :
+       {"1027,900051\n1028,900", "source,target,time,properties\r\n1027,900051,5,\r\n1,2,17",
+        "%%MatrixMarket\n999999 999999 2\n1027 900051\n3 1",
+        "src,dst,date\n1027,900051,2024-01-15 10:30\n1,2,2024-01-15"}) {
+    const ReadResult result = read_text(text);
+    EXPECT_THAT(result.errors, ElementsAre(HasSubstr("could be truncated"))) << text;
+    EXPECT_THAT(result.edges, ElementsAre(testing::Field(&TimedEdge::source, 1027))) << text;
+  }
+  for (const char* text : {"1,20\n3,400", "src,dst,note\n1,20,long\n3,4,a",
+                           "src,dst,ts\n1,20,1705314600\n3,4,1705314601"}) {
+    EXPECT_THAT(read_edges(text), testing::SizeIs(2));
+  }
+}
+
+TEST_F(EdgeListReaderTest, RefusesInputThatFitsTwoDelimiters) {
+  const std::string text = "1,2,7;3;4\n5,6,9;7;8\n";
+  const ReadResult result = read_text(text, {.columns = {"skip", "source", "target"}});
+  EXPECT_THAT(result.errors, ElementsAre(HasSubstr(":1: the delimiter could be ';' or ','")));
+  EXPECT_THAT(result.edges, IsEmpty());
+  EXPECT_THAT(read_edges(text, {.columns = {"source", "target"}, .delimiter = ','}),
+              ElementsAre(TimedEdge{1, 2}, TimedEdge{5, 6}));
+  EXPECT_THAT(read_edges("src,dst,note\n" + text), ElementsAre(TimedEdge{1, 2}, TimedEdge{5, 6}));
+  EXPECT_THAT(read_text("1 2 3,4,5\n").errors, ElementsAre(HasSubstr("pass --delimiter")));
+}
+
+TEST_F(EdgeListReaderTest, RefusesTextThatCouldContinueInTheNextColumn) {
+  const std::string text = "1 2 hello world\n3 4 hi there\n";
+  EXPECT_THAT(read_text(text, {.columns = {"source", "target", "text"}}).errors,
+              ElementsAre(HasSubstr("could continue in the next column")));
+  EXPECT_THAT(read_text(text, {.columns = {"source", "target", "text", "skip"}}).properties,
+              ElementsAre("hello", "hi"));
+}
+
+TEST_F(EdgeListReaderTest, ReadsMovieLensRatings) {
   EXPECT_THAT(read_edges("41::72::4::1705314600\n41::95::5::1705314600\n"),
               ElementsAre(TimedEdge{41, 72, sample_time_ms}, TimedEdge{41, 95, sample_time_ms}));
 }

@@ -9,7 +9,6 @@
 #include "base/containers.h"
 #include "bulk/edge_list/column_names.h"
 #include "bulk/edge_list/field.h"
-#include "bulk/edge_list/time_parts.h"
 
 namespace hivegraph::bulk {
 namespace {
@@ -32,15 +31,19 @@ bool is_fractional(std::string_view value) {
          value.find_first_of("123456789", point_index) != std::string_view::npos;
 }
 
-bool starts_with_digit(std::string_view value) { return value.find_first_of("0123456789") == 0; }
+// NetworkX writes attributes such as {'weight': 5}. Other keys can hold a type or a time.
+bool has_only_known_attributes(std::string_view value) {
+  static const std::regex key(R"(['"]([^'"]{1,40})['"] ?:)");
+  return value.starts_with('{') &&
+         std::all_of(std::cregex_iterator(value.begin(), value.end(), key), std::cregex_iterator(),
+                     [](const std::cmatch& match) {
+                       return classify_column_name(match.str(1)) == Attribute;
+                     });
+}
 
-// True for NetworkX attributes or JSON such as {'timestamp': 5}.
-bool has_time_attribute(std::string_view value) {
-  static const std::regex key(R"(['"](\w{1,40})['"] ?:)");
-  if (!value.starts_with('{')) return false;
-  return std::any_of(
-      std::cregex_iterator(value.begin(), value.end(), key), std::cregex_iterator(),
-      [](const std::cmatch& match) { return classify_column_name(match.str(1)) == Time; });
+// No type, state or zone is spelled with quotation marks.
+bool is_prose(std::string_view value) {
+  return value.find('"') != std::string_view::npos && value.find_first_of("{[") != 0;
 }
 
 bool is_false(std::string_view value) {
@@ -51,15 +54,6 @@ bool is_false(std::string_view value) {
 bool is_boolean(std::string_view value) {
   static const std::regex spelling("1|t|true|y|yes", std::regex::icase);
   return is_false(value) || std::regex_match(value.begin(), value.end(), spelling);
-}
-
-bool is_type_or_state(std::string_view value) {
-  static const std::regex spelling(
-      "(un|dis)?(follow|like|block|mute|subscribe)(s|e?d)?|(in)?active|pending|banned|up|down|"
-      "(add|insert|remove|delete|accept|approve|reject|decline|request|invite|cancell?|expire)(e?d)"
-      "?",
-      std::regex::icase);
-  return std::regex_match(value.begin(), value.end(), spelling);
 }
 
 // What the sample shows about one column.
@@ -73,19 +67,6 @@ struct Column {
 
   bool has_only_text() const {
     return !values.empty() && !could_hold_times && std::ranges::none_of(values, is_numeric);
-  }
-
-  // A column of ones is a weight.
-  bool has_only_booleans() const {
-    return std::ranges::all_of(values, is_boolean) &&
-           std::ranges::count(values, "1") < std::ssize(values);
-  }
-
-  bool has_times_of_day() const { return could_hold_times && values.front().find(':') <= 2; }
-
-  bool has_only_ratings() const {
-    constexpr uint64_t max_rating = 10;
-    return !numbers.empty() && std::ranges::max(numbers) <= max_rating;
   }
 
   // In microseconds and nanoseconds, times have the magnitude of Snowflake IDs.
@@ -131,7 +112,6 @@ class LayoutDetector {
                  std::string_view edge_type)
       : sample_(sample),
         edge_type_(edge_type),
-        time_options_(time_options),
         has_time_option_(time_options.unit || !time_options.format.empty()) {
     // With a given unit, every number would be a time.
     TimeParser time_parser({.format = time_options.format}, {});
@@ -145,27 +125,39 @@ class LayoutDetector {
       assign_by_position();
     } else {
       assign_time_by_name();
+      resolve_target_or_flag();
       assign_vertices_by_name();
       // A further "from" or "following" holds something else, such as a date or a flag.
-      for (const size_t index : find_role({Source, Target, Actor, Object}))
+      for (const size_t index : find_role({Source, Target, TargetOrFlag, Actor, Object}))
         columns_[index].role = Unknown;
       layout_.base64_properties = select_column("the properties", find_role({Properties}));
       layout_.has_nullable_properties = sample_.format != FileFormat::Export;
     }
     layout_.min_row_count = sample_.declared_row_count;
-    if (layout_.time) check_absence_of_time_parts();
-    assign_type_and_state();
+    if (sample_.format == FileFormat::Konect) check_absence_of_removals();
     if (!layout_.time) check_absence_of_time();
+    if (!has_fixed_columns()) {
+      assign_type_and_state();
+      if (problems_.empty()) check_absence_of_unknown_columns();
+    }
     if (problems_.empty()) return layout_;
     return create_error();
   }
 
  private:
+  // Whether the format defines each column.
+  bool has_fixed_columns() const {
+    return sample_.format == FileFormat::Konect || sample_.format == FileFormat::MatrixMarket ||
+           sample_.format == FileFormat::MovieLens;
+  }
+
   template <typename Predicate>
   ColumnIndexes find_unassigned(Predicate predicate) const {
     ColumnIndexes indexes;
     for (size_t index = 0; index < columns_.size(); ++index) {
-      if (index == layout_.source || index == layout_.target || index == layout_.time) continue;
+      if (index == layout_.source || index == layout_.target || index == layout_.time ||
+          index == layout_.base64_properties)
+        continue;
       if (std::invoke(predicate, columns_[index])) indexes.push_back(index);
     }
     return indexes;
@@ -189,15 +181,15 @@ class LayoutDetector {
 
   std::optional<size_t> select_column(std::string_view purpose, const ColumnIndexes& indexes) {
     if (indexes.size() > 1) add_problem(indexes, fmt::format("could be {}", purpose));
-    return indexes.empty() ? std::nullopt : std::optional(indexes.front());
+    return indexes.size() == 1 ? std::optional(indexes.front()) : std::nullopt;
   }
 
   // Columns 1 and 2 are the vertices if the format says so or no other column could be one.
   void assign_by_position() {
     layout_ = {.source = 0, .target = 1};
     if (sample_.format == FileFormat::MatrixMarket) return;
-    const bool is_konect = sample_.format == FileFormat::Konect;
-    const bool is_last_column_time = columns_.size() == (is_konect ? 4 : 3) && has_time_option_;
+    const bool is_last_column_time =
+        columns_.size() == (has_fixed_columns() ? 4 : 3) && has_time_option_;
     // After a row ID and a source, text could be the name or the UUID of the target.
     const bool starts_with_row_id = columns_[0].resembles_row_numbers();
     ColumnIndexes other_ids = find_unassigned([&](const Column& column) {
@@ -209,18 +201,13 @@ class LayoutDetector {
     const Column& first = columns_[0];
     const Column& second = columns_[1];
     std::erase_if(other_ids, [&](size_t index) {
-      if (index == layout_.time) {
-        return !first.could_hold_times && !second.could_hold_times &&
-               (is_last_column_time ||
-                (columns_[index].has_only_short_times() && !first.resembles_row_numbers()));
-      }
-      return columns_[index].has_only_ratings() && first.has_duplicates() &&
-             !first.has_only_ratings() && !second.has_only_ratings() && !first.could_hold_times;
+      return index == layout_.time && !first.could_hold_times && !second.could_hold_times &&
+             (is_last_column_time ||
+              (columns_[index].has_only_short_times() && !first.resembles_row_numbers()));
     });
-    if (is_konect) return;
+    if (has_fixed_columns()) return;
     if (other_ids.empty()) return check_absence_of_row_id();
     add_problem(other_ids, "could be a vertex ID, and the file has no header");
-    propose_positions();
   }
 
   // A table "id,user_id" counts its rows beside mostly distinct IDs of another range and order. In
@@ -241,17 +228,6 @@ class LayoutDetector {
     }
   }
 
-  // Only the error message uses this layout.
-  void propose_positions() {
-    layout_.source = layout_.target = std::nullopt;
-    const ColumnIndexes times = find_unassigned(&Column::could_hold_times);
-    if (!layout_.time && times.size() == 1) layout_.time = times.front();
-    if (find_id_columns({Unknown}).size() > 2 && !columns_[0].has_duplicates() &&
-        !columns_[2].has_only_ratings()) {
-      columns_[0].role = RowId;
-    }
-  }
-
   void assign_time_by_name() {
     // A name such as "liked" or "joined" denotes a time or a flag.
     for (const size_t index : find_role({Time})) {
@@ -262,44 +238,13 @@ class LayoutDetector {
     layout_.time = select_column("the time", find_role({Time}));
   }
 
-  bool is_calendar_date(std::string_view value) const {
-    if (!time_options_.format.empty()) return time_options_.format != "%s";
-    return !is_numeric(value) || (!time_options_.unit && is_compact_date(value));
-  }
-
-  // A time is read from one column, so no other may hold its time of day or its zone.
-  void check_absence_of_time_parts() {
-    const Column& time = columns_[*layout_.time];
-    const auto is_date = [&](std::string_view value) { return is_calendar_date(value); };
-    if (!has_time_option_ && time.could_hold_ids && !time.could_hold_times) {
-      add_problem(find_unassigned(&Column::could_hold_times),
-                  "could be the date, and a time is imported from only one column");
-    }
-    // Later rows can have dates if the sample has no time.
-    if (time.values.empty() ? sample_.is_complete : !has_match_ratio(time.values, 0.5, is_date))
-      return;
-    const bool lacks_time_of_day = !has_match_ratio(time.values, 0.5, has_time_of_day);
-    const bool lacks_zone = time.values.empty() || !std::ranges::all_of(time.values, has_zone);
-    const bool lacks_meridiem = std::ranges::none_of(time.values, has_meridiem);
-    for (const size_t index : find_unassigned([](const Column&) { return true; })) {
-      const Column& column = columns_[index];
-      const std::string_view name = get_field(sample_.header, index);
-      // A spreadsheet adds 00:00 to a date, so a text that has a time of day can lack the real one.
-      if ((column.has_times_of_day() && (lacks_time_of_day || !time.could_hold_ids)) ||
-          (lacks_time_of_day && names_time_of_day(name) &&
-           has_match_ratio(column.values, 0.5, starts_with_digit) && !column.could_hold_times) ||
-          (lacks_meridiem && could_hold_meridiems(name, column.values))) {
-        add_problem({index},
-                    "could be the time of day, which is imported only from the column of its date");
-      }
-      if (!lacks_zone || !could_hold_zones(name, column.values)) continue;
-      if (!std::ranges::all_of(column.values, is_utc)) {
-        add_problem(
-            {index},
-            "could be the zone of the times, which are read as UTC unless they have an offset");
-      } else if (!sample_.is_complete) {
-        add_constant_column(index);  // Later rows must not have another zone.
-      }
+  // In "follower,following" the second column is the target, because no other one could be.
+  void resolve_target_or_flag() {
+    const ColumnIndexes indexes = find_id_columns({Target, TargetOrFlag, Actor, Object, Unknown});
+    const bool is_target = indexes.size() == 1 && !find_role({Source}).empty();
+    for (const size_t index : find_role({TargetOrFlag})) {
+      Column& column = columns_[index];
+      column.role = is_target && !std::ranges::all_of(column.values, is_boolean) ? Target : Unknown;
     }
   }
 
@@ -313,11 +258,12 @@ class LayoutDetector {
     layout_.source = select_column("the source", find_named(Source));
     layout_.target = select_column("the target", find_named(Target));
     const size_t missing_count = (layout_.source ? 0 : 1) + (layout_.target ? 0 : 1);
-    if (missing_count == 0 && !has_unordered_pair) return;
+    if (!problems_.empty() || (missing_count == 0 && !has_unordered_pair)) return;
 
     const ColumnIndexes candidates = find_id_columns({Actor, Object, Unknown});
     if (candidates.size() > missing_count) {
       add_problem(candidates, "could be a vertex ID");
+      if (has_unordered_pair) layout_.source = layout_.target = std::nullopt;
     } else if (candidates.size() == missing_count && are_remaining_vertices(candidates)) {
       assign_missing_vertices(candidates);
     } else if (std::ranges::count(columns_, true, &Column::could_hold_ids) < 2) {
@@ -370,17 +316,13 @@ class LayoutDetector {
   }
 
   void assign_type_and_state() {
-    if (sample_.format == FileFormat::Konect) check_absence_of_removals();
-    if (sample_.format == FileFormat::Konect || sample_.format == FileFormat::MatrixMarket) return;
     const auto is_requested_type = [&](std::string_view value) {
       return equals_ignoring_case(value, edge_type_);
     };
+    // Later rows must not fill a column that is empty so far.
     const auto could_exclude_rows = [&](const Column& column) {
-      if (column.role != Unknown)
-        return column.role == EdgeType || column.role == State || column.role == Deletion;
-      return (sample_.header.empty() && column.values.empty()) || column.has_only_booleans() ||
-             std::ranges::any_of(column.values, is_requested_type) ||
-             std::ranges::any_of(column.values, is_type_or_state);
+      return column.role == EdgeType || column.role == State || column.role == Deletion ||
+             (column.role == Unknown && column.values.empty());
     };
     for (const size_t index : find_unassigned(could_exclude_rows)) {
       const Column& column = columns_[index];
@@ -409,36 +351,55 @@ class LayoutDetector {
   }
 
   void check_absence_of_time() {
-    const ColumnIndexes indexes = find_unassigned([](const Column& column) {
-      return column.role == OtherTime || (column.role == Unknown && column.could_hold_times);
-    });
-    add_problem(indexes, "could be the creation time");
-    if (!indexes.empty()) layout_.time = indexes.front();
-    add_problem(find_unassigned([](const Column& column) {
-                  return std::ranges::any_of(column.values, has_time_attribute);
-                }),
-                "has a time attribute, which is imported only from a column of its own");
+    const auto could_be_time = [](const Column& column) {
+      return column.role == UpdateTime || (column.role == Unknown && column.could_hold_times);
+    };
+    add_problem(find_unassigned(could_be_time), "could be the creation time");
   }
 
-  absl::Status create_error() {
-    assign_missing_vertices(find_id_columns({Actor, Object, Unknown}));
+  // No list of names can cover every type code, flag, hour or zone, so the list is of the columns
+  // that are safe to ignore.
+  void check_absence_of_unknown_columns() {
+    const auto is_unknown = [](const Column& column) {
+      return column.role == Unknown && !std::ranges::any_of(column.values, is_prose) &&
+             !std::ranges::all_of(column.values, has_only_known_attributes);
+    };
+    ColumnIndexes indexes = find_unassigned(is_unknown);
+    // A fraction is a weight, unless it could be the time of day or the offset of a date.
+    const auto is_date = [](std::string_view time) {
+      return !is_numeric(time) || is_compact_date(time);
+    };
+    if (!layout_.time || std::ranges::none_of(columns_[*layout_.time].values, is_date)) {
+      std::erase_if(indexes, [&](size_t index) {
+        return std::ranges::any_of(columns_[index].values, is_fractional);
+      });
+    }
+    add_problem(indexes,
+                "has no known role, and could hold the type, the state or a part of the time of "
+                "each edge, which --columns would ignore");
+  }
+
+  // Users paste the proposed option, so it has only the roles that the header states.
+  absl::Status create_error() const {
     std::string message = fmt::format("{}. The first row has:\n", fmt::join(problems_, "; "));
     for (size_t index = 0; index < columns_.size(); ++index) {
       message += fmt::format("  {}: {}\n", describe_column(sample_, index),
                              quote_field(get_field(sample_.rows.front().fields, index)));
     }
-    return absl::InvalidArgumentError(
-        fmt::format("{}An edge leads from its source, such as a follower, to its target. If these "
-                    "roles are right, pass {}",
-                    message, format_columns_option(layout_)));
+    const ColumnLayout known_layout =
+        sample_.header.empty() && !has_fixed_columns() ? ColumnLayout() : layout_;
+    return absl::InvalidArgumentError(fmt::format(
+        "{}An edge leads from its source, such as a follower, to its target. To import every row, "
+        "pass {}{}",
+        message, format_columns_option(known_layout),
+        known_layout.time || columns_.size() == 2 ? "" : "[,time=COLUMN]"));
   }
 
   const TableSample& sample_;
   std::string_view edge_type_;
-  const TimeOptions& time_options_;
   bool has_time_option_;
   std::vector<Column> columns_;
-  ColumnLayout layout_;  // Only a proposal if there are problems.
+  ColumnLayout layout_;  // Incomplete if there are problems.
   std::vector<std::string> problems_;
 };
 

@@ -10,7 +10,8 @@
 namespace hivegraph::bulk {
 
 // Assigns a role only if the header or the file's format states it, or if no other column could
-// have it. An error lists the columns and proposes a value of --columns. `sample` must have rows.
+// have it. Every other column must be known not to change the meaning of a row. An error lists the
+// columns, and a value of --columns with the known roles. `sample` must have rows.
 absl::StatusOr<ColumnLayout> detect_layout(const TableSample& sample,
                                            const TimeOptions& time_options,
                                            std::string_view edge_type);

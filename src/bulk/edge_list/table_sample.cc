@@ -62,32 +62,70 @@ bool resembles_data(const SampleRow& row) {
   return !row.is_comment && std::ranges::any_of(row.fields, starts_with_number);
 }
 
-Preview detect_delimiter(RowReader& reader, Dialect dialect) {
+// "1, 2" has commas as its delimiter, although it also splits at whitespace.
+std::vector<std::string_view> list_ids(const SampleRow& row) {
+  std::vector<std::string_view> ids;
+  for (const std::string& field : row.fields) {
+    if (!row.is_comment && parse_decimal(field)) ids.push_back(field);
+  }
+  return ids;
+}
+
+bool has_two_ids(const SampleRow& row) { return list_ids(row).size() >= 2; }
+
+// The rows with two IDs, and then those with two fields, which include a header.
+std::pair<ptrdiff_t, ptrdiff_t> score_delimiter(const Preview& preview) {
   const auto has_two_fields = [](const SampleRow& row) {
     return !row.is_comment && row.fields.size() >= 2;
   };
-  // "1, 2" has commas as its delimiter, although it also splits at whitespace.
-  const auto has_two_ids = [](const SampleRow& row) {
-    const auto is_id = [](const std::string& field) { return parse_decimal(field).has_value(); };
-    return !row.is_comment && std::ranges::count_if(row.fields, is_id) >= 2;
-  };
+  return {std::ranges::count_if(preview.rows, has_two_ids),
+          std::ranges::count_if(preview.rows, has_two_fields)};
+}
+
+std::string describe_delimiter(char delimiter) {
+  if (delimiter == '\t') return "tab";
+  if (delimiter == whitespace_delimiter) return "space";
+  return delimiter == double_colon_delimiter ? "'::'" : fmt::format("'{}'", delimiter);
+}
+
+// "1,2,7;3;4" holds the IDs 1 and 2, or 3 and 4. Tabs also count as whitespace, with the same IDs.
+absl::Status check_distinct_score(const RowReader& reader, const Preview& best,
+                                  const Preview& other) {
+  const auto row = std::ranges::find_if(best.rows, has_two_ids);
+  if (row == best.rows.end() || score_delimiter(other) != score_delimiter(best)) {
+    return absl::OkStatus();
+  }
+  const auto other_row = std::ranges::find_if(other.rows, has_two_ids);
+  const std::vector<std::string_view> ids = list_ids(*row);
+  if (std::equal(ids.begin(), ids.begin() + 2, list_ids(*other_row).begin()))
+    return absl::OkStatus();
+  return reader.create_error(
+      row->line_number,
+      fmt::format("the delimiter could be {} or {}, which give different IDs; pass --delimiter",
+                  describe_delimiter(best.dialect.delimiter),
+                  describe_delimiter(other.dialect.delimiter)));
+}
+
+Preview detect_delimiter(RowReader& reader, Dialect dialect, std::string_view delimiters) {
+  std::vector<Preview> previews;
   Preview best;
   std::pair<ptrdiff_t, ptrdiff_t> best_score{-1, -1};
   absl::Status first_error;
-  for (const char delimiter : {'\t', ';', '|', ',', double_colon_delimiter, whitespace_delimiter}) {
+  for (const char delimiter : delimiters) {
     dialect.delimiter = delimiter;
-    Preview preview = read_preview(reader, dialect);
+    const Preview& preview = previews.emplace_back(read_preview(reader, dialect));
     first_error.Update(preview.status);
-    const std::pair score(std::ranges::count_if(preview.rows, has_two_ids),
-                          std::ranges::count_if(preview.rows, has_two_fields));
+    const auto score = score_delimiter(preview);
     // Titles contain spaces, so whitespace must win by its data rows.
     const bool is_tie = delimiter == whitespace_delimiter && score.first == best_score.first &&
                         best_score.second > 0;
     if (score > best_score && !is_tie) {
       best_score = score;
-      best = std::move(preview);
+      best = preview;
     }
   }
+  for (const Preview& other : previews)
+    best.status.Update(check_distinct_score(reader, best, other));
   // If every row is malformed, the best score belongs to a delimiter that the file does not use.
   if (best_score.first == 0 && !best.rows.empty() && resembles_data(best.rows.front()) &&
       !is_numeric(best.rows.front().fields.front())) {
@@ -96,13 +134,19 @@ Preview detect_delimiter(RowReader& reader, Dialect dialect) {
   return best;
 }
 
-Preview detect_dialect(RowReader& reader, std::optional<Quoting> quoting) {
-  if (quoting) return detect_delimiter(reader, {.quoting = *quoting, .is_quoting_assumed = false});
-  Preview preview = detect_delimiter(reader, {});
+Preview detect_dialect(RowReader& reader, std::optional<Quoting> quoting,
+                       std::optional<char> delimiter) {
+  const std::string delimiters =
+      delimiter ? std::string{*delimiter}
+                : std::string{'\t', ';', '|', ',', double_colon_delimiter, whitespace_delimiter};
+  if (quoting) {
+    return detect_delimiter(reader, {.quoting = *quoting, .is_quoting_assumed = false}, delimiters);
+  }
+  Preview preview = detect_delimiter(reader, {}, delimiters);
   if (preview.status.ok() || reader.get_preview().find("\\\"") == std::string_view::npos) {
     return preview;
   }
-  Preview escaped_preview = detect_delimiter(reader, {.quoting = Quoting::Backslash});
+  Preview escaped_preview = detect_delimiter(reader, {.quoting = Quoting::Backslash}, delimiters);
   return escaped_preview.status.ok() ? escaped_preview : preview;
 }
 
@@ -300,9 +344,10 @@ std::vector<std::string_view> TableSample::get_values(size_t column_index) const
   return values;
 }
 
-absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting) {
+absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting,
+                                         std::optional<char> delimiter) {
   if (std::optional<TableSample> sample = sample_postgres_dump(reader)) return *std::move(sample);
-  const Preview preview = detect_dialect(reader, quoting);
+  const Preview preview = detect_dialect(reader, quoting, delimiter);
   RETURN_IF_ERROR(preview.status);
   const Rows& rows = preview.rows;
   TableSample sample = create_sample(preview, detect_format(reader, rows));
@@ -328,6 +373,10 @@ absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quotin
   sample.header = has_numbered_header ? rows.front().fields : find_header(preamble, sample);
   if (!sample.header.empty()) sample.column_count = count_used_fields(sample.header);
   sample.column_count = std::max<size_t>(sample.column_count, 2);
+  if (sample.dialect.delimiter == double_colon_delimiter && sample.column_count == 4 &&
+      sample.header.empty()) {
+    sample.format = FileFormat::MovieLens;
+  }
   return sample;
 }
 

@@ -22,7 +22,7 @@ struct SampleRow {
 };
 
 // A format that the first lines of a file identify.
-enum class FileFormat : uint8_t { Unknown, Export, Konect, MatrixMarket, PostgresDump };
+enum class FileFormat : uint8_t { Unknown, Export, Konect, MatrixMarket, MovieLens, PostgresDump };
 
 // The beginning of a file.
 struct TableSample {
@@ -41,8 +41,10 @@ struct TableSample {
   std::vector<std::string_view> get_values(size_t column_index) const;
 };
 
-// `reader` must be in preview mode, and stays in it. `quoting` is detected if it is absent.
-absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting);
+// `reader` must be in preview mode, and stays in it. `quoting` and `delimiter` are detected if
+// absent.
+absl::StatusOr<TableSample> sample_table(RowReader& reader, std::optional<Quoting> quoting,
+                                         std::optional<char> delimiter);
 
 // Returns the format that `comment` announces, or Unknown.
 FileFormat parse_banner(const SampleRow& comment);
