@@ -3,13 +3,17 @@
 #include <fmt/format.h>
 
 #include <csignal>
+#include <filesystem>
+#include <fstream>
 #include <map>
+#include <nlohmann/json.hpp>
 #include <thread>
 
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/local_node.h"
 #include "cli/operator_commands.h"
+#include "runtime/system_runtime.h"
 #include "server/host.h"
 #include "server/memory_budget.h"
 
@@ -47,6 +51,8 @@ struct LocalClusterOptions {
   }
 };
 
+bool is_running(const LocalNode& node) { return node.find_process().has_value(); }
+
 // Returns false if `is_done` is still false after `timeout`.
 bool wait_until(Duration timeout, const std::function<bool()>& is_done) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
@@ -55,6 +61,47 @@ bool wait_until(Duration timeout, const std::function<bool()>& is_done) {
     std::this_thread::sleep_for(25ms);
   }
   return true;
+}
+
+// The options that a later `up` reuses. The number of nodes follows from their files.
+void visit_saved_options(LocalClusterOptions& options, auto visit) {
+  visit("base-port", options.base_port);
+  visit("threads", options.thread_count);
+  visit("memory-mib", options.memory_mib);
+  visit("config", options.config_path);
+  visit("pin-cpus", options.pins_cpus);
+  visit("first-cpu", options.first_cpu_index);
+}
+
+std::string get_saved_options_path(const LocalClusterOptions& options) {
+  return options.directory + "/options.json";
+}
+
+absl::Status save_options(LocalClusterOptions options) {
+  nlohmann::ordered_json saved;
+  visit_saved_options(options, [&](const char* name, const auto& value) { saved[name] = value; });
+  return get_system_file_system().write_file(get_saved_options_path(options), saved.dump(2) + "\n");
+}
+
+// Sets each option that `command` lacks to its saved value.
+absl::Status load_saved_options(const CLI::App& command, LocalClusterOptions& options) {
+  const std::string path = get_saved_options_path(options);
+  try {
+    const auto saved = nlohmann::json::parse(std::ifstream(path));
+    visit_saved_options(options, [&](const std::string& name, auto& value) {
+      if (command.count("--" + name) == 0) value = saved.value(name, value);
+    });
+    const size_t base_port = saved.value("base-port", options.base_port);
+    if (base_port == options.base_port ||
+        std::ranges::none_of(list_local_nodes(options.directory), is_running)) {
+      return absl::OkStatus();
+    }
+    return absl::FailedPreconditionError(fmt::format(
+        "--base-port must be {} while nodes of {} run, got {}; run `cluster down` first", base_port,
+        options.directory, options.base_port));
+  } catch (const nlohmann::json::exception& error) {
+    return absl::InvalidArgumentError(fmt::format("{}: {}", path, error.what()));
+  }
 }
 
 absl::Status resolve_options(LocalClusterOptions& options) {
@@ -144,19 +191,6 @@ absl::Status wait_for_nodes(const LocalClusterOptions& options,
   return absl::OkStatus();
 }
 
-// A new cluster would answer as if the edges of the previous one had never existed.
-absl::Status check_no_retired_store(const LocalClusterOptions& options) {
-  for (const LocalNode& node : list_local_nodes(options.directory)) {
-    if (const auto path = node.find_retired_store()) {
-      return absl::DataLossError(fmt::format(
-          "no node has a usable store; {} gives the cause, and {} holds the old files. To start an "
-          "empty cluster, move the retired stores away or choose another --dir",
-          node.get_log_path(), *path));
-    }
-  }
-  return absl::OkStatus();
-}
-
 // Waits until each node either serves or reports that it is decommissioned.
 absl::StatusOr<size_t> count_serving_nodes(const LocalClusterOptions& options) {
   size_t serving_count = 0;
@@ -176,7 +210,6 @@ absl::StatusOr<size_t> wait_until_serving(const LocalClusterOptions& options) {
     return true;
   }));
   if (!is_initialized) {
-    RETURN_IF_ERROR(check_no_retired_store(options));
     initialize_cluster(options.get_client_options(0), options.replica_count, start_timeout);
   }
   client::Client client(options.get_client_options(0));
@@ -193,7 +226,6 @@ absl::StatusOr<size_t> wait_until_serving(const LocalClusterOptions& options) {
 }
 
 absl::Status stop_nodes(const std::vector<LocalNode>& nodes) {
-  const auto is_running = [](const LocalNode& node) { return node.find_process().has_value(); };
   for (const int signal_number : {SIGTERM, SIGKILL}) {
     for (const LocalNode& node : nodes) {
       if (const auto pid = node.find_process()) kill(*pid, signal_number);
@@ -216,14 +248,23 @@ absl::Status start_missing_nodes(const LocalClusterOptions& options,
   return absl::OkStatus();
 }
 
-absl::Status start_cluster(LocalClusterOptions options) {
+absl::Status start_cluster(const CLI::App& command, LocalClusterOptions options) {
   RETURN_IF_ERROR(server::lock_directory(options.directory));
   RETURN_IF_ERROR(restore_pid_files(options.directory));
+  if (!options.config_path.empty()) {
+    options.config_path = std::filesystem::absolute(options.config_path);
+  }
+  const bool has_saved_options = std::filesystem::exists(get_saved_options_path(options));
+  if (has_saved_options) RETURN_IF_ERROR(load_saved_options(command, options));
+  const LocalClusterOptions requested_options = options;  // Its defaults follow the node count.
   RETURN_IF_ERROR(resolve_options(options));
+  // Nodes outlive an interrupted command, but options that fail must not replace working ones.
+  if (!has_saved_options) RETURN_IF_ERROR(save_options(requested_options));
   std::vector<LocalNode> started_nodes;
   absl::Cleanup stop_after_failure = [&] { stop_nodes(started_nodes).IgnoreError(); };
   RETURN_IF_ERROR(start_missing_nodes(options, started_nodes));
   ASSIGN_OR_RETURN(const size_t serving_count, wait_until_serving(options));
+  RETURN_IF_ERROR(save_options(requested_options));
   std::move(stop_after_failure).Cancel();
   fmt::print("{} nodes are serving on 127.0.0.1, ports {} to {}.\nDashboard: http://{}/\n",
              serving_count, options.base_port, options.base_port + options.node_count - 1,
@@ -237,9 +278,12 @@ void add_local_cluster_commands(CLI::App& app) {
   const auto options = std::make_shared<LocalClusterOptions>();
   CLI::App& group =
       *app.add_subcommand("cluster", "Run a cluster on this machine")->require_subcommand(1);
-  CLI::App& up = add_command(group, "up", "Start the nodes, keeping any existing data",
-                             [options] { return start_cluster(*options); });
-  up.add_option("--dir", options->directory, "Directory of the nodes' data and logs")->required();
+  CLI::App& up = add_command(
+      group, "up", "Start the nodes, keeping their data and earlier options",
+      [options, &group] { return start_cluster(*group.get_subcommand("up"), *options); });
+  up.add_option("--dir", options->directory, "Directory of the nodes' data and logs")
+      ->required()
+      ->check(require_local_path());
   up.add_option("--nodes", options->node_count, "Number of nodes (default: as before, or 3)")
       ->check(CLI::Range(size_t{1}, max_local_node_count));
   up.add_option("--base-port", options->base_port,
@@ -256,8 +300,8 @@ void add_local_cluster_commands(CLI::App& app) {
       ->check(CLI::IsMember({1, 3, 5}));
   up.add_option("--config", options->config_path, "TOML file of tuning options for every node")
       ->check(CLI::ExistingFile);
-  auto* pin =
-      up.add_flag("--pin-cpus", options->pins_cpus, "Give each node --threads CPUs of its own");
+  auto* pin = up.add_flag("--pin-cpus,!--no-pin-cpus", options->pins_cpus,
+                          "Give each node --threads CPUs of its own");
   up.add_option("--first-cpu", options->first_cpu_index, "Number of available CPUs to skip")
       ->needs(pin);
 

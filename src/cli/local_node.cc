@@ -12,8 +12,6 @@
 #include <fstream>
 #include <future>
 
-#include "cluster/data_directory.h"
-
 namespace hivegraph::cli {
 namespace {
 
@@ -72,15 +70,6 @@ std::string LocalNode::read_last_log_line() const {
   std::string last_line;
   for (std::string line; std::getline(log, line);) last_line = line;
   return last_line;
-}
-
-std::optional<std::string> LocalNode::find_retired_store() const {
-  for (const auto& entry : std::filesystem::directory_iterator(data_directory_)) {
-    if (cluster::is_retired_store_name(entry.path().filename().string())) {
-      return entry.path().string();
-    }
-  }
-  return std::nullopt;
 }
 
 std::optional<pid_t> LocalNode::find_process() const {

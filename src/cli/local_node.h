@@ -24,8 +24,6 @@ class LocalNode {
   }
   std::string get_log_path() const { return data_directory_ + ".log"; }
   std::string read_last_log_line() const;
-  // Returns the path of a damaged or outdated store that the node has replaced by an empty one.
-  std::optional<std::string> find_retired_store() const;
 
   // Returns nullopt unless the recorded process still runs this node.
   std::optional<pid_t> find_process() const;

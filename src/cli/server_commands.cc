@@ -17,7 +17,12 @@ void add_node_options(CLI::App& command, ServerOptions& options) {
   const auto add_address = [&](const char* name, std::string& address, const char* description) {
     command.add_option(name, address, description)->type_name("HOST:PORT")->capture_default_str();
   };
-  command.add_option("--data-dir", node.data_directory, "Directory of the node's data (required)");
+  command.add_option("--data-dir", node.data_directory, "Directory of the node's data (required)")
+      ->check(require_local_path());
+  command
+      .add_option("--accept-mount-point", node.accepted_mount_point,
+                  "Let an empty store on this mount replace a member that had another one")
+      ->type_name("PATH");
   command.add_flag(
       "--require-store", options.requires_store,
       "Exit if --data-dir has no subdirectory `store`, as when its disk is not mounted");
@@ -155,7 +160,9 @@ void add_user_command(CLI::App& app) {
   });
   command.add_option("name", options->name, "Name of the user")->required();
   command.add_option("--role", options->role, "read, write or admin")->required();
-  command.add_option("--users-file", options->users_path, "Created if missing")->required();
+  command.add_option("--users-file", options->users_path, "Created if missing")
+      ->required()
+      ->check(require_local_path());
   command.add_option("--password-file", options->password_path, "Holds the password")->required();
 }
 

@@ -113,6 +113,9 @@ class Administration {
   // On success, this reactor's view includes every name created before the call. Use it after a
   // failed lookup. Concurrent calls share one read of the metadata shard. Completes within 4 s.
   virtual void refresh_view(StatusCallback on_done) = 0;
+
+  // The error message of a node without a cluster. It recommends `init` only if that hides no data.
+  virtual std::string describe_missing_cluster() const = 0;
 };
 
 }  // namespace hivegraph::cluster

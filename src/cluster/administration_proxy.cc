@@ -57,6 +57,9 @@ class AdministrationProxy final : public Administration {
   void refresh_view(StatusCallback on_done) override {
     start_operation(administrator_.refresh_view(), std::move(on_done));
   }
+  std::string describe_missing_cluster() const override {
+    return administrator_.describe_missing_cluster();
+  }
 
  private:
   template <typename Result>
@@ -70,7 +73,7 @@ class AdministrationProxy final : public Administration {
   template <typename Result>
   Task<Result> require_membership(Task<Result> operation) {
     if (administrator_.is_member()) co_return co_await operation;
-    co_return absl::FailedPreconditionError("the cluster is not initialized; run `hivegraph init`");
+    co_return absl::FailedPreconditionError(describe_missing_cluster());
   }
 
   template <typename Result>

@@ -40,6 +40,7 @@ class Administrator {
   StatusTask refresh_view();
 
   bool is_member() const { return cache_.is_member(); }
+  std::string describe_missing_cluster() const { return discovery_.describe_missing_cluster(); }
 
  private:
   StatusTask wait_until_available();

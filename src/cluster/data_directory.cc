@@ -213,6 +213,16 @@ absl::StatusOr<std::vector<std::string>> DataDirectory::list_retired_stores() co
   return paths;
 }
 
+std::string DataDirectory::describe_missing_cluster() const {
+  if (!has_retired_stores_) return "a new cluster needs `hivegraph init`";
+  return fmt::format(
+      "{}/{}* holds the data of an earlier one. Start a member of that cluster or, if no node has "
+      "a "
+      "usable store, run `hivegraph shard recover`. To start without the data, move those "
+      "directories away and restart the node",
+      path_, retired_store_prefix);
+}
+
 absl::Status DataDirectory::retire_store() {
   ASSIGN_OR_RETURN(const auto file_names, file_system_.list_directory(store_path_));
   if (contains(file_names, fork_file_name)) {

@@ -78,6 +78,8 @@ class DataDirectory {
   NodeId get_node_id() const { return identity_.node; }
   NodeId get_predecessor() const { return identity_.predecessor; }
   bool has_retired_stores() const { return has_retired_stores_; }  // As of open_store().
+  // For a node without a cluster: names the subcommand that gives it one without hiding any data.
+  std::string describe_missing_cluster() const;
 
   std::string get_path(std::string_view name) const;
   std::string get_engine_path() const { return get_path("engine"); }

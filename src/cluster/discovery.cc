@@ -55,9 +55,20 @@ std::string Discovery::describe_missing_metadata() const {
       context_.self.client_address, node_files_.directory.get_path(metadata_file_name));
 }
 
+std::string Discovery::describe_missing_cluster() const {
+  if (has_log_records()) return describe_missing_metadata();
+  return fmt::format("node {} has not joined a cluster; {}", context_.self.client_address,
+                     node_files_.directory.describe_missing_cluster());
+}
+
+// A new cluster would answer as if that data had never existed.
+bool Discovery::holds_earlier_data() const {
+  return has_log_records() || node_files_.directory.has_retired_stores();
+}
+
 StatusTask Discovery::find_cluster() {
-  if (has_log_records()) {
-    log_warning("{}", describe_missing_metadata());
+  if (holds_earlier_data()) {
+    log_warning("{}", describe_missing_cluster());
   } else {
     log_info("waiting for `init` or for a member of a cluster at a join address");
   }
@@ -139,12 +150,12 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
   if (request.peer_address.empty() && !std::exchange(was_contacted_by_member_, true)) {
     log_warning(
         "a running cluster has had a member at this peer address. To replace that member, "
-        "--join must list a running one; otherwise `init` creates a new cluster");
+        "--join must list a running one");
   }
   if (!request.peer_address.empty() && known_addresses_.size() < max_known_address_count)
     known_addresses_.insert(request.peer_address);
   if (request.token != 0) {
-    if (has_log_records()) co_return absl::DataLossError(describe_missing_metadata());
+    if (holds_earlier_data()) co_return absl::DataLossError(describe_missing_cluster());
     token_ = request.token;
     response.known_addresses.assign(known_addresses_.begin(), known_addresses_.end());
     response.accepted_proposal = proposal_;

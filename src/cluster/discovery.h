@@ -70,12 +70,15 @@ class Discovery {
 
   // Exchanges addresses and cluster IDs. A node without a cluster joins one that it finds at a join
   // address, or whose proposal it accepted. A member invites the contacted node if
-  // it is among `invitees`. With a `token`, returns DataLoss if that node has data but has lost
-  // its metadata.
+  // it is among `invitees`. With a `token`, returns DataLoss if that node holds the data of an
+  // earlier cluster: a store that has lost its metadata, or a retired one.
   ResultTask<DiscoveryResponse> contact_address(std::string address, uint64_t token = 0,
                                                 Invitees invitees = Invitees::EmptyReplacements);
   // Makes `node` join the cluster, unless it has one. The cluster's proposal must have been chosen.
   StatusTask announce_cluster(NodeId node, rpc::ClusterId cluster_id);
+
+  // Says what an operator should do about a node without a cluster. Thread-safe.
+  std::string describe_missing_cluster() const;
 
  private:
   ResultTask<DiscoveryResponse> serve_discovery(NodeId source, DiscoveryRequest request);
@@ -86,6 +89,7 @@ class Discovery {
   bool has_proposal_for(rpc::ClusterId cluster_id) const;
   // Only a member writes to its log, so a node that has a log but no cluster has lost its metadata.
   bool has_log_records() const;
+  bool holds_earlier_data() const;
   std::string describe_missing_metadata() const;
 
   NodeContext& context_;

@@ -257,7 +257,8 @@ class ClusterNode final : public Node {
                     .failure_domain = options_.failure_domain,
                     .reactor_count = static_cast<uint32_t>(runtime_.get_reactor_count()),
                     .predecessor = directory_.get_predecessor(),
-                    .supported_versions = options_.supported_versions};
+                    .supported_versions = options_.supported_versions,
+                    .store_mount = options_.store_mount};
     self.join_fingerprint = compute_join_fingerprint(options_.join_addresses, self.peer_address);
     Executor& executor = runtime_.create_executor("metadata", 1, Runtime::JobPriority::Foreground);
     // NOLINTNEXTLINE(modernize-make-unique): a NodeContext cannot be moved.

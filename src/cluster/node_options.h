@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "cluster/node_record.h"
 #include "kv/store_options.h"
 #include "rpc/cluster_version.h"
 #include "storage/engine.h"
@@ -33,6 +34,9 @@ using SharedChange = std::shared_ptr<const MetadataChange>;
 
 struct NodeOptions {
   std::string data_directory;
+  StoreMount store_mount;
+  // An empty store replaces a member only on that member's mount, or on this mount point.
+  std::string accepted_mount_point;
   // Equal for two processes only if their monotonic clocks have one origin. Empty if unknown.
   std::string boot_id;
 

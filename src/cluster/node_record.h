@@ -16,6 +16,16 @@ enum class NodeState : uint8_t {
   Removed,          // Decommissioned, or superseded by a new identity at its peer address.
 };
 
+// The mount that holds a store. See journal/missing-mounts.md.
+struct StoreMount {
+  std::string mount_point;  // Empty if it is unknown.
+  // How many levels below the root of its file system the mounted directory is. A container or a
+  // service sees the same bind mount with and without the host's disk, but at another depth.
+  uint32_t source_depth = 0;
+
+  bool operator==(const StoreMount&) const = default;
+};
+
 struct NodeRecord {
   NodeId id{};
   std::string peer_address;
@@ -30,6 +40,7 @@ struct NodeRecord {
   rpc::VersionRange supported_versions{.min_version = 1, .max_version = 1};
   uint64_t join_fingerprint = 0;  // See compute_join_fingerprint().
   bool is_disk_full = false;      // Its shards refuse the writes that add data.
+  StoreMount store_mount;
 
   // Whether `other` is an earlier identity of this node.
   bool replaces(const NodeRecord& other) const {

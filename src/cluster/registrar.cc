@@ -15,6 +15,24 @@ ResultTask<std::monostate> answer_ping(NodeId /*source*/, std::monostate request
   co_return request;
 }
 
+// A node that starts without its disk finds an empty directory, as it does on a new disk. Its
+// replicas would be rebuilt under the mount point, and hidden once the disk is mounted.
+absl::Status validate_store_mount(const NodeContext& context, const NodeRecord& replaced_node) {
+  const StoreMount& mount = context.self.store_mount;
+  const StoreMount& previous_mount = replaced_node.store_mount;
+  if (mount == previous_mount || mount.mount_point.empty() || previous_mount.mount_point.empty() ||
+      replaced_node.id == context.self.predecessor ||
+      mount.mount_point == context.options.accepted_mount_point) {
+    return absl::OkStatus();
+  }
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} had its store on the file system at {}, but --data-dir {} is on another one, at {}, "
+      "and lacks that store. Mount the node's disk; to rebuild the node here instead, pass "
+      "--accept-mount-point {}",
+      replaced_node.client_address, previous_mount.mount_point, context.options.data_directory,
+      mount.mount_point, mount.mount_point));
+}
+
 }  // namespace
 
 Registrar::Registrar(NodeContext& context, PeerClient& peer_client, MetadataCache& cache,
@@ -36,6 +54,12 @@ StatusTask Registrar::register_node() {
     if (record->peer_address != context_.self.peer_address) identify_join_addresses();
   }
   update.replaceable_nodes = cache_.get_metadata().list_replaced_nodes(context_.self);
+  for (const NodeId id : *update.replaceable_nodes) {
+    const absl::Status status = validate_store_mount(context_, *cache_.get_view()->find_node(id));
+    if (status.ok()) continue;
+    context_.runtime.request_stop(status);
+    co_return status;
+  }
   if (!update.replaceable_nodes->empty()) {
     CO_RETURN_IF_ERROR(co_await confirm_replacement(*update.replaceable_nodes));
   }

@@ -1,9 +1,13 @@
 #include "server/missing_disk_check.h"
 
+#include <absl/strings/escaping.h>
 #include <mntent.h>
 
 #include <filesystem>
+#include <fstream>
+#include <map>
 #include <memory>
+#include <sstream>
 #include <vector>
 
 #include "base/containers.h"
@@ -56,6 +60,35 @@ absl::Status check_for_missing_disk(const std::string& directory, bool requires_
     }
   }
   return absl::OkStatus();
+}
+
+cluster::StoreMount find_store_mount(const std::string& directory,
+                                     const std::string& mount_info_path) {
+  const std::string path = normalize_directory(directory);
+  std::ifstream mount_info(mount_info_path);
+  // A line starts with the mount's ID, its parent's ID, the device, the mounted directory and the
+  // mount point; see proc_pid_mountinfo(5). The walk from the root enters only a child of the
+  // current mount, so it skips the mounts that others hide.
+  struct Entry {
+    std::string id, parent_id, device, source, mount_point;
+  };
+  std::multimap<size_t, Entry> entries;  // By the length of the mount point.
+  for (std::string line; std::getline(mount_info, line);) {
+    Entry entry;
+    std::istringstream(line) >> entry.id >> entry.parent_id >> entry.device >> entry.source >>
+        entry.mount_point;
+    absl::CUnescape(std::string(entry.mount_point), &entry.mount_point);
+    if (path.starts_with((std::filesystem::path(entry.mount_point) / "").string())) {
+      entries.emplace(entry.mount_point.size(), entry);
+    }
+  }
+  const Entry* current = nullptr;
+  for (const auto& [length, entry] : entries) {
+    if (!current || entry.parent_id == current->id) current = &entry;
+  }
+  if (!current) return {};
+  const auto depth = current->source == "/" ? 0 : std::ranges::count(current->source, '/');
+  return {current->mount_point, static_cast<uint32_t>(depth)};
 }
 
 }  // namespace hivegraph::server

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "cluster/node_record.h"
 
 namespace hivegraph::server {
 
@@ -17,5 +18,10 @@ struct MountTables {
 // set or a configured file system at or above it is not mounted. Changes nothing. Blocks.
 absl::Status check_for_missing_disk(const std::string& directory, bool requires_store,
                                     const MountTables& tables = {});
+
+// Returns the mount that holds `directory`, or would hold it if it were created. The result is
+// empty if `mount_info_path` lists none. Blocks.
+cluster::StoreMount find_store_mount(const std::string& directory,
+                                     const std::string& mount_info_path = "/proc/self/mountinfo");
 
 }  // namespace hivegraph::server

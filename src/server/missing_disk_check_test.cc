@@ -50,5 +50,24 @@ TEST_F(MissingDiskTest, AcceptsAnExistingStoreAndADirectoryOnAnotherDisk) {
   EXPECT_EQ(check_directory("/disk"), absl::OkStatus());
 }
 
+TEST_F(MissingDiskTest, FindsTheVisibleMountOfADirectory) {
+  const std::string table_path = root_ + "/mountinfo";
+  std::ofstream(table_path) << fmt::format(
+      "2 1 8:1 / {0}/disk/hidden rw - ext4 /dev/vda rw\n"
+      "1 0 8:0 / / rw - ext4 /dev/root rw\n"
+      "3 1 8:2 / {0}/disk rw - ext4 /dev/vdb rw\n"
+      "4 1 8:0 /mnt/data {0}/bind\\040mount rw - ext4 /dev/root rw\n"
+      "5 4 8:3 /data {0}/bind\\040mount rw - ext4 /dev/vdc rw\n",
+      root_);
+  const auto find_mount = [&](const char* path) {
+    return find_store_mount(root_ + path, table_path);
+  };
+  EXPECT_EQ(find_mount("/disk"), (cluster::StoreMount{root_ + "/disk", 0}));
+  EXPECT_EQ(find_mount("/disk/hidden/data"), (cluster::StoreMount{root_ + "/disk", 0}));
+  EXPECT_EQ(find_mount("/disk2"), (cluster::StoreMount{"/", 0}));
+  EXPECT_EQ(find_mount("/bind mount/data"), (cluster::StoreMount{root_ + "/bind mount", 1}));
+  EXPECT_EQ(find_store_mount(root_, root_ + "/absent"), cluster::StoreMount());
+}
+
 }  // namespace
 }  // namespace hivegraph::server

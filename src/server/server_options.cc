@@ -120,6 +120,7 @@ absl::Status resolve_options(ServerOptions& options) {
   RETURN_IF_ERROR(resolve_resources(options));
   RETURN_IF_ERROR(read_credentials(options));
   RETURN_IF_ERROR(check_for_missing_disk(options.node.data_directory, options.requires_store));
+  options.node.store_mount = find_store_mount(options.node.data_directory);
   return resolve_addresses(options);
 }
 

@@ -214,12 +214,6 @@ def remounted_cluster(start_cluster):
     return cluster
 
 
-@expect_known_issue("without /etc/fstab or --require-store, a missing mount looks like a new disk")
-def test_cluster_serves_after_missing_disks_are_mounted_together(remounted_cluster):
-    with detect_known_issue(TimeoutError):
-        wait_until(lambda: read_key(remounted_cluster) == b"new", "the key is served", 20)
-
-
 def test_missing_disks_can_be_mounted_in_turn(remounted_cluster):
     time.sleep(10)
     switch_directories(remounted_cluster.nodes, hidden_suffix=".disk", visible_suffix=".root")

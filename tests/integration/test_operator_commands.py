@@ -1,6 +1,7 @@
 """The subcommands server, init, cluster, status, node and shard."""
 
 import json
+from pathlib import Path
 
 import pytest
 import redis
@@ -46,6 +47,47 @@ def test_local_cluster_keeps_its_data_and_detects_a_port_conflict(
     assert scan_list(redis.Redis(HOST, base_port), "IN", 2) == [b"1"]
 
 
+def test_local_cluster_restarts_a_node_with_its_earlier_options(cluster_directory, base_port):
+    def read_arguments():
+        process_id = int((cluster_directory / "node1.pid").read_text())
+        return Path(f"/proc/{process_id}/cmdline").read_text().split("\0")
+
+    config_path = cluster_directory.with_name("tuning.toml")
+    config_path.write_text("split-size-mib = 32\n")
+    start_local_cluster(cluster_directory, base_port, "--config", config_path)
+    expected_arguments = read_arguments()
+    stop_local_cluster(cluster_directory)
+    run_hivegraph("cluster", "up", "--dir", cluster_directory)
+    assert read_arguments() == expected_arguments
+
+    result = start_local_cluster(cluster_directory, base_port + 1, check=False)
+    assert f"--base-port must be {base_port} while nodes" in result.stderr
+    run_hivegraph("cluster", "up", "--dir", cluster_directory, "--memory-mib", 200)
+    stop_local_cluster(cluster_directory)
+    run_hivegraph("cluster", "up", "--dir", cluster_directory)
+    assert {"--memory-mib=200", f"--listen={HOST}:{base_port + 1}"} <= set(read_arguments())
+
+
+def test_init_is_refused_beside_retired_stores(cluster):
+    cluster.connect().execute_command("KV.PUT", "key", "value")
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        (node.data_directory / "store/invalid").write_text("damaged by the test")
+        node.start()
+
+    for subcommand in ("init", "status"):
+        result = cluster.run(subcommand, check=False)
+        assert result.returncode == 1
+        assert "hivegraph shard recover" in result.stderr
+        assert "hivegraph init" not in result.stderr
+    with pytest.raises(redis.ResponseError, match="hivegraph shard recover"):
+        cluster.connect().execute_command("KV.GET", "key")
+    cluster.run("shard", "recover", "--accept-data-loss")
+    cluster.wait_until_healthy()
+    assert cluster.connect().execute_command("KV.GET", "key") == b"value"
+
+
 @pytest.mark.parametrize("pattern", ["node0*", "*.pid"])
 def test_local_cluster_stops_nodes_whose_files_are_gone(
     tmp_path, cluster_directory, base_port, pattern
@@ -81,7 +123,7 @@ def test_local_cluster_is_not_initialized_over_damaged_stores(cluster_directory,
     (cluster_directory / "node0/store/engine/CURRENT").write_text("damaged")
     result = start_local_cluster(cluster_directory, base_port, check=False)
     assert result.returncode == 1
-    assert "node0/retired-1 holds the old files" in result.stderr
+    assert "node0/retired-* holds the data" in result.stderr
 
 
 def test_local_cluster_rebuilds_the_metadata_files_of_all_nodes(cluster_directory, base_port):

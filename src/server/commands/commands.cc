@@ -72,7 +72,7 @@ const CommandTable& get_command_table() {
 bool require_cluster(Request& request) {
   if (request.get_services().get_view().cluster_id != 0) return true;
   request.fail(ErrorKind::Unavailable,
-               "this node has not joined a cluster; a new cluster needs `hivegraph init`");
+               request.get_services().get_administration().describe_missing_cluster());
   return false;
 }
 
