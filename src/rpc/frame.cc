@@ -26,14 +26,15 @@ absl::StatusOr<FrameParseResult> parse_frame(std::string_view input) {
   if (compute_checksum(input) != header.checksum) {
     return absl::DataLossError(fmt::format("checksum mismatch in a frame of {} bytes", size_bytes));
   }
-  return FrameParseResult{Frame{header.stamp, input.substr(sizeof(FrameHeader))}, size_bytes};
+  return FrameParseResult{Frame{header.stamp, header.timestamps, input.substr(sizeof(FrameHeader))},
+                          size_bytes};
 }
 
-void FrameWriter::close_frame(const SenderStamp& stamp) {
+void FrameWriter::close_frame(const SenderStamp& stamp, LinkTimestamps timestamps) {
   const size_t offset = std::exchange(frame_limit_, 0) - target_frame_size_bytes;
   const auto body_size_bytes = static_cast<uint32_t>(buffer_.size() - offset - sizeof(FrameHeader));
   char* frame = buffer_.data() + offset;
-  store_value(frame, FrameHeader{0, body_size_bytes, ~body_size_bytes, stamp});
+  store_value(frame, FrameHeader{0, body_size_bytes, ~body_size_bytes, stamp, timestamps});
   store_value(frame, compute_checksum(buffer_.view().substr(offset)));
 }
 

@@ -16,12 +16,20 @@ struct SenderStamp {
   uint64_t log_position = 0;  // Covers every acknowledgment in the frame.
 };
 
+// Lets a node measure the round trip of a link with its own clock. Zero means absent.
+struct LinkTimestamps {
+  uint32_t send_time_us = 0;
+  // The `send_time_us` of the last frame in the other direction, plus the time since its arrival.
+  uint32_t echo_time_us = 0;
+};
+
 struct FrameHeader {
   uint64_t checksum = 0;  // XXH3 of the rest of the frame.
   uint32_t body_size_bytes = 0;
   // Lets a receiver reject a damaged size without waiting for that many bytes.
   uint32_t body_size_complement = 0;
   SenderStamp stamp;
+  LinkTimestamps timestamps;
 };
 
 enum class MessageKind : uint8_t {
@@ -52,6 +60,7 @@ inline constexpr size_t max_frame_body_size_bytes =
 
 struct Frame {
   SenderStamp stamp;
+  LinkTimestamps timestamps;
   std::string_view body;
 };
 
@@ -88,7 +97,7 @@ class FrameWriter {
   }
 
   void append_bytes(std::string_view bytes) { buffer_.append(bytes); }
-  void close_frame(const SenderStamp& stamp);
+  void close_frame(const SenderStamp& stamp, LinkTimestamps timestamps = {});
 
   // No frame may be open. The caller may take the content.
   ByteBuffer& get_frames() { return buffer_; }

@@ -96,7 +96,7 @@ void PeerManager::identify_peer(const std::string& address,
 void PeerManager::set_peer_address(NodeId node, std::string address) {
   Peer& peer = get_peer(node);
   peer.configured_address = std::move(address);
-  known_peer_count_.set_value(peers_.size());
+  link_assignment_.add_node(node);
   if (is_needed(peer)) connect_peer(peer);
 }
 
@@ -107,6 +107,7 @@ void PeerManager::forget_peer(NodeId node) {
     entry->second.learned_address.clear();
     reset_peer(node, absl::UnavailableError("it was removed"));
   }
+  link_assignment_.remove_node(node);
   local_.erase_peer_record(node);
 }
 

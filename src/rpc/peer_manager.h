@@ -8,6 +8,7 @@
 #include <string>
 
 #include "rpc/history_checker.h"
+#include "rpc/link_assignment.h"
 #include "rpc/session.h"
 
 namespace hivegraph::rpc {
@@ -19,7 +20,7 @@ struct PeerState {
 };
 
 // Keeps at most one session with each peer and decides which peers are down. Every method except
-// post_task() and add_statistics() runs on the control reactor.
+// post_task(), add_statistics() and get_link_assignment() runs on the control reactor.
 class PeerManager {
  public:
   struct Handlers {
@@ -52,7 +53,7 @@ class PeerManager {
   void reset_peer(NodeId node, const absl::Status& reason);
 
   void add_statistics(TransportStatistics& statistics) const;
-  size_t get_known_peer_count() const { return known_peer_count_.get_value(); }
+  const LinkAssignment& get_link_assignment() const { return link_assignment_; }
 
  private:
   struct Peer {
@@ -116,6 +117,7 @@ class PeerManager {
   Reactor& reactor_;
   Handlers handlers_;
   HistoryChecker history_checker_{local_};
+  LinkAssignment link_assignment_{local_.get_options().node};
   std::map<NodeId, Peer> peers_;
   // Those that a tick visits: get_peer() adds one, and a tick drops it if nothing is to be done.
   std::map<NodeId, Peer*> active_peers_;
@@ -129,7 +131,6 @@ class PeerManager {
   LogStallDetector stall_detector_;
   LogStallDetector disk_stall_detector_{10s};  // The sync of a table takes longer than the log's.
   SharedCounter peer_down_count_;
-  SharedCounter known_peer_count_;
   SharedCounter connected_peer_count_;
 };
 

@@ -1,6 +1,5 @@
 #include "rpc/reactor_endpoint.h"
 
-#include "base/mix_bits.h"
 #include "base/prefetch.h"
 #include "runtime/task.h"
 
@@ -11,6 +10,9 @@ namespace {
 // of local messages cannot starve the sockets.
 constexpr size_t max_early_delivery_count = 4;
 constexpr size_t prefetch_distance_bytes = 1536;
+// While a batch waits for its pacer, the reactor handles its events in groups at this interval. A
+// wake-up for each one would cost more CPU time than the event, and give no shorter latency.
+constexpr Duration paced_iteration_duration = 200us;
 constexpr Duration reconnect_demand_interval = 1s;
 // A message sent this long before an idle session was closed cannot have been lost.
 constexpr Duration max_unconfirmed_send_age = 20s;
@@ -105,12 +107,11 @@ char* ReactorEndpoint::allocate_message(Address destination, MessageType type, s
   return allocate_payload(destination, type, MessageKind::OneWay, Channel::Default, size_bytes);
 }
 
-// Both nodes select the same link, so that each direction carries the other's TCP acknowledgments.
 size_t ReactorEndpoint::select_sender_index(NodeId node) const {
-  if (manager_.get_known_peer_count() <= local_.get_options().max_unaggregated_peer_count)
+  const LinkAssignment& assignment = manager_.get_link_assignment();
+  if (assignment.get_peer_count() <= local_.get_options().max_unaggregated_peer_count)
     return index_;
-  return mix_bits(static_cast<uint64_t>(node) ^ static_cast<uint64_t>(address_.node)) %
-         outbound_batches_.size();
+  return assignment.select_reactor_index(node, outbound_batches_.size());
 }
 
 char* ReactorEndpoint::allocate_aggregated_message(Peer& peer, MessageHeader header) {
@@ -155,6 +156,10 @@ char* ReactorEndpoint::allocate_payload(Address destination, MessageType type, M
   Peer& peer = get_peer(destination.node);
   Outbox& outbox = peer.outboxes[static_cast<size_t>(channel)];
   outbox.has_one_way_message |= kind == MessageKind::OneWay || kind == MessageKind::Aggregated;
+  if (type == urgent_message_type && peer.urgency != Urgency::Urgent) {
+    peer.urgency = Urgency::Urgent;
+    schedule_flush();
+  }
   FrameWriter& writer = outbox.writer;
   if (!writer.has_room() && !open_frame(peer, writer)) [[unlikely]] {
     dropped_payload_.reserve(size_bytes + 1);
@@ -224,32 +229,48 @@ void ReactorEndpoint::flush_output() {
     post_local_batch(index);
     post_outbound_batch(index);
   }
-  if (peers_to_flush_.empty()) return;
+  if (!peers_to_flush_.empty()) flush_due_peers();
+}
 
-  if (reactor_.get_time() < pacer_.get_next_send_time()) {
-    reactor_.extend_iteration(
-        std::min(pacer_.get_next_send_time() - reactor_.get_time(), SendPacer::max_poll_interval));
-    return pacing_timer_->schedule_at(pacer_.get_next_send_time());
-  }
+void ReactorEndpoint::flush_due_peers() {
+  const MonotonicTime now = reactor_.get_time();
   const SenderStamp stamp = local_.create_stamp(reactor_);
-  for (Peer* peer : peers_to_flush_) {
+  MonotonicTime next_send_time = MonotonicTime::max();
+  std::erase_if(peers_to_flush_, [&](Peer* peer) {
+    if (const MonotonicTime time = peer->pacer.get_next_send_time(peer->urgency); time > now) {
+      next_send_time = std::min(next_send_time, time);
+      return false;
+    }
     peer->is_flush_pending = false;
-    peer->last_send_time = reactor_.get_time();
+    peer->urgency = Urgency::Normal;
+    peer->last_send_time = now;
     for (size_t index = 0; index < channel_count; ++index) flush_outbox(*peer, index, stamp);
-  }
-  peers_to_flush_.clear();
+    return true;
+  });
+  if (peers_to_flush_.empty()) return pacing_timer_->cancel();
+  pacing_timer_->schedule_at(next_send_time);
+  reactor_.extend_iteration(std::min(next_send_time - now, paced_iteration_duration));
 }
 
 void ReactorEndpoint::flush_outbox(Peer& peer, size_t channel_index, const SenderStamp& stamp) {
   Outbox& outbox = peer.outboxes[channel_index];
   const size_t size_bytes = outbox.writer.get_size();
   if (size_bytes == 0) return;
-  if (outbox.writer.has_open_frame()) outbox.writer.close_frame(stamp);
+  const MonotonicTime now = reactor_.get_time();
+  // A transfer's backlog says nothing about the delay of the other channel.
+  const bool is_timed =
+      outbox.connection && static_cast<Channel>(channel_index) == Channel::Default;
+  if (outbox.writer.has_open_frame()) {
+    outbox.writer.close_frame(stamp,
+                              is_timed ? peer.pacer.create_timestamps(now) : LinkTimestamps{});
+  }
 
   if (outbox.connection) {
     if (!outbox.connection->write_frames(outbox.writer.get_frames())) return;
-    const MonotonicTime now = reactor_.get_time();
-    pacer_.record_batch(now, outbox.connection->get_round_trip_time(now));
+    // Requests that use a link within a zone also cross a longer one, or wait for others that do.
+    const Duration round_trip_time = outbox.connection->get_round_trip_time(now);
+    peer.pacer.record_batch(now, round_trip_time,
+                            longest_round_trip_.add_sample(now, round_trip_time) / 2);
     if (std::exchange(outbox.has_one_way_message, false)) outbox.connection->record_one_way_batch();
     sent_batch_count_.add_value(1);
     sent_size_bytes_.add_value(size_bytes);
@@ -349,7 +370,13 @@ void ReactorEndpoint::adopt_link(Link link) {
   Outbox& outbox = peer.outboxes[link.id.channel_index];
   const Origin origin{link.node, link.session_id, link.id.lane};
   Connection::Handlers handlers;
-  handlers.on_frame = [this, origin](const Frame& frame) { return receive_frame(origin, frame); };
+  handlers.on_frame = [this, origin, &peer](const Frame& frame) {
+    // The pacer measures the link on which this reactor sends.
+    if (origin.lane == address_.lane) {
+      peer.pacer.record_received_timestamps(reactor_.get_time(), frame.timestamps);
+    }
+    return receive_frame(origin, frame);
+  };
   handlers.on_writable = [this, &peer, &outbox] {
     if (outbox.writer.get_size() > 0) schedule_peer_flush(peer);
   };
@@ -467,6 +494,7 @@ void ReactorEndpoint::apply_peer_state(PeerState state) {
     peer.outboxes = {};
     peer.connections.clear();
     peer.sender_index.reset();
+    peer.pacer = {};
     peer.has_overflowed = false;
     if (!was_down) notify_listeners(state.node, PeerEvent::Down);
     calls_.fail_calls(state.node);

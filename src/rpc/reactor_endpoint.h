@@ -63,6 +63,8 @@ class ReactorEndpoint final : public Endpoint {
     PeerState state;
     // The reactor whose link carries this one's messages. It changes only after a loss.
     std::optional<size_t> sender_index;
+    SendPacer pacer;
+    Urgency urgency = Urgency::Normal;  // Of the unsent messages.
     bool is_flush_pending = false;
     bool has_overflowed = false;
     bool is_refusal_pending = false;
@@ -104,6 +106,7 @@ class ReactorEndpoint final : public Endpoint {
   void schedule_flush();
   void schedule_peer_flush(Peer& peer);
   void flush_output();
+  void flush_due_peers();
   void flush_outbox(Peer& peer, size_t channel_index, const SenderStamp& stamp);
 
   char* allocate_local_message(const Origin& origin, MessageHeader header);
@@ -133,7 +136,7 @@ class ReactorEndpoint final : public Endpoint {
   bool is_flush_scheduled_ = false;
   ByteBuffer dropped_payload_;
   std::unique_ptr<Timer> pacing_timer_;
-  SendPacer pacer_;
+  LongestRoundTrip longest_round_trip_;
 
   std::vector<ByteBuffer> local_batches_;     // By destination reactor.
   std::vector<ByteBuffer> outbound_batches_;  // By sending reactor.

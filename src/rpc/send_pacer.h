@@ -1,33 +1,61 @@
 #pragma once
 
-#include <algorithm>
+#include <cstdint>
 
 #include "base/types.h"
+#include "rpc/frame.h"
 
 namespace hivegraph::rpc {
 
-// Limits the rate at which one reactor sends batches. A reactor with spare time would otherwise
-// send ever smaller ones, until they queue in a network that is slower per packet than it is.
+enum class Urgency : uint8_t { Normal, Urgent };
+
+// Limits the rate of the batches on one link. A reactor with spare time would otherwise send ever
+// smaller ones, until they queue in a network that is slower per packet than it is.
 //
-// A batch costs a share of its link's round trip, so the interval between flushes grows with the
-// number of busy links and is negligible on a fast network. See journal/scaling.md.
+// The interval between batches is the longer of the link's minimum round trip, up to 1 ms, and its
+// persistent queueing delay. Either way a batch waits for a fraction of the time that it would
+// spend in transit. The pacer affects only speed. See journal/link-pacing.md.
 class SendPacer {
  public:
-  static constexpr Duration max_batch_cost = 1ms;
-  // Bounds both the wait of a batch and the burst that follows an idle period.
-  static constexpr Duration max_delay = 16ms;
-  // While batches wait, the reactor handles its events at this interval and not as they arrive.
-  static constexpr Duration max_poll_interval = 1ms;
+  // A link that sends less than once per interval is not delayed, even in bursts of this size.
+  static constexpr int burst_count = 3;
+  static constexpr int urgent_batches_per_interval = 4;
+  static constexpr Duration max_unqueued_interval = 1ms;
+  static constexpr Duration max_interval = 16ms;
 
-  MonotonicTime get_next_send_time() const { return next_send_time_; }
+  MonotonicTime get_next_send_time(Urgency urgency) const;
+  void record_batch(MonotonicTime now, Duration min_round_trip_time, Duration min_interval = {});
 
-  void record_batch(MonotonicTime now, Duration round_trip_time) {
-    const Duration cost = std::min(round_trip_time * 2 / 3, max_batch_cost);
-    next_send_time_ = std::min(std::max(next_send_time_, now - max_delay) + cost, now + max_delay);
+  // Returns the timestamps of a frame that is sent at `now`.
+  LinkTimestamps create_timestamps(MonotonicTime now);
+  void record_received_timestamps(MonotonicTime now, LinkTimestamps timestamps);
+
+ private:
+  Duration interval_{};
+  MonotonicTime last_send_time_;
+  MonotonicTime refill_time_;  // When the link may send a whole burst again.
+
+  // Falls faster than it rises, so it follows the shorter samples and ignores a single stall.
+  Duration round_trip_time_{};
+  MonotonicTime last_receive_time_;
+  uint32_t received_time_us_ = 0;  // Of the peer's last frame. Zero once it has been echoed.
+};
+
+// The longest of the minimum round trips of a reactor's recently used links.
+class LongestRoundTrip {
+ public:
+  // Returns the longest one, including this sample.
+  Duration add_sample(MonotonicTime now, Duration round_trip_time) {
+    if (round_trip_time >= round_trip_time_ || now > expiry_) {
+      round_trip_time_ = round_trip_time;
+      expiry_ = now + 100ms;
+    }
+    return round_trip_time_;
   }
 
  private:
-  MonotonicTime next_send_time_ = MonotonicTime::min();
+  Duration round_trip_time_{};
+  MonotonicTime expiry_;
 };
 
 }  // namespace hivegraph::rpc

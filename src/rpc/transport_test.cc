@@ -499,10 +499,10 @@ TEST_P(TransportTest, RefusesOtherProtocolsAndVersions) {
   EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("not use the peer protocol"));
   greeting = std::string("HIVEGRAPH\r\n\0\x02", 13) + std::string(100, '\0');
   EXPECT_THAT(identify_peer("node2:1").status().ToString(),
-              HasSubstr("must be 3, got 2; upgrade that node"));
+              HasSubstr("must be 4, got 2; upgrade that node"));
   greeting = std::string("HIVEGRAPH\r\n\0\x09", 13) + std::string(100, '\0');
   EXPECT_THAT(identify_peer("node2:1").status().ToString(),
-              HasSubstr("must be 3, got 9; upgrade this node"));
+              HasSubstr("must be 4, got 9; upgrade this node"));
   greeting[12] = 1;
   EXPECT_THAT(identify_peer("node2:1").status().ToString(), HasSubstr("got 1; upgrade that node"));
 }

@@ -8,6 +8,8 @@ namespace {
 // A batch leaves at this size, which bounds the memory that an idle link retains.
 constexpr size_t max_batch_size_bytes = 8 * kibibyte;
 
+static_assert(message_types::raft == rpc::urgent_message_type);
+
 struct BatchHeader {
   uint16_t sender_reactor_count;
   uint16_t receiver_reactor_count;  // As the sender assumed. Zero if it addressed a single lane.
