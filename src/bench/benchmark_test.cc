@@ -292,6 +292,37 @@ TEST(BenchmarkTest, SimultaneousWorkloadsKeepTheirOwnCounters) {
   }
 }
 
+TEST(BenchmarkTest, ClientsAgreeOnCountersWhenEarlierRunEndsBetweenTheirStarts) {
+  const GraphOptions graph = create_options().graph;
+  MemoryStore store(graph, Defect::None);
+  const auto open_sequences = [&](uint64_t run_id, uint64_t index) {
+    const WallTime start_time = std::chrono::system_clock::now() + 60s;
+    return WriteSequences(store, graph,
+                          {.index = index, .count = 2, .run_id = run_id, .start_time = start_time});
+  };
+  WriteSequences early_client = open_sequences(1, 0);
+  early_client.reserve_values(1000);
+  WriteSequences late_client = open_sequences(1, 1);
+  late_client.reserve_values(1000);
+  early_client.reserve_values(0);
+
+  WriteSequences first = open_sequences(2, 0);
+  late_client.reserve_values(0);
+  auto second = std::async(std::launch::async, open_sequences, 2, 1);
+  second.wait_for(200ms);
+  first.reserve_values(1000);
+
+  EXPECT_EQ(second.get().get_first_value(WriteSequences::first_add_sequence),
+            first.get_first_value(WriteSequences::first_add_sequence) + 1);
+}
+
+TEST(BenchmarkTest, ClientFailsIfFirstClientMissesStartTime) {
+  const GraphOptions graph = create_options().graph;
+  MemoryStore store(graph, Defect::None);
+  EXPECT_THAT([&] { WriteSequences(store, graph, {.index = 1, .count = 2, .run_id = 1}); },
+              testing::ThrowsMessage<std::runtime_error>(testing::HasSubstr("--client-index 0")));
+}
+
 TEST(BenchmarkTest, ClientsWriteDisjointEdgesAndTheirReportsMerge) {
   BenchmarkOptions options = create_options();
   MemoryStore store(options.graph, Defect::None);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,7 @@ struct ClientIdentity {
   uint64_t index = 0;
   uint64_t count = 1;
   uint64_t run_id = 0;  // The same in all of them, and different in every other invocation.
+  WallTime start_time;  // The others wait until then for the first record of client 0.
   // Processes with different workloads can run at the same time, so each has its own record.
   size_t workload_index = 0;
   size_t workload_count = 1;
@@ -29,7 +31,8 @@ class WriteSequences {
   static constexpr size_t first_add_sequence = 2;
   static constexpr size_t add_sequence_count = 2048;
 
-  // Continues after every value that an earlier run used or reserved.
+  // Continues after every value that an earlier run used or reserved. Client 0 selects the initial
+  // values, and the others wait for its first reserve_values().
   WriteSequences(Store& store, const GraphOptions& graph, ClientIdentity client);
 
   const ClientIdentity& get_client() const { return client_; }
@@ -49,7 +52,15 @@ class WriteSequences {
   }
 
  private:
+  struct Record {
+    uint64_t run_id = 0;
+    std::vector<uint64_t> initial_values;
+    std::vector<uint64_t> reserved_ends;
+  };
+
+  std::optional<Record> read_record(size_t workload_index, uint64_t client_index) const;
   void read_records(size_t workload_index);
+  void wait_for_first_client();
   std::string get_key(size_t workload_index, uint64_t client_index) const;
 
   Store& store_;

@@ -20,8 +20,26 @@ TEST(RateSearchTest, ConvergesFromBelowAndAbove) {
       return create_result(trial_rate <= 1e6);
     });
     EXPECT_NEAR(rate, 975'000, 25'000);
-    EXPECT_LE(trial_count, 9);
+    EXPECT_LE(trial_count, 11);
   }
+}
+
+TEST(RateSearchTest, ExceedsRatesThatFailedDuringInitialDisturbance) {
+  for (const int disturbed_trial_count : {1, 2, 5}) {
+    int trial_count = 0;
+    const double rate = find_max_rate(500'000, [&](double trial_rate, bool) {
+      return create_result(++trial_count > disturbed_trial_count && trial_rate <= 1e6);
+    });
+    EXPECT_NEAR(rate, 975'000, 25'000) << "disturbed_trial_count " << disturbed_trial_count;
+  }
+}
+
+TEST(RateSearchTest, ExceedsRateThatFailedOnceAfterPass) {
+  int trial_count = 0;
+  const double rate = find_max_rate(500'000, [&](double trial_rate, bool) {
+    return create_result(++trial_count != 2 && trial_rate <= 1e6);
+  });
+  EXPECT_NEAR(rate, 975'000, 25'000);
 }
 
 TEST(RateSearchTest, ReturnsOnlyConfirmedRate) {

@@ -15,6 +15,7 @@ ClientIdentity create_identity(const BenchmarkOptions& options, WallTime start_t
   return {.index = options.client.index,
           .count = options.client.count,
           .run_id = static_cast<uint64_t>(start_time.time_since_epoch().count()),
+          .start_time = start_time,
           .workload_index = static_cast<size_t>(name - names.begin()),
           .workload_count = names.size()};
 }
