@@ -22,10 +22,16 @@ class Layout:
     node_count: int
     server_cpus: list[int]
     driver_cpus: list[int]
+    emulated_cores_per_node: int = 0  # If positive, all nodes share `server_cpus`.
 
     @property
     def cores_per_node(self) -> int:
-        return max(1, len(self.server_cpus) // self.node_count)
+        return self.emulated_cores_per_node or max(1, len(self.server_cpus) // self.node_count)
+
+    def get_node_cpus(self, node_index: int) -> list[int]:
+        if self.emulated_cores_per_node:
+            return self.server_cpus
+        return self.server_cpus[node_index * self.cores_per_node :][: self.cores_per_node]
 
 
 @dataclass(frozen=True)

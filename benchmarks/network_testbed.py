@@ -21,7 +21,7 @@ def sum_counters(deployment: Deployment) -> Counter[str]:
     for endpoint in deployment.endpoints:
         with create_client(endpoint, deployment.password_path) as client:
             info = client.info()
-        for unit in ("messages", "bytes"):
+        for unit in ("messages", "batches", "bytes"):
             counters[f"peer_{unit}"] += int(info[f"peer_sent_{unit}_total"])
     return counters
 

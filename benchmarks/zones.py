@@ -76,7 +76,12 @@ def configure_zone(index: int, host: str) -> int:
     return descriptor
 
 
-def create_zones(options: argparse.Namespace, layout: Layout, cleanup: ExitStack) -> list[Zone]:
+def create_zones(
+    options: argparse.Namespace,
+    layout: Layout,
+    cleanup: ExitStack,
+    command_prefix: Sequence[str] = (),
+) -> list[Zone]:
     """Call it on the main thread, which then can reach only the zones."""
     enter_network_namespace()
     zones = []
@@ -91,7 +96,15 @@ def create_zones(options: argparse.Namespace, layout: Layout, cleanup: ExitStack
     descriptors = [zone.device_descriptor for zone in zones]
     delay_us = round(1000 * options.round_trip_ms / 2)
     # The relay shares the driver's CPUs, and must preempt it to deliver on time.
-    command = ["nice", "-n", -20, options.network_binary, "relay", f"--delay-us={delay_us}"]
+    command = [
+        "nice",
+        "-n",
+        -20,
+        *command_prefix,
+        options.network_binary,
+        "relay",
+        f"--delay-us={delay_us}",
+    ]
     cleanup.enter_context(
         start_pinned(layout.driver_cpus, *command, *descriptors, pass_fds=descriptors)
     )
@@ -99,7 +112,11 @@ def create_zones(options: argparse.Namespace, layout: Layout, cleanup: ExitStack
 
 
 def start_zoned_cluster(
-    options: argparse.Namespace, layout: Layout, directory: Path, zones: Sequence[Zone]
+    options: argparse.Namespace,
+    layout: Layout,
+    directory: Path,
+    zones: Sequence[Zone],
+    command_prefix: Sequence[str] = (),
 ) -> Deployment:
     """Assigns the nodes to `zones` in rotation. Each zone is a failure domain."""
     ports = range(options.base_port, options.base_port + layout.node_count)
@@ -117,7 +134,8 @@ def start_zoned_cluster(
     deployment = Deployment(
         [options.binary], ports, directory, hosts=hosts, password_path=password_path
     )
-    peers = [f"{host}:{port + PEER_PORT_OFFSET}" for host, port in deployment.endpoints]
+    peer_port_offset = max(PEER_PORT_OFFSET, layout.node_count)
+    peers = [f"{host}:{port + peer_port_offset}" for host, port in deployment.endpoints]
     for index, (host, port) in enumerate(deployment.endpoints):
         settings = {
             "data-dir": directory / f"node{index}",
@@ -132,10 +150,10 @@ def start_zoned_cluster(
             "config": options.config,
         }
         arguments = [f"--{name}={value}" for name, value in settings.items() if value]
-        cpus = layout.server_cpus[index * layout.cores_per_node :][: layout.cores_per_node]
+        command = [*command_prefix, options.server_binary, "server", *arguments]
         with (directory / f"node{index}.log").open("w") as log:
             zones[index % len(zones)].start_process(
-                cpus, options.server_binary, "server", *arguments, stdout=log, stderr=log
+                layout.get_node_cpus(index), *command, stdout=log, stderr=log
             )
     wait_until_listening(deployment.endpoints)
     for command in (["init"], ["status", "--wait-healthy"]):

@@ -1,4 +1,4 @@
-"""Each mode of benchmarks/run_network.py on a small graph."""
+"""Each mode of benchmarks/run_network.py, and run_emulation.py, on a small graph."""
 
 import json
 import sys
@@ -36,11 +36,34 @@ def test_pooled_clients_load_bare_server_and_cluster(run_mode):
     assert figures["bare_saturation_per_core"] > 0
 
 
-def test_zones_delay_probes_and_replication(run_mode):
+def skip_without_zones():
     if run_program(
         "unshare", "--net", "ip", "tuntap", "add", "mode", "tun", check=False
     ).returncode:
         pytest.skip("emulated zones need root and TUN devices")
+
+
+def test_emulated_cluster_has_latency_of_its_network_and_syncs(tmp_path):
+    skip_without_zones()
+    if b"__asan_init" in BINARY_PATH.read_bytes():
+        pytest.skip("the sanitizer's runtime hides the preloaded clocks")
+
+    run_program(
+        sys.executable,
+        REPOSITORY_ROOT / "benchmarks/run_emulation.py",
+        *(f"--binary={BINARY_PATH}", f"--data-parent={tmp_path}"),
+        *(f"--output={tmp_path / 'figures.json'}", "--nodes=3", "--reactors=2", "--scale=0.002"),
+        *("--rate=20000", "--slowdown=10", "--duration=0.2", "--round-trip-ms=2", "--sync-ms=10"),
+    )
+
+    figures = json.loads((tmp_path / "figures.json").read_text())
+    assert figures["failed_count"] == 0
+    # An add needs two replicated commits in a row.
+    assert figures["add_p50_ms"] >= 2 * (2 + 10)
+
+
+def test_zones_delay_probes_and_replication(run_mode):
+    skip_without_zones()
 
     figures = run_mode("zones", "worst_p99_ms", "--round-trip-ms=8")
 
