@@ -3,9 +3,9 @@
 import socket
 import subprocess
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from itertools import cycle
 from pathlib import Path
 from typing import Any
@@ -23,6 +23,7 @@ class Layout:
     server_cpus: list[int]
     driver_cpus: list[int]
     emulated_cores_per_node: int = 0  # If positive, all nodes share `server_cpus`.
+    spare_cpus: list[int] = field(default_factory=list)  # For nodes that join later.
 
     @property
     def cores_per_node(self) -> int:
@@ -32,6 +33,16 @@ class Layout:
         if self.emulated_cores_per_node:
             return self.server_cpus
         return self.server_cpus[node_index * self.cores_per_node :][: self.cores_per_node]
+
+    def reserve_spare_nodes(self, spare_count: int) -> "Layout":
+        """Returns the layout without its last `spare_count` nodes, whose CPUs become spare."""
+        node_count = self.node_count - spare_count
+        cpus, cpu_count = self.server_cpus, node_count * self.cores_per_node
+        return Layout(node_count, cpus[:cpu_count], self.driver_cpus, spare_cpus=cpus[cpu_count:])
+
+    def add_spare_nodes(self) -> "Layout":
+        node_count = self.node_count + len(self.spare_cpus) // self.cores_per_node
+        return Layout(node_count, self.server_cpus + self.spare_cpus, self.driver_cpus)
 
 
 @dataclass(frozen=True)
@@ -145,8 +156,9 @@ def start_nodes(
     directory: Path,
     base_port: int,
     cluster_arguments: Sequence[object] = (),
+    environment: Mapping[str, str] | None = None,
 ) -> None:
-    """Starts the nodes that are not running, and waits until they serve."""
+    """Starts the nodes that are not running, with `environment`, and waits until they serve."""
     arguments = [
         f"--dir={directory}",
         f"--nodes={layout.node_count}",
@@ -156,7 +168,8 @@ def start_nodes(
     ]
     if layout.server_cpus != layout.driver_cpus:
         arguments.append("--pin-cpus")
-    run_pinned(layout.server_cpus, binary, "cluster", "up", *arguments)
+    variables = [f"{name}={value}" for name, value in (environment or {}).items()]
+    run_pinned(layout.server_cpus, "env", *variables, binary, "cluster", "up", *arguments)
 
 
 @contextmanager

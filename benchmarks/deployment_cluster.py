@@ -3,12 +3,13 @@
 import json
 import os
 import select
+import shutil
 import signal
 import subprocess
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -34,17 +35,24 @@ class Cluster:
     directory: Path
     base_port: int
     config_text: str
+    environment: dict[str, str] = field(default_factory=dict)  # Added to that of the nodes.
 
     @property
     def ports(self) -> range:
         return range(self.base_port, self.base_port + self.layout.node_count)
+
+    @property
+    def addresses(self) -> list[str]:
+        return [f"{HOST}:{port}" for port in self.ports]
 
     def start_nodes(self, memory_mib: int) -> None:
         """Starts the nodes that are not running, and waits until every shard is available."""
         config_path = self.directory / "server.toml"
         config_path.write_text(self.config_text)
         arguments = [f"--memory-mib={memory_mib}", f"--config={config_path}"]
-        start_nodes(self.binary, self.layout, self.directory, self.base_port, arguments)
+        start_nodes(
+            self.binary, self.layout, self.directory, self.base_port, arguments, self.environment
+        )
 
     def stop_nodes(self) -> None:
         run_pinned(
@@ -59,6 +67,20 @@ class Cluster:
         for descriptor in descriptors:
             select.select([descriptor], [], [])
             os.close(descriptor)
+
+    def remove_node(self, index: int) -> None:
+        """Decommissions the node, and then deletes its process and its files."""
+        arguments = [
+            "node",
+            "decommission",
+            self.addresses[index],
+            f"--address={self.addresses[0]}",
+        ]
+        run_pinned(self.layout.driver_cpus, self.binary, *arguments)
+        self.kill_nodes([index])
+        shutil.rmtree(self.directory / f"node{index}")
+        for suffix in ("pid", "log"):
+            (self.directory / f"node{index}.{suffix}").unlink()
 
     def read_process_id(self, index: int) -> int:
         return int((self.directory / f"node{index}.pid").read_text())
@@ -110,10 +132,19 @@ class Cluster:
             time.sleep(SETTLED_SECONDS)
         print(f"Warning: the shards have not settled after {timeout_seconds:g} s", flush=True)
 
+    def verify_graph(self) -> None:
+        """Exits if `verify` finds an inconsistency."""
+        addresses = f"--address={','.join(self.addresses)}"
+        print(
+            run_pinned(self.layout.driver_cpus, self.binary, "verify", addresses),
+            end="",
+            flush=True,
+        )
+
     def import_graph(self, generate_command: Sequence[object]) -> None:
         """Pipes each edge type from `generate_command` into the `import` of the server's binary."""
         cpus = self.layout.driver_cpus
-        addresses = ",".join(f"{HOST}:{port}" for port in self.ports)
+        addresses = ",".join(self.addresses)
         columns = "source,target,time" + (",text" if "--properties" in generate_command else "")
         for edge_type in EDGE_TYPES:
             arguments = ["-", f"--type={edge_type}"]

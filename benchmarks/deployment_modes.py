@@ -2,34 +2,33 @@
 
 import json
 import math
-import shutil
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, NamedTuple
+from typing import Any
 
 from deployment import REPLICA_COUNT, fetch_text
 from deployment_cluster import Cluster
 from deployment_driver import SATURATE_FLAG, Driver
-from deployment_report import Figures, decode_latency
+from deployment_events import (
+    POLL_INTERVAL_SECONDS,
+    measure_growth,
+    measure_rebuild,
+    measure_recovery,
+    measure_slow_cpu,
+    measure_slow_reads,
+)
+from deployment_report import Measurement, decode_latency
 from evict_page_cache import evict_files
-from timeline import LATENCY_TARGET_MS, RECOVERY_SECONDS, compute_worst_p99_ms, sleep_until
+from timeline import LATENCY_TARGET_MS, compute_worst_p99_ms
 
-DRIVER_STARTUP_SECONDS = 3
-FAULT_SECOND = 5
-POLL_INTERVAL_SECONDS = 0.5
 COLD_WINDOW_SECONDS = 5
 COLD_TARGET_SECONDS = 30
 FEW_REPLICAS_PER_REACTOR = 8
 MANY_REPLICAS_PER_REACTOR = 500
 SPLIT_THREAD_COUNT = 32
 GRAPH_KEY_PREFIX_HEX = "67"
-
-
-class Measurement(NamedTuple):
-    report: Any  # The driver's.
-    figures: Figures  # The main figure is the last.
 
 
 def measure_max_rate(driver: Driver) -> Measurement:
@@ -79,52 +78,6 @@ def measure_cold_start(driver: Driver, cluster: Cluster) -> Measurement:
     return Measurement(report, figures)
 
 
-def measure_recovery(
-    driver: Driver, cluster: Cluster, down_seconds: int, erases_disk: bool = False
-) -> Measurement:
-    """Kills the last node under load, and starts it again after `down_seconds`."""
-    index = cluster.layout.node_count - 1
-    start_time = time.time() + DRIVER_STARTUP_SECONDS
-    duration = FAULT_SECOND + down_seconds + driver.options.duration
-    recovery_seconds = math.inf
-    with ThreadPoolExecutor() as executor:
-        future = executor.submit(
-            driver.run_workload, duration, f"--start-time={start_time}", "--warmup=0"
-        )
-        sleep_until(start_time + FAULT_SECOND)
-        cluster.kill_nodes([index])
-        if erases_disk:
-            shutil.rmtree(cluster.directory / f"node{index}")
-        sleep_until(start_time + FAULT_SECOND + down_seconds)
-        restart_time = time.time()
-        cluster.start_nodes(driver.options.memory_mib)
-        while not future.done() and math.isinf(recovery_seconds):
-            if cluster.is_fully_replicated():
-                recovery_seconds = time.time() - restart_time
-            time.sleep(POLL_INTERVAL_SECONDS)
-        report = future.result()
-    seconds = report["runs"][-1]["timeline"]
-    print_timeline(seconds)
-    restart_second = restart_time - start_time
-    end_index = math.ceil(min(len(seconds), restart_second + recovery_seconds))
-    figures = {
-        "p99_ms_after_failover": compute_worst_p99_ms(seconds[FAULT_SECOND + RECOVERY_SECONDS :]),
-        "p99_ms_during_recovery": compute_worst_p99_ms(seconds[int(restart_second) : end_index]),
-        "recovery_seconds": recovery_seconds,
-    }
-    return Measurement(report, figures)
-
-
-def measure_rebuild(driver: Driver, cluster: Cluster) -> Measurement:
-    nodes = cluster.read_status()["nodes"]
-    size_bytes = max(
-        node["size_bytes"] for node in nodes if node["address"].endswith(f":{cluster.ports[-1]}")
-    )
-    report, figures = measure_recovery(driver, cluster, down_seconds=5, erases_disk=True)
-    figures["rebuild_megabytes_per_second"] = size_bytes / 1e6 / figures["recovery_seconds"]
-    return Measurement(report, figures)
-
-
 def measure_hub_scan(driver: Driver, _cluster: Cluster) -> Measurement:
     report = driver.run_workload(driver.options.duration, "scan", "--warmup=3", "--cursors=16")
     figures = {
@@ -168,11 +121,17 @@ STEADY_MODES = {
     "rate": measure_fixed_rate,
     "saturation": measure_saturation,
 }
-SCENARIO_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
+# `verify` checks the graph after these.
+EVENT_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
     "cold-start": measure_cold_start,
     "absent-node": partial(measure_recovery, down_seconds=50),
     "absent-domain": partial(measure_recovery, down_seconds=300),
     "rebuild": measure_rebuild,
+    "slow-reads": measure_slow_reads,
+    "slow-cpu": measure_slow_cpu,
+    "grow": measure_growth,
+}
+SCENARIO_MODES = EVENT_MODES | {
     "hub-scan": measure_hub_scan,
     "many-shards": measure_many_shards,
 }

@@ -1,13 +1,18 @@
 """Computes and prints the figures of a run of the deployment benchmark."""
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 from deployment import REPLICA_COUNT
 from resource_monitor import ResourceMonitor
 
 MEBIBYTE = 1 << 20
 Figures = dict[str, float]
+
+
+class Measurement(NamedTuple):
+    report: Any  # The driver's.
+    figures: Figures  # The main figure is the last.
 
 
 def divide_counts(numerator: float, denominator: float) -> float:

@@ -11,7 +11,9 @@ from pathlib import Path
 from deployment import REPLICA_COUNT, Deployment, Layout, fetch_text
 from deployment_cluster import SETTLED_SECONDS, Cluster
 from deployment_driver import Driver, get_graph_arguments
-from deployment_modes import SCENARIO_MODES, STEADY_MODES, Measurement
+from deployment_modes import EVENT_MODES, SCENARIO_MODES, STEADY_MODES
+from deployment_report import Measurement
+from node_faults import build_slow_read_library
 from peers import PEER_STARTERS, PeerLauncher
 from resource_monitor import read_process_counters
 from split_limits import SPLIT_DEFAULTS, compute_split_settings
@@ -38,7 +40,10 @@ class HivegraphStore:
         text = "".join(f"{name} = {json.dumps(value)}\n" for name, value in settings.items())
         print(text, end="", flush=True)
         self._options = options
-        self._cluster = Cluster(options.server_binary, layout, directory, options.base_port, text)
+        environment = build_slow_read_library(directory) if options.mode == "slow-reads" else {}
+        self._cluster = Cluster(
+            options.server_binary, layout, directory, options.base_port, text, environment
+        )
 
     def start_servers(self, node_memory_mib: int) -> Deployment:
         self._cluster.start_nodes(node_memory_mib)
@@ -65,6 +70,8 @@ class HivegraphStore:
         else:
             report, figures = STEADY_MODES[self._options.mode](driver)
         self._cluster.check_nodes()
+        if self._options.mode in EVENT_MODES and not self._options.skip_verify:
+            self._cluster.verify_graph()
         replicas_per_reactor = self._cluster.sum_info_field("replicas") / driver.core_count
         return Measurement(report, {"replicas_per_reactor": replicas_per_reactor} | figures)
 

@@ -11,8 +11,15 @@ from pathlib import Path
 
 from deployment import REPLICA_COUNT, Layout, plan_layout
 from deployment_driver import Driver, get_graph_arguments
-from deployment_modes import COLD_TARGET_SECONDS, SCENARIO_MODES, STEADY_MODES, Measurement
-from deployment_report import Figures, compute_run_figures, format_figures, format_minutes
+from deployment_events import SLOW_NODE_TARGET_SECONDS
+from deployment_modes import COLD_TARGET_SECONDS, SCENARIO_MODES, STEADY_MODES
+from deployment_report import (
+    Figures,
+    Measurement,
+    compute_run_figures,
+    format_figures,
+    format_minutes,
+)
 from deployment_stores import HivegraphStore, PeerStore, Store
 from evict_page_cache import INTERVAL_SECONDS, evict_files
 from measurement import add_common_options, create_data_directory
@@ -32,6 +39,9 @@ MODE_DEFAULTS = {
     "absent-node": {"duration": 130},
     "absent-domain": {"duration": 130, "nodes": 3},  # Each node is a failure domain.
     "rebuild": {"duration": 130},
+    "slow-reads": {"duration": 40},
+    "slow-cpu": {"duration": 40},
+    "grow": {"duration": 180, "added_nodes": 2},
     "many-shards": {
         "duration": 15,
         "warmup": 5,
@@ -61,6 +71,13 @@ def parse_options() -> argparse.Namespace:
     add("--load-memory-mib", type=int, help="per node during the import (default: the same)")
     add("--nodes", type=int, default=4)
     add("--cores-per-node", type=int, default=2)
+    add("--added-nodes", type=int, default=0, help="in --mode grow (default 2)")
+    add("--fault-duration", type=int, default=45, help="seconds that a node is slow (default 45)")
+    add("--read-latency-ms", type=float, default=2, help="added to slow reads (default 2)")
+    add("--reads-per-core", type=float, default=500, help="slow reads per second (default 500)")
+    add("--cpu-share", type=float, default=0.25, help="of the node in slow-cpu (default 0.25)")
+    add("--bypass-slow-node", action="store_true", help="connects no client to the slow node")
+    add("--skip-verify", action="store_true", help="omits `verify` after an event")
     add("--split-defaults", choices=SPLIT_DEFAULTS, default="current", help="the server's release")
     add("--split-scale", type=float, default=1.0, help="multiplies the split limits")
     add("--settle-timeout", type=float, default=120, help="seconds to wait for splits and moves")
@@ -80,6 +97,14 @@ def parse_options() -> argparse.Namespace:
         )
     if options.mode == "cold-start" and options.duration <= COLD_TARGET_SECONDS:
         parser.error(f"--mode cold-start needs a --duration above {COLD_TARGET_SECONDS}")
+    if options.fault_duration <= SLOW_NODE_TARGET_SECONDS:
+        parser.error(
+            f"--fault-duration must exceed {SLOW_NODE_TARGET_SECONDS}, got {options.fault_duration}"
+        )
+    if not 0 < options.cpu_share < 1 or options.reads_per_core <= 0:
+        parser.error("--cpu-share must be between 0 and 1, and --reads-per-core positive")
+    if (options.mode == "grow") != (options.added_nodes > 0):
+        parser.error("--mode grow needs a positive --added-nodes, which other modes exclude")
     if options.mode == "many-shards" and options.data_dir:
         parser.error("--mode many-shards needs a new cluster, and excludes --data-dir")
     options.server_binary = options.server_binary or options.binary
@@ -175,7 +200,8 @@ def measure_store(
 
 def main() -> None:
     options = parse_options()
-    layout = plan_layout(options.cpus, options.nodes, options.cores_per_node)
+    layout = plan_layout(options.cpus, options.nodes + options.added_nodes, options.cores_per_node)
+    layout = layout.reserve_spare_nodes(options.added_nodes)
     os.sched_setaffinity(0, layout.driver_cpus)
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the nodes too.
     print(

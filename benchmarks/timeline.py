@@ -5,7 +5,9 @@ import time
 from collections.abc import Sequence
 from typing import Any
 
+DRIVER_STARTUP_SECONDS = 3
 LATENCY_TARGET_MS = 20
+OPERATION_KINDS = ("reads", "writes")
 RECOVERY_SECONDS = 3  # The latency target applies from this long after a fault.
 
 
@@ -26,4 +28,15 @@ def compute_p99_ms(histograms: Sequence[Any]) -> float:
 
 
 def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
-    return max(compute_p99_ms([second[kind] for second in seconds]) for kind in ("reads", "writes"))
+    return max(compute_p99_ms([second[kind] for second in seconds]) for kind in OPERATION_KINDS)
+
+
+def count_failures(seconds: Sequence[Any]) -> int:
+    return sum(second[kind]["failure_count"] for second in seconds for kind in OPERATION_KINDS)
+
+
+def compute_failed_percent(seconds: Sequence[Any]) -> float:
+    operation_count: int = sum(
+        second[kind]["count"] for second in seconds for kind in OPERATION_KINDS
+    )
+    return 100 * count_failures(seconds) / operation_count

@@ -1,0 +1,54 @@
+"""Slows the disk reads or the processors of one running node, without privileges."""
+
+import os
+import signal
+import struct
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from resource_monitor import repeat_in_background
+
+CONTROL_FILE_NAME = "slow_reads.control"
+DISK_MODEL = struct.Struct("=3q")  # DiskModel in slow_reads.cc.
+THROTTLE_PERIOD_SECONDS = 0.008
+
+
+def build_slow_read_library(directory: Path) -> dict[str, str]:
+    """Returns the environment variables that a node needs for slow_down_reads()."""
+    library_path = directory / "slow_reads.so"
+    source_path = Path(__file__).with_name("slow_reads.cc")
+    flags = ["-std=c++20", "-O2", "-shared", "-fPIC"]
+    subprocess.run(["clang++-19", *flags, source_path, "-o", library_path], check=True)
+    control_path = directory / CONTROL_FILE_NAME
+    control_path.write_bytes(bytes(DISK_MODEL.size))
+    return {"LD_PRELOAD": str(library_path), "SLOW_READS_CONTROL": str(control_path)}
+
+
+@contextmanager
+def slow_down_reads(
+    directory: Path, process_id: int, latency_ms: float, reads_per_second: float
+) -> Iterator[None]:
+    """During the block, direct reads take `latency_ms` longer and queue above the given rate."""
+    model = DISK_MODEL.pack(process_id, round(latency_ms * 1e6), round(1e9 / reads_per_second))
+    with (directory / CONTROL_FILE_NAME).open("r+b") as file:
+        os.pwrite(file.fileno(), model, 0)
+        try:
+            yield
+        finally:
+            os.pwrite(file.fileno(), bytes(DISK_MODEL.size), 0)
+
+
+@contextmanager
+def throttle_process(process_id: int, cpu_share: float) -> Iterator[None]:
+    """During the block, the process runs for `cpu_share` of each period, as under a CPU quota."""
+
+    def stop_briefly() -> None:
+        os.kill(process_id, signal.SIGSTOP)
+        time.sleep((1 - cpu_share) * THROTTLE_PERIOD_SECONDS)
+        os.kill(process_id, signal.SIGCONT)
+
+    with repeat_in_background(stop_briefly, cpu_share * THROTTLE_PERIOD_SECONDS):
+        yield
