@@ -12,6 +12,7 @@
 #include "cluster/member_validator.h"
 #include "cluster/membership_manager.h"
 #include "cluster/metadata_state_machine.h"
+#include "cluster/placement/candidacy.h"
 #include "cluster/placement/delay_prober.h"
 #include "cluster/placement/placement_driver.h"
 #include "cluster/progress_recorder.h"
@@ -92,7 +93,10 @@ class ClusterNode final : public Node {
   }
   bool is_serving() const override { return components_->context.is_serving; }
   Slowness get_slowness() const override { return components_->context.slowness; }
-  void announce_shutdown() override { components_->context.is_stopping = true; }
+  void announce_shutdown() override {
+    components_->context.is_stopping = true;
+    publish_candidacy(components_->context, components_->stores);
+  }
   void shut_down() override {
     announce_shutdown();
     reactor_.post([this] { spawn_task(drain_and_stop()); });

@@ -71,6 +71,8 @@ class Store {
   // A leader awaits `validate` before it adds learners, and again before it promotes them.
   virtual void set_member_validator(ValidateMembers validate) = 0;
 
+  // Sets whether the replicas are a raft::Candidacy::LastResort.
+  virtual void set_leadership_avoided(bool is_avoided) = 0;
   // Hands over every leadership, now and from now on. Completes when none is left or none can be
   // handed over, within 2 s.
   virtual void drain_leaders(Callback<> on_drained) = 0;

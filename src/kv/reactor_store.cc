@@ -166,6 +166,11 @@ void ReactorStore::set_route_listener(Callback<const Route&> listener) {
       [this](const ShardDescriptor& shard) { publish_route({shard}); });
 }
 
+raft::Candidacy ReactorStore::get_candidacy() const {
+  if (is_draining_) return raft::Candidacy::None;
+  return is_leadership_avoided_ ? raft::Candidacy::LastResort : raft::Candidacy::Normal;
+}
+
 void ReactorStore::drain_leaders(Callback<> on_drained) {
   is_draining_ = true;
   for (Replica* replica : replicas_.list_replicas()) replica->schedule_processing();

@@ -34,6 +34,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   void set_member_validator(ValidateMembers validate) override {
     context_.validate_members = std::move(validate);
   }
+  void set_leadership_avoided(bool is_avoided) override { is_leadership_avoided_ = is_avoided; }
   void drain_leaders(Callback<> on_drained) override;
   RetiredStore export_replicas(const std::vector<KeyRange>& ranges) override;
   Task<RetiredStore> create_replica_snapshot(KeyRange range) override;
@@ -67,6 +68,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   MonotonicTime get_time() const override { return context_.reactor.get_time(); }
   uint64_t generate_random() override { return context_.reactor.generate_random(); }
   bool is_node_down(NodeId node) override { return context_.endpoint.is_peer_down(node); }
+  raft::Candidacy get_candidacy() const override;
   void on_term_ending() override { get_read_confirmer().advance_vote_epoch(); }
 
   void receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes);
@@ -108,6 +110,7 @@ class ReactorStore final : public Store, private ReplicaHost {
   absl::btree_map<ShardId, ReplicaRecord> unclaimed_records_;
   Callback<const Route&> route_listener_;
   std::multiset<ShardId> running_checksums_;
+  bool is_leadership_avoided_ = false;
   bool is_draining_ = false;
 };
 

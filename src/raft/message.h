@@ -25,7 +25,9 @@ enum class MessageKind : uint8_t {
   VoteGranted,    // `position` is the last committed one, and `sequence` the loss term.
   ConfirmRead,    // `sequence` is the read round.
   ReadConfirmed,  // Echoes `sequence`.
-  TimeoutNow,     // The target of a leader transfer must campaign. `commit_index` is the leader's.
+  // Asks the target of a leader transfer to campaign. `commit_index` is the leader's. `sequence` is
+  // nonzero if a Candidacy::LastResort must accept.
+  TimeoutNow,
   LeaderProbe,
   LeaderPresent,  // The sender is the receiver's leader in `term`.
   LeaderAbsent,   // The sender is not the receiver's leader.
@@ -36,7 +38,8 @@ enum class MessageKind : uint8_t {
   // The only entry has the sender's last position and its configuration. `relation` is that of its
   // log to the request's position, and `commit_index` its loss term.
   Report,
-  DamageNotice,  // From a damaged replica, which an idle leader would otherwise never probe.
+  DamageNotice,     // From a damaged replica, which an idle leader would otherwise never probe.
+  TransferRefused,  // Answers a TimeoutNow; see Candidacy.
 };
 
 // base/codec.h serializes it. Messages can be lost, duplicated and reordered, but one that was sent

@@ -82,6 +82,9 @@ void Raft::dispatch_message(Message& message) {
     case TimeoutNow:
       handle_timeout_now(message);
       break;
+    case TransferRefused:
+      handle_transfer_refusal(message.from);
+      break;
     case LeaderProbe:
       answer_leader_probe(message.from);
       break;

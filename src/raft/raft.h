@@ -8,6 +8,7 @@
 
 #include "base/prefetch.h"
 #include "base/status.h"
+#include "raft/candidacy.h"
 #include "raft/log.h"
 #include "raft/message.h"
 #include "raft/progress.h"
@@ -26,6 +27,7 @@ class Environment {
   virtual MonotonicTime get_time() const = 0;
   virtual uint64_t generate_random() = 0;
   virtual bool is_node_down(NodeId node) = 0;
+  virtual Candidacy get_candidacy() const { return Candidacy::Normal; }
   // Called before any replica leaves its term, and so before it can vote in a later one.
   virtual void on_term_ending() {}
 };
@@ -113,9 +115,12 @@ class Raft {
   // True if the configuration is joint or uncommitted, or no entry of this term is committed.
   bool is_configuration_changing() const;
 
-  // For a leader. The attempt ends by itself if the target has not taken over within a timeout.
+  // For a leader. The attempt ends by itself if the target refuses, or has not taken over within a
+  // timeout.
   absl::Status transfer_leadership(NodeId node);
   bool is_transferring_leadership() const { return leadership_.transfer_target != Peer{}; }
+  // For a leader: whether `node` has refused a transfer within `transfer_refusal_duration`.
+  bool has_refused_transfer(NodeId node) const;
 
   // For a leader: ReadIndex, section 6.4 of the Raft dissertation. Returns a round whose messages
   // leave with the next output. Once get_confirmed_read_round() reaches it, a majority has
@@ -204,6 +209,7 @@ class Raft {
     Peer transfer_target;
     NodeId preferred_successor{};  // For the first attempt of an outgoing leader.
     bool is_timeout_now_sent = false;
+    std::vector<std::pair<NodeId, MonotonicTime>> transfer_refusals;  // With their times.
     // Ends the transfer or, without a target, the pause after a failed one.
     MonotonicTime transfer_deadline = no_deadline;
   };
@@ -304,6 +310,8 @@ class Raft {
   void leave_joint_configuration();
   void start_transfer(Peer target);
   void continue_transfer();
+  bool is_transfer_mandatory();
+  void handle_transfer_refusal(Peer sender);
   void on_transfer_deadline(MonotonicTime now);
 
   // raft_recovery.cc

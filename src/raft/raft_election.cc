@@ -20,7 +20,7 @@ void Raft::postpone_election(Duration delay) {
 bool Raft::can_campaign() const {
   const Member* member = get_configuration().find_member(self_.replica);
   return member != nullptr && member->role != MemberRole::Learner && !hard_state_.is_damaged &&
-         can_vote_for(log_.get_last_position());
+         can_vote_for(log_.get_last_position()) && environment_.get_candidacy() != Candidacy::None;
 }
 
 bool Raft::can_vote_for(Position last_position) const {
@@ -70,6 +70,7 @@ void Raft::forget_leader() {
 void Raft::start_failover() {
   forget_leader();
   election_.deadline = environment_.get_time() + draw_duration(failover_window);
+  if (environment_.get_candidacy() != Candidacy::Normal) election_.deadline += 2 * failover_window;
 }
 
 void Raft::on_election_deadline() {

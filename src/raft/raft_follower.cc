@@ -89,7 +89,12 @@ void Raft::reject_append(const Message& request) {
 
 void Raft::handle_timeout_now(const Message& request) {
   advance_commit_index(std::min(request.commit_index, append_state_.accepted_index));
-  if (can_campaign()) start_election(/*is_unconfirmed=*/false);
+  const Candidacy limit = request.sequence != 0 ? Candidacy::LastResort : Candidacy::Normal;
+  if (environment_.get_candidacy() > limit) {
+    send_message(request.from, {.kind = MessageKind::TransferRefused});
+  } else if (can_campaign()) {
+    start_election(/*is_unconfirmed=*/false);
+  }
 }
 
 // One response covers all Appends so far. It states what is durable instead of waiting for a sync.

@@ -126,10 +126,11 @@ void Raft::leave_joint_configuration() {
     const bool is_eligible =
         is_in_voter_set(follower.member, VoterSet::New) && follower.progress.is_replicating();
     const Index index = is_eligible ? follower.progress.get_counted_index() : 0;
-    return std::pair(index > 0 && follower.member.peer.node == preferred_node, index);
+    const NodeId node = follower.member.peer.node;
+    return std::tuple(index > 0, !has_refused_transfer(node), node == preferred_node, index);
   };
   const Follower& successor = *std::ranges::max_element(leadership_.followers, {}, get_rank);
-  if (get_rank(successor).second > 0) start_transfer(successor.member.peer);
+  if (std::get<0>(get_rank(successor))) start_transfer(successor.member.peer);
 }
 
 absl::Status Raft::transfer_leadership(NodeId node) {
@@ -162,7 +163,32 @@ void Raft::continue_transfer() {
     return;
   }
   leadership_.is_timeout_now_sent = true;
-  send_message(target, {.kind = MessageKind::TimeoutNow, .commit_index = commit_index_});
+  send_message(target, {.kind = MessageKind::TimeoutNow,
+                        .commit_index = commit_index_,
+                        .sequence = is_transfer_mandatory() ? 1U : 0U});
+}
+
+bool Raft::has_refused_transfer(NodeId node) const {
+  return std::ranges::any_of(leadership_.transfer_refusals, [&](const auto& refusal) {
+    return refusal.first == node &&
+           environment_.get_time() < refusal.second + transfer_refusal_duration;
+  });
+}
+
+// An outgoing leader needs a successor. It asks a member again only if every other has refused too.
+bool Raft::is_transfer_mandatory() {
+  return !is_in_voter_set(find_follower(self_)->member, VoterSet::New) &&
+         has_refused_transfer(leadership_.transfer_target.node);
+}
+
+void Raft::handle_transfer_refusal(Peer sender) {
+  if (sender != leadership_.transfer_target) return;
+  const MonotonicTime now = environment_.get_time();
+  leadership_.transfer_deadline = is_transfer_mandatory() ? now + transfer_timeout : no_deadline;
+  leadership_.transfer_target = {};
+  std::erase_if(leadership_.transfer_refusals,
+                [&](const auto& refusal) { return refusal.first == sender.node; });
+  leadership_.transfer_refusals.emplace_back(sender.node, now);
 }
 
 void Raft::on_transfer_deadline(MonotonicTime now) {

@@ -51,6 +51,7 @@ class TestGroup {
   // Waits for a leader other than `former_leader` that has committed an entry of its term.
   bool wait_for_new_leader(int former_leader, Duration timeout);
 
+  void set_candidacy(int node, Candidacy candidacy) { nodes_[node].candidacy = candidacy; }
   void crash_node(int node);
   void restart_node(int node);
   // Gives `node` the initial state, as applying a split does.
@@ -98,10 +99,12 @@ class TestGroup {
     MonotonicTime get_time() const override { return group->now_; }
     uint64_t generate_random() override { return group->random_(); }
     bool is_node_down(NodeId node) override { return down_nodes.contains(node); }
+    Candidacy get_candidacy() const override { return candidacy; }
 
     TestGroup* group = nullptr;
     Peer self;
     bool is_running = true;
+    Candidacy candidacy = Candidacy::Normal;
     uint64_t crash_count = 0;
     uint64_t raft_generation = 0;
     std::unique_ptr<Raft> raft;

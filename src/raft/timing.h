@@ -35,6 +35,7 @@ inline constexpr Duration max_retransmission_timeout = 500ms;
 inline constexpr Duration split_grace_period = 1s;
 inline constexpr Duration snapshot_retry_delay = 250ms;
 inline constexpr Duration transfer_timeout = 500ms;
+inline constexpr Duration transfer_refusal_duration = 2s;
 
 // The delay before retrying an operation that has been failing for `elapsed`.
 constexpr Duration get_backoff(Duration elapsed, Duration min_delay) {

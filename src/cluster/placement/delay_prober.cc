@@ -4,6 +4,7 @@
 #include "base/logging.h"
 #include "cluster/gossip.h"
 #include "cluster/message_types.h"
+#include "cluster/placement/candidacy.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -51,6 +52,7 @@ Task<> DelayProber::probe_periodically() {
     detector_.add_period(delays);
     const Slowness slowness = detector_.update_slowness(peer_delays_, context_.reactor.get_time());
     if (context_.slowness.exchange(slowness) == slowness) continue;
+    publish_candidacy(context_, stores_);
     if (slowness == Slowness::None) {
       log_info("this node is no longer slow");
       continue;

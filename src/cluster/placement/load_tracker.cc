@@ -123,8 +123,10 @@ absl::Status LoadTracker::check_capacity(const Reservation& reservation) const {
       })) {
     return absl::ResourceExhaustedError("the node is rebuilding replicas");
   }
+  if (context_.is_stopping && (reservation.role.is_leader || reservation.needs_snapshot)) {
+    return absl::ResourceExhaustedError("the node is stopping");
+  }
   if (!reservation.needs_snapshot) return absl::OkStatus();
-  if (context_.is_stopping) return absl::ResourceExhaustedError("the node is stopping");
   RETURN_IF_ERROR(check_disk_space(reservation));
   if (reservation.is_space_only) return absl::OkStatus();
   const auto get_reactor = [this](const Reservation& other) {

@@ -218,6 +218,7 @@ void ReplayScheduler::yield_to_first_voter(Replica& replica) const {
   } else if (get_running_duration() < first_voter_transfer_timeout &&
              replica.get_raft().is_leader() && !replica.get_raft().is_transferring_leadership()) {
     const NodeId first_voter = replica.get_descriptor().configuration.members.front().peer.node;
+    if (replica.get_raft().has_refused_transfer(first_voter)) return;
     replica.deliver_to_raft(
         [&](raft::Raft& raft) { raft.transfer_leadership(first_voter).IgnoreError(); });
   }

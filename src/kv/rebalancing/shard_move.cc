@@ -198,7 +198,8 @@ NodeId choose_successor(OperationRunner& runner) {
   std::vector<NodeId> candidates;
   for (const auto& [peer, role] : raft.get_configuration().members) {
     if ((role == raft::MemberRole::Voter || role == raft::MemberRole::IncomingVoter) &&
-        peer.node != runner.get_context().get_node() && !contains(lagging_nodes, peer.node)) {
+        peer.node != runner.get_context().get_node() && !contains(lagging_nodes, peer.node) &&
+        !raft.has_refused_transfer(peer.node)) {
       candidates.push_back(peer.node);
     }
   }

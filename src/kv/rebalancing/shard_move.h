@@ -22,7 +22,7 @@ Task<absl::Status> remove_learners(OperationRunner& runner, std::vector<NodeId> 
 // Returns only if `node` leads already or the transfer has failed.
 Task<absl::Status> transfer_leadership(OperationRunner& runner, NodeId node);
 
-// Returns a random other voter that is neither down nor lagging, or zero.
+// Returns a random other voter that is not down or lagging and has refused no transfer, or zero.
 NodeId choose_successor(OperationRunner& runner);
 
 // Starts a transfer to the successor, whatever other operation is in progress.
