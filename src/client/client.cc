@@ -3,12 +3,15 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cctype>
 #include <numeric>
 #include <optional>
 #include <thread>
 #include <utility>
 
 #include "client/connection.h"
+#include "client/info.h"
 #include "client/resp.h"
 
 namespace hivegraph::client {
@@ -16,8 +19,11 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-// The cluster settles an unacknowledged write within this time.
+// A write's DEADLINE is this long after it is sent. The node allows 5 s from the arrival, so only a
+// write that takes another 5 s to arrive loses time.
 constexpr std::chrono::seconds settlement_timeout{10};
+// Bounds the effect of a step of the node's clock.
+constexpr std::chrono::seconds max_clock_sample_age{10};
 
 // Exponential backoff whose timeout counts from the first failure.
 class Backoff {
@@ -72,28 +78,31 @@ void record_attempt(Reply attempt, Reply& reply) {
   }
 }
 
-// Waits for one reply even without credentials, because a paused process still accepts connections.
-void authenticate(Connection& connection, const ClientOptions& options) {
+Reply execute_once(Connection& connection, const Command& command,
+                   std::chrono::milliseconds timeout) {
   std::string request;
-  append_command(
-      options.user.empty() ? Command{"PING"} : Command{"AUTH", options.user, options.password},
-      request);
+  append_command(command, request);
   connection.send_requests(std::move(request));
-  connection.receive_reply(options.connect_timeout).throw_if_error();
+  Reply reply = connection.receive_reply(timeout);
+  reply.throw_if_error();
+  return reply;
 }
 
-void check_cluster_id(Connection& connection, const std::string& address,
-                      const ClientOptions& options) {
-  if (options.cluster_id.empty()) return;
-  std::string request;
-  append_command(Command{"INFO"}, request);
-  connection.send_requests(std::move(request));
-  const Reply info = connection.receive_reply(options.connect_timeout);
-  info.throw_if_error();
-  if (info.text.find(fmt::format("\ncluster_id:{}\r", options.cluster_id)) == std::string::npos) {
-    throw Error(ErrorCode::Unreachable,
-                fmt::format("{}: the node is not in cluster {}", address, options.cluster_id));
-  }
+// False for a write that lacks an argument, because the option would take its position.
+bool accepts_deadline(const Command& command) {
+  static constexpr auto min_sizes =
+      std::to_array<std::pair<std::string_view, size_t>>({{"EDGE.ADD", 4},
+                                                          {"EDGE.REMOVE", 4},
+                                                          {"EDGE.ADDMANY", 3},
+                                                          {"EDGE.REPAIR", 5},
+                                                          {"KV.PUT", 3},
+                                                          {"KV.DELETE", 2},
+                                                          {"KV.CAS", 4}});
+  return std::ranges::any_of(min_sizes, [&](const auto& entry) {
+    return command.size() >= entry.second &&
+           std::ranges::equal(command[0], entry.first, {},
+                              [](unsigned char byte) { return std::toupper(byte); });
+  });
 }
 
 }  // namespace
@@ -109,6 +118,7 @@ Client& Client::operator=(Client&& other) noexcept = default;
 Client::~Client() = default;
 
 Client Client::clone_with_options(ClientOptions options) const {
+  if (options.cluster_id.empty()) options.cluster_id = options_.cluster_id;
   Client client(std::move(options));
   client.has_connected_ = has_connected_;
   return client;
@@ -149,14 +159,17 @@ void Client::wait_for_unanswered_writes() const { std::this_thread::sleep_until(
 
 void Client::exchange(std::span<const Command> commands, std::span<const size_t> indexes,
                       std::vector<Reply>& replies) {
-  std::string requests;
   for (const size_t index : indexes) {
     if (commands[index].empty()) throw Error(ErrorCode::InvalidRequest, "command is empty");
-    append_command(commands[index], requests);
   }
   bool was_sent = false;
   try {
-    if (!connection_ || !connection_->is_open()) connect();
+    if (!connection_ || !connection_->is_open()) {
+      connect();
+    } else if (is_node_joining_) {
+      check_cluster_id();
+    }
+    std::string requests = encode_commands(commands, indexes);
     was_sent = true;
     connection_->send_requests(std::move(requests));
     for (; !indexes.empty(); indexes = indexes.subspan(1)) {
@@ -180,6 +193,33 @@ void Client::exchange(std::span<const Command> commands, std::span<const size_t>
   }
 }
 
+std::string Client::encode_commands(std::span<const Command> commands,
+                                    std::span<const size_t> indexes) {
+  std::string requests;
+  Command deadline_option;
+  for (const size_t index : indexes) {
+    const bool is_write = accepts_deadline(commands[index]);
+    if (is_write && deadline_option.empty()) {
+      deadline_option = {"DEADLINE",
+                         std::to_string((estimate_node_time() + settlement_timeout).count())};
+    }
+    append_command(commands[index], requests, std::span(deadline_option).first(is_write ? 2 : 0));
+  }
+  return requests;
+}
+
+// The estimate is never ahead, because the node read its clock before its reply arrived.
+std::chrono::milliseconds Client::estimate_node_time() {
+  using std::chrono::milliseconds;
+  if (!clock_sample_ || Clock::now() - clock_sample_->local_time > max_clock_sample_age) {
+    const Reply time = execute_once(*connection_, {"TIME"}, options_.reply_timeout);
+    clock_sample_ = {milliseconds((time.get_element(0).get_unsigned() * 1000) +
+                                  (time.get_element(1).get_unsigned() / 1000)),
+                     Clock::now()};
+  }
+  return clock_sample_->unix_time + floor<milliseconds>(Clock::now() - clock_sample_->local_time);
+}
+
 Reply Client::receive_reply() {
   while (options_.should_keep_waiting && !connection_->wait_for_input(options_.reply_timeout)) {
     if (!options_.should_keep_waiting(get_address())) {
@@ -195,12 +235,16 @@ Reply Client::receive_reply() {
 void Client::connect() {
   std::vector<std::string> failures;
   size_t untrusted_count = 0;
+  clock_sample_.reset();
   connection_.reset();
   while (failures.size() < options_.addresses.size()) {
     try {
       connection_ = open_connection(options_.addresses[address_index_], options_);
-      authenticate(*connection_, options_);
-      check_cluster_id(*connection_, get_address(), options_);
+      if (!options_.user.empty()) {
+        execute_once(*connection_, {"AUTH", options_.user, options_.password},
+                     options_.connect_timeout);
+      }
+      check_cluster_id();
       has_connected_ = true;
       return;
     } catch (const Error& error) {
@@ -224,6 +268,20 @@ void Client::connect() {
   const bool is_denied = has_connected_ ? untrusted_count == failures.size() : untrusted_count > 0;
   throw Error(is_denied ? ErrorCode::AccessDenied : ErrorCode::Unreachable,
               fmt::format("cannot connect to {}", fmt::join(failures, "; ")));
+}
+
+// The reply also shows that the node runs, because a paused process still accepts connections.
+void Client::check_cluster_id() {
+  const Reply info = execute_once(*connection_, {"INFO", "cluster"}, options_.connect_timeout);
+  // Other RESP servers, which the benchmarks use, have no ID.
+  const std::string cluster_id = find_info_field(info.text, "cluster_id").value_or("");
+  is_node_joining_ = cluster_id == "0";
+  if (options_.cluster_id.empty()) {
+    if (!is_node_joining_) options_.cluster_id = cluster_id;
+  } else if (cluster_id != options_.cluster_id) {
+    throw Error(ErrorCode::Unreachable, fmt::format("{}: the node is not in cluster {}",
+                                                    get_address(), options_.cluster_id));
+  }
 }
 
 void Client::select_next_address() {

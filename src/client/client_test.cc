@@ -1,6 +1,5 @@
 #include "hivegraph/client.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -22,12 +21,21 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Answers PING, and passes other commands to a handler. A null result closes the connection.
+// `cluster_id` is one digit.
+std::string format_info(const std::string& cluster_id) {
+  return "$15\r\n\ncluster_id:" + cluster_id + "\r\n\r\n";
+}
+
+constexpr uint64_t fake_time_ms = 1'000'500;
+
+// Answers TIME, and INFO unless `cluster_id` is empty. It passes other commands to a handler, whose
+// null result closes the connection.
 class FakeNode {
  public:
   using Handler = std::function<std::optional<std::string>(const Reply& command)>;
 
-  explicit FakeNode(Handler handler) : handler_(std::move(handler)) {
+  explicit FakeNode(Handler handler, std::string cluster_id = "7")
+      : handler_(std::move(handler)), cluster_id_(std::move(cluster_id)) {
     sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
     socklen_t address_size = sizeof(address);
     EXPECT_EQ(bind(listener_, reinterpret_cast<sockaddr*>(&address), address_size), 0);
@@ -51,6 +59,12 @@ class FakeNode {
   void stop_listening() const { shutdown(listener_, SHUT_RDWR); }
 
  private:
+  std::optional<std::string> create_reply(const Reply& command) {
+    const std::string& name = command.get_element(0).text;
+    if (name == "TIME") return "*2\r\n$4\r\n1000\r\n$6\r\n500000\r\n";
+    return name == "INFO" && !cluster_id_.empty() ? format_info(cluster_id_) : handler_(command);
+  }
+
   void serve_connection(int socket) {
     std::string input;
     std::string chunk(65536, '\0');
@@ -61,7 +75,7 @@ class FakeNode {
            framer.find_reply(input, command_size) == ParseResult::Complete;) {
         const Reply command = decode_reply(input);
         input.erase(0, command_size);
-        const auto reply = command.get_element(0).text == "PING" ? "+PONG\r\n" : handler_(command);
+        const auto reply = create_reply(command);
         if (!reply) return;
         send(socket, reply->data(), reply->size(), MSG_NOSIGNAL);
       }
@@ -69,6 +83,7 @@ class FakeNode {
   }
 
   Handler handler_;
+  std::string cluster_id_;
   int listener_ = socket(AF_INET, SOCK_STREAM, 0);
   std::string address_;
   std::thread thread_;
@@ -202,14 +217,13 @@ TEST(ClientTest, LeavesUnavailableNodeWithoutRetrying) {
 FakeNode::Handler reply_as_member(const std::string& cluster_id, const std::string& leader = "") {
   return [=](const Reply& command) -> std::optional<std::string> {
     const std::string& name = command.get_element(0).text;
-    if (name == "INFO") return "$15\r\n\ncluster_id:" + cluster_id + "\r\n\r\n";
     if (name == "EDGE.ROUTES") return "*1\r\n*2\r\n$1\r\n0\r\n+" + leader + "\r\n";
     return ":" + cluster_id + "\r\n";
   };
 }
 
 TEST(RoutingClientTest, SendsNothingToARouteThatLeadsToAnotherCluster) {
-  const FakeNode foreign_node(reply_as_member("8"));
+  const FakeNode foreign_node(reply_as_member("8"), "8");
   const FakeNode other_member(reply_as_member("7"));
   // A FakeNode serves one connection at a time, so the routed client times out on this one.
   const FakeNode node(reply_as_member("7", foreign_node.get_address()));
@@ -218,18 +232,62 @@ TEST(RoutingClientTest, SendsNothingToARouteThatLeadsToAnotherCluster) {
   EXPECT_EQ(router.get_client(1).execute({"WRITE"}).get_integer(), 7);
 }
 
-// Expected failure: see journal/failover-to-another-cluster.md.
 TEST(ClientTest, DoesNotFailOverToAnotherClusterByDefault) {
   const FakeNode node([member = reply_as_member("7")](const Reply& command) {
     return command.get_element(0).text == "WRITE" ? std::nullopt : member(command);
   });
-  const FakeNode foreign_node(reply_as_member("8"));
+  const FakeNode foreign_node(reply_as_member("8"), "8");
   Client client(
       {.addresses = {node.get_address(), foreign_node.get_address()}, .retry_timeout = 1s});
   ASSERT_EQ(client.execute({"READ"}).get_integer(), 7);
   const Reply reply =
       client.execute_pipeline(std::vector<Command>{{"WRITE"}}, Retry::Always).front();
-  EXPECT_NONFATAL_FAILURE(EXPECT_NE(reply.integer, 8), "8 vs 8");
+  EXPECT_TRUE(reply.text.starts_with("INDETERMINATE")) << reply.text;
+  EXPECT_EQ(client.clone_with_options({}).get_options().cluster_id, "7");
+}
+
+TEST(ClientTest, PinsClusterIdOnceItsNodeHasJoined) {
+  std::atomic<bool> has_joined = false;
+  const FakeNode node(
+      [&](const Reply& command) {
+        return command.get_element(0).text == "INFO" ? format_info(has_joined ? "7" : "0")
+                                                     : ":1\r\n";
+      },
+      "");
+  Client client({.addresses = {node.get_address()}});
+  client.execute({"READ"});
+  EXPECT_EQ(client.get_options().cluster_id, "");
+  has_joined = true;
+  client.execute({"WRITE"});
+  EXPECT_EQ(client.get_options().cluster_id, "7");
+}
+
+FakeNode::Handler reply_with_last_arguments() {
+  return [](const Reply& command) {
+    return "+" + (command.elements.end() - 2)->text + " " + command.elements.back().text + "\r\n";
+  };
+}
+
+TEST(ClientTest, GivesEveryWriteADeadlineFromTheClockOfTheNode) {
+  const FakeNode node(reply_with_last_arguments());
+  const std::vector<Command> writes{
+      {"EDGE.ADD", "follow", "1", "2"}, {"edge.remove", "follow", "1", "2"},
+      {"EDGE.ADDMANY", "follow", ""},   {"EDGE.REPAIR", "follow", "1", "2", "3"},
+      {"KV.PUT", "key", "value", "NX"}, {"KV.DELETE", "key"},
+      {"KV.CAS", "key", "old", "new"}};
+  for (const Reply& reply : Client({.addresses = {node.get_address()}}).execute_pipeline(writes)) {
+    ASSERT_TRUE(reply.text.starts_with("DEADLINE ")) << reply.text;
+    const uint64_t deadline_ms = std::stoull(reply.text.substr(reply.text.find(' ')));
+    EXPECT_GE(deadline_ms, fake_time_ms + 10'000);
+    EXPECT_LT(deadline_ms, fake_time_ms + 15'000);
+  }
+}
+
+TEST(ClientTest, AppendsNoDeadlineToAReadOrAnIncompleteWrite) {
+  const FakeNode node(reply_with_last_arguments());
+  Client client({.addresses = {node.get_address()}});
+  EXPECT_EQ(client.execute({"KV.GET", "key"}).text, "KV.GET key");
+  EXPECT_EQ(client.execute({"KV.CAS", "key"}).text, "KV.CAS key");
 }
 
 TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
@@ -245,7 +303,7 @@ TEST(RoutingClientTest, RetriesFirstConnectionToALeader) {
 
 TEST(ClientTest, SkipsAnAddressThatNoLongerSpeaksResp) {
   const FakeNode node(reply_with("$15\r\n\ncluster_id:7\r\n\r\n"));
-  const FakeNode http_server(reply_with("HTTP/1.1 400 Bad Request\r\n"));
+  const FakeNode http_server(reply_with("HTTP/1.1 400 Bad Request\r\n"), "");
   Client client({.addresses = {node.get_address()}, .cluster_id = "7"});
   client.execute({"INFO"});
   client = client.clone_with_options(
@@ -256,7 +314,7 @@ TEST(ClientTest, SkipsAnAddressThatNoLongerSpeaksResp) {
 
 TEST(ClientTest, SkipsAnAddressThatNowBelongsToAnotherRespServer) {
   const FakeNode node(reply_with("$15\r\n\ncluster_id:7\r\n\r\n"));
-  const FakeNode other_server(reply_with("-LOADING the data set\r\n"));
+  const FakeNode other_server(reply_with("-LOADING the data set\r\n"), "");
   Client client({.addresses = {node.get_address()}, .cluster_id = "7"});
   client.execute({"INFO"});
   client = client.clone_with_options(

@@ -87,12 +87,15 @@ void decode_value(RespReader& reader, int depth, Reply& reply) {
 
 }  // namespace
 
-void append_command(std::span<const std::string> arguments, std::string& output) {
-  append_header('*', arguments.size(), output);
-  for (const std::string& argument : arguments) {
-    append_header('$', argument.size(), output);
-    output += argument;
-    output += line_end;
+void append_command(std::span<const std::string> arguments, std::string& output,
+                    std::span<const std::string> options) {
+  append_header('*', arguments.size() + options.size(), output);
+  for (const std::span<const std::string> part : {arguments, options}) {
+    for (const std::string& argument : part) {
+      append_header('$', argument.size(), output);
+      output += argument;
+      output += line_end;
+    }
   }
 }
 

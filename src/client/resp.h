@@ -10,7 +10,9 @@
 
 namespace hivegraph::client {
 
-void append_command(std::span<const std::string> arguments, std::string& output);
+// Appends one command, which consists of `arguments` followed by `options`.
+void append_command(std::span<const std::string> arguments, std::string& output,
+                    std::span<const std::string> options = {});
 
 enum class ParseResult : uint8_t { Complete, Incomplete, Malformed };
 

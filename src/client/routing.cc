@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "base/mix_bits.h"
-#include "client/info.h"
 
 namespace hivegraph::client {
 namespace {
@@ -38,21 +37,12 @@ Client& RoutingClient::get_client(uint64_t vertex) {
   if (const auto entry = clients_.find(address); entry != clients_.end()) return entry->second;
   ClientOptions options = route_client_.get_options();
   options.addresses.insert(options.addresses.begin(), address);
-  options.cluster_id = cluster_id_;  // A discovered address can pass to another cluster.
   return clients_.try_emplace(address, route_client_.clone_with_options(std::move(options)))
       .first->second;
 }
 
 void RoutingClient::refresh_routes() {
-  std::optional<RouteMap> routes;
-  std::string cluster_id = "0";
-  // A node that has not joined reports 0. The next EDGE.ROUTES fails over from it, or throws.
-  while (cluster_id == "0") {
-    routes.emplace(route_client_.execute({"EDGE.ROUTES"}, Retry::Always));
-    cluster_id = get_info_field(route_client_, "cluster_id");
-  }
-  if (std::exchange(cluster_id_, cluster_id) != cluster_id) clients_.clear();
-  routes_ = std::move(routes);
+  routes_ = RouteMap(route_client_.execute({"EDGE.ROUTES"}, Retry::Always));
   refresh_time_ = std::chrono::steady_clock::now() + refresh_interval;
   // A client that has failed over would otherwise never return to its own node.
   std::erase_if(clients_,

@@ -10,6 +10,9 @@ const CommandTable& get_command_table();
 // Fails `request` and returns false if the node is not yet a member of a cluster.
 bool require_cluster(Request& request);
 
+// Fails because the next argument is not a subcommand of the command.
+void reject_subcommand(ArgumentReader& arguments);
+
 using HandlerFunction = std::remove_pointer_t<CommandHandler>;
 
 // edge_write_commands.cc
@@ -27,7 +30,11 @@ HandlerFunction merge_lists, intersect_lists;
 HandlerFunction get_value, put_value, delete_value, swap_value, scan_values;
 // session_commands.cc
 HandlerFunction negotiate_protocol, authenticate_session, answer_ping, echo_message, quit_session,
-    get_info, describe_commands, configure_client, select_database, get_config;
+    get_time, get_info, configure_client, select_database, get_config;
+// command_descriptions.cc
+HandlerFunction describe_commands;
+// cluster_commands.cc
+HandlerFunction describe_cluster;
 // admin_commands.cc
 HandlerFunction initialize_cluster, get_cluster_status, list_shards, list_hot_lists,
     compare_checksums, decommission_node, list_dependent_shards, split_shard, merge_shard,

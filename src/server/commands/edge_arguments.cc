@@ -71,6 +71,19 @@ void refresh_edge_types(Services& services, MonotonicTime deadline,
   });
 }
 
+VertexId read_vertex(ArgumentReader& arguments, std::string_view name) {
+  const std::string_view text = arguments.read_string(name);
+  std::string_view digits = text;
+  // Without a closing brace this removes nothing, and the opening one is then not a digit.
+  if (text.starts_with('{')) digits.remove_prefix(text.find('}') + 1);
+  uint64_t vertex = 0;
+  if (!parse_decimal(digits, vertex)) [[unlikely]] {
+    arguments.set_error(fmt::format("{} must be an integer in [0, {}], got {}", name, UINT64_MAX,
+                                    quote_argument(text)));
+  }
+  return VertexId{vertex};
+}
+
 Direction read_direction(ArgumentReader& arguments) {
   if (arguments.consume_keyword("OUT")) return Direction::Out;
   if (!arguments.consume_keyword("IN")) {
@@ -81,13 +94,13 @@ Direction read_direction(ArgumentReader& arguments) {
 }
 
 EdgeName read_edge_name(ArgumentReader& arguments) {
-  return {arguments.read_string("type"), VertexId{arguments.read_integer("source")},
-          VertexId{arguments.read_integer("target")}};
+  return {arguments.read_string("type"), read_vertex(arguments, "source"),
+          read_vertex(arguments, "target")};
 }
 
 ListName read_list_name(ArgumentReader& arguments) {
   return {arguments.read_string("type"), read_direction(arguments),
-          VertexId{arguments.read_integer("vertex")}};
+          read_vertex(arguments, "vertex")};
 }
 
 std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,

@@ -21,6 +21,8 @@ struct ListName {
   graph::VertexId vertex{};
 };
 
+// Accepts `42`, or `{tag}42`, whose tag only makes a cluster client select a node.
+graph::VertexId read_vertex(ArgumentReader& arguments, std::string_view name);
 graph::Direction read_direction(ArgumentReader& arguments);
 EdgeName read_edge_name(ArgumentReader& arguments);
 ListName read_list_name(ArgumentReader& arguments);

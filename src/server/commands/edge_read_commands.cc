@@ -255,7 +255,7 @@ void check_edges(Request& request, ArgumentReader& arguments) {
   request.reserve_window(arguments.size() * AdmissionController::min_window_bytes / 4);
   absl::InlinedVector<graph::VertexId, 32> neighbors;
   while (!arguments.empty()) {
-    neighbors.push_back(graph::VertexId{arguments.read_integer("neighbor")});
+    neighbors.push_back(read_vertex(arguments, "neighbor"));
   }
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
@@ -269,7 +269,7 @@ void check_edges(Request& request, ArgumentReader& arguments) {
 
 void check_link(Request& request, ArgumentReader& arguments) {
   const ListName name = read_list_name(arguments);
-  const graph::VertexId neighbor{arguments.read_integer("neighbor")};
+  const graph::VertexId neighbor = read_vertex(arguments, "neighbor");
   const graph::Link link{arguments.read_integer("time", 0, graph::max_time_ms), neighbor};
   const auto list = claim_list_for_read(request, arguments, name);
   if (!list) return;
@@ -370,7 +370,7 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
 // The cursor is the next target plus one, modulo 2^64.
 void read_index(Request& request, ArgumentReader& arguments) {
   const ListName name{arguments.read_string("type"), graph::Direction::Out,
-                      graph::VertexId{arguments.read_integer("source")}};
+                      read_vertex(arguments, "source")};
   const graph::VertexId max_target{arguments.read_integer("cursor") - 1};
   const uint32_t limit = arguments.read_integer("limit", 1, graph::max_page_limit);
   if (!request.reserve_memory(limit * estimated_link_reply_bytes)) return;

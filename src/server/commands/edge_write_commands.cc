@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "server/commands/client_deadline.h"
 #include "server/commands/commands.h"
 #include "server/commands/edge_arguments.h"
 #include "server/services.h"
@@ -7,7 +8,6 @@
 namespace hivegraph::server {
 namespace {
 
-constexpr uint64_t no_deadline_ms = UINT64_MAX;
 constexpr uint64_t packed_time_now = UINT64_MAX;
 constexpr uint64_t max_time_lead_ms = 24h / 1ms;
 // The limit with ALLOWFUTURE, which copies stored times. The greatest time bounds ranges of links.
@@ -25,24 +25,12 @@ std::string describe_future_time(std::string_view name, uint64_t time_ms, uint64
   return fmt::format("{} must be Unix milliseconds at most one day ahead, got {}", name, time_ms);
 }
 
-// Returns the earlier of the request's deadline and the client's. Fails the request if it is past.
-std::optional<kv::WriteDeadline> compute_deadline(Request& request, uint64_t client_deadline_ms) {
-  if (client_deadline_ms > get_wall_time_ms(request) + max_time_lead_ms) {
-    return request.get_write_deadline();
-  }
-  const Reactor& reactor = request.get_services().reactor;
-  const Duration remaining =
-      WallTime(std::chrono::milliseconds(client_deadline_ms)) - reactor.get_wall_time();
-  if (remaining > 0s) return request.get_write_deadline(reactor.get_time() + remaining);
-  request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", client_deadline_ms));
-  return std::nullopt;
-}
-
-std::vector<graph::BulkEdge> read_packed_edges(ArgumentReader& arguments, uint64_t now_ms) {
+std::vector<graph::BulkEdge> read_packed_edges(ArgumentReader& arguments, uint64_t now_ms,
+                                               ClientDeadline& deadline) {
   const std::string_view packed = arguments.read_string("packed");
-  const uint64_t max_time_ms =
-      arguments.consume_keyword("ALLOWFUTURE") ? max_future_time_ms : now_ms + max_time_lead_ms;
-  if (!arguments.empty()) arguments.reject_option();
+  const uint64_t max_time_ms = deadline.read_options(arguments, "ALLOWFUTURE")
+                                   ? max_future_time_ms
+                                   : now_ms + max_time_lead_ms;
   const size_t edge_count = packed.size() / sizeof(graph::BulkEdge);
   if (packed.size() % sizeof(graph::BulkEdge) != 0 || edge_count > max_packed_edge_count) {
     arguments.set_error(fmt::format("packed must hold at most {} edges of {} bytes, got {} bytes",
@@ -69,18 +57,16 @@ void add_edge(Request& request, ArgumentReader& arguments) {
   const uint64_t now_ms = get_wall_time_ms(request);
   uint64_t time_ms = now_ms;
   uint64_t max_time_ms = now_ms + max_time_lead_ms;
-  uint64_t deadline_ms = no_deadline_ms;
+  ClientDeadline client_deadline;
   std::optional<std::string_view> properties;
   while (!arguments.empty()) {
     if (arguments.consume_keyword("TIME")) {
       time_ms = arguments.read_integer("TIME");
     } else if (arguments.consume_keyword("PROPS")) {
       properties = arguments.read_string("PROPS");
-    } else if (arguments.consume_keyword("DEADLINE")) {
-      deadline_ms = arguments.read_integer("DEADLINE");
     } else if (arguments.consume_keyword("ALLOWFUTURE")) {
       max_time_ms = max_future_time_ms;
-    } else {
+    } else if (!client_deadline.consume_option(arguments)) {
       arguments.reject_option();
     }
   }
@@ -92,7 +78,7 @@ void add_edge(Request& request, ArgumentReader& arguments) {
   }
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
-  if (const auto deadline = compute_deadline(request, deadline_ms)) {
+  if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.add_edge(*edge, time_ms, properties, *deadline,
                                           request.make_integer_completion());
   }
@@ -100,35 +86,40 @@ void add_edge(Request& request, ArgumentReader& arguments) {
 
 void remove_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
-  const uint64_t deadline_ms =
-      arguments.consume_keyword("DEADLINE") ? arguments.read_integer("DEADLINE") : no_deadline_ms;
-  if (!arguments.empty()) arguments.reject_option();
+  ClientDeadline client_deadline;
+  client_deadline.read_options(arguments);
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
-  if (const auto deadline = compute_deadline(request, deadline_ms)) {
+  if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.remove_edge(*edge, *deadline, request.make_integer_completion());
   }
 }
 
 void add_many_edges(Request& request, ArgumentReader& arguments) {
   const std::string_view type_name = arguments.read_string("type");
-  const auto edges = read_packed_edges(arguments, get_wall_time_ms(request));
+  ClientDeadline client_deadline;
+  const auto edges = read_packed_edges(arguments, get_wall_time_ms(request), client_deadline);
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
-  request.get_services().graph.add_edges(*type, edges, request.get_write_deadline(),
-                                         request.make_integer_completion());
+  if (const auto deadline = client_deadline.limit_request(request)) {
+    request.get_services().graph.add_edges(*type, edges, *deadline,
+                                           request.make_integer_completion());
+  }
 }
 
 void repair_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
-  const auto repair = arguments.consume_keyword("NORESTORE") ? &graph::GraphService::repair_links
-                                                             : &graph::GraphService::repair_edge;
-  if (!arguments.empty()) arguments.reject_option();
+  ClientDeadline client_deadline;
+  const auto repair = client_deadline.read_options(arguments, "NORESTORE")
+                          ? &graph::GraphService::repair_links
+                          : &graph::GraphService::repair_edge;
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
-  (request.get_services().graph.*repair)(*edge, time_ms, request.get_write_deadline(),
-                                         request.make_status_completion());
+  if (const auto deadline = client_deadline.limit_request(request)) {
+    (request.get_services().graph.*repair)(*edge, time_ms, *deadline,
+                                           request.make_status_completion());
+  }
 }
 
 }  // namespace hivegraph::server

@@ -1,5 +1,6 @@
 #include <xxhash.h>
 
+#include "server/commands/client_deadline.h"
 #include "server/commands/commands.h"
 #include "server/services.h"
 
@@ -22,8 +23,13 @@ size_t measure_rows(const kv::KeyValueService::Rows& rows) {
 
 uint64_t hash_key(std::string_view key) { return XXH3_64bits(key.data(), key.size()) | 1; }
 
-void write_value(Request& request, const kv::KeyValueWrite& write) {
-  if (!require_cluster(request) ||
+// Reads the options, and starts the write.
+void write_value(Request& request, ArgumentReader& arguments, kv::KeyValueWrite write) {
+  ClientDeadline client_deadline;
+  if (client_deadline.read_options(arguments, write.operation == Put ? "NX" : "")) {
+    write.operation = PutIfAbsent;
+  }
+  if (!arguments.ok() || !require_cluster(request) ||
       !request.acquire_claims(
           {{hash_key(write.key), ClaimMode::Exclusive}, {key_space_resource, ClaimMode::Write}})) {
     return;
@@ -33,8 +39,10 @@ void write_value(Request& request, const kv::KeyValueWrite& write) {
     if (!is_put) return writer.write_integer(is_applied);
     is_applied ? writer.write_simple_string("OK") : writer.write_null();
   };
-  request.get_services().key_values.write_value(write, request.get_write_deadline(),
-                                                request.make_completion(write_outcome));
+  if (const auto deadline = client_deadline.limit_request(request)) {
+    request.get_services().key_values.write_value(write, *deadline,
+                                                  request.make_completion(write_outcome));
+  }
 }
 
 }  // namespace
@@ -56,21 +64,19 @@ void get_value(Request& request, ArgumentReader& arguments) {
 }
 
 void put_value(Request& request, ArgumentReader& arguments) {
-  kv::KeyValueWrite write{Put, arguments.read_string("key"), arguments.read_string("value")};
-  if (arguments.consume_keyword("NX")) write.operation = PutIfAbsent;
-  if (!arguments.empty()) return arguments.reject_option();
-  write_value(request, write);
+  write_value(request, arguments,
+              {Put, arguments.read_string("key"), arguments.read_string("value")});
 }
 
 void delete_value(Request& request, ArgumentReader& arguments) {
-  write_value(request, {Delete, arguments.read_string("key")});
+  write_value(request, arguments, {Delete, arguments.read_string("key")});
 }
 
 void swap_value(Request& request, ArgumentReader& arguments) {
   kv::KeyValueWrite write{CompareAndSwap, arguments.read_string("key")};
   write.expected_value = arguments.read_string("expected");
   write.value = arguments.read_string("value");
-  write_value(request, write);
+  write_value(request, arguments, write);
 }
 
 void scan_values(Request& request, ArgumentReader& arguments) {

@@ -64,7 +64,7 @@ void merge_lists(Request& request, ArgumentReader& arguments) {
   }
   if (!arguments.ok()) return;
   std::vector<graph::VertexId> vertices(vertex_count);
-  for (auto& vertex : vertices) vertex = graph::VertexId{arguments.read_integer("vertex")};
+  for (auto& vertex : vertices) vertex = read_vertex(arguments, "vertex");
   ScanOptions options;
   while (!arguments.empty()) {
     if (!options.consume_paging_option(arguments) && !options.consume_time_option(arguments)) {

@@ -1,6 +1,4 @@
 // The commands that stock Redis clients need in order to connect.
-#include <absl/strings/ascii.h>
-
 #include "server/commands/commands.h"
 #include "server/monitoring/metrics.h"
 #include "server/services.h"
@@ -17,10 +15,6 @@ std::string_view read_client_name(ArgumentReader& arguments) {
                                     max_client_name_size_bytes, name.size()));
   }
   return name;
-}
-
-void reject_subcommand(ArgumentReader& arguments) {
-  arguments.set_error("unknown subcommand " + quote_argument(arguments.read_string("subcommand")));
 }
 
 // Gives the session the user's role and calls `on_success`, or fails the request.
@@ -55,23 +49,6 @@ void write_server_properties(ReplyWriter& writer, const Session& session) {
     writer.write_bulk_string(text);
   }
   writer.write_array_header(0);
-}
-
-// Writes the name, arity, flags, three key positions and four empty lists that Redis 7 has.
-void write_command_description(ReplyWriter& writer, const CommandSpec* command) {
-  if (command == nullptr) return writer.write_null();
-  writer.write_array_header(10);
-  writer.write_bulk_string(absl::AsciiStrToLower(std::string(command->name)));
-  const int64_t arity = command->min_argument_count + 1;
-  writer.write_integer(command->max_argument_count == command->min_argument_count ? arity : -arity);
-  writer.write_array_header(1);
-  writer.write_simple_string(command->is_write() ? "write" : "readonly");
-  for (int index = 0; index < 3; ++index) writer.write_integer(0);
-  for (int index = 0; index < 4; ++index) writer.write_array_header(0);
-}
-
-void complete_with_empty_map(Request& request) {
-  request.complete([](ReplyWriter& writer) { writer.write_map_header(0); });
 }
 
 }  // namespace
@@ -130,29 +107,26 @@ void quit_session(Request& request, ArgumentReader& /*arguments*/) {
   request.complete_with_status(absl::OkStatus());
 }
 
-void get_info(Request& request, ArgumentReader& /*arguments*/) {
-  Services& services = request.get_services();
-  spawn_task(services.monitor->sample_node(services), [&request](const NodeSample& sample) {
-    request.complete_with_string(format_info(sample));
+void get_time(Request& request, ArgumentReader& /*arguments*/) {
+  const Duration time = request.get_services().reactor.get_wall_time().time_since_epoch();
+  request.complete([time](ReplyWriter& writer) {
+    writer.write_array_header(2);
+    writer.write_bulk_decimal(time / 1s);
+    writer.write_bulk_decimal(time % 1s / 1us);
   });
 }
 
-void describe_commands(Request& request, ArgumentReader& arguments) {
-  const CommandTable& table = get_command_table();
-  if (arguments.consume_keyword("DOCS")) return complete_with_empty_map(request);
-  if (arguments.consume_keyword("COUNT")) {
-    return request.complete(
-        [&](ReplyWriter& writer) { writer.write_integer(table.get_commands().size()); });
+void get_info(Request& request, ArgumentReader& arguments) {
+  constexpr std::string_view cluster_section = "# Cluster\r\ncluster_enabled:1\r\n";
+  Services& services = request.get_services();
+  // Clients ask this on each new connection, so it does not wait for the other reactors.
+  if (arguments.size() == 1 && arguments.consume_keyword("CLUSTER")) {
+    return request.complete_with_string(
+        fmt::format("{}cluster_id:{}\r\n", cluster_section, services.get_view().cluster_id));
   }
-  if (!arguments.empty() && !arguments.consume_keyword("INFO")) return reject_subcommand(arguments);
-  std::vector<const CommandSpec*> commands;
-  while (!arguments.empty()) commands.push_back(table.find_command(arguments.read_string("name")));
-  if (commands.empty()) {
-    for (const CommandSpec& command : table.get_commands()) commands.push_back(&command);
-  }
-  request.complete([&](ReplyWriter& writer) {
-    writer.write_array_header(commands.size());
-    for (const CommandSpec* command : commands) write_command_description(writer, command);
+  spawn_task(services.monitor->sample_node(services), [&request,
+                                                       cluster_section](const NodeSample& sample) {
+    request.complete_with_string(fmt::format("{}\r\n{}", format_info(sample), cluster_section));
   });
 }
 
@@ -164,6 +138,11 @@ void configure_client(Request& request, ArgumentReader& arguments) {
     session.name = name;
     request.complete_with_status(absl::OkStatus());
   } else if (arguments.consume_keyword("SETINFO")) {
+    request.complete_with_status(absl::OkStatus());
+  } else if (arguments.consume_keyword("CAPA")) {
+    while (!arguments.empty()) {  // As in Valkey, an unknown capability is ignored.
+      session.expects_closing_notice |= matches_keyword(arguments.read_string("CAPA"), "CLOSING");
+    }
     request.complete_with_status(absl::OkStatus());
   } else if (arguments.consume_keyword("GETNAME")) {
     request.complete([&](ReplyWriter& writer) {
@@ -184,7 +163,7 @@ void select_database(Request& request, ArgumentReader& arguments) {
 // Hivegraph has none of Redis's parameters, and Redis also answers an unknown one with no entry.
 void get_config(Request& request, ArgumentReader& arguments) {
   if (!arguments.consume_keyword("GET")) return reject_subcommand(arguments);
-  complete_with_empty_map(request);
+  request.complete([](ReplyWriter& writer) { writer.write_map_header(0); });
 }
 
 }  // namespace hivegraph::server

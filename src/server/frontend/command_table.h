@@ -23,6 +23,14 @@ enum class CommandKind : uint8_t {
 // Either leaves an error in `arguments` and starts nothing, or causes the request to be completed.
 using CommandHandler = void (*)(Request& request, ArgumentReader& arguments);
 
+// What COMMAND and COMMAND DOCS report.
+struct CommandHelp {
+  // The argument by which a cluster client selects a node, counting the name as 0. Zero for none.
+  size_t key_index = 0;
+  std::string_view syntax;  // See command_syntax.h.
+  std::string_view summary;
+};
+
 struct CommandSpec {
   std::string_view name;      // In upper case.
   size_t min_argument_count;  // Both counts exclude the name.
@@ -30,6 +38,7 @@ struct CommandSpec {
   Role required_role;
   CommandKind kind;
   CommandHandler handler;
+  CommandHelp help;
   // A Keyed read of too many resources to claim. It is ordered with every write of its connection.
   bool is_wide_read = false;
 

@@ -438,6 +438,15 @@ bool Connection::flush_replies() {
     stream_->cork_output();
     state_ = State::Discarding;
   }
+  // Every started command has its reply by now, and no later one starts. Without this notice a
+  // client cannot tell the close from a crash, so it could not resend its unanswered writes.
+  if (state_ == State::Discarding && replies_.get_request_count() == 0 &&
+      std::exchange(session_.expects_closing_notice, false)) {
+    append_request(nullptr).complete([](ReplyWriter& writer) {
+      writer.write_error("CLOSING no unanswered command of this connection was executed");
+    });
+    replies_.collect_replies(frontend_.get_request_pool());
+  }
   if (is_probing_ && !should_withhold_replies()) [[unlikely]] {
     is_probing_ = false;
     probe_end_time_ = get_time();

@@ -59,7 +59,7 @@ inline constexpr CommandSpec test_commands[] = {
     {"WRITE", 2, 2, Role::Write, CommandKind::Keyed, start_request<ClaimMode::Exclusive>},
     {"BULK", 2, 2, Role::Write, CommandKind::Bulk, start_request<ClaimMode::Write>},
     {"SCAN", 2, 2, Role::Read, CommandKind::Keyed, start_large_read},
-    {"WIDE", 2, 2, Role::Read, CommandKind::Keyed, start_wide_read, /*is_wide_read=*/true},
+    {"WIDE", 2, 2, Role::Read, CommandKind::Keyed, start_wide_read, {}, /*is_wide_read=*/true},
     {"LARGE", 0, 0, Role::Read, CommandKind::Keyed, send_large_reply},
     {"GET", 1, 1, Role::Read, CommandKind::Keyed, read_value},
     {"ADMIN", 0, 0, Role::Admin, CommandKind::Exclusive, send_large_reply},

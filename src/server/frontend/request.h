@@ -24,6 +24,7 @@ struct Session {
   Role role = Role::None;
   ProtocolVersion version = ProtocolVersion::Resp2;
   bool has_quit = false;
+  bool expects_closing_notice = false;  // See CLIENT CAPA in docs/commands.md.
   // A decaying maximum of the credits that recent replies needed.
   uint32_t expected_credit_bytes = 0;
   std::string name;

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -39,7 +40,8 @@ struct ClientOptions {
   // For commands without a time limit. If set, it receives the node's address after each
   // `reply_timeout` without a reply, and the connection fails only once it returns false.
   std::function<bool(const std::string& address)> should_keep_waiting;
-  // If not empty, a node whose INFO has another `cluster_id` counts as unreachable.
+  // A node whose INFO has another `cluster_id` counts as unreachable. If it is empty, the client
+  // sets it to the first ID that it sees.
   std::string cluster_id;
 };
 
@@ -58,6 +60,7 @@ class Connection;
 
 // Holds one connection, opened on first use. Not thread-safe: use one Client per thread.
 // Functions throw Error. If no address has ever been reachable, they throw without retrying.
+// Each attempt of an edge or KV write gets a DEADLINE 10 s ahead of the node's clock.
 class Client {
  public:
   explicit Client(ClientOptions options = {});
@@ -65,8 +68,8 @@ class Client {
   Client& operator=(Client&& other) noexcept;
   ~Client();
 
-  // Returns another client of the same cluster. If this one has ever connected, the new one retries
-  // even its first connection.
+  // Returns another client of the same cluster, unless `options` has another `cluster_id`. If this
+  // one has ever connected, the new one retries even its first connection.
   Client clone_with_options(ClientOptions options) const;
 
   const ClientOptions& get_options() const { return options_; }
@@ -91,7 +94,16 @@ class Client {
   void wait_for_unanswered_writes() const;
 
  private:
+  // The node's clock showed at least `unix_time` at `local_time`.
+  struct ClockSample {
+    std::chrono::milliseconds unix_time;
+    std::chrono::steady_clock::time_point local_time;
+  };
+
   void connect();
+  void check_cluster_id();
+  std::string encode_commands(std::span<const Command> commands, std::span<const size_t> indexes);
+  std::chrono::milliseconds estimate_node_time();
   // Sends the commands at `indexes` once, and stores their replies at the same indexes.
   void exchange(std::span<const Command> commands, std::span<const size_t> indexes,
                 std::vector<Reply>& replies);
@@ -105,6 +117,8 @@ class Client {
   // For how long `should_keep_waiting` has prolonged the current attempt.
   std::chrono::milliseconds confirmed_wait_time_{0};
   bool has_connected_ = false;
+  bool is_node_joining_ = false;             // The connected node has reported `cluster_id` 0.
+  std::optional<ClockSample> clock_sample_;  // Of the connected node.
   std::unique_ptr<Connection> connection_;
 };
 

@@ -44,7 +44,6 @@ class RoutingClient {
 
   Client route_client_;
   std::optional<RouteMap> routes_;
-  std::string cluster_id_;  // Of the node that supplied `routes_`.
   std::chrono::steady_clock::time_point refresh_time_;
   std::map<std::string, Client> clients_;
 };

@@ -1,0 +1,39 @@
+#include "server/commands/client_deadline.h"
+
+#include <fmt/format.h>
+
+#include "server/services.h"
+
+namespace hivegraph::server {
+
+bool ClientDeadline::consume_option(ArgumentReader& arguments) {
+  if (!arguments.consume_keyword("DEADLINE")) return false;
+  unix_time_ms_ = std::min(unix_time_ms_, arguments.read_integer("DEADLINE"));
+  return true;
+}
+
+bool ClientDeadline::read_options(ArgumentReader& arguments, std::string_view flag) {
+  bool has_flag = false;
+  while (!arguments.empty()) {
+    if (!flag.empty() && arguments.consume_keyword(flag)) {
+      has_flag = true;
+    } else if (!consume_option(arguments)) {
+      arguments.reject_option();
+    }
+  }
+  return has_flag;
+}
+
+std::optional<kv::WriteDeadline> ClientDeadline::limit_request(Request& request) const {
+  const Reactor& reactor = request.get_services().reactor;
+  const WallTime now = reactor.get_wall_time();
+  // A later deadline shortens nothing, and could overflow a WallTime.
+  const uint64_t max_time_ms = (now + 24h).time_since_epoch() / 1ms;
+  if (unix_time_ms_ > max_time_ms) return request.get_write_deadline();
+  const Duration remaining = WallTime(std::chrono::milliseconds(unix_time_ms_)) - now;
+  if (remaining > 0s) return request.get_write_deadline(reactor.get_time() + remaining);
+  request.fail(ErrorKind::Unavailable, fmt::format("DEADLINE {} has passed", unix_time_ms_));
+  return std::nullopt;
+}
+
+}  // namespace hivegraph::server
