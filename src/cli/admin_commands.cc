@@ -247,7 +247,9 @@ absl::Status run_recover(const AdminOptions& options) {
     fmt::print("Every shard has a usable majority; nothing was changed.\n");
   } else {
     print_table(shards, {"id", "start", "end"});
-    fmt::print("Writes to these key ranges may be lost. Run `hivegraph verify --repair` next.\n");
+    fmt::print(
+        "Writes to these key ranges may be lost. They refuse edge writes until "
+        "`hivegraph verify --repair` has run.\n");
   }
   return absl::OkStatus();
 }

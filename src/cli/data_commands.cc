@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/time/clock.h>
 #include <absl/time/time.h>
 
 #include <chrono>
@@ -36,6 +37,9 @@ struct DataOptions {
   bulk::PurgeOptions purge;
   bool dry_run = false;
   bool repair = false;
+  bool keep = false;
+  bool drop = false;
+  std::string undo_output_path;
   bool resume = false;
 };
 
@@ -120,20 +124,62 @@ absl::StatusOr<Report> run_purge(const DataOptions& options) {
   return report;
 }
 
-absl::StatusOr<Report> run_verify(const DataOptions& options) {
+absl::StatusOr<Report> run_undo(const DataOptions& options) {
   bulk::ClientPool pool = open_pool(options);
-  ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, options.repair));
-  Report report{
-      .fields = {{"forward_link_count", summary.forward_link_count},
-                 {"reverse_link_count", summary.reverse_link_count},
-                 {"list_count", summary.list_count},
-                 {"changing_list_count", summary.changing_list_count},
-                 {"shard_count", summary.shard_count},
-                 {"checksum_error", summary.checksum_error},
-                 {"finding_count", summary.finding_count},
-                 {"repaired_count", summary.repaired_count},
-                 {"restored_without_properties_count", summary.restored_without_properties_count},
-                 {"findings", summary.findings}}};
+  ASSIGN_OR_RETURN(const auto summary, bulk::undo_repair(pool.get_control_client(), options.path));
+  return Report{
+      fmt::format("Added {} edges and removed {}; skipped {} that have changed since the repair",
+                  summary.added_count, summary.removed_count, summary.skipped_count),
+      {{"added_count", summary.added_count},
+       {"removed_count", summary.removed_count},
+       {"skipped_count", summary.skipped_count}}};
+}
+
+bulk::RepairOptions get_repair_options(const DataOptions& options) {
+  bulk::RepairOptions repair{options.undo_output_path};
+  if (repair.undo_path.empty()) {
+    repair.undo_path =
+        absl::FormatTime("hivegraph-repair-%Y%m%dT%H%M%E3SZ.tsv", absl::Now(), absl::UTCTimeZone());
+  }
+  if (options.keep) repair.without_evidence = bulk::Resolution::Keep;
+  if (options.drop) repair.without_evidence = bulk::Resolution::Drop;
+  return repair;
+}
+
+void add_repair_summary(const bulk::RepairSummary& summary, const std::string& undo_path,
+                        Report& report) {
+  report.text += fmt::format("Repaired {} edges\n", summary.repaired_count);
+  if (summary.restored_without_properties_count > 0) {
+    report.text +=
+        fmt::format("Restored {} edges without their properties; standard error lists them\n",
+                    summary.restored_without_properties_count);
+  }
+  if (summary.removed_count + summary.restored_count == 0) return;
+  report.fields["undo_file"] = undo_path;
+  report.text +=
+      fmt::format("Removed {} edges and restored {}; `hivegraph verify --undo {}` reverses that\n",
+                  summary.removed_count, summary.restored_count, undo_path);
+}
+
+absl::StatusOr<Report> run_verify(const DataOptions& options) {
+  if (!options.path.empty()) return run_undo(options);
+  bulk::ClientPool pool = open_pool(options);
+  const auto repair = options.repair ? std::optional(get_repair_options(options)) : std::nullopt;
+  ASSIGN_OR_RETURN(const auto summary, bulk::verify_cluster(pool, repair));
+  Report report{.fields = {{"forward_link_count", summary.forward_link_count},
+                           {"reverse_link_count", summary.reverse_link_count},
+                           {"list_count", summary.list_count},
+                           {"changing_list_count", summary.changing_list_count},
+                           {"shard_count", summary.shard_count},
+                           {"checksum_error", summary.checksum_error},
+                           {"finding_count", summary.finding_count},
+                           {"repaired_count", summary.repair.repaired_count},
+                           {"undecided_count", summary.repair.undecided_count},
+                           {"removed_count", summary.repair.removed_count},
+                           {"restored_count", summary.repair.restored_count},
+                           {"restored_without_properties_count",
+                            summary.repair.restored_without_properties_count},
+                           {"findings", summary.findings}}};
   for (const std::string& finding : summary.findings) report.text += finding + "\n";
   if (summary.changing_list_count > 0) {
     report.text += fmt::format("Skipped the degrees of {} lists that were being written\n",
@@ -142,16 +188,17 @@ absl::StatusOr<Report> run_verify(const DataOptions& options) {
   if (!summary.checksum_error.empty()) {
     report.text += fmt::format("Skipped the comparison of replicas: {}\n", summary.checksum_error);
   }
-  if (options.repair) report.text += fmt::format("Repaired {} edges\n", summary.repaired_count);
-  if (summary.restored_without_properties_count > 0) {
-    report.text +=
-        fmt::format("Restored {} edges without their properties; standard error lists them\n",
-                    summary.restored_without_properties_count);
-  }
+  if (repair) add_repair_summary(summary.repair, repair->undo_path, report);
   report.text += fmt::format("Found {} inconsistencies in {} edges, {} lists and {} shards",
                              summary.finding_count, summary.forward_link_count, summary.list_count,
                              summary.shard_count);
-  if (const uint64_t count = summary.finding_count - summary.repaired_count; count > 0) {
+  const uint64_t count = summary.finding_count - summary.repair.repaired_count;
+  if (summary.repair.undecided_count > 0) {
+    report.status = absl::FailedPreconditionError(fmt::format(
+        "{} inconsistencies remain. For {} edges, no intact shard shows whether they were added or "
+        "removed: repeat the repair with --keep to restore them, or with --drop to remove them",
+        count, summary.repair.undecided_count));
+  } else if (count > 0) {
     report.status = absl::DataLossError(fmt::format("{} inconsistencies remain", count));
   } else if (!summary.checksum_error.empty()) {
     report.status = absl::UnavailableError("the replicas were not compared");
@@ -310,7 +357,25 @@ void add_data_commands(CLI::App& app) {
 
   CLI::App& verify = add_data_command(
       "verify", "Compare both directions, indexes, degrees and replicas, online", run_verify);
-  verify.add_flag("--repair", options->repair, "Restore the missing copies of inconsistent edges");
+  CLI::Option* repair = verify.add_flag(
+      "--repair", options->repair,
+      "Restore or remove each inconsistent edge, as its copies in intact shards show, and let "
+      "recovered or restored shards accept writes again");
+  CLI::Option* keep =
+      verify.add_flag("--keep", options->keep, "Restore the edges that no intact shard decides")
+          ->needs(repair);
+  verify.add_flag("--drop", options->drop, "Remove the edges that no intact shard decides")
+      ->needs(repair)
+      ->excludes(keep);
+  verify
+      .add_option("--undo-file", options->undo_output_path,
+                  "New file that records each change first; default: hivegraph-repair-TIME.tsv")
+      ->check(require_local_path())
+      ->check(CLI::NonexistentPath)
+      ->needs(repair);
+  verify.add_option("--undo", options->path, "Reverse the changes in this undo file")
+      ->check(CLI::ExistingFile)
+      ->excludes(repair);
 
   CLI::App& backup =
       add_data_command("backup", "Back up edges, types and keys, online", run_backup);

@@ -72,7 +72,7 @@ class EdgeProtocolTest : public GraphFixture, public testing::WithParamInterface
 
   void repair_edge(uint64_t link_time_ms) {
     visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); },
-                 &GraphService::repair_edge, edge, link_time_ms);
+                 &GraphService::repair_edge, edge, link_time_ms, RepairAction::Restore);
   }
 
   size_t restore_confirmation_count = 0;
@@ -359,7 +359,8 @@ TEST_P(EdgeProtocolTest, RepairLeavesEdgeAbsentWhenRemovalOvertakesIt) {
     deliver_later(request, 1s);
     return false;
   };
-  draw_service().repair_edge(edge, time_ms, get_deadline(), [](const absl::Status&) {});
+  draw_service().repair_edge(edge, time_ms, RepairAction::Restore, get_deadline(),
+                             [](const absl::Status&) {});
   simulation.run_for(100ms);
   request_filter = nullptr;
   EXPECT_TRUE(remove_edge(edge).value());

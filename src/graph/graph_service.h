@@ -214,24 +214,18 @@ class GraphService {
   virtual void read_index(const EdgeId& first_edge, uint32_t limit, MonotonicTime deadline,
                           ResultCallback<Page> on_done) = 0;
 
-  // Makes the index entry of `edge` and its two links with `time_ms` agree. They are restored if
-  // the index has that time, or can have lost its entry while the reverse link exists. Otherwise
-  // the links are removed. For use after a shard has lost data; it undoes no write that follows the
-  // loss.
-  virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
-                           Callback<const absl::Status&> on_done) = 0;
+  // Makes the index entry of `edge` and its two links with `time_ms` agree, even in a range that
+  // refuses other writes. Restore and FollowIndex change no edge whose copies agree.
+  virtual void repair_edge(const EdgeId& edge, uint64_t time_ms, RepairAction action,
+                           kv::WriteDeadline deadline, Callback<const absl::Status&> on_done) = 0;
+  virtual void read_integrity(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+                              ResultCallback<EdgeIntegrity> on_done) = 0;
 
-  // Like repair_edge(), but changes nothing where that would restore an index entry.
-  virtual void repair_links(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
-                            Callback<const absl::Status&> on_done) = 0;
-
-  // These two address the shard of `key`, which must be in the graph's key space. They and
-  // repair_links() return FailedPrecondition below `loss_record_version`.
+  // These two address the shard of `key`, which must be in the graph's key space.
   virtual void read_losses(std::string_view key, MonotonicTime deadline,
                            ResultCallback<LossPage> on_done) = 0;
-  // Declares that every edge has been repaired since the loss was read. Each call does a bounded
-  // part of the work, so repeat it until the loss is Repaired. A `loss_id` of zero sets the
-  // shard's LossSet::repair_version instead.
+  // Declares that every edge has been repaired since the loss was read, so that its range accepts
+  // writes again.
   virtual void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
                           Callback<const absl::Status&> on_done) = 0;
 

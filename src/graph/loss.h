@@ -1,37 +1,38 @@
-// The key ranges that can have lost acknowledged writes. See journal/writes-before-repair.md.
+// The key ranges that can have lost acknowledged writes. See journal/refusal-until-repair.md.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string>
 #include <utility>
 #include <vector>
 
 #include "base/key_range.h"
-#include "rpc/cluster_version.h"
 
 namespace hivegraph::graph {
 
-// Shards record their losses from this cluster version on.
-inline constexpr rpc::ClusterVersion loss_record_version = 5;
-// Tombstones have versions, and adds that follow them leave records, from this version on.
-inline constexpr rpc::ClusterVersion add_record_version = 6;
-
-// A loss passes through these in order.
 enum class LossPhase : uint8_t {
-  Unrepaired,  // The copies of an edge can disagree. Each removal leaves a tombstone.
-  Cleaning,    // Every edge has been repaired. Tombstones remain, and have no effect.
+  // Store versions 5 and 6 wrote these two. A leader converts them first. See legacy_losses.h.
+  LegacyUnrepaired,
+  LegacyCleaning,
   Repaired,
+  // Unrepaired, and from before the upgrade to store version 7. The range accepts writes.
+  Inherited,
+  // The range refuses writes, so the copies of its edges in other ranges stay what they were.
+  Unrepaired,
 };
 
 struct Loss {
   KeyRange range;
   uint64_t id = 0;  // Random. The parts of a split range share it.
   LossPhase phase = LossPhase::Unrepaired;
-  // Only kv::Shard::has_presumed_loss() suggests it, which proves no reverse link stale.
-  bool is_presumed = false;
-  // The loss with `id` is of another range. This one is intact, and stores tombstones in case it
-  // loses writes before the repair. Implies `is_presumed`, and must not affect a logged command.
-  bool is_remote = false;
+  // The range has had an Inherited loss since its last repair. A removal that it accepted then can
+  // have missed a link in another range.
+  bool has_accepted_writes = false;
+  // Only with the legacy phases: the loss with `id` is of another range, and this one is intact.
+  bool is_legacy_remote = false;
+
+  bool needs_repair() const { return phase > LossPhase::Repaired; }
 
   Loss copy_with_range(KeyRange other_range) const {
     Loss copy = *this;
@@ -44,8 +45,6 @@ struct Loss {
 struct LossPage {
   std::vector<Loss> losses;
   std::string next_key;  // The end of the shard.
-  // For a requested reverse link: removals up to this version do not apply to it. Zero if unknown.
-  uint64_t add_version = 0;
 };
 
 // Returns the loss of `key` if it is in `phase`, and otherwise null.
@@ -57,12 +56,31 @@ inline const Loss* find_loss(const std::vector<Loss>& losses, std::string_view k
   return nullptr;
 }
 
-// Returns an unrepaired loss that is not remote, or null.
-inline const Loss* find_local_loss(const std::vector<Loss>& losses) {
+// What the losses of its range say about one copy of an edge.
+enum class Integrity : uint8_t {
+  Intact,   // The range has no unrepaired loss.
+  Lost,     // It can have lost writes, and has refused all since.
+  Unknown,  // See Loss::has_accepted_writes. No copy of the edge proves anything.
+};
+
+// Indexed by SectionKind: the index entry, the forward link and the reverse link.
+using EdgeIntegrity = std::array<Integrity, 3>;
+
+inline Integrity get_integrity(const std::vector<Loss>& losses, std::string_view key) {
   for (const Loss& loss : losses) {
-    if (loss.phase == LossPhase::Unrepaired && !loss.is_remote) return &loss;
+    if (!loss.needs_repair() || !loss.range.contains(key)) continue;
+    return loss.has_accepted_writes ? Integrity::Unknown : Integrity::Lost;
   }
-  return nullptr;
+  return Integrity::Intact;
 }
+
+// How a repair resolves the copies of an edge that have one time.
+enum class RepairAction : uint8_t {
+  // Like FollowIndex, but an absent index entry is first restored if the reverse link exists.
+  Restore,
+  FollowIndex,  // Writes the links if the index entry has the time, and otherwise removes them.
+  Add,          // Writes every copy, if there is no index entry.
+  Remove,       // Removes every copy, if the index entry has the time.
+};
 
 }  // namespace hivegraph::graph

@@ -1,237 +1,294 @@
+// Writes and repairs while a range has an unrepaired loss.
+#include "graph/shard/loss_set.h"
 #include "graph/testing/graph_fixture.h"
 
 namespace hivegraph::graph {
 namespace {
 
+using enum SectionKind;
+using testing::ElementsAre;
+
 constexpr uint64_t time_ms = 1000;
 const EdgeId edge = make_edge(1, 2);
 
+std::string get_section_key(SectionKind kind) {
+  const Section section(kind == Reverse ? edge.get_reverse_list() : edge.get_forward_list());
+  return std::string(section.get_sibling(kind).get_start_key());
+}
+
+// Each copy of `edge` is in a shard of its own.
 class LossTest : public GraphFixture {
  protected:
   LossTest() {
-    split_shard(Section(edge.get_reverse_list()).get_start_key());
     split_shard(Section({edge.type, Direction::In, edge.source}).get_start_key());
+    for (const SectionKind kind : {Index, Forward, Reverse}) split_shard(get_section_key(kind));
     simulation.run_for(10ms);
-    EXPECT_TRUE(add_edge(edge, time_ms).value());
+  }
+
+  TestShard& find_owner(SectionKind kind) { return find_shard(get_section_key(kind)); }
+
+  void report_loss(SectionKind kind, bool TestShard::* flag = &TestShard::has_lost_writes) {
+    TestShard& shard = find_owner(kind);
+    shard.stop_serving();
+    shard.*flag = true;
+    shard.machine->start_serving();
+    resend_requests(shard);
+    simulation.run_for(10ms);
+  }
+
+  void add_settled_edge() {
+    ASSERT_TRUE(add_edge(edge, time_ms, "kept").value());
     simulation.run_for(1s);
   }
-
-  void report_loss(std::string_view key, bool is_presumed = false) {
-    TestShard& shard = find_shard(key);
-    shard.stop_serving();
-    (is_presumed ? shard.was_copied : shard.has_lost_writes) = true;
-    shard.machine->start_serving();
-    simulation.run_for(10ms);
-  }
-
-  void erase_forward_list() { data.put(Section(edge.get_forward_list()).get_start_key(), {}); }
 
   void expect_success(auto method, const auto&... arguments) {
     visit_result([](const absl::Status& status) { EXPECT_EQ(status, absl::OkStatus()); }, method,
                  arguments...);
   }
 
-  Loss read_index_loss() {
-    return call_service<LossPage>(&GraphService::read_losses, index_start).value().losses.back();
+  void repair_edge(RepairAction action, uint64_t link_time_ms = time_ms) {
+    expect_success(&GraphService::repair_edge, edge, link_time_ms, action);
   }
 
-  const std::string index_start{
-      Section(edge.get_forward_list()).get_sibling(SectionKind::Index).get_start_key()};
-  const std::string reverse_start{Section(edge.get_reverse_list()).get_start_key()};
-};
+  std::vector<Loss> read_losses(SectionKind kind) {
+    return call_service<LossPage>(&GraphService::read_losses, get_section_key(kind)).value().losses;
+  }
 
-TEST_F(LossTest, RemovalOutlastsSplitsMergesAndLeaderChanges) {
-  erase_forward_list();
-  report_loss(index_start);
-  split_shard(index_start);
-  replace_leader(find_shard(index_start));
-  EXPECT_FALSE(remove_edge(edge).value());
-  split_shard(get_edge_key(edge, 0, SectionKind::Index).view());
-  merge_with_next(find_shard(index_start));
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_edge_time(edge, std::nullopt);
-}
+  void end_loss(SectionKind kind) {
+    expect_success(&GraphService::end_repair, get_section_key(kind), read_losses(kind).back().id);
+  }
 
-TEST_F(LossTest, RepairRestoresAddIfBothShardsHaveLostWrites) {
-  erase_forward_list();
-  report_loss(index_start);
-  report_loss(reverse_start);
-  expect_success(&GraphService::repair_links, edge, time_ms);
-  EXPECT_EQ(get_edge(edge), std::nullopt);
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_edge_time(edge, time_ms);
-}
+  EdgeIntegrity read_integrity() {
+    return call_service<EdgeIntegrity>(&GraphService::read_integrity, edge, time_ms).value();
+  }
 
-// An earlier release resumes the restored index without a loss term, and only marks its store.
-class MixedRestoreTest : public LossTest {
- protected:
-  MixedRestoreTest() {
-    network.cluster_version = loss_record_version - 1;
-    erase_forward_list();
-    report_loss(reverse_start);
-    report_loss(index_start, /*is_presumed=*/true);
-    network.cluster_version = loss_record_version;
-    EXPECT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
+  static void expect_refusal(const absl::StatusOr<bool>& result) {
+    EXPECT_TRUE(absl::IsFailedPrecondition(result.status())) << result.status();
+    EXPECT_THAT(result.status().ToString(), testing::HasSubstr("verify --repair"));
   }
 };
 
-TEST_F(MixedRestoreTest, RepairRestoresLostAdd) {
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_edge_time(edge, time_ms);
-}
+// The parameter is the copy whose shard has the loss.
+class RefusalTest : public LossTest, public testing::WithParamInterface<SectionKind> {};
 
-TEST_F(MixedRestoreTest, RepairKeepsRemovalThatFollowsTheUpgrade) {
-  EXPECT_FALSE(remove_edge(edge).value());
-  expect_success(&GraphService::repair_edge, edge, time_ms);
+TEST_P(RefusalTest, RefusedAddHasNoEffect) {
+  report_loss(GetParam());
+  const Duration start_time = simulation.get_elapsed_time();
+  expect_refusal(add_edge(edge, time_ms, "refused"));
+  EXPECT_LT(simulation.get_elapsed_time() - start_time, 100ms);
   expect_edge_time(edge, std::nullopt);
-}
-
-TEST_F(LossTest, PresumedLossProvesNoReverseLinkStale) {
-  erase_forward_list();
-  report_loss(reverse_start, /*is_presumed=*/true);
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_edge_time(edge, time_ms);
-}
-
-TEST_F(LossTest, LeaderPresumesNoLossAfterARepair) {
-  expect_success(&GraphService::end_repair, index_start, uint64_t{0});
-  report_loss(index_start, /*is_presumed=*/true);
-  EXPECT_TRUE(call_service<LossPage>(&GraphService::read_losses, index_start)->losses.empty());
-}
-
-TEST_F(LossTest, RepairKeepsRemovalThatFollowsAPresumedLoss) {
-  erase_forward_list();
-  report_loss(index_start, /*is_presumed=*/true);
-  EXPECT_FALSE(remove_edge(edge).value());
-  expect_success(&GraphService::repair_edge, edge, time_ms);
+  end_loss(GetParam());
+  simulation.run_for(20s);
   expect_edge_time(edge, std::nullopt);
-}
-
-TEST_F(LossTest, PresumedLossDoesNotReplaceARecordedLoss) {
-  report_loss(index_start);
-  const uint64_t expected_id = read_index_loss().id;
-  report_loss(index_start, /*is_presumed=*/true);
-  EXPECT_EQ(read_index_loss().id, expected_id);
-}
-
-TEST_F(LossTest, LossRecordKeepsTheRepairVersion) {
-  report_loss(index_start);
-  EXPECT_TRUE(remove_edge(edge).value());
-  simulation.run_for(1s);
-  // This add leaves no add record, as if a repair had deleted the tombstone.
-  network.cluster_version = add_record_version - 1;
   EXPECT_TRUE(add_edge(edge, time_ms).value());
-  network.cluster_version = add_record_version;
-  simulation.run_for(1s);
-  expect_success(&GraphService::end_repair, reverse_start, uint64_t{0});
-  erase_forward_list();
-  report_loss(index_start);
-  report_loss(reverse_start);
-  expect_success(&GraphService::repair_edge, edge, time_ms);
+  EXPECT_EQ(get_edge(edge), StoredEdge({time_ms, ""}));
+}
+
+TEST_P(RefusalTest, RefusedRemovalHasNoEffect) {
+  add_settled_edge();
+  report_loss(GetParam());
+  expect_refusal(remove_edge(edge));
   expect_edge_time(edge, time_ms);
-}
-
-TEST_F(LossTest, RepairKeepsRemovalAfterTheLatestLossDespiteClockSkew) {
-  find_shard(reverse_start).shard_time += 2s;
-  expect_success(&GraphService::end_repair, reverse_start, uint64_t{0});
-  erase_forward_list();
-  report_loss(index_start);
-  EXPECT_FALSE(remove_edge(edge).value());
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_edge_time(edge, std::nullopt);
-}
-
-TEST_F(LossTest, RepairKeepsAddThatFollowsRemoval) {
-  erase_forward_list();
-  report_loss(index_start);
-  EXPECT_FALSE(remove_edge(edge).value());
-  EXPECT_TRUE(add_edge(edge, 5).value());
-  expect_success(&GraphService::repair_edge, edge, time_ms);
-  expect_success(&GraphService::repair_edge, edge, 5);
-  expect_edge_time(edge, 5);
-}
-
-// The index loses the first add, keeps a removal, and then loses an add with `second_time_ms`.
-class SecondLossTest : public LossTest {
- protected:
-  static constexpr uint64_t second_time_ms = 5;
-
-  SecondLossTest() {
-    lose_forward_list();
-    EXPECT_FALSE(remove_edge(edge).value());
-    EXPECT_TRUE(add_edge(edge, second_time_ms).value());
-    simulation.run_for(1s);
-    lose_forward_list();
-  }
-
-  void lose_forward_list() {
-    erase_forward_list();
-    report_loss(index_start);
-  }
-
-  void repair_both_links() {
-    expect_success(&GraphService::repair_edge, edge, time_ms);
-    expect_success(&GraphService::repair_edge, edge, second_time_ms);
-  }
-};
-
-TEST_F(SecondLossTest, RepairRestoresOnlyTheAddThatFollowsTheRemoval) {
-  repair_both_links();
-  expect_edge_time(edge, second_time_ms);
-  EXPECT_EQ(count_rows(), 4);  // Two lists, the tombstone and the add record.
-}
-
-TEST_F(SecondLossTest, RepairKeepsRemovalOfTheLostAdd) {
-  EXPECT_FALSE(remove_edge(edge).value());
-  repair_both_links();
-  expect_edge_time(edge, std::nullopt);
-}
-
-TEST_F(SecondLossTest, RepairKeepsRemovalOfTheLostAddAfterAThirdLoss) {
-  EXPECT_FALSE(remove_edge(edge).value());
-  report_loss(index_start);
-  repair_both_links();
-  expect_edge_time(edge, std::nullopt);
-}
-
-TEST_F(SecondLossTest, RemovalDeletesTheAddRecord) {
-  repair_both_links();
+  end_loss(GetParam());
+  simulation.run_for(20s);
+  expect_edge_time(edge, time_ms);
+  EXPECT_EQ(get_edge(edge), StoredEdge({time_ms, "kept"}));
   EXPECT_TRUE(remove_edge(edge).value());
-  EXPECT_EQ(count_rows(), 1);  // The tombstone.
-}
-
-TEST_F(LossTest, MergeDoesNotExtendLossToIntactIndex) {
-  erase_forward_list();
-  const std::string left_start = find_shard(index_start).route.descriptor.range.start;
-  split_shard(index_start);
-  report_loss(left_start);
-  report_loss(reverse_start);
-  merge_with_next(find_shard(left_start));
-  expect_success(&GraphService::repair_edge, edge, time_ms);
   expect_edge_time(edge, std::nullopt);
 }
 
-TEST_F(LossTest, EndOfRepairDeletesEveryTombstone) {
-  constexpr size_t removal_count = 2500;
-  report_loss(index_start);
-  for (uint64_t target = 0; target < removal_count; ++target) {
-    ASSERT_TRUE(remove_edge(make_edge(1, target)).ok());
+TEST_P(RefusalTest, DuplicateStepOfARefusedWriteHasNoEffectAfterTheRepair) {
+  report_loss(GetParam());
+  request_filter = [this](const kv::ReceivedRequest& request) {
+    if (is_step(request, WriteStep::Prepare) || is_step(request, WriteStep::Commit)) {
+      deliver_later(request, 1s);
+    }
+    return true;
+  };
+  expect_refusal(add_edge(edge, time_ms));
+  request_filter = nullptr;
+  end_loss(GetParam());
+  simulation.run_for(2s);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_P(RefusalTest, RefusalOutlastsSplitsMergesAndLeaderChanges) {
+  report_loss(GetParam());
+  replace_leader(find_owner(GetParam()));
+  split_shard(get_edge_key(edge, time_ms, GetParam()).view());
+  simulation.run_for(10ms);
+  expect_refusal(add_edge(edge, time_ms));
+  for (int count = 0; count < 2; ++count) merge_with_next(find_owner(Index));
+  simulation.run_for(10ms);
+  expect_refusal(add_edge(edge, time_ms));
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_P(RefusalTest, OtherRangesAcceptWritesEvenAfterAMerge) {
+  report_loss(GetParam());
+  const KeyRange lost_range = find_owner(GetParam()).route.descriptor.range;
+  while (list_shards().size() > 1) merge_with_next(*list_shards().front());
+  simulation.run_for(10ms);
+  for (uint64_t vertex = 1; vertex < 100; ++vertex) {
+    const EdgeId other = make_edge(vertex, vertex + 1);
+    const bool is_affected = std::ranges::any_of(
+        std::array{Index, Forward, Reverse},
+        [&](auto kind) { return lost_range.contains(get_edge_key(other, time_ms, kind).view()); });
+    EXPECT_EQ(add_edge(other, time_ms).ok(), !is_affected) << vertex;
   }
-  EXPECT_EQ(count_rows(), removal_count);
-  for (Loss loss; (loss = read_index_loss()).phase != LossPhase::Repaired;) {
-    expect_success(&GraphService::end_repair, index_start, loss.id);
-    EXPECT_FALSE(remove_edge(edge).value());
-    replace_leader(find_shard(index_start));
-  }
-  EXPECT_EQ(count_rows(), 0);
+}
+
+TEST_P(RefusalTest, RepairsChangeARefusingRange) {
+  report_loss(GetParam());
+  repair_edge(RepairAction::Add);
+  expect_edge_time(edge, time_ms);
+  repair_edge(RepairAction::Remove, time_ms + 1);
+  expect_edge_time(edge, time_ms);
+  repair_edge(RepairAction::Remove);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_P(RefusalTest, OnlyTheAffectedCopyIsLostUntilTheRepair) {
+  report_loss(GetParam());
+  EdgeIntegrity expected{};
+  expected.at(static_cast<size_t>(GetParam())) = Integrity::Lost;
+  EXPECT_EQ(read_integrity(), expected);
+  EXPECT_TRUE(find_owner(GetParam()).machine->needs_repair());
+  end_loss(GetParam());
+  EXPECT_EQ(read_integrity(), EdgeIntegrity{});
+  EXPECT_FALSE(find_owner(GetParam()).machine->needs_repair());
+}
+
+INSTANTIATE_TEST_SUITE_P(Copies, RefusalTest, testing::Values(Index, Forward, Reverse));
+
+TEST_F(LossTest, WriteThatHasCommittedIsNotRefusedByItsForwardLink) {
+  const std::string forward_state(find_owner(Forward).machine->save_state());
+  request_filter = [this](const kv::ReceivedRequest& request) {
+    if (is_step(request, WriteStep::Commit)) find_owner(Index).is_paused = true;
+    return true;
+  };
+  PendingResult<bool> result;
+  draw_service().add_edge(edge, time_ms, {}, get_deadline(), store_result(result));
+  wait_until([&] { return !scan_list(edge.get_reverse_list()).empty(); });
+  request_filter = nullptr;
+
+  // The forward link loses its fence, and a new leader of the index sends the prepare again.
+  replace_leader(find_owner(Forward), forward_state);
+  report_loss(Forward);
+  replace_leader(find_owner(Index));
+  EXPECT_TRUE(wait_for_result(result).value());
+  EXPECT_NE(get_edge(edge), std::nullopt);
+  EXPECT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
+}
+
+TEST_F(LossTest, RepairFollowsTheIndexOrRestoresIt) {
+  const auto lose_forward_list = [this] {
+    simulation.run_for(1s);
+    for (const SectionKind kind : {Index, Forward}) data.put(get_section_key(kind), {});
+  };
+  add_settled_edge();
+  report_loss(Index);
+  report_loss(Reverse);
+  lose_forward_list();
+  repair_edge(RepairAction::Restore);
+  expect_edge_time(edge, time_ms);
+  lose_forward_list();
+  repair_edge(RepairAction::FollowIndex);
+  expect_edge_time(edge, std::nullopt);
 }
 
 TEST_F(LossTest, RepairDoesNotEndLaterLoss) {
-  report_loss(index_start);
-  const uint64_t first_id = read_index_loss().id;
-  report_loss(index_start);
-  expect_success(&GraphService::end_repair, index_start, first_id);
-  EXPECT_EQ(read_index_loss().phase, LossPhase::Unrepaired);
+  report_loss(Index);
+  const uint64_t first_id = read_losses(Index).back().id;
+  report_loss(Index);
+  expect_success(&GraphService::end_repair, get_section_key(Index), first_id);
+  expect_refusal(add_edge(edge, time_ms));
+}
+
+TEST_F(LossTest, PresumedLossAcceptsWritesAndIsNoEvidence) {
+  report_loss(Index, &TestShard::was_copied);
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  EXPECT_EQ(read_integrity().front(), Integrity::Unknown);
+  end_loss(Index);
+  report_loss(Index, &TestShard::was_copied);
+  EXPECT_EQ(read_integrity().front(), Integrity::Intact);
+}
+
+// The index has applied the commands of store version 6, and then gets a leader of this version.
+class LegacyLossTest : public LossTest {
+ protected:
+  static constexpr uint64_t loss_id = 77;
+
+  void apply_legacy_update(LossPhase phase, bool is_remote = false,
+                           std::vector<std::string> tombstone_keys = {}) {
+    TestShard& shard = find_owner(Index);
+    const LossUpdate update{{shard.route.descriptor.range, loss_id, phase, is_remote, is_remote},
+                            std::move(tombstone_keys)};
+    apply_command(std::string(view_bytes(WriteHeader{.step = WriteStep::UpdateLoss})) +
+                  encode(update));
+  }
+
+  void apply_legacy_write(WriteHeader header) {
+    header.legacy_uses_add_records = 1;
+    header.type = edge.type;
+    header.edge_count = 1;
+    header.version = ++request_count_;
+    header.expiry = find_owner(Index).shard_time + 5s;
+    apply_command(fmt::format("{}{}", view_bytes(header),
+                              view_bytes(EdgeRecord{edge.source, edge.target, time_ms})));
+  }
+
+  void upgrade_index() {
+    replace_leader(find_owner(Index));
+    simulation.run_for(10ms);
+  }
+
+ private:
+  void apply_command(const std::string& command) {
+    find_owner(Index).propose_command(command, nullptr);
+    simulation.run_for(100ms);
+  }
+
+  uint64_t request_count_ = 0;
+};
+
+TEST_F(LegacyLossTest, LoggedRepairStillHonorsALoggedRemoval) {
+  add_settled_edge();
+  for (const SectionKind kind : {Index, Forward}) data.put(get_section_key(kind), {});
+  apply_legacy_update(LossPhase::LegacyUnrepaired);
+  apply_legacy_write({.is_add = 0});
+  apply_legacy_write({.is_add = 1, .is_repair = 1});
+  expect_edge_time(edge, std::nullopt);
+
+  const std::string tombstone_key(get_tombstone_key(edge).view());
+  EXPECT_NE(data.find(tombstone_key).value(), "");
+  apply_legacy_update(LossPhase::LegacyCleaning);
+  apply_legacy_update(LossPhase::Repaired, /*is_remote=*/false, {tombstone_key});
+  EXPECT_EQ(data.find(tombstone_key).value(), "");
+}
+
+TEST_F(LegacyLossTest, UnrepairedLossAcceptsWritesAndIsNoEvidenceUntilItsRepair) {
+  apply_legacy_update(LossPhase::LegacyUnrepaired);
+  upgrade_index();
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
+  EXPECT_TRUE(remove_edge(edge).value());
+  EXPECT_EQ(count_rows(), 0);
+  EXPECT_THAT(read_integrity(),
+              ElementsAre(Integrity::Unknown, Integrity::Intact, Integrity::Intact));
+
+  report_loss(Index);
+  expect_refusal(add_edge(edge, time_ms));
+  EXPECT_EQ(read_integrity().front(), Integrity::Unknown);
+  end_loss(Index);
+  report_loss(Index);
+  EXPECT_EQ(read_integrity().front(), Integrity::Lost);
+}
+
+TEST_F(LegacyLossTest, RemoteLossNeedsNoRepair) {
+  apply_legacy_update(LossPhase::LegacyUnrepaired, /*is_remote=*/true);
+  upgrade_index();
+  EXPECT_EQ(read_integrity(), EdgeIntegrity{});
+  EXPECT_TRUE(add_edge(edge, time_ms).value());
 }
 
 }  // namespace

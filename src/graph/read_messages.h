@@ -40,8 +40,7 @@ enum class ReadKind : uint8_t {
   // to `range.oldest`. One string with the greatest `limit` VertexLinks that were read, in any
   // order, then a VertexLink for each list that must be read further.
   MergePage,
-  // The request is this byte and optionally the key of the add record at the request's key. The
-  // whole reply is an encoded LossPage.
+  // The request is this byte. The whole reply is an encoded LossPage.
   Losses,
 };
 

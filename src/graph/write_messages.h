@@ -34,15 +34,20 @@ enum class WriteStep : uint8_t {
   // repair.
   ExpireRepair,
   UpdateLoss,  // Changes the LossSet. The header has no edges, and is followed by a LossUpdate.
-  // Not logged: asks for the next UpdateLoss of the loss whose ID is `version`. The reply is empty.
-  // With `is_add`, reports the loss of another shard instead. See LossNotifier.
+  // Not logged: asks for the UpdateLoss that ends the loss whose ID is `version`. The reply is
+  // empty.
   EndRepair,
   // Compares the name that the shard has for `type` with the one whose hash is `version`. With
   // `is_add`, also records it if there is none. The reply is an encoded TypeClaimReply.
   ClaimType,
+  // At the reverse link, after a Refused prepare: refuses the write unless it has committed. An
+  // earlier prepare can have been admitted before the forward link's shard lost writes.
+  Veto,
+  // Finalizes the intent of a client's write that the reverse link has Refused, and undoes it.
+  Refuse,
 };
 
-inline constexpr WriteStep last_write_step = WriteStep::ClaimType;
+inline constexpr WriteStep last_write_step = WriteStep::Refuse;
 
 struct TypeClaimReply {
   bool has_other_name = false;
@@ -52,7 +57,8 @@ struct TypeClaimReply {
 // Returns the section whose shard executes `step` when it is sent as a request.
 constexpr SectionKind get_step_section(WriteStep step) {
   if (step == WriteStep::Begin) return SectionKind::Index;
-  const bool is_reverse = step == WriteStep::Commit || step == WriteStep::Query;
+  const bool is_reverse =
+      step == WriteStep::Commit || step == WriteStep::Query || step == WriteStep::Veto;
   return is_reverse ? SectionKind::Reverse : SectionKind::Forward;
 }
 
@@ -66,7 +72,9 @@ enum class Outcome : uint8_t {
   Busy,        // Not applied: the edge has an intent, or a queried write has not expired.
   Stalled,     // Not applied: the shard of a link does not answer, or memory is short.
   WrongShard,  // Not applied: the sender's route for this edge is stale.
-  Refused,     // Not applied, nor is any duplicate: the reverse link of a restore is absent.
+  // Not applied: a copy of the edge has an unrepaired loss, or the reverse link of a restore is
+  // absent. After a Prepare, Commit or Veto, no duplicate applies either.
+  Refused,
 };
 
 struct WriteHeader {
@@ -74,20 +82,22 @@ struct WriteHeader {
   uint8_t is_add : 1 = 0;
   uint8_t is_repair : 1 = 0;  // For Begin, `is_add` then says whether the reverse link was seen.
   uint8_t has_properties : 1 = 0;
-  uint8_t is_retry : 1 = 0;    // Set by the leader from kv::Request.
-  uint8_t is_restore : 1 = 0;  // See IntentRecord.
-  // These two are for the Begin of a repair.
-  uint8_t is_reverse_unrepaired : 1 = 0;  // The LossPhase of the reverse link.
-  uint8_t skips_restore : 1 = 0;
-  // The leader sets this for Begin if tombstones have versions. A Commit with it writes or deletes
-  // the add records of its links.
-  uint8_t uses_add_records : 1 = 0;
+  uint8_t is_retry : 1 = 0;                      // Set by the leader from kv::Request.
+  uint8_t is_restore : 1 = 0;                    // See IntentRecord.
+  uint8_t legacy_is_reverse_unrepaired : 1 = 0;  // See legacy_losses.h.
+  // The add or removal of a repair. Such a removal applies only to an edge with its record's time.
+  // Store versions 5 and 6 set this bit in the Begin of a repair that must not restore.
+  uint8_t overrides_loss : 1 = 0;
+  uint8_t legacy_uses_add_records : 1 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
   uint64_t sender = 0;
   uint64_t version = 0;
   ClusterTime expiry;
+
+  // Only the writes of a repair can change a range with an unrepaired loss.
+  bool is_client_write() const { return is_repair == 0 && is_restore == 0 && overrides_loss == 0; }
 };
 
 struct EdgeRecord {
@@ -104,8 +114,7 @@ struct EdgeRecord {
   }
 };
 
-// A view of a header, its edge records and the properties, in that order. In place of properties,
-// the Begin of a repair has the LossPage::add_version of its reverse link, unless that is zero.
+// A view of a header, its edge records and the properties, in that order.
 class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)

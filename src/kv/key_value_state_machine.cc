@@ -118,6 +118,8 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.propose_command(request.payload, &request.responder);
   }
 
+  bool has_independent_keys() const override { return true; }
+
   ClusterTime get_expiry(std::string_view bytes) const override {
     const auto command = decode_trusted<KeyValueCommand>(bytes);
     return command.write.operation == KeyValueOperation::RecordLoss ? loss_expiry : command.expiry;

@@ -48,14 +48,6 @@ class Shard {
   // During apply_command, the index of the command's entry.
   virtual raft::Index get_applying_index() const = 0;
 
-  // True in a recovery once a damaged key has read as absent. Commands can then have other outcomes
-  // than they had on the leader.
-  virtual bool lacks_keys() const { return false; }
-  // During apply_command in such a recovery: whether `key` is damaged or depends on a damaged key.
-  virtual bool is_key_lost(std::string_view /*key*/) const { return false; }
-  // During apply_command in such a recovery: the next command of the replay that has `tag`.
-  virtual std::optional<std::string_view> find_later_command(uint64_t /*tag*/) const { return {}; }
-
   // Whether a recovery or a restore can have lost acknowledged writes of this shard since a command
   // last called record_loss(). Only a leader is sure to know, so it must not affect apply_command.
   virtual bool has_unrecorded_loss() const { return false; }
@@ -121,11 +113,14 @@ class StateMachine {
   virtual uint32_t get_applied_step_count() const { return 0; }
   // For a recovery: from now on, a command blocks once that count is `step_count`.
   virtual void set_step_limit(uint32_t /*step_count*/) {}
-  // The tags by which Shard::find_later_command() finds `command` if it applies to `range`.
-  virtual std::vector<uint64_t> list_command_tags(std::string_view /*command*/,
-                                                  const KeyRange& /*range*/) const {
-    return {};
-  }
+  // For a recovery whose log ends in the blocked command: its applied steps stay, and the next
+  // command starts at its first step.
+  virtual void abandon_command() {}
+  // Whether the effect of a command on one key never depends on another key. A recovery can then
+  // replay a log exactly without some of the keys that it writes. Otherwise it stops there.
+  virtual bool has_independent_keys() const { return false; }
+  // Whether the shard can have lost writes that an operator must reconcile with other shards.
+  virtual bool needs_repair() const { return false; }
 
   // Whether apply_command follows the rules of ShardData::read_keys().
   virtual bool supports_effects() const { return false; }

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import redis
-from harness import Cluster, execute_pipeline, wait_until
+from harness import Cluster, execute_pipeline, scan_list, wait_until
 from known_issues import detect_known_issue, expect_known_issue
 
 ClusterFactory = Callable[..., Cluster]
@@ -119,7 +119,6 @@ def test_replicas_with_disjoint_damage_supply_every_edge(
     cluster.run("verify")
 
 
-@expect_known_issue("a replica cannot replay past a write to its own damaged block")
 def test_list_survives_if_each_replay_stops_at_another_block(
     create_cluster: ClusterFactory,
 ) -> None:
@@ -156,8 +155,19 @@ def test_list_survives_if_each_replay_stops_at_another_block(
         lambda: all("awaits a snapshot" in node.read_log() for node in cluster.nodes),
         "every replica is damaged",
     )
-    with detect_known_issue():
-        assert recover_shards(cluster) == 0
+    assert recover_shards(cluster) == 0
+    cluster.run("verify", "--repair", timeout_seconds=60)
+    # The replay stops before a removal. Only the shard of its reverse link can then still have it.
+    client = cluster.connect()
+    [[shard, *_]] = client.execute_command("EDGE.LOCATE", "follow", "OUT", 1)
+    undecided_targets = {
+        target
+        for target in removed_targets
+        if client.execute_command("EDGE.LOCATE", "follow", "IN", target)[0][0] == shard
+    }
+    assert len(undecided_targets) < len(removed_targets)
+    remaining_targets = set(map(int, scan_list(client, "OUT", 1))) - undecided_targets
+    assert remaining_targets == set(targets) - set(removed_targets)
 
 
 def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterFactory) -> None:

@@ -3,7 +3,9 @@
 import random
 import time
 
-from harness import execute_pipeline, wait_until
+import pytest
+import redis
+from harness import execute_pipeline, run_hivegraph, wait_until
 from test_partial_recovery import (
     ClusterFactory,
     list_tables,
@@ -12,7 +14,7 @@ from test_partial_recovery import (
 )
 
 
-def test_overlapping_writes_keep_their_order_beside_a_lost_list(
+def test_replay_stops_at_the_first_write_of_a_lost_list(
     create_cluster: ClusterFactory,
 ) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
@@ -36,6 +38,8 @@ def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     source = next(vertex for vertex in range(2, 1000) if locate_list("OUT", vertex) == shard)
     edges = [(source, target) for target in range(300) if locate_list("IN", target) != shard]
     removed_target = sorted(targets[1400:1600])[100]
+    earlier_edge = edges.pop()
+    client.execute_command("EDGE.ADD", "follow", *earlier_edge, "TIME", 5, "PROPS", "earlier")
     assert client.execute_command("EDGE.REMOVE", "follow", lost_source, removed_target) == 1
 
     generator = random.Random(2)
@@ -57,7 +61,29 @@ def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     node.start()
     wait_until(lambda: "awaits a snapshot" in node.read_log(), "the replica is damaged", 20)
     assert recover_shards(cluster) == 1
-    assert execute_pipeline(node.connect(), reads) == expected_edges
+    client = node.connect()
+    assert client.execute_command("EDGE.GET", "follow", *earlier_edge) == [5, b"earlier"]
+    assert execute_pipeline(client, reads) == [None] * len(edges)
+    with pytest.raises(redis.ResponseError, match="verify --repair"):
+        client.execute_command("EDGE.REMOVE", "follow", *earlier_edge)
+
+    # The reverse links have the times of the later writes, and the saved log their properties.
+    [directory] = node.data_directory.glob("superseded/shard-*")
+    rows = (
+        line.split("\t")
+        for line in run_hivegraph("print-superseded", directory).stdout.splitlines()
+    )
+    logged_properties = {(int(row[3]), row[5].encode()) for row in rows if row[0] == "add"}
+    for (_, target), expected in zip(edges, expected_edges, strict=True):
+        page = client.execute_command("EDGE.PAGE", "follow", "IN", target, "WITHTIMES", "ALLLINKS")
+        times = [time_ms for neighbor, time_ms in page[1] if int(neighbor) == source]
+        assert times == (expected[:1] if expected else [])
+        if expected:
+            assert (target, expected[1]) in logged_properties
+            assert client.execute_command("EDGE.REPAIR", "follow", source, target, expected[0])
+    assert [entry and entry[0] for entry in execute_pipeline(client, reads)] == [
+        entry and entry[0] for entry in expected_edges
+    ]
 
 
 def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) -> None:

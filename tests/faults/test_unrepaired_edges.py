@@ -1,6 +1,7 @@
 """Requests between `shard recover` and `verify --repair`, for edges with only a reverse link."""
 
 import pytest
+import redis
 from edge_files import export_edges, import_edges
 from harness import Cluster, execute_pipeline, wait_until
 
@@ -39,18 +40,22 @@ def one_sided_edge(create_cluster) -> tuple[Cluster, tuple[int, int]]:
     )
 
 
-def test_repair_keeps_a_removal_that_follows_the_recovery(one_sided_edge):
-    cluster, edge = one_sided_edge
+def test_removal_is_refused_until_the_repair_and_then_stays(one_sided_edge):
+    cluster, (source, target) = one_sided_edge
     execute = cluster.connect().execute_command
-    assert execute("EDGE.ADD", "follow", *edge) == 1
-    assert execute("EDGE.REMOVE", "follow", *edge) == 1
-    assert cluster.run_json("verify", "--repair", check=False)["repaired_count"] > 0
-    assert execute("EDGE.GET", "follow", *edge) is None
+    for command in ("EDGE.ADD", "EDGE.REMOVE"):
+        with pytest.raises(redis.ResponseError, match="verify --repair"):
+            execute(command, "follow", source, target)
+    assert cluster.run_json("verify", "--repair", "--keep", check=False)["repaired_count"] > 0
+    assert execute("EDGE.REMOVE", "follow", source, target) == 1
+    assert cluster.run_json("verify", "--repair", "--keep", check=False)["findings"] == []
+    assert execute("EDGE.GET", "follow", source, target) is None
+    assert execute("EDGE.HASLINK", "follow", "IN", target, source, 5) == 0
 
 
 def test_export_before_the_repair_fails_or_holds_every_edge(one_sided_edge):
     cluster, (source, target) = one_sided_edge
     result = cluster.run("export", "-", "--type=follow", check=False)
-    cluster.run("verify", "--repair", check=False)
+    cluster.run("verify", "--repair", "--keep", check=False)
     assert (source, target) in export_edges(cluster, "follow")
     assert result.returncode != 0 or f"\n{source},{target}," in result.stdout

@@ -279,6 +279,8 @@ class Cluster:
 
     def run(self, *arguments: object, **options: Any) -> subprocess.CompletedProcess[str]:
         """Runs a subcommand against this cluster. `options` go to run_program."""
+        if "--repair" in arguments:
+            options.setdefault("cwd", self.directory)  # For the undo file.
         return run_program(*self.build_command(*arguments), **options)
 
     def run_json(self, *arguments: object, **options: Any) -> Any:

@@ -64,6 +64,7 @@ def test_opens_data_directory(copy_cluster, expected, thread_count):
     assert read_contents(cluster) == expected["store"]
     assert is_hub_split(cluster.connect())
 
+    assert cluster.run_json("verify", "--repair")["findings"] == []  # The directory is a copy.
     assert cluster.connect().execute_command("EDGE.ADD", "follow", 7, HUB_ID) == 1
     cluster.nodes[0].restart()
     cluster.wait_until_healthy()

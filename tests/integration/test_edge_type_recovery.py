@@ -40,6 +40,7 @@ def test_returning_node_does_not_use_the_edges_of_a_newer_type(cluster: Cluster)
     lost.kill()
     survivor.start()
     cluster.run("shard", "recover", "--accept-data-loss")
+    wait_until(lambda: cluster.run("verify", "--repair", check=False).stdout, "the repair has run")
     execute_when_available(survivor, "EDGE.CREATETYPE", "subscribe")
     execute_when_available(survivor, "EDGE.ADD", "subscribe", 1, 2)
 

@@ -1,8 +1,10 @@
 """The verify subcommand. A fake node provides each specific kind of inconsistency."""
 
+import itertools
 import json
 import socketserver
 import struct
+import tempfile
 import threading
 
 import pytest
@@ -23,6 +25,7 @@ class FakeGraph:
         self.index = {(source, target): time_ms for source, target, time_ms in edges}
         self.degree_errors = {}
         self.divergent_shards = []
+        self.integrity = [b"intact"] * 3
         self.repairs = []
         self.max_page_limit = 10_000
         self.lock = threading.Lock()
@@ -30,9 +33,11 @@ class FakeGraph:
     def get_list(self, direction, vertex):
         return [link[1:] for link in self.links[direction] if link[0] == vertex]
 
-    def repair_edge(self, source, target, time_ms):
-        if (target, source, time_ms) in self.links["IN"]:
+    def repair_edge(self, source, target, time_ms, action=None):
+        if action == "ADD" or (action is None and (target, source, time_ms) in self.links["IN"]):
             self.index.setdefault((source, target), time_ms)
+        if action == "REMOVE" and self.index.get((source, target)) == time_ms:
+            del self.index[source, target]
         update_links = set.add if self.index.get((source, target)) == time_ms else set.discard
         update_links(self.links["OUT"], (source, target, time_ms))
         update_links(self.links["IN"], (target, source, time_ms))
@@ -50,8 +55,8 @@ class FakeGraph:
                 return json.dumps(result).encode()
             case ["EDGE.LOSSES", 0]:
                 return [b"0", []]
-            case ["EDGE.ENDREPAIR", 0, 0]:
-                return b"OK"
+            case ["EDGE.INTEGRITY", *_]:
+                return self.integrity
             case ["EDGE.TYPES"]:
                 return [b"follow"]
             case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:
@@ -75,7 +80,7 @@ class FakeGraph:
             case ["EDGE.GET", _, *edge]:
                 return [self.index[tuple(edge)], b""] if tuple(edge) in self.index else None
             case ["EDGE.REPAIR", _, *edge]:
-                self.repairs.append(tuple(edge))
+                self.repairs.append(tuple(edge[:3]))
                 self.repair_edge(*edge)
                 return b"OK"
             case ["EDGE.CURSORS", *_]:
@@ -124,7 +129,9 @@ def run_on_fake_node(graph, *arguments):
     with reserve_port() as port, FakeNode((HOST, port), FakeConnection) as server:
         server.graph = graph
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
-        result = run_hivegraph(*arguments, f"--address={HOST}:{port}", check=False)
+        with tempfile.TemporaryDirectory() as directory:
+            address = f"--address={HOST}:{port}"
+            result = run_hivegraph(*arguments, address, check=False, cwd=directory)
         server.shutdown()
     return result
 
@@ -175,7 +182,7 @@ def test_repair_restores_edges_from_surviving_direction(start_cluster):
     cluster.wait_until_healthy()
 
     assert cluster.run_json("verify", check=False)["finding_count"] > 0
-    cluster.run("verify", "--repair")
+    cluster.run("verify", "--repair", "--keep")
     assert cluster.run_json("verify")["findings"] == []
     for edge, (time_ms, _) in export_edges(cluster, "follow").items():
         assert time_ms == edges[edge][0]
@@ -197,7 +204,7 @@ def test_reports_each_inconsistent_edge_once(repair):
     graph.links["IN"] ^= {(1, 2, 100), (1, 6, 99)}
     graph.links["OUT"] -= {(3, 1, 100), (5, 1, 100)}
     del graph.index[4, 1], graph.index[5, 1]
-    exit_status, findings = run_verify(graph, *["--repair"] * repair)
+    exit_status, findings = run_verify(graph, *["--repair", "--keep"] * repair)
     assert sorted(finding.removeprefix("follow ") for finding in findings) == [
         "2 -> 1 at time 100: forward link present, reverse link missing, index entry has time 100",
         "3 -> 1 at time 100: forward link missing, reverse link present, index entry has time 100",
@@ -214,7 +221,7 @@ def test_repair_lists_every_edge_whose_properties_are_lost():
     lost_sources = range(1000, 1150)
     graph.links["IN"] |= {(1, source, 100) for source in lost_sources}
     graph.links["OUT"].remove((2, 1, 100))
-    result = run_on_fake_node(graph, "verify", "--repair")
+    result = run_on_fake_node(graph, "verify", "--repair", "--keep")
     assert result.returncode == 0
     assert "Repaired 151 edges\nRestored 150 edges without their properties" in result.stdout
     assert sorted(line for line in result.stderr.splitlines() if "properties" in line) == [
@@ -226,9 +233,71 @@ def test_repair_fails_if_edge_stays_inconsistent():
     graph = FakeGraph()
     graph.repair_edge = lambda *_: None
     graph.links["OUT"].remove((2, 1, 100))
-    result = run_on_fake_node(graph, "verify", "--repair")
+    result = run_on_fake_node(graph, "verify", "--repair", "--keep")
     assert result.returncode == 1
     assert "1 inconsistencies remain" in result.stderr
+
+
+@pytest.mark.parametrize("option", [None, "--keep", "--drop"])
+@pytest.mark.parametrize("copies", [c for c in itertools.product([0, 1], repeat=3) if any(c)])
+@pytest.mark.parametrize(
+    "integrity",
+    ["intact intact intact", "lost lost intact", "intact intact lost", "lost intact lost",
+     "lost lost lost", "unknown unknown intact", "intact intact unknown"],
+)  # fmt: skip
+def test_repair_follows_the_intact_copies_or_else_the_option(integrity, copies, option):
+    graph = FakeGraph()
+    graph.integrity = integrity.encode().split()
+
+    def list_copies():
+        return (
+            (2, 7) in graph.index,
+            (2, 7, 5) in graph.links["OUT"],
+            (7, 2, 5) in graph.links["IN"],
+        )
+
+    graph.index |= {(2, 7): 5} if copies[0] else {}
+    graph.links["OUT"] |= {(2, 7, 5)} if copies[1] else set()
+    graph.links["IN"] |= {(7, 2, 5)} if copies[2] else set()
+    result = run_on_fake_node(graph, "verify", "--repair", *filter(None, [option]))
+
+    intact = {copy for copy, name in zip(copies, graph.integrity, strict=True) if name == b"intact"}
+    if all(copies):
+        assert (result.returncode, graph.repairs) == (0, [])
+    elif len(intact) == 1 and "unknown" not in integrity:
+        assert (result.returncode, list_copies()) == (0, (*intact,) * 3)
+    elif option:
+        assert (result.returncode, list_copies()) == (0, (option == "--keep",) * 3)
+    else:
+        assert (result.returncode, graph.repairs) == (1, [])
+        assert "--keep to restore them, or with --drop" in result.stderr
+
+
+def test_repair_changes_nothing_without_its_undo_file(tmp_path):
+    graph = FakeGraph()
+    graph.links["OUT"].remove((2, 1, 100))
+    (tmp_path / "existing").write_text("kept")
+    for path in (tmp_path / "missing/undo.tsv", tmp_path / "existing"):
+        result = run_on_fake_node(graph, "verify", "--repair", "--drop", "--undo-file", path)
+        assert (result.returncode != 0, graph.repairs) == (True, [])
+        assert str(path) in result.stderr
+    assert (tmp_path / "existing").read_text() == "kept"
+
+
+def test_each_change_is_in_the_undo_file_before_it_is_sent(tmp_path):
+    graph = FakeGraph()
+    graph.links["IN"] -= {(1, source, 100) for source in range(2, 40)}
+    path, unrecorded_sources = tmp_path / "undo.tsv", []
+
+    def repair_edge(source, *arguments):
+        if not path.exists() or f"removed\tfollow\t{source}\t1\t100\t" not in path.read_text():
+            unrecorded_sources.append(source)
+        FakeGraph.repair_edge(graph, source, *arguments)
+
+    graph.repair_edge = repair_edge
+    result = run_on_fake_node(graph, "verify", "--repair", "--drop", "--undo-file", path)
+    assert (result.returncode, len(graph.repairs), unrecorded_sources) == (0, 38, [])
+    assert result.stderr.count("removing: follow") == 38
 
 
 def test_purge_fails_if_link_has_no_index_entry():

@@ -3,15 +3,14 @@
 import shutil
 import subprocess
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import pytest
 import redis
 from client_proxy import start_proxy
 from edge_files import export_edges, import_edges
-from harness import BINARY_PATH, HOST, Cluster, execute_pipeline, run_hivegraph, wait_until
-from known_issues import detect_known_issue, expect_known_issue
+from harness import BINARY_PATH, HOST, Cluster, Node, execute_pipeline, run_hivegraph
 
 Edge = tuple[int, int]
 
@@ -41,19 +40,42 @@ def lose_writes_of_first_node(
     cluster.wait_until_healthy()
 
 
-def remove_edges(cluster: Cluster, edges: list[Edge]) -> set[int]:
-    commands = [("EDGE.REMOVE", "follow", *edge) for edge in edges]
-    return set(execute_pipeline(cluster.connect(), commands))
+def try_writes(cluster: Cluster, name: str, edges: Iterable[Edge]) -> dict[Edge, int | None]:
+    """Returns the reply for each edge, or None if the write was refused."""
+    execute, replies = cluster.connect().execute_command, {}
+    for edge in edges:
+        try:
+            replies[edge] = execute(name, "follow", *edge, *["TIME", 5] * (name == "EDGE.ADD"))
+        except redis.ResponseError as error:
+            if not str(error).endswith("`hivegraph verify --repair` has run"):
+                raise
+            replies[edge] = None
+    return replies
+
+
+def remove_edges(cluster: Cluster) -> None:
+    execute_pipeline(cluster.connect(), [("EDGE.REMOVE", "follow", *edge) for edge in EDGES])
+
+
+def read_copies(cluster: Cluster) -> dict[Edge, tuple[bool, bool]]:
+    """Returns whether each edge has its index entry, and its reverse link."""
+    execute = cluster.connect().execute_command
+    return {
+        (source, target): (
+            execute("EDGE.GET", "follow", source, target) is not None,
+            bool(execute("EDGE.HASLINK", "follow", "IN", target, source, 5)),
+        )
+        for source, target in EDGES
+    }
+
+
+def list_edges_with_an_intact_end(cluster: Cluster) -> set[Edge]:
+    execute = cluster.connect().execute_command
+    return {edge for edge in EDGES if b"intact" in execute("EDGE.INTEGRITY", "follow", *edge, 5)}
 
 
 def list_reverse_only_edges(cluster: Cluster) -> list[Edge]:
-    execute = cluster.connect().execute_command
-    return [
-        (source, target)
-        for source, target in EDGES
-        if execute("EDGE.GET", "follow", source, target) is None
-        and execute("EDGE.HASLINK", "follow", "IN", target, source, 5)
-    ]
+    return [edge for edge, copies in read_copies(cluster).items() if copies == (False, True)]
 
 
 def list_shard_phases(cluster: Cluster) -> list[set[bytes]]:
@@ -69,14 +91,30 @@ def list_loss_phases(cluster: Cluster) -> set[bytes]:
     return set().union(*list_shard_phases(cluster))
 
 
-def wait_for_loss_notices(cluster: Cluster) -> None:
-    wait_until(
-        lambda: all(phases == {b"unrepaired"} for phases in list_shard_phases(cluster)),
-        "every shard has recorded the loss",
-    )
+@pytest.mark.parametrize("command", ["EDGE.ADD", "EDGE.REMOVE"])
+def test_write_is_refused_without_effect_if_either_end_has_a_loss(
+    two_nodes: Cluster, tmp_path: Path, command: str
+) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", EDGES if command == "EDGE.REMOVE" else {(5000, 1): (5, b"")})
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
+    execute = cluster.connect().execute_command
+    ends = {edge: tuple(execute("EDGE.INTEGRITY", "follow", *edge, 5)[::2]) for edge in EDGES}
+    assert len(set(ends.values())) == 4
+
+    replies = try_writes(cluster, command, EDGES)
+    assert replies == {edge: None if b"lost" in ends[edge] else 1 for edge in EDGES}
+    assert read_copies(cluster) == {
+        edge: ((command == "EDGE.ADD") == (reply == 1),) * 2 for edge, reply in replies.items()
+    }
+    assert execute("KV.PUT", "key", "value")
+    assert cluster.run_json("verify", "--repair")["findings"] == []
+    assert try_writes(cluster, command, EDGES) == {
+        edge: int(reply is None) for edge, reply in replies.items()
+    }
 
 
-def test_repair_restores_only_edges_that_no_client_has_removed(
+def test_repair_restores_every_add_that_an_intact_shard_has(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
     cluster = two_nodes
@@ -84,9 +122,8 @@ def test_repair_restores_only_edges_that_no_client_has_removed(
     lose_writes_of_first_node(
         cluster, tmp_path / "snapshot", lambda: import_edges(cluster, "follow", EDGES)
     )
-    kept_edge, *removed_edges = list_reverse_only_edges(cluster)
-    assert cluster.connect().execute_command("EDGE.ADD", "follow", *removed_edges[0]) == 1
-    assert remove_edges(cluster, removed_edges) == {0, 1}
+    reverse_only_edges = list_reverse_only_edges(cluster)
+    assert set(try_writes(cluster, "EDGE.REMOVE", reverse_only_edges).values()) == {None}
     cluster.nodes[0].restart()
     cluster.wait_until_healthy()
 
@@ -94,94 +131,139 @@ def test_repair_restores_only_edges_that_no_client_has_removed(
         result = cluster.run(*command, check=False)
         assert result.returncode == 1
         assert "run `hivegraph verify --repair` first" in result.stderr
-    assert "then purge again" in cluster.run("purge", removed_edges[0][0], check=False).stderr
+    assert "then purge again" in cluster.run("purge", reverse_only_edges[0][0], check=False).stderr
     assert list_loss_phases(cluster) == {b"unrepaired"}
 
+    expected_edges = list_edges_with_an_intact_end(cluster)
     messages = cluster.run("verify", "--repair").stderr.splitlines()
-    assert [message for message in messages if "without properties" in message] == [
-        "restoring without properties: follow {} -> {} at time 5".format(*kept_edge)
-    ]
+    assert {message for message in messages if "without properties" in message} == {
+        "restoring without properties: follow {} -> {} at time 5".format(*edge)
+        for edge in reverse_only_edges
+    }
     cluster.run("purge", 5000)
     assert list_loss_phases(cluster) == {b"repaired"}
-    assert export_edges(cluster, "follow").keys() & {kept_edge, *removed_edges} == {kept_edge}
+    assert export_edges(cluster, "follow").keys() == expected_edges
     assert cluster.run_json("verify")["findings"] == []
     cluster.nodes[0].restart()
     cluster.wait_until_healthy()
     assert "verifying" not in cluster.run("backup", tmp_path / "backup").stderr
 
 
-def test_repair_keeps_removals_that_only_the_target_has_lost(
+def test_repair_keeps_every_removal_that_an_intact_shard_has_and_can_be_undone(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
     cluster = two_nodes
-    import_edges(cluster, "follow", EDGES)
+    edges = {edge: (5, b"\t\n\\\xff%d" % edge[0]) for edge in EDGES}
+    import_edges(cluster, "follow", edges)
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: remove_edges(cluster))
+    copies = read_copies(cluster)
+    assert len(set(copies.values())) == 4
+    expected_edges = EDGES.keys() - list_edges_with_an_intact_end(cluster)
+    undo_path = tmp_path / "undo.tsv"
+    result = cluster.run("verify", "--repair", "--undo-file", undo_path)
+    assert export_edges(cluster, "follow").keys() == expected_edges
+    assert cluster.run_json("verify")["findings"] == []
+    removed_count = sum(indexed != linked for indexed, linked in copies.values())
+    assert f"Removed {removed_count} edges and restored 0" in result.stdout
+
+    assert cluster.run_json("verify", "--undo", undo_path)["added_count"] == removed_count
+    assert export_edges(cluster, "follow") == {
+        edge: edges[edge] if indexed else (5, b"")
+        for edge, (indexed, linked) in copies.items()
+        if indexed or linked
+    }
+    assert cluster.run_json("verify", "--undo", undo_path)["skipped_count"] == removed_count
+
+
+def test_repair_keeps_the_later_time_of_an_edge_that_was_added_again(
+    two_nodes: Cluster, tmp_path: Path
+) -> None:
+    cluster = two_nodes
+    import_edges(cluster, "follow", dict.fromkeys(EDGES, (5, b"old")))
+
+    def add_edges_again() -> None:
+        remove_edges(cluster)
+        import_edges(cluster, "follow", dict.fromkeys(EDGES, (6, b"")))
+
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", add_edges_again)
+    newer_edges = list_edges_with_an_intact_end(cluster)
+    one_sided_edges = {
+        edge
+        for edge in newer_edges
+        if b"lost" in cluster.connect().execute_command("EDGE.INTEGRITY", "follow", *edge, 5)
+    }
+    undo_path = cluster.directory / cluster.run_json("verify", "--repair")["undo_file"]
+    assert export_edges(cluster, "follow") == {
+        edge: (6, b"") if edge in newer_edges else (5, b"old") for edge in EDGES
+    }
+    cluster.run("verify", "--undo", undo_path)
+    assert {edge: time_ms for edge, (time_ms, _) in export_edges(cluster, "follow").items()} == {
+        edge: 6 if edge in newer_edges - one_sided_edges else 5 for edge in EDGES
+    }
+
+
+@pytest.mark.parametrize("lost_write", ["add", "removal"])
+@pytest.mark.parametrize("option", ["--keep", "--drop"])
+def test_repair_needs_an_option_if_both_ends_have_a_loss(
+    two_nodes: Cluster, tmp_path: Path, lost_write: str, option: str
+) -> None:
+    cluster = two_nodes
+    if lost_write == "removal":
+        import_edges(cluster, "follow", EDGES)
     lose_writes_of_first_node(
-        cluster, tmp_path / "snapshot", lambda: remove_edges(cluster, list(EDGES))
+        cluster,
+        tmp_path / "first",
+        lambda: (
+            import_edges(cluster, "follow", EDGES) if lost_write == "add" else remove_edges(cluster)
+        ),
     )
-    removed_edges = list_reverse_only_edges(cluster)
-    assert removed_edges
-    cluster.run("verify", "--repair")
-    assert export_edges(cluster, "follow").keys().isdisjoint(removed_edges)
+    cluster.nodes.reverse()
+    lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
+    copies = read_copies(cluster)
+    result = cluster.run("verify", "--repair", check=False)
+    assert result.returncode == 1
+    assert "with --keep to restore them, or with --drop" in result.stderr
+    assert read_copies(cluster) == copies
+    assert list_loss_phases(cluster) == {b"unrepaired"}
+
+    undo_path = tmp_path / "undo.tsv"
+    cluster.run("verify", "--repair", option, "--undo-file", undo_path)
+    kept, dropped = ({edge for edge in EDGES if rule(copies[edge])} for rule in (any, all))
+    assert export_edges(cluster, "follow").keys() == (kept if option == "--keep" else dropped)
+    cluster.run("verify", "--undo", undo_path)
+    assert export_edges(cluster, "follow").keys() == (dropped if option == "--keep" else kept)
     assert cluster.run_json("verify")["findings"] == []
 
 
-def test_repair_restores_an_add_that_a_second_loss_has_lost(
+def test_undo_keeps_later_writes_and_changes_nothing_for_a_bad_file(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
     cluster = two_nodes
-    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
-    remove_edges(cluster, list(EDGES))
     lose_writes_of_first_node(
-        cluster, tmp_path / "second", lambda: import_edges(cluster, "follow", EDGES)
+        cluster, tmp_path / "snapshot", lambda: import_edges(cluster, "follow", EDGES)
     )
-    added_edge = list_reverse_only_edges(cluster)[0]
-    cluster.run("verify", "--repair")
-    edges = export_edges(cluster, "follow")
-    assert added_edge in edges
+    edge = list_reverse_only_edges(cluster)[0]
+    undo_path, bad_path = tmp_path / "undo.tsv", tmp_path / "bad.tsv"
+    restored_count = cluster.run_json("verify", "--repair", "--undo-file", undo_path)[
+        "restored_count"
+    ]
+    edges, text = export_edges(cluster, "follow"), undo_path.read_text()
+    for bad_text, message in [
+        (text + "removed\tfollow\t1\n", f"bad.tsv:{restored_count + 2}: expected"),
+        (text[:-1], "no line feed"),
+        (text.replace("cluster ", "cluster 1", 1), "is from cluster"),
+        (text + "removed\tblock\t1\t2\t3\toption\t\n", "block"),
+        ("", "bad.tsv:1: expected"),
+    ]:
+        bad_path.write_text(bad_text)
+        assert message in cluster.run("verify", "--undo", bad_path, check=False).stderr
+    assert export_edges(cluster, "follow") == edges
 
-
-def test_repair_ignores_tombstones_that_a_restore_brings_back(
-    two_nodes: Cluster, tmp_path: Path
-) -> None:
-    cluster = two_nodes
-    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
-    remove_edges(cluster, list(EDGES))
-
-    def repair_and_add_edges() -> None:
-        cluster.run("verify", "--repair")
-        import_edges(cluster, "follow", EDGES)
-
-    lose_writes_of_first_node(cluster, tmp_path / "second", repair_and_add_edges)
-    removed_edge, *kept_edges = list_reverse_only_edges(cluster)
-    remove_edges(cluster, [removed_edge])
-    cluster.run("verify", "--repair")
-    assert export_edges(cluster, "follow").keys() & {removed_edge, *kept_edges} == set(kept_edges)
-
-
-NOTICE_RACE = expect_known_issue("the cluster is healthy before the loss notices", strict=False)
-with_and_without_notices = pytest.mark.parametrize(
-    "waits_for_notices", [True, pytest.param(False, marks=NOTICE_RACE)]
-)
-
-
-@with_and_without_notices
-def test_repair_keeps_removals_between_the_losses_of_target_and_source(
-    two_nodes: Cluster, tmp_path: Path, waits_for_notices: bool
-) -> None:
-    cluster = two_nodes
-    import_edges(cluster, "follow", EDGES)
-    lose_writes_of_first_node(
-        cluster, tmp_path / "first", lambda: remove_edges(cluster, list(EDGES))
-    )
-    if waits_for_notices:
-        wait_for_loss_notices(cluster)
-    remove_edges(cluster, list(EDGES))
-    cluster.nodes.reverse()
-    lose_writes_of_first_node(cluster, tmp_path / "second", lambda: None)
-    cluster.run("verify", "--repair")
-    edges = export_edges(cluster, "follow")
-    with detect_known_issue():
-        assert not edges
+    cluster.connect().execute_command("EDGE.REMOVE", "follow", *edge)
+    cluster.connect().execute_command("EDGE.ADD", "follow", *edge, "TIME", 9)
+    summary = cluster.run_json("verify", "--undo", undo_path)
+    assert (summary["removed_count"], summary["skipped_count"]) == (restored_count - 1, 1)
+    assert export_edges(cluster, "follow")[edge] == (9, b"")
 
 
 def interrupt_repair(cluster: Cluster, step_count: int) -> None:
@@ -205,74 +287,49 @@ def interrupt_repair(cluster: Cluster, step_count: int) -> None:
                 process.kill()
 
 
-# Each of the 8 shards takes three steps.
-@pytest.mark.parametrize("step_count", [4, 12, 20])
 def test_repair_restores_adds_that_follow_an_interrupted_repair(
-    two_nodes: Cluster, tmp_path: Path, step_count: int
-) -> None:
-    cluster = two_nodes
-    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
-    wait_for_loss_notices(cluster)
-    remove_edges(cluster, list(EDGES))
-    cluster.nodes.reverse()
-
-    def interrupt_repair_and_add_edges() -> None:
-        interrupt_repair(cluster, step_count)
-        import_edges(cluster, "follow", EDGES)
-
-    lose_writes_of_first_node(cluster, tmp_path / "second", interrupt_repair_and_add_edges)
-    added_edges = list_reverse_only_edges(cluster)
-    assert added_edges
-    cluster.run("verify", "--repair")
-    assert export_edges(cluster, "follow").keys() >= set(added_edges)
-
-
-def test_repair_sets_versions_after_the_last_tombstone_and_before_the_first_deletion(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
     cluster = two_nodes
-    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
-    wait_for_loss_notices(cluster)
-    phases_at_versions: list[set[bytes]] = []
-    status_outputs: list[str] = []
+    cluster.connect().execute_command("EDGE.CREATETYPE", "follow")
+    lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
+    cluster.nodes.reverse()
 
-    def observe_step(request: bytes) -> bool:
-        if b"EDGE.ENDREPAIR" in request:
-            status_outputs.append(cluster.run("status").stdout)
-            if request.endswith(b"\r\n0\r\n"):
-                phases_at_versions.append(list_loss_phases(cluster))
-        return True
+    def interrupt_repair_and_add_edges() -> None:
+        interrupt_repair(cluster, step_count=2)
+        assert list_loss_phases(cluster) == {b"repaired", b"unrepaired"}
+        assert set(try_writes(cluster, "EDGE.ADD", EDGES).values()) == {1, None}
 
-    with start_proxy(cluster.nodes[0].port, observe_step) as port:
-        run_hivegraph("verify", "--repair", "--address", f"{HOST}:{port}")
-    assert phases_at_versions == [{b"cleaning"}] * len(list_shard_phases(cluster))
-    assert all("verify --repair" in output for output in status_outputs)
-    assert list_loss_phases(cluster) == {b"repaired"}
+    lose_writes_of_first_node(cluster, tmp_path / "second", interrupt_repair_and_add_edges)
+    added_edges = {edge for edge, copies in read_copies(cluster).items() if any(copies)}
+    assert list_reverse_only_edges(cluster)
+    cluster.run("verify", "--repair")
+    assert export_edges(cluster, "follow").keys() == added_edges
 
 
-def test_repair_sets_the_versions_of_both_halves_of_a_concurrent_split(
+def test_repair_ends_the_loss_of_both_halves_of_a_concurrent_split(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
     cluster = two_nodes
     import_edges(cluster, "follow", EDGES)
     lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
-    wait_for_loss_notices(cluster)
     shard_count = len(list_shard_phases(cluster))
-    version_requests: set[bytes] = set()
+    shards = [
+        shard
+        for shard in cluster.run_json("shard", "list")
+        if shard["start"].startswith(b"g".hex()) and shard["replicas"] == [cluster.nodes[0].address]
+    ]
 
-    def split_before_first_version(request: bytes) -> bool:
-        if b"EDGE.ENDREPAIR" in request and request.endswith(b"\r\n0\r\n"):
-            if not version_requests:
-                shards = cluster.run_json("shard", "list")
-                first = next(shard for shard in shards if shard["start"].startswith(b"g".hex()))
-                cluster.run("shard", "split", first["id"])
-            version_requests.add(request)
+    def split_before_first_step(request: bytes) -> bool:
+        if b"EDGE.ENDREPAIR" in request and shards:
+            cluster.run("shard", "split", shards[0]["id"])
+            shards.clear()
         return True
 
-    with start_proxy(cluster.nodes[0].port, split_before_first_version) as port:
+    with start_proxy(cluster.nodes[0].port, split_before_first_step) as port:
         run_hivegraph("verify", "--repair", "--address", f"{HOST}:{port}")
     assert len(list_shard_phases(cluster)) == shard_count + 1
-    assert len(version_requests) == shard_count + 1
+    assert list_loss_phases(cluster) == {b"repaired"}
 
 
 def test_repair_fails_if_a_shard_is_restored_while_it_ends(
@@ -281,7 +338,6 @@ def test_repair_fails_if_a_shard_is_restored_while_it_ends(
     cluster = two_nodes
     proxied_node = cluster.nodes[0]
     lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
-    wait_for_loss_notices(cluster)
     cluster.nodes.reverse()
     snapshot = tmp_path / "second"
     restore_lock = threading.Lock()
@@ -299,28 +355,34 @@ def test_repair_fails_if_a_shard_is_restored_while_it_ends(
     assert "was recovered or restored" in result.stderr
 
 
-def test_repair_restores_adds_between_restores_of_target_and_source(
+def test_repair_restores_adds_that_a_restore_to_an_unrepaired_state_has_lost(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
-    """The snapshots bring back tombstones, and revert the repair versions that covered them."""
     cluster = two_nodes
+    import_edges(cluster, "follow", EDGES)
+    remove_edges(cluster)
     lose_writes_of_first_node(cluster, tmp_path / "first", lambda: None)
-    wait_for_loss_notices(cluster)
-    remove_edges(cluster, list(EDGES))
 
-    def restore_other_node_and_add_edges() -> None:
-        cluster.nodes.reverse()
-        lose_writes_of_first_node(
-            cluster, tmp_path / "target", lambda: cluster.run("verify", "--repair")
-        )
+    def repair_and_add_edges() -> None:
+        cluster.run("verify", "--repair")
         import_edges(cluster, "follow", EDGES)
 
-    cluster.nodes.reverse()
-    lose_writes_of_first_node(cluster, tmp_path / "source", restore_other_node_and_add_edges)
-    added_edges = list_reverse_only_edges(cluster)
-    assert added_edges
+    lose_writes_of_first_node(cluster, tmp_path / "second", repair_and_add_edges)
+    expected_edges = list_edges_with_an_intact_end(cluster)
+    assert list_reverse_only_edges(cluster)
     cluster.run("verify", "--repair")
-    assert export_edges(cluster, "follow").keys() >= set(added_edges)
+    assert export_edges(cluster, "follow").keys() == expected_edges
+
+
+def test_faults_of_a_minority_cause_no_refusal(cluster: Cluster, tmp_path: Path) -> None:
+    import_edges(cluster, "follow", EDGES)
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: remove_edges(cluster))
+    for node, fault in zip(cluster.nodes[1:], [Node.kill, Node.delete_data], strict=True):
+        fault(node)
+        node.start()
+        cluster.wait_until_healthy()
+    assert list_loss_phases(cluster) == set()
+    assert set(try_writes(cluster, "EDGE.ADD", EDGES).values()) == {1}
 
 
 def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
@@ -331,19 +393,11 @@ def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     assert export_edges(two_nodes, "follow") == EDGES
 
 
-@with_and_without_notices
-def test_status_reports_an_unrepaired_loss(
-    two_nodes: Cluster, tmp_path: Path, waits_for_notices: bool
-) -> None:
+def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -> None:
     assert "repair" not in two_nodes.run("status").stdout.lower()
     lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
     assert list_loss_phases(two_nodes) == {b"unrepaired"}
-    if waits_for_notices:
-        wait_for_loss_notices(two_nodes)
-    output = two_nodes.run("status", check=False).stdout
-    assert output
-    with detect_known_issue():
-        assert "repair" in output.lower()
+    assert "verify --repair" in two_nodes.run("status", check=False).stdout
     two_nodes.run("verify", "--repair")
     assert "repair" not in two_nodes.run("status").stdout.lower()
 

@@ -6,6 +6,7 @@
 #include "simulation/checkers/cluster_checks.h"
 #include "simulation/faults/deposed_leader.h"
 #include "simulation/faults/fault_injector.h"
+#include "simulation/faults/losses.h"
 #include "simulation/faults/lost_majority.h"
 #include "simulation/faults/restored_history.h"
 
@@ -28,7 +29,9 @@ Task<> initialize_cluster(SimulatedCluster& cluster) {
 }
 
 Task<> check_repaired_cluster(SimulatedCluster& cluster, Workload& workload) {
+  co_await finish_repair(cluster);
   co_await workload.wait_until_idle();
+  cluster.set_repair_due(false);
   co_await read_from_deposed_leader(cluster, workload.get_key_value());
   co_await cluster.sleep_for({settlement_timeout, settlement_timeout});
   co_await check_settled_state(cluster, workload);

@@ -1,5 +1,7 @@
 #include "simulation/simulated_cluster.h"
 
+#include "simulation/coverage.h"
+
 namespace hivegraph::simulation {
 
 SimulatedCluster::SimulatedCluster(uint64_t seed)
@@ -84,6 +86,7 @@ void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration 
   }
   ++failure_count_;
   last_error_ = status;
+  if (is_repair_due_ && absl::IsFailedPrecondition(status)) return count_event<"refused writes">();
   HIVEGRAPH_CHECK(absl::IsUnavailable(status) || absl::IsUnknown(status) ||
                       absl::IsResourceExhausted(status) || absl::IsOutOfRange(status),
                   "a valid request failed with {}", status.ToString());

@@ -53,6 +53,10 @@ class SimulatedCluster : public Simulation {
   // only through the metadata shard.
   void check_full_error(std::string_view message, bool can_add_data);
   void set_majority_lost(bool is_lost);
+  // Whether a majority has been copied or lost since the last repair. Only then may a shard record
+  // a loss and refuse writes.
+  bool is_repair_due() const { return is_repair_due_; }
+  void set_repair_due(bool is_due) { is_repair_due_ = is_due; }
   // Unless `node` is null, only it receives requests.
   void set_entry_node(const SimulatedNode* node) { entry_node_ = node; }
   // Gives some data requests a timeout that can expire even without a fault.
@@ -73,6 +77,7 @@ class SimulatedCluster : public Simulation {
   Scenario scenario_;
   std::deque<SimulatedNode> nodes_;
   std::optional<Duration> majority_loss_time_;
+  bool is_repair_due_ = false;
   bool has_short_timeouts_ = false;
   const SimulatedNode* entry_node_ = nullptr;
   uint64_t request_count_ = 0;

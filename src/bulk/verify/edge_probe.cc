@@ -10,6 +10,8 @@ namespace {
 // sound edge would have to change inside every probe and change back before the next.
 constexpr int confirmation_count = 24;
 
+}  // namespace
+
 std::vector<EdgeState> probe_edges(client::Client& client, const std::string& edge_type,
                                    std::vector<EdgeState> states) {
   const client::Graph graph(client, edge_type);
@@ -34,8 +36,6 @@ std::vector<EdgeState> probe_edges(client::Client& client, const std::string& ed
   }
   return states;
 }
-
-}  // namespace
 
 std::vector<EdgeState> find_inconsistent_edges(client::Client& client, const std::string& edge_type,
                                                std::span<const TimedEdge> edges) {

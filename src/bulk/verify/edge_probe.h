@@ -29,6 +29,10 @@ struct EdgeState {
   }
 };
 
+// Reads the copies of each edge once.
+std::vector<EdgeState> probe_edges(client::Client& client, const std::string& edge_type,
+                                   std::vector<EdgeState> states);
+
 // Returns those of `edges` that show the same inconsistent state in many consecutive probes.
 std::vector<EdgeState> find_inconsistent_edges(client::Client& client, const std::string& edge_type,
                                                std::span<const TimedEdge> edges);

@@ -20,37 +20,6 @@ LossPage read_loss_page(client::Client& client, const std::string& cursor,
   return page;
 }
 
-// Advances the losses that are in `phase`, from `cursor` to the last shard. Returns false if there
-// were none.
-bool advance_losses(client::Client& client, const LossSummary& losses, std::string_view phase,
-                    std::string cursor = "0") {
-  bool has_advanced = false;
-  while (true) {
-    const LossPage page = read_loss_page(client, cursor);
-    const auto match = std::ranges::find_if(page.losses, [&](const auto& loss) {
-      return losses.ids.contains(loss.first) && loss.second == phase;
-    });
-    if (match != page.losses.end()) {
-      client.execute({"EDGE.ENDREPAIR", cursor, match->first}, client::Retry::Always);
-      has_advanced = true;
-      continue;
-    }
-    if (page.next_cursor == "0") return has_advanced;
-    cursor = page.next_cursor;
-  }
-}
-
-void set_repair_versions(client::Client& client) {
-  for (std::string cursor = "0";;) {
-    const std::string next_cursor = read_loss_page(client, cursor).next_cursor;
-    client.execute({"EDGE.ENDREPAIR", cursor, "0"}, client::Retry::Always);
-    // After a split or merge, the command can have covered another range.
-    if (read_loss_page(client, cursor).next_cursor != next_cursor) continue;
-    if (next_cursor == "0") return;
-    cursor = next_cursor;
-  }
-}
-
 }  // namespace
 
 std::optional<LossSummary> read_losses(client::Client& client) try {
@@ -71,8 +40,15 @@ std::optional<LossSummary> read_losses(client::Client& client) try {
 }
 
 bool is_repair_due(client::Client& client) try {
-  return std::ranges::any_of(read_loss_page(client, "0", client::Retry::Never).losses,
-                             [](const auto& loss) { return loss.second != "repaired"; });
+  std::string cursor = "0";
+  do {
+    const LossPage page = read_loss_page(client, cursor, client::Retry::Never);
+    if (std::ranges::any_of(page.losses,
+                            [](const auto& loss) { return loss.second != "repaired"; }))
+      return true;
+    cursor = page.next_cursor;
+  } while (cursor != "0");
+  return false;
 } catch (const client::Error&) {
   return false;
 }
@@ -99,15 +75,18 @@ absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client) try
 }
 
 void end_repair(client::Client& client, const LossSummary& losses) {
-  // A shard can record a remote loss behind the cursor, until every local loss is "cleaning".
-  while (advance_losses(client, losses, "unrepaired")) {
+  for (std::string cursor = "0";;) {
+    // The shard is read again after each command, because it can have split or merged meanwhile.
+    const LossPage page = read_loss_page(client, cursor);
+    const auto unrepaired = std::ranges::find_if(page.losses, [&](const auto& loss) {
+      return losses.ids.contains(loss.first) && loss.second != "repaired";
+    });
+    if (unrepaired != page.losses.end()) {
+      client.execute({"EDGE.ENDREPAIR", cursor, unrepaired->first}, client::Retry::Always);
+    } else if ((cursor = page.next_cursor) == "0") {
+      return;
+    }
   }
-  // No shard stores tombstones now, so these versions follow all of them. A "repaired" shard
-  // requests no add records, so no loss may reach that phase before every version is set.
-  set_repair_versions(client);
-  // The first shard ends last, because is_repair_due() reads it.
-  advance_losses(client, losses, "cleaning", read_loss_page(client, "0").next_cursor);
-  advance_losses(client, losses, "cleaning");
 }
 
 }  // namespace hivegraph::bulk

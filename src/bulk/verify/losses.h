@@ -1,4 +1,4 @@
-// The records that shards keep of a recovery or restore. See journal/writes-before-repair.md.
+// The records that shards keep of a recovery or restore. See journal/refusal-until-repair.md.
 #pragma once
 
 #include <absl/container/btree_set.h>
@@ -20,8 +20,7 @@ struct LossSummary {
 // losses.
 std::optional<LossSummary> read_losses(client::Client& client);
 
-// Asks only the first shard of the graph, which learns of every loss, and does not retry. Returns
-// false if that shard cannot answer.
+// Does not retry. Returns false if a shard cannot answer.
 bool is_repair_due(client::Client& client);
 
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier);
@@ -29,7 +28,8 @@ absl::Status check_no_loss_since(client::Client& client, const LossSummary& earl
 // Asks every KV shard. Returns no IDs if the cluster's version is too low to report them.
 absl::btree_set<std::string> read_key_value_loss_ids(client::Client& client);
 
-// Declares that every edge has been repaired since `losses` was read.
+// Declares that every edge has been repaired since `losses` was read, so that their ranges accept
+// writes again.
 void end_repair(client::Client& client, const LossSummary& losses);
 
 }  // namespace hivegraph::bulk

@@ -24,12 +24,6 @@ using client::Direction;
 constexpr size_t max_listed_finding_count = 100;
 constexpr size_t max_suspect_list_count = 4096;  // For each worker.
 
-enum class RepairMode : uint8_t {
-  None,
-  WithoutLosses,  // No shard knows whether an edge without an index entry was removed.
-  WithLosses,
-};
-
 enum class EdgeCopy : uint8_t { ForwardLink, ReverseLink, IndexEntry };
 
 constexpr std::array edge_copies{EdgeCopy::ForwardLink, EdgeCopy::ReverseLink,
@@ -38,11 +32,6 @@ constexpr std::array edge_copies{EdgeCopy::ForwardLink, EdgeCopy::ReverseLink,
 EdgeCopy get_first_present_copy(const EdgeState& state) {
   if (state.has_forward_link) return EdgeCopy::ForwardLink;
   return state.has_reverse_link ? EdgeCopy::ReverseLink : EdgeCopy::IndexEntry;
-}
-
-// Properties are stored with the index entry, and a repair restores such an edge without them.
-bool has_lost_properties(const EdgeState& state) {
-  return state.has_reverse_link && !state.indexed_time_ms;
 }
 
 // Weighted sums of edge hashes. The weights of an edge's three copies sum to zero and those of one
@@ -86,12 +75,12 @@ class TypeVerifier {
   using Vertices = decltype(ScanRequest::vertices);
 
   TypeVerifier(ClientPool& pool, std::string edge_type, Vertices sources, Vertices targets,
-               RepairMode repair, VerifySummary& summary)
+               EdgeRepairer* repairer, VerifySummary& summary)
       : pool_(pool),
         edge_type_(std::move(edge_type)),
         sources_(sources),
         targets_(targets),
-        repair_(repair),
+        repairer_(repairer),
         summary_(summary) {}
 
   absl::Status verify_edges() {
@@ -151,15 +140,14 @@ class TypeVerifier {
           if (balances_.is_suspect(page.get_edge(link))) edges.push_back(page.get_edge(link));
         }
       }
-      report_inconsistent_edges(batch.client, edges, copy);
       progress.add_count(batch.link_count);
-      return absl::OkStatus();
+      return report_inconsistent_edges(batch.client, edges, copy);
     });
   }
 
   // Only the scan of an edge's first present copy reports it, so that no edge is reported twice.
-  void report_inconsistent_edges(client::Client& client, std::span<const TimedEdge> edges,
-                                 EdgeCopy scanned_copy) {
+  absl::Status report_inconsistent_edges(client::Client& client, std::span<const TimedEdge> edges,
+                                         EdgeCopy scanned_copy) {
     std::vector<EdgeState> states = find_inconsistent_edges(client, edge_type_, edges);
     std::erase_if(states, [&](const EdgeState& state) {
       return get_first_present_copy(state) != scanned_copy;
@@ -169,44 +157,8 @@ class TypeVerifier {
       add_finding(describe_edge_state(edge_type_, state), summary_);
       ++summary_.inconsistent_edge_count;
     }
-    if (repair_ != RepairMode::None) repair_edges(client, std::move(states));
-  }
-
-  // Returns the edges that remain inconsistent.
-  std::vector<EdgeState> send_repairs(client::Client& client, std::span<const EdgeState> states,
-                                      bool restores_index_entries) const {
-    std::vector<client::Command> repairs;
-    std::vector<TimedEdge> edges;
-    for (const EdgeState& state : states) {
-      const auto [source, target, time_ms] = edges.emplace_back(state.edge);
-      repairs.push_back({"EDGE.REPAIR", edge_type_, std::to_string(source), std::to_string(target),
-                         std::to_string(time_ms)});
-      if (!restores_index_entries) repairs.back().emplace_back("NORESTORE");
-    }
-    execute_all(client, repairs);
-    return find_inconsistent_edges(client, edge_type_, edges);
-  }
-
-  void repair_edges(client::Client& client, std::vector<EdgeState> states) {
-    const size_t edge_count = states.size();
-    // The removed edges go first, because writing their properties again would add them.
-    if (repair_ == RepairMode::WithLosses) {
-      states = send_repairs(client, states, /*restores_index_entries=*/false);
-    }
-    for (const EdgeState& state : states) {
-      // Printed first, because no later run can tell a repaired edge from one without properties.
-      if (has_lost_properties(state)) {
-        print_message(fmt::format("restoring without properties: {} {} -> {} at time {}",
-                                  edge_type_, state.edge.source, state.edge.target,
-                                  state.edge.time_ms));
-      }
-    }
-    const auto unrepaired = send_repairs(client, states, /*restores_index_entries=*/true);
-    const std::lock_guard lock(summary_mutex_);
-    summary_.repaired_count += edge_count - unrepaired.size();
-    summary_.restored_without_properties_count +=
-        std::ranges::count_if(states, has_lost_properties) -
-        std::ranges::count_if(unrepaired, has_lost_properties);
+    if (repairer_ == nullptr) return absl::OkStatus();
+    return repairer_->repair_edges(client, edge_type_, std::move(states));
   }
 
   void find_suspect_degrees(const ScanRequest& request, const ScanBatch& batch,
@@ -248,7 +200,7 @@ class TypeVerifier {
   std::string edge_type_;
   Vertices sources_;
   Vertices targets_;
-  RepairMode repair_;
+  EdgeRepairer* repairer_;  // Null unless edges are repaired.
   BalanceTable balances_{choose_bucket_bit_count()};
   std::mutex summary_mutex_;
   VerifySummary& summary_;
@@ -277,13 +229,13 @@ void compare_replica_checksums(const client::Client& control_client, VerifySumma
 }
 
 absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& selected_types,
-                          RepairMode repair, VerifySummary& summary) {
+                          EdgeRepairer* repairer, VerifySummary& summary) {
   const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
   ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out));
   ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
   for (size_t index = 0; index < types.size(); ++index) {
     if (!contains(selected_types, types[index])) continue;
-    TypeVerifier verifier(pool, types[index], sources[index], targets[index], repair, summary);
+    TypeVerifier verifier(pool, types[index], sources[index], targets[index], repairer, summary);
     RETURN_IF_ERROR(verifier.verify_edges());
   }
   return absl::OkStatus();
@@ -291,16 +243,18 @@ absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& sele
 
 }  // namespace
 
-absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
+absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
+                                             const std::optional<RepairOptions>& repair) {
   client::Client& client = pool.get_control_client();
   VerifySummary summary;
   compare_replica_checksums(client, summary);
   const std::optional<LossSummary> losses = repair ? read_losses(client) : std::nullopt;
-  RepairMode mode = repair ? RepairMode::WithoutLosses : RepairMode::None;
-  if (losses && losses->needs_repair) mode = RepairMode::WithLosses;
+  std::optional<EdgeRepairer> repairer;
+  if (repair) repairer.emplace(*repair, client.get_options().cluster_id);
   const std::vector<std::string> types = client::get_edge_types(client);
-  RETURN_IF_ERROR(verify_types(pool, types, mode, summary));
-  if (mode == RepairMode::WithLosses) {
+  RETURN_IF_ERROR(verify_types(pool, types, repairer ? &*repairer : nullptr, summary));
+  if (repairer) summary.repair = repairer->get_summary();
+  if (losses && losses->needs_repair) {
     ASSIGN_OR_RETURN(const uint64_t list_count, count_lists_of_other_types(pool, types.size()));
     if (list_count > 0) {
       add_finding(fmt::format("{} lists were not repaired, because EDGE.TYPES lacked their type; "
@@ -310,7 +264,7 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
       return summary;
     }
   }
-  if (losses && summary.repaired_count == summary.inconsistent_edge_count) {
+  if (losses && summary.repair.repaired_count == summary.inconsistent_edge_count) {
     RETURN_IF_ERROR(check_no_loss_since(client, *losses));
     end_repair(client, *losses);
     RETURN_IF_ERROR(check_no_loss_since(client, *losses));
@@ -321,7 +275,7 @@ absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair) {
 absl::StatusOr<uint64_t> count_inconsistent_edges(ClientPool& pool,
                                                   const std::vector<std::string>& edge_types) {
   VerifySummary summary;
-  RETURN_IF_ERROR(verify_types(pool, edge_types, RepairMode::None, summary));
+  RETURN_IF_ERROR(verify_types(pool, edge_types, /*repairer=*/nullptr, summary));
   return summary.inconsistent_edge_count;
 }
 

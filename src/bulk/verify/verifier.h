@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "bulk/client_pool.h"
+#include "bulk/verify/edge_repairer.h"
 
 namespace hivegraph::bulk {
 
@@ -18,16 +19,14 @@ struct VerifySummary {
   std::string checksum_error;  // Why replicas were not compared, such as one being down.
   uint64_t finding_count = 0;
   uint64_t inconsistent_edge_count = 0;  // Findings that a repair can resolve.
-  uint64_t repaired_count = 0;           // Findings that were repaired.
   std::vector<std::string> findings;     // Descriptions of the first findings.
-  // Edges that were restored from their reverse links, which hold no properties.
-  uint64_t restored_without_properties_count = 0;
+  RepairSummary repair;
 };
 
 // Compares forward lists, reverse lists, indexes, degrees and replica checksums. With `repair`,
-// restores the missing copies of each inconsistent edge, and prints to standard error every edge
-// whose properties it cannot restore.
-absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool, bool repair);
+// resolves the inconsistent edges, and ends the losses if none remains.
+absl::StatusOr<VerifySummary> verify_cluster(ClientPool& pool,
+                                             const std::optional<RepairOptions>& repair);
 
 // Compares only the copies of the edges of `edge_types`, and changes nothing.
 absl::StatusOr<uint64_t> count_inconsistent_edges(ClientPool& pool,

@@ -115,8 +115,8 @@ struct Candidate {
   auto get_rank() const {
     const bool is_intact = !group->get_representative().is_damaged;
     const bool is_current = group->source.retired_store.empty();
-    return std::tuple(part->epoch, part->position, part->is_exact, is_intact,
-                      is_intact && is_current, group->get_progress(), is_current);
+    return std::tuple(part->epoch, part->position, is_intact, is_intact && is_current,
+                      group->get_progress(), is_current);
   }
 };
 

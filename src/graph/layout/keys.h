@@ -3,8 +3,8 @@
 //   section start   'g', hash of the vertex (8), type (2), section kind (1)
 //   position        section start, complement of the time (6), complement of the neighbor (8)
 //   properties      position in the edge index, 'p'
-//   tombstone       position in the edge index, 't'
-//   add record      position in a reverse list, 'a'
+//   tombstone       position in the edge index, 't'. Only store versions 5 and 6 write it.
+//   add record      position in a reverse list, 'a'. Only store version 6 writes it.
 //
 // Keys ascend from the newest link to the oldest. The edge index is ordered by neighbor alone, so
 // its positions have time zero. A shard boundary is a position, or no longer than a section start.
@@ -141,12 +141,9 @@ inline Key get_edge_key(const EdgeId& edge, uint64_t time_ms, SectionKind kind) 
 
 Key get_properties_key(const EdgeId& edge);
 
-// A tombstone records that a client has removed the edge since its shard lost writes.
+// See graph/shard/legacy_losses.h for these two kinds of keys.
 Key get_tombstone_key(const EdgeId& edge);
 bool is_tombstone_key(std::string_view key);
-
-// An add record holds the version of the add that created the reverse link at `position_key`, if
-// the edge had a tombstone. It proves that add after the shard of the tombstone has lost it.
 Key get_add_record_key(std::string_view position_key);
 bool is_add_record_key(std::string_view key);
 

@@ -21,10 +21,16 @@ absl::Status create_expiry_error() {
   return absl::UnavailableError("the write expired before its shards completed it");
 }
 
+absl::Status create_refusal_error() {
+  return absl::FailedPreconditionError(
+      "a shard of the edge was recovered or restored, and refuses writes until "
+      "`hivegraph verify --repair` has run");
+}
+
 absl::Status check_disk_space(kv::Router& router, const WriteHeader& header,
                               std::span<const EdgeRecord> records) {
   const bool can_add_data =
-      (header.is_add != 0 || header.has_properties != 0) && header.is_repair == 0;
+      (header.is_add != 0 || header.has_properties != 0) && header.is_client_write();
   if (!router.has_full_nodes() || !can_add_data) [[likely]]
     return absl::OkStatus();
   for (const EdgeRecord& record : records) {
@@ -131,6 +137,7 @@ void EdgeWriter::record_reply(const Request& request,
       round.has_progress = true;
       continue;
     }
+    if (outcome == Outcome::Refused) round.error = create_refusal_error();
     round.has_busy_edge |= outcome == Outcome::Busy;
     operation.remaining.push_back(request.records[index]);
     round.is_uncertain |= has_unknown_attempt && outcome != Outcome::Aborted;

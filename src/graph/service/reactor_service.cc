@@ -63,30 +63,37 @@ class ReactorService final : public GraphService {
     write_edge({.is_add = 0}, edge, /*time_ms=*/0, {}, deadline, std::move(on_done));
   }
 
-  void repair_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
-                   Callback<const absl::Status&> on_done) override {
-    start_repair({.is_repair = 1}, edge, time_ms, deadline,
-                 discard_value<bool>(std::move(on_done)));
+  void repair_edge(const EdgeId& edge, uint64_t time_ms, RepairAction action,
+                   kv::WriteDeadline deadline, Callback<const absl::Status&> on_done) override {
+    ResultCallback<bool> on_written = discard_value<bool>(std::move(on_done));
+    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_written)) return;
+    if (action == RepairAction::Restore) {
+      return restore_edge(edge, time_ms, deadline, std::move(on_written));
+    }
+    const WriteHeader header =
+        action == RepairAction::FollowIndex
+            ? WriteHeader{.is_repair = 1}
+            : WriteHeader{.is_add = static_cast<uint8_t>(action == RepairAction::Add),
+                          .overrides_loss = 1};
+    write_edge(header, edge, time_ms, {}, deadline, std::move(on_written));
   }
 
-  void repair_links(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
-                    Callback<const absl::Status&> on_done) override {
-    ResultCallback<bool> on_written = discard_value<bool>(std::move(on_done));
-    if (!require_loss_records(on_written)) return;
-    start_repair({.is_repair = 1, .skips_restore = 1}, edge, time_ms, deadline,
-                 std::move(on_written));
+  void read_integrity(const EdgeId& edge, uint64_t time_ms, MonotonicTime deadline,
+                      ResultCallback<EdgeIntegrity> on_done) override {
+    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done)) return;
+    continue_integrity_read(edge, time_ms, /*copy_index=*/0, {}, deadline, std::move(on_done));
   }
 
   void read_losses(std::string_view key, MonotonicTime deadline,
                    ResultCallback<LossPage> on_done) override {
-    if (!require_loss_records(on_done)) return;
-    request_loss_page(key, /*add_record_key=*/{}, deadline, std::move(on_done));
+    context_.router.send_request(key, view_bytes(ReadKind::Losses),
+                                 {kv::RequestKind::Read, kv::Priority::Interactive, deadline},
+                                 map_result(std::move(on_done), decode<LossPage>));
   }
 
   void end_repair(std::string_view key, uint64_t loss_id, MonotonicTime deadline,
                   Callback<const absl::Status&> on_done) override {
     auto on_reply = discard_value<std::string_view>(std::move(on_done));
-    if (!require_loss_records(on_reply)) return;
     context_.router.send_request(
         key, view_bytes(WriteHeader{.step = WriteStep::EndRepair, .version = loss_id}),
         {kv::RequestKind::Write, kv::Priority::Bulk, deadline}, std::move(on_reply));
@@ -258,53 +265,33 @@ class ReactorService final : public GraphService {
   GraphStatistics get_statistics() const override { return context_.statistics; }
 
  private:
-  void request_loss_page(std::string_view key, std::string_view add_record_key,
-                         MonotonicTime deadline, ResultCallback<LossPage> on_done) {
-    context_.router.send_request(key,
-                                 std::string(view_bytes(ReadKind::Losses)).append(add_record_key),
-                                 {kv::RequestKind::Read, kv::Priority::Interactive, deadline},
-                                 map_result(std::move(on_done), decode<LossPage>));
+  void continue_integrity_read(const EdgeId& edge, uint64_t time_ms, size_t copy_index,
+                               EdgeIntegrity result, MonotonicTime deadline,
+                               ResultCallback<EdgeIntegrity> on_done) {
+    if (copy_index == result.size()) return on_done(result);
+    const Key key = get_edge_key(edge, time_ms, static_cast<SectionKind>(copy_index));
+    auto on_losses = [=, this,
+                      on_done = std::move(on_done)](const absl::StatusOr<LossPage>& page) mutable {
+      if (!page.ok()) return on_done(page.status());
+      result[copy_index] = get_integrity(page->losses, key.view());
+      continue_integrity_read(edge, time_ms, copy_index + 1, result, deadline, std::move(on_done));
+    };
+    read_losses(key.view(), deadline, std::move(on_losses));
   }
 
-  // Adds the state of the reverse link to `header`, and sends it to the index entry.
-  void start_repair(WriteHeader header, const EdgeId& edge, uint64_t time_ms,
-                    kv::WriteDeadline deadline, ResultCallback<bool> on_done) {
-    if (!validate_argument("time_ms", time_ms, 0, max_time_ms, on_done)) return;
-    const MonotonicTime read_deadline =
-        deadline.get_time(context_.reactor.get_time(), context_.endpoint);
+  // Tells the index entry whether the reverse link exists.
+  void restore_edge(const EdgeId& edge, uint64_t time_ms, kv::WriteDeadline deadline,
+                    ResultCallback<bool> on_done) {
     auto on_page = [=, this,
                     on_done = std::move(on_done)](const absl::StatusOr<Page>& page) mutable {
       if (!page.ok()) return on_done(page.status());
-      header.is_add = page->size();
-      if (header.is_add == 0 || context_.endpoint.get_cluster_version() < loss_record_version) {
-        return write_edge(header, edge, time_ms, {}, deadline, std::move(on_done));
-      }
-      const Key key = get_edge_key(edge, time_ms, SectionKind::Reverse);
-      auto on_losses = [=, this, on_done = std::move(on_done)](
-                           const absl::StatusOr<LossPage>& reply) mutable {
-        if (!reply.ok()) return on_done(reply.status());
-        const Loss* loss = find_loss(reply->losses, key.view(), LossPhase::Unrepaired);
-        header.is_reverse_unrepaired = static_cast<uint8_t>(loss != nullptr && !loss->is_presumed);
-        write_edge(header, edge, time_ms,
-                   reply->add_version != 0 ? view_bytes(reply->add_version) : "", deadline,
-                   std::move(on_done));
-      };
-      request_loss_page(key.view(), get_add_record_key(key.view()).view(), read_deadline,
-                        std::move(on_losses));
+      write_edge({.is_add = static_cast<uint8_t>(page->size()), .is_repair = 1}, edge, time_ms, {},
+                 deadline, std::move(on_done));
     };
     const Link link{time_ms, edge.source};
-    pages_.read_page({edge.get_reverse_list(), {link, link}, 1}, read_deadline, std::move(on_page));
-  }
-
-  // Consumes `on_done` and returns false if a member may not know the messages about losses.
-  template <typename T>
-  bool require_loss_records(ResultCallback<T>& on_done) {
-    const rpc::ClusterVersion version = context_.endpoint.get_cluster_version();
-    if (version >= loss_record_version) return true;
-    complete_later<T>(on_done, absl::FailedPreconditionError(
-                                   fmt::format("the cluster version must be at least {}, but is {}",
-                                               loss_record_version, version)));
-    return false;
+    pages_.read_page({edge.get_reverse_list(), {link, link}, 1},
+                     deadline.get_time(context_.reactor.get_time(), context_.endpoint),
+                     std::move(on_page));
   }
 
   void sample_write(const EdgeId& edge) {

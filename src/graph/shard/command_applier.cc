@@ -1,7 +1,7 @@
 #include "graph/shard/command_applier.h"
 
 #include "base/codec.h"
-#include "graph/shard/later_commands.h"
+#include "graph/shard/legacy_losses.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -26,6 +26,10 @@ std::optional<IndexEntry> read_index_entry(ForwardList& list, VertexId target) {
 std::optional<bool> contains_link(BlockList& list, Link link) {
   const auto position = list.load_header() ? list.find_link(link) : std::nullopt;
   return position ? std::optional(position->is_found) : std::nullopt;
+}
+
+Outcome get_fence_reply(Outcome recorded) {
+  return recorded == Outcome::Aborted ? Outcome::Refused : Outcome::Applied;
 }
 
 }  // namespace
@@ -70,15 +74,6 @@ kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Res
 }
 
 void CommandApplier::confirm_intents(std::string_view id_bytes) {
-  if (state_.shard.lacks_keys() && !id_bytes.empty()) {
-    for (ByteReader ids(id_bytes); !ids.empty();) {
-      state_.get_intent_estimator()->confirm_intent(ids.read_value<IntentId>());
-    }
-    for (Intent* intent : state_.intents.list_intents()) {
-      if (!is_undone_later(state_.shard, *intent)) finalize_intent(*intent, Outcome::Applied);
-    }
-    return;
-  }
   constexpr size_t batch_size_bytes = CommandLoader::batch_size * sizeof(IntentId);
   for (size_t offset = 0; offset < id_bytes.size(); offset += batch_size_bytes) {
     const std::string_view batch = id_bytes.substr(offset, batch_size_bytes);
@@ -101,50 +96,25 @@ void CommandApplier::claim_type(const WriteHeader& header, const kv::Responder* 
 }
 
 void CommandApplier::update_loss(const LossUpdate& update) {
-  if (update.sets_repair_version) {
-    state_.loss_set.repair_version = get_version_after(progress_.expiry_watermark);
-    state_.loss_set.repaired_ranges.clear();
-    return;
-  }
-  if (update.loss.phase == LossPhase::Unrepaired) {
+  LossSet& loss_set = state_.loss_set;
+  if (update.is_legacy_repair_version) return;
+  if (update.converts_legacy_losses) return legacy::convert_losses(loss_set);
+  if (update.loss.needs_repair() || update.loss.phase == LossPhase::LegacyUnrepaired) {
     // A recovery can apply the command to a part of the range that it was proposed for.
-    state_.loss_set.losses = {update.loss};
-    state_.loss_set = state_.loss_set.select_losses(storage_.range);
+    loss_set = LossSet{{update.loss}}.select_losses(storage_.range);
     state_.shard.record_loss();
-    return;
+  } else if (legacy::has_losses(loss_set)) {
+    legacy::advance_repair(state_, update);
+  } else {
+    loss_set.advance_phase(LossPhase::Inherited, update.loss);
+    loss_set.advance_phase(LossPhase::Unrepaired, update.loss);
   }
-  for (const std::string& key : update.tombstone_keys) {
-    if (find_loss(state_.loss_set.losses, key, LossPhase::Cleaning) != nullptr) put_value(key, {});
-  }
-  state_.loss_set.advance_phase(update.loss);
 }
 
-const Loss* CommandApplier::find_unrepaired_loss(const EdgeId& edge) const {
-  const std::vector<Loss>& losses = state_.loss_set.losses;
-  if (losses.empty()) return nullptr;
-  return find_loss(losses, get_tombstone_key(edge).view(), LossPhase::Unrepaired);
-}
-
-std::optional<bool> CommandApplier::has_tombstone(const EdgeId& edge, uint64_t add_version) const {
-  const Loss* loss = find_unrepaired_loss(edge);
-  if (loss == nullptr) return false;
-  return storage_.data.read_keys([&]() -> std::optional<bool> {
-    const auto value = storage_.data.find(get_tombstone_key(edge).view());
-    if (!value) return std::nullopt;
-    if (value->empty() || add_version == 0) return !value->empty();
-    if (value->size() != sizeof(Tombstone)) return false;
-    // The shard has lost no add since its latest loss, so that case depends on no clock.
-    const auto tombstone = load_value<Tombstone>(value->data());
-    return tombstone.loss_id == loss->id || tombstone.version > add_version;
-  });
-}
-
-std::optional<bool> CommandApplier::is_known_removed(const WriteCommand& command,
-                                                     const EdgeId& edge) const {
-  // If neither shard has recorded a loss, the reverse link can be the last copy of an add.
-  if (find_unrepaired_loss(edge) == nullptr) return command.get_header().is_reverse_unrepaired != 0;
-  const std::string_view version = command.get_properties();
-  return has_tombstone(edge, version.empty() ? 0 : load_value<uint64_t>(version.data()));
+bool CommandApplier::is_refused(const WriteHeader& header, const EdgeRecord& record,
+                                SectionKind kind) const {
+  return state_.loss_set.refuses_write(record.get_edge(header.type), record.time_ms, kind) &&
+         header.is_client_write();
 }
 
 bool CommandApplier::apply_records(const WriteCommand& command) {
@@ -173,6 +143,7 @@ std::optional<Outcome> CommandApplier::apply_record(const WriteCommand& command,
       return prepare_link(header, record);
     case WriteStep::Commit:
     case WriteStep::Query:
+    case WriteStep::Veto:
       return commit_link(header, record);
     default:
       return finalize_version(header, record);
@@ -185,44 +156,27 @@ std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
   const EdgeId edge = record.get_edge(header.type);
   ForwardList list(storage_, Section(edge.get_forward_list()));
   if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
-  const bool lacks_keys = state_.shard.lacks_keys();
-  if (lacks_keys && is_resent_later(state_.shard, header, record)) return Outcome::Busy;
-  // Without an open intent, an equal later write is a separate request.
-  if (lacks_keys && state_.get_intent_estimator()->has_intent(edge, progress_.expiry_watermark) &&
-      has_equal_later_write(state_.shard, command, record)) {
-    return Outcome::Busy;
-  }
   // This check comes first because the recorded outcome of a write with an intent is provisional.
   const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
-  if (Intent* earlier = state_.intents.find_intent(edge, is_on_index)) {
-    if (!lacks_keys || is_undone_later(state_.shard, *earlier)) return Outcome::Busy;
-    // Writes of the lost lists have shifted the versions, so its Confirm can have missed it.
-    finalize_intent(*earlier, Outcome::Applied);
-  }
+  if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
   const OutcomeKey request = get_outcome_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
   if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
+  if (is_refused(header, record, SectionKind::Index)) return Outcome::Refused;
 
   const IntentRecord intent{.edge = edge,
                             .version = get_version_after(progress_.expiry_watermark),
                             .time_ms = record.time_ms,
                             .request = request,
                             .is_add = header.is_add != 0,
-                            .is_repair = header.is_repair != 0};
+                            .is_repair = header.is_repair != 0,
+                            .overrides_loss = header.overrides_loss != 0};
   const std::optional<Outcome> outcome = decide_write(command, intent, list);
-  if (!outcome) return std::nullopt;
+  if (!outcome || *outcome == Outcome::Refused) return outcome;
   state_.outcomes.record_command_outcome(
       header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
-  if (intent.is_add || intent.is_repair) return outcome;
-  if (const Loss* loss = find_unrepaired_loss(intent.edge)) {
-    // The removal cannot find links whose times the index has lost. If it aborts, the index entry
-    // returns and takes precedence.
-    const Tombstone tombstone{loss->id, intent.version};
-    put_value(get_tombstone_key(intent.edge).view(),
-              header.uses_add_records != 0 ? view_bytes(tombstone) : "1");
-  } else if (header.uses_add_records != 0) {
-    state_.loss_set.has_removal_without_tombstone = true;
-  }
+  if (!intent.is_add && !intent.is_repair)
+    legacy::store_tombstone(state_, header, edge, intent.version);
   return outcome;
 }
 
@@ -236,26 +190,29 @@ std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
   if (intent.is_repair && exists) {
     intent.is_add = stored->time_ms == intent.time_ms;
   } else if (intent.is_repair) {
-    const auto is_removed = intent.is_add ? is_known_removed(command, intent.edge) : true;
+    const auto is_removed =
+        intent.is_add ? legacy::is_known_removed(state_, command, intent.edge) : true;
     if (!is_removed) return std::nullopt;
     intent.is_add = !*is_removed;
-    if (intent.is_add && command.get_header().skips_restore != 0) return Outcome::Unchanged;
+    if (intent.is_add && intent.overrides_loss) return Outcome::Unchanged;
     // A client can have removed the edge since its reverse link was seen.
     intent.is_restore = intent.is_add;
     intent.is_repair = !intent.is_add;
   } else if (intent.is_add == exists) {
     if (command.get_header().has_properties != 0) store_properties(intent.edge, properties, list);
     return Outcome::Unchanged;
+  } else if (intent.overrides_loss && exists && stored->time_ms != intent.time_ms) {
+    return Outcome::Unchanged;
   } else {
     if (exists) intent.time_ms = stored->time_ms;
     intent.has_properties = intent.is_add ? !properties.empty() : stored->may_have_properties != 0;
-    if (command.get_header().uses_add_records != 0) {
-      const std::optional<bool> is_found = has_tombstone(intent.edge, /*add_version=*/0);
-      if (!is_found) return std::nullopt;
-      intent.has_tombstone = *is_found;
-    }
+    if (!legacy::observe_tombstone(state_, command.get_header(), intent.edge)) return std::nullopt;
   }
   intent.records = list.get_local_records(intent.get_link());
+  const EdgeRecord record{intent.edge.source, intent.edge.target, intent.time_ms};
+  if (intent.records.link && is_refused(command.get_header(), record, SectionKind::Forward)) {
+    return Outcome::Refused;
+  }
   intent.is_prepared = intent.records.link;
   Intent* logged = log_intent(intent, list);
   if (logged == nullptr) return std::nullopt;
@@ -284,10 +241,6 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
     state_.intents.erase_intent(*older);
   }
   state_.last_version = std::max(state_.last_version, record.version);
-  if (OpenIntentEstimator* estimator = state_.get_intent_estimator();
-      estimator != nullptr && !has_lost_key(state_.shard, record)) {
-    estimator->add_intent(record);
-  }
   return &state_.intents.add_intent(record, state_.shard.get_applying_index());
 }
 
@@ -313,8 +266,9 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
   ForwardList list(storage_, Section(edge.get_forward_list()));
   if (!list.get_local_records(record.get_forward_link()).link) return Outcome::WrongShard;
   const OutcomeKey fence = get_outcome_key(header, record);
-  if (state_.outcomes.find_outcome(fence)) return Outcome::Applied;
+  if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
   if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
+  if (is_refused(header, record, SectionKind::Forward)) return refuse_step(header, fence);
   if (state_.seals.is_sealed(Section(edge.get_forward_list()))) return Outcome::Busy;
 
   const IntentRecord intent{.edge = edge,
@@ -325,7 +279,8 @@ std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
                             .is_add = header.is_add != 0,
                             .is_repair = header.is_repair != 0,
                             .is_restore = header.is_restore != 0,
-                            .is_prepared = true};
+                            .is_prepared = true,
+                            .overrides_loss = header.overrides_loss != 0};
   if (!storage_.data.write_keys([&] { return list.load_headers(); }) ||
       log_intent(intent, list) == nullptr)
     return std::nullopt;
@@ -339,9 +294,7 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   const Link link = record.get_reverse_link();
   if (!section.is_position_inside(link, storage_.range)) return Outcome::WrongShard;
   const OutcomeKey fence = get_outcome_key(header, record);
-  if (const auto recorded = state_.outcomes.find_outcome(fence)) {
-    return *recorded == Outcome::Aborted ? Outcome::Refused : Outcome::Applied;
-  }
+  if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
 
   BlockList list(storage_, section);
   const bool is_add = header.is_add != 0;
@@ -351,19 +304,17 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
         storage_.data.read_keys([&] { return contains_link(list, link); });
     if (!is_found) return std::nullopt;
     if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
-    if (!*is_found && header.step == WriteStep::Commit) {
-      state_.outcomes.record_command_outcome(header, fence, Outcome::Aborted);
-      return Outcome::Refused;
-    }
+    if (!*is_found && header.step == WriteStep::Commit) return refuse_step(header, fence);
   }
-  if (header.step == WriteStep::Query || state_.seals.is_sealed(section)) return Outcome::Busy;
+  if (header.step == WriteStep::Query) return Outcome::Busy;
+  if (header.step == WriteStep::Veto || is_refused(header, record, SectionKind::Reverse)) {
+    return refuse_step(header, fence);
+  }
+  if (state_.seals.is_sealed(section)) return Outcome::Busy;
   const auto change_list = [&] {
     if (!list.load_header() || !list.set_presence(link, is_add)) return false;
     split_policy_.observe_list(list);
-    if (header.uses_add_records != 0) {
-      storage_.data.put(get_add_record_key(section.get_position_key(link).view()).view(),
-                        is_add ? view_bytes(header.version) : "");
-    }
+    legacy::store_add_record(storage_.data, header, record);
     return true;
   };
   if (!storage_.data.write_keys(change_list)) return std::nullopt;
@@ -371,17 +322,15 @@ std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
   return Outcome::Applied;
 }
 
+// The fence also refuses the duplicates that arrive after the repair.
+Outcome CommandApplier::refuse_step(const WriteHeader& header, const OutcomeKey& fence) {
+  state_.outcomes.record_command_outcome(header, fence, Outcome::Aborted);
+  return Outcome::Refused;
+}
+
 std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& header,
                                                         const EdgeRecord& record) {
-  if (OpenIntentEstimator* estimator = state_.get_intent_estimator()) {
-    estimator->erase_intent(record.get_edge(header.type));
-  }
-  const auto has_version = [&](const Intent& intent) {
-    if (state_.shard.lacks_keys() && intent.records.index_entry && is_undo_step(header.step)) {
-      return is_undone_by(intent, header, record);
-    }
-    return intent.version == header.version;
-  };
+  const auto has_version = [&](const Intent& intent) { return intent.version == header.version; };
   Intent* intent = state_.intents.find_intent(record.get_edge(header.type), has_version);
   if (intent == nullptr) return Outcome::Unchanged;
   if (header.step == WriteStep::Confirm) {
@@ -397,6 +346,10 @@ std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& heade
   }
   if (intent->records.index_entry)
     state_.outcomes.record_outcome(intent->request, Outcome::Aborted);
+  if (header.step == WriteStep::Refuse) {
+    finalize_intent(*intent, Outcome::Refused);  // As above, both links have a fence.
+    return Outcome::Applied;
+  }
   // The write has expired at the reverse shard. See get_outcome_key() for why later versions must
   // show that, whatever the time of this shard.
   state_.last_version = std::max(state_.last_version, get_version_after(header.expiry));

@@ -26,9 +26,8 @@ class CommandApplier {
   void confirm_intents(std::string_view id_bytes);
   void claim_type(const WriteHeader& header, const kv::Responder* responder);
   void update_loss(const LossUpdate& update);
-  const Loss* find_unrepaired_loss(const EdgeId& edge) const;
-  // Ignores a tombstone that precedes the add with `add_version`, unless that is zero.
-  std::optional<bool> has_tombstone(const EdgeId& edge, uint64_t add_version) const;
+  // Whether a loss refuses the change of the copy of `record` in the section of `kind`.
+  bool is_refused(const WriteHeader& header, const EdgeRecord& record, SectionKind kind) const;
   // Returns false if an edge must wait for a load. The next call resumes at that edge.
   [[nodiscard]] bool apply_records(const WriteCommand& command);
 
@@ -37,11 +36,11 @@ class CommandApplier {
   std::optional<Outcome> begin_write(const WriteCommand& command, const EdgeRecord& record);
   std::optional<Outcome> decide_write(const WriteCommand& command, IntentRecord intent,
                                       ForwardList& list);
-  // Whether `edge`, which has a reverse link and no index entry, is known to have been removed.
-  std::optional<bool> is_known_removed(const WriteCommand& command, const EdgeId& edge) const;
   std::optional<Outcome> prepare_link(const WriteHeader& header, const EdgeRecord& record);
   std::optional<Outcome> commit_link(const WriteHeader& header, const EdgeRecord& record);
   std::optional<Outcome> finalize_version(const WriteHeader& header, const EdgeRecord& record);
+
+  Outcome refuse_step(const WriteHeader& header, const OutcomeKey& fence);
 
   // Makes the change of `record` and stores it. Returns null if a key is not cached.
   Intent* log_intent(const IntentRecord& record, ForwardList& list);

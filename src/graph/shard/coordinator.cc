@@ -20,6 +20,7 @@ WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_c
           .is_add = static_cast<uint8_t>(intent.is_add),
           .is_repair = static_cast<uint8_t>(intent.is_repair),
           .is_restore = static_cast<uint8_t>(intent.is_restore),
+          .overrides_loss = static_cast<uint8_t>(intent.overrides_loss),
           .type = intent.edge.type,
           .edge_count = static_cast<uint32_t>(edge_count),
           .version = intent.version,
@@ -65,14 +66,6 @@ bool has_intent_memory(LeaderContext& context) {
         });
   }
   return count <= std::min(context.expired_intent_count + max_count / 4, max_count);
-}
-
-// Until a repair has ended, a restore can bring back a tombstone that the source's shard lacks now,
-// and that the repair version of the target's shard does not cover.
-bool needs_add_records(const ShardState& state) {
-  return state.shard.has_unrecorded_loss() ||
-         std::ranges::any_of(state.loss_set.losses,
-                             [](const Loss& loss) { return loss.phase != LossPhase::Repaired; });
 }
 
 // A shard without a leader keeps its expired outcomes, so delaying other writes would not free
@@ -125,18 +118,13 @@ void Coordinator::receive_write(const kv::Request& request) {
   propose_confirmations();
   const std::string_view payload =
       step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
-  // A Begin cannot depend on `loss_set`: a proposed loss record can apply before this command.
-  const bool uses_add_records =
-      (step == WriteStep::Begin || (step == WriteStep::Commit && needs_add_records(state_))) &&
-      context_.common.endpoint.get_cluster_version() >= add_record_version;
-  if (!request.is_retry && !uses_add_records) {
+  if (!request.is_retry) {
     state_.shard.propose_command(payload, &request.responder);
     return;
   }
   std::string command(payload);
   auto header = load_value<WriteHeader>(command.data());
-  if (request.is_retry) header.is_retry = 1;
-  if (uses_add_records) header.uses_add_records = 1;
+  header.is_retry = 1;
   store_value(command.data(), header);
   state_.shard.propose_command(command, &request.responder);
 }
@@ -329,14 +317,7 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   ByteBuffer& buffer = context_.command_buffer;
   buffer.clear();
-  WriteHeader header = make_step_header(step, *intents.front(), intents.size());
-  if (step == WriteStep::Commit &&
-      (std::ranges::any_of(intents, &Intent::has_tombstone) ||
-       (needs_add_records(state_) &&
-        context_.common.endpoint.get_cluster_version() >= add_record_version))) {
-    header.uses_add_records = 1;
-  }
-  buffer.append_value(header);
+  buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }
@@ -358,7 +339,7 @@ void Coordinator::send_step(WriteStep step, IntentSpan intents) {
     const Duration lifetime =
         intents.front()->request.expiry - context_.common.endpoint.get_cluster_time();
     timeout = std::clamp(lifetime, retry_interval, unreachable_timeout);
-  } else if (step != WriteStep::Commit && step != WriteStep::Query) {
+  } else if (get_step_section(step) != SectionKind::Reverse) {
     timeout = context_.common.options.stalled_commit_timeout;  // Its reply is not needed.
   }
   if (intents.size() == 1) {
@@ -378,7 +359,7 @@ void Coordinator::send_step_request(WriteStep step, IntentSpan intents, Duration
   // The holder of a link asks for the outcome itself if a final step is lost.
   kv::ResponseCallback on_reply = [](const absl::StatusOr<std::string_view>&) {};
   StepRequest* request = nullptr;
-  if (step == WriteStep::Prepare || step == WriteStep::Commit || step == WriteStep::Query) {
+  if (step == WriteStep::Prepare || get_step_section(step) == SectionKind::Reverse) {
     request = context_.step_requests.acquire();
     request->coordinator = weak_from_this();
     request->step = step;
@@ -459,6 +440,7 @@ void Coordinator::detect_stalls() {
 void Coordinator::handle_step_reply(const StepRequest& request, std::string_view outcomes) {
   IntentList admitted;
   IntentList misrouted;
+  IntentList vetoed;
   for (size_t index = 0; index < request.intents.size(); ++index) {
     Intent* intent = state_.intents.find_intent(request.intents[index]);
     if (!is_awaiting_reply(intent, request.step)) continue;
@@ -470,7 +452,12 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
         propose_outcome(*intent, choose_unchanged_step(*intent, request.step));
         break;
       case Outcome::Refused:
-        propose_outcome(*intent, WriteStep::CancelRestore);
+        if (request.step == WriteStep::Prepare) {
+          vetoed.push_back(intent);
+        } else {
+          propose_outcome(*intent,
+                          intent->is_restore ? WriteStep::CancelRestore : WriteStep::Refuse);
+        }
         break;
       case Outcome::Aborted:
         propose_outcome(*intent, WriteStep::Abort);
@@ -487,6 +474,7 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
   send_step(request.step, misrouted);
   if (request.step == WriteStep::Prepare) {
     send_step(WriteStep::Commit, admitted);
+    send_step(WriteStep::Veto, vetoed);
   } else {
     confirm_intents(admitted);
   }

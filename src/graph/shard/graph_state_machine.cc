@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "graph/layout/boundaries.h"
 #include "graph/shard/command_applier.h"
+#include "graph/shard/legacy_losses.h"
 #include "graph/shard/read_executor.h"
 
 namespace hivegraph::graph {
@@ -122,8 +123,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   state_.last_version = std::max(state_.last_version, other.state_.last_version);
   const auto& holder_keys = other.state_.seals.holder_keys;
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
-  const KeyRange left_range{state_.shard.get_descriptor().range.start, right_range.start};
-  state_.loss_set.merge_losses(left_range, other.state_.loss_set, right_range);
+  for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
   state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());
@@ -134,7 +134,7 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
 void GraphStateMachine::start_serving() {
   HIVEGRAPH_CHECK(context_ != nullptr, "a graph shard serves before GraphNode::create_service()");
   local_node_ = context_->common.endpoint.get_local_address().node;
-  loss_recorder_ = std::make_unique<LossRecorder>(state_, context_->common);
+  loss_recorder_ = std::make_unique<LossRecorder>(state_);
   coordinator_ = std::make_shared<Coordinator>(state_, *context_);
   coordinator_->resume_intents();
   sealer_ = std::make_unique<Sealer>(state_, context_->common, *coordinator_);
@@ -178,27 +178,8 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
 }
 
 void GraphStateMachine::receive_write(const kv::Request& request) {
-  loss_recorder_->record_pending_loss();
-  const auto step = load_value<WriteStep>(request.payload.data());
-  if (step == WriteStep::EndRepair) {
-    return WriteCommand(request.payload).get_header().is_add != 0
-               ? loss_recorder_->record_remote_loss(request)
-               : loss_recorder_->end_repair(request);
-  }
-  if (step == WriteStep::Begin) {
-    const WriteCommand command(request.payload);
-    // An intact index proves that the reverse link is stale. The leader decides this, because a
-    // replica that has dropped Loss::is_remote must apply the command in the same way.
-    if (WriteHeader header = command.get_header();
-        header.is_reverse_unrepaired != 0 && header.is_add != 0 &&
-        loss_recorder_->is_index_intact(command.get_record(0).get_edge(header.type))) {
-      header.is_add = 0;
-      std::string payload(request.payload);
-      store_value(payload.data(), header);
-      kv::Request removal = request;
-      removal.payload = payload;
-      return receive_write(removal);
-    }
+  if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
+    return loss_recorder_->end_repair(request);
   }
   if (!state_.seals.holder_keys.empty() && sealer_->hold_write(request)) return;
   coordinator_->receive_write(request);
@@ -208,6 +189,12 @@ ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
   // The later steps only report or finalize an outcome.
   if (load_value<WriteStep>(command.data()) > WriteStep::Commit) return ClusterTime::max();
   return load_value<WriteHeader>(command.data()).expiry;
+}
+
+bool GraphStateMachine::needs_repair() const {
+  LossSet loss_set = state_.loss_set;
+  legacy::convert_losses(loss_set);
+  return loss_set.needs_repair() || state_.shard.has_unrecorded_loss();
 }
 
 KeyRange GraphStateMachine::get_dependent_range(const KeyRange& range) const {

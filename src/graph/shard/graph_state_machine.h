@@ -6,7 +6,6 @@
 #include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
-#include "graph/shard/later_commands.h"
 #include "graph/shard/loss_recorder.h"
 #include "graph/shard/sealer.h"
 #include "graph/shard/split_policy.h"
@@ -31,6 +30,7 @@ class GraphStateMachine final : public kv::StateMachine {
   kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
   uint32_t get_applied_step_count() const override { return state_.command_progress.edge_index; }
   void set_step_limit(uint32_t step_count) override { state_.edge_index_limit = step_count; }
+  void abandon_command() override { state_.command_progress = {}; }
   bool supports_effects() const override { return true; }
 
   absl::Cord save_state() override;
@@ -44,10 +44,7 @@ class GraphStateMachine final : public kv::StateMachine {
   void receive_write(const kv::Request& request) override;
   ClusterTime get_expiry(std::string_view command) const override;
 
-  std::vector<uint64_t> list_command_tags(std::string_view command,
-                                          const KeyRange& range) const override {
-    return list_write_tags(command, range);
-  }
+  bool needs_repair() const override;
   KeyRange get_dependent_range(const KeyRange& range) const override;
   std::string choose_split_key(std::string_view key) override;
   bool should_defer_split() const override { return state_.outcomes.has_reached_copy_limit(); }

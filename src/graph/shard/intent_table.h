@@ -25,7 +25,8 @@ struct IntentRecord {
   bool is_restore = false;      // An add that commits only if the reverse link is present already.
   bool is_prepared = false;     // The log shows that the forward link took the intent.
   bool has_properties = false;  // Their key must be deleted if the edge ends up absent.
-  bool has_tombstone = false;   // The commit must update the add record of the reverse link.
+  // See WriteHeader. Store version 6 had another flag here, which only admits a write in flight.
+  bool overrides_loss = false;
 
   Link get_link() const { return {time_ms, edge.target}; }
   Key get_key(SectionKind kind) const { return get_edge_key(edge, time_ms, kind); }

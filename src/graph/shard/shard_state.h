@@ -3,12 +3,10 @@
 #include <absl/container/inlined_vector.h>
 
 #include <algorithm>
-#include <memory>
 
 #include "graph/graph_options.h"
 #include "graph/shard/intent_table.h"
 #include "graph/shard/loss_set.h"
-#include "graph/shard/open_intent_estimator.h"
 #include "graph/shard/outcome_table.h"
 #include "graph/shard/seal_set.h"
 #include "graph/shard/undecided_links.h"
@@ -56,16 +54,6 @@ struct ShardState {
   uint64_t undone_removal_count = 0;
 
   UndecidedLinkCache undecided_links;  // Empty unless the replica serves.
-
-  std::unique_ptr<OpenIntentEstimator> intent_estimator;
-
-  // Returns null unless the shard lacks keys.
-  OpenIntentEstimator* get_intent_estimator() {
-    if (!intent_estimator && shard.lacks_keys()) {
-      intent_estimator = std::make_unique<OpenIntentEstimator>(intents.save_snapshot());
-    }
-    return intent_estimator.get();
-  }
 
   ListStorage get_storage() const {
     return {shard.get_data(), shard.get_descriptor().range, options.max_block_link_count};

@@ -72,10 +72,11 @@ class TestCluster : public TestStorage {
     start_shard(left);
   }
 
-  // Replaces `shard` with a leader on a random node that has only the saved state.
-  void replace_leader(TestShard& shard) {
+  // Replaces `shard` with a leader on a random node that has only the saved state, or
+  // `older_state`.
+  void replace_leader(TestShard& shard, const std::optional<std::string>& older_state = {}) {
     stop_shard(shard);
-    const std::string state(shard.machine->save_state());
+    const std::string state = older_state.value_or(std::string(shard.machine->save_state()));
     const ClusterTime shard_time = shard.shard_time;
     TestShard& successor = create_shard(shard.route.descriptor);
     successor.shard_time = shard_time;

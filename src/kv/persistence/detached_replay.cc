@@ -1,5 +1,6 @@
 #include "kv/persistence/detached_replay.h"
 
+#include "base/logging.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
@@ -13,44 +14,33 @@ Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan,
   missing_ranges_.insert(missing_ranges_.end(), absent_ranges_.begin(), absent_ranges_.end());
   loaded_keys_.clear();
   shards_.clear();
-  applied_entry_count_ = 0;
-  command_indexes_.clear();
   for (const RetiredReplica& replica : source_.replicas) {
     shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
         reactor_, options_, replica.record.state.value_or(ShardState{}), replica.machine_state);
   }
   for (const ReplayStep& step : plan.steps) {
-    CO_RETURN_IF_ERROR(co_await run_step(plan, step, target_position));
+    CO_RETURN_IF_ERROR(co_await run_step(step, target_position));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DetachedReplay::run_step(const ReplayPlan& plan, const ReplayStep& step,
+Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
                                             AppliedPosition target_position) {
   using enum ReplayStep::Kind;
   constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
   DetachedShard& shard = get_shard(step.part_start);
-  if (step.kind == Split) co_return co_await split_at(step.key);
-  if (step.kind == SkipMerge) shard.mark_inexact();
+  if (step.kind == Split) co_return co_await split_shard(step.key, EntryId{step.shard, step.index});
   if (step.kind == Merge) {
     const auto right = shards_.extract(step.key);
-    co_return co_await repeat_until_done(shard, [&] { return shard.merge_shard(*right.mapped()); });
+    co_return co_await repeat_until_done(shard, EntryId{step.shard, step.index},
+                                         [&] { return shard.merge_shard(*right.mapped()); });
   }
   const auto limit = step.kind == ApplyToTarget ? std::optional(target_position) : std::nullopt;
-  const auto find_command = [this, &plan, &shard](uint64_t tag, uint32_t command_index) {
-    const char prefix = shard.get_descriptor().range.start.front();
-    const auto index =
-        command_indexes_.try_emplace(prefix, plan, prefix, shard.get_machine()).first;
-    return index->second.find_next_command(tag, {applied_entry_count_, command_index});
-  };
-  const auto is_key_lost = [this](std::string_view key) {
-    return storage::contains_key(missing_ranges_, key);
-  };
   size_t applied_size_bytes = 0;
   for (const raft::Entry* entry : step.entries) {
-    CO_RETURN_IF_ERROR(co_await repeat_until_done(
-        shard, [&] { return shard.apply_entry(*entry, limit, find_command, is_key_lost); }));
-    ++applied_entry_count_;
+    CO_RETURN_IF_ERROR(
+        co_await repeat_until_done(shard, EntryId{step.shard, entry->position.index},
+                                   [&] { return shard.apply_entry(*entry, limit); }));
     applied_size_bytes += entry->payload ? entry->payload->size() : 0;
     if (applied_size_bytes < max_applied_bytes_per_iteration) continue;
     applied_size_bytes = 0;
@@ -60,10 +50,15 @@ Task<absl::Status> DetachedReplay::run_step(const ReplayPlan& plan, const Replay
 }
 
 Task<absl::Status> DetachedReplay::split_at(std::string key) {
+  return split_shard(std::move(key), std::nullopt);
+}
+
+Task<absl::Status> DetachedReplay::split_shard(std::string key, std::optional<EntryId> entry) {
   DetachedShard& left = *std::prev(shards_.upper_bound(key))->second;
   const KeyRange& range = left.get_descriptor().range;
   if (key == range.start || key >= range.end) co_return absl::OkStatus();
-  co_return co_await repeat_until_done(left, [&] { return left.split_at(key, shards_[key]); });
+  co_return co_await repeat_until_done(left, entry,
+                                       [&] { return left.split_at(key, shards_[key]); });
 }
 
 std::vector<KeyRange> DetachedReplay::list_missing_ranges(const KeyRange& range) const {
@@ -71,12 +66,13 @@ std::vector<KeyRange> DetachedReplay::list_missing_ranges(const KeyRange& range)
 }
 
 Task<absl::Status> DetachedReplay::repeat_until_done(DetachedShard& shard,
+                                                     std::optional<EntryId> entry,
                                                      absl::FunctionRef<Progress()> step) {
   // A state machine also misses keys that it only prefetches. The one that blocks it is the first
   // miss of an attempt that had no more rows than the previous one.
   std::optional<size_t> previous_row_count;
   while (true) {
-    const size_t row_count = shard.get_recent_rows().size();
+    const size_t row_count = shard.get_row_count();
     if (step() == Progress::Done) co_return absl::OkStatus();
     const std::vector<std::string> keys = shard.take_missing_keys();
     std::set<std::string> intact_keys;
@@ -84,8 +80,14 @@ Task<absl::Status> DetachedReplay::repeat_until_done(DetachedShard& shard,
       if (!storage::contains_key(missing_ranges_, key)) intact_keys.insert(key);
     }
     if (!intact_keys.empty()) CO_RETURN_IF_ERROR(co_await load_keys(shard, std::move(intact_keys)));
-    if (std::exchange(previous_row_count, row_count) == shard.get_recent_rows().size()) {
+    if (std::exchange(previous_row_count, row_count) == shard.get_row_count()) {
       HIVEGRAPH_CHECK(!keys.empty(), "a state machine is blocked without a missing key");
+      if (entry && !shard.get_machine().has_independent_keys()) {
+        log_warning("the replay of shard {} stops before entry {}, which needs a damaged key",
+                    entry->first, entry->second);
+        limits_[entry->first] = entry->second;
+        co_return absl::AbortedError("an entry needs a damaged key");
+      }
       CO_RETURN_IF_ERROR(read_as_absent(shard, keys.front()));
       previous_row_count.reset();
       co_await sleep_for(reactor_, 0s);
@@ -123,7 +125,6 @@ absl::Status DetachedReplay::read_as_absent(DetachedShard& shard, const std::str
       status = absl::AbortedError("the replay has read a key that depends on a damaged one");
     }
   }
-  shard.mark_inexact();
   shard.add_row(key, "");
   return status;
 }

@@ -5,7 +5,6 @@
 #include <set>
 #include <vector>
 
-#include "kv/persistence/command_index.h"
 #include "kv/persistence/detached_shard.h"
 #include "kv/persistence/retired_store.h"
 #include "kv/persistence/stored_rows.h"
@@ -15,9 +14,13 @@ namespace hivegraph::kv {
 
 // Carries out a ReplayPlan in memory. It runs on `reactor`, and reads on `executor`.
 //
-// A damaged key costs nothing until a command needs it. It and the keys that depend on it then read
-// as absent. They must do so from the start, so a call returns Aborted if one has been read
-// already, or if it has found new damage. Start again with run_plan() then.
+// A damaged key costs nothing until an entry needs it. The replay must then end before that entry,
+// because the outcomes of later commands can depend on this one. Only where the state machine's
+// keys are independent, and in split_at(), do the key and its dependent keys read as absent
+// instead.
+//
+// A call returns Aborted if it has found such a limit or new damage, or has already read a key that
+// must read as absent. Plan again with get_limits() then, and start again with run_plan().
 class DetachedReplay {
  public:
   // The references must outlive it.
@@ -30,14 +33,19 @@ class DetachedReplay {
   // Makes `key` the start of a shard, unless it is outside all of them.
   Task<absl::Status> split_at(std::string key);
 
+  const ReplayLimits& get_limits() const { return limits_; }
   DetachedShard& get_shard(const std::string& start_key) { return *shards_.at(start_key); }
   // The keys of `range` that neither the engine nor another replica has supplied.
   std::vector<KeyRange> list_missing_ranges(const KeyRange& range) const;
 
  private:
-  Task<absl::Status> run_step(const ReplayPlan& plan, const ReplayStep& step,
-                              AppliedPosition target_position);
-  Task<absl::Status> repeat_until_done(DetachedShard& shard, absl::FunctionRef<Progress()> step);
+  using EntryId = std::pair<ShardId, raft::Index>;
+
+  Task<absl::Status> run_step(const ReplayStep& step, AppliedPosition target_position);
+  Task<absl::Status> split_shard(std::string key, std::optional<EntryId> entry);
+  // `entry` is the one that `step` applies, if any.
+  Task<absl::Status> repeat_until_done(DetachedShard& shard, std::optional<EntryId> entry,
+                                       absl::FunctionRef<Progress()> step);
   Task<absl::Status> load_keys(DetachedShard& shard, std::set<std::string> keys);
   absl::Status read_as_absent(DetachedShard& shard, const std::string& key);
 
@@ -50,8 +58,7 @@ class DetachedReplay {
   std::vector<KeyRange> absent_ranges_;
   std::vector<KeyRange> missing_ranges_;  // Damaged and not replaced, or absent.
   std::set<std::string> loaded_keys_;
-  uint32_t applied_entry_count_ = 0;
-  std::map<char, CommandIndex> command_indexes_;  // By key space. Built on first use.
+  ReplayLimits limits_;
   std::map<std::string, std::unique_ptr<DetachedShard>> shards_;  // By start key.
 };
 

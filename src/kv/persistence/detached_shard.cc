@@ -29,21 +29,17 @@ DetachedShard::DetachedShard(Reactor& reactor, const StoreOptions& options, Shar
 }
 
 void DetachedShard::handle_miss(std::string_view key) {
-  if (const auto row = exact_rows_.find(key); row != exact_rows_.end()) {
-    rows_.insert(exact_rows_.extract(row));
-  } else if (accessible_range_.contains(key)) {
+  if (accessible_range_.contains(key)) {
     missing_keys_.emplace_back(key);
   } else {
     rows_.emplace(key, "");
   }
 }
 
-Progress DetachedShard::apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit,
-                                    CommandFinder find_command, KeyPredicate is_key_lost) {
+Progress DetachedShard::apply_entry(const raft::Entry& entry,
+                                    std::optional<AppliedPosition> limit) {
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
-  find_command_ = std::move(find_command);
-  is_key_lost_ = std::move(is_key_lost);
   applying_index_ = entry.position.index;
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind != PayloadKind::Commands) return Progress::Done;
@@ -74,20 +70,15 @@ Progress DetachedShard::split_at(const std::string& key, std::unique_ptr<Detache
   if (machine_->split(key, *right->machine_) == Progress::Blocked) return Progress::Blocked;
   state_.size_bytes /= 2;
   accessible_range_.end = state_.descriptor.range.end = key;
-  right->is_inexact_ = is_inexact_;
   move_rows_from(key, rows_, right->rows_);
-  move_rows_from(key, exact_rows_, right->exact_rows_);
   missing_keys_.clear();
   return Progress::Done;
 }
 
 Progress DetachedShard::merge_shard(DetachedShard& right) {
-  for (DetachedShard* shard : {this, &right}) {
-    shard->remove_foreign_rows();
-    if (is_inexact_ || right.is_inexact_) shard->mark_inexact();
-  }
+  remove_foreign_rows();
+  right.remove_foreign_rows();
   rows_.merge(right.rows_);
-  exact_rows_.merge(right.exact_rows_);
   accessible_range_.end = right.accessible_range_.end;
   state_.shard_time = std::max(state_.shard_time, right.state_.shard_time);
   if (machine_->merge(*right.machine_) == Progress::Blocked) return Progress::Blocked;
@@ -96,20 +87,13 @@ Progress DetachedShard::merge_shard(DetachedShard& right) {
   return Progress::Done;
 }
 
-void DetachedShard::mark_inexact() {
-  if (!std::exchange(is_inexact_, true)) exact_rows_.swap(rows_);
-}
-
 void DetachedShard::remove_foreign_rows() {
-  for (DetachedRows* rows : {&rows_, &exact_rows_}) {
-    rows->erase(rows->begin(), rows->lower_bound(accessible_range_.start));
-    rows->erase(rows->lower_bound(accessible_range_.end), rows->end());
-  }
+  rows_.erase(rows_.begin(), rows_.lower_bound(accessible_range_.start));
+  rows_.erase(rows_.lower_bound(accessible_range_.end), rows_.end());
 }
 
 DetachedRows DetachedShard::take_rows() {
   remove_foreign_rows();
-  rows_.merge(std::exchange(exact_rows_, {}));
   return std::exchange(rows_, {});
 }
 

@@ -14,11 +14,6 @@ namespace hivegraph::kv {
 // keys of take_missing_keys() to add_row() and repeat it.
 class DetachedShard final : public Shard {
  public:
-  // Returns the first command with `tag` after the one at `command_index` of the applying entry.
-  using CommandFinder =
-      std::function<std::optional<std::string_view>(uint64_t tag, uint32_t command_index)>;
-  using KeyPredicate = std::function<bool(std::string_view key)>;
-
   DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
                 std::string_view machine_state = "");
 
@@ -27,8 +22,7 @@ class DetachedShard final : public Shard {
 
   // Continues after the commands that an earlier call or the checkpoint has applied, and ends at
   // the command and step of `limit`.
-  Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit,
-                       CommandFinder find_command, KeyPredicate is_key_lost);
+  Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit);
   // Sets `right` to the shard of the keys from `key` on.
   Progress split_at(const std::string& key, std::unique_ptr<DetachedShard>& right);
   Progress merge_shard(DetachedShard& right);
@@ -37,10 +31,7 @@ class DetachedShard final : public Shard {
   std::vector<std::string> take_missing_keys() { return std::exchange(missing_keys_, {}); }
   void add_row(const std::string& key, std::string value) { rows_.emplace(key, std::move(value)); }
 
-  // From now on, commands can have other outcomes than they had on the leader.
-  void mark_inexact();
-  // The rows that have been read or written, since mark_inexact() if it was called.
-  const DetachedRows& get_recent_rows() const { return rows_; }
+  size_t get_row_count() const { return rows_.size(); }
   // Removes and returns all rows that have been read or written.
   DetachedRows take_rows();
 
@@ -49,11 +40,6 @@ class DetachedShard final : public Shard {
   ShardData& get_data() override { return data_; }
   ClusterTime get_shard_time() const override { return state_.shard_time; }
   raft::Index get_applying_index() const override { return applying_index_; }
-  bool lacks_keys() const override { return is_inexact_; }
-  bool is_key_lost(std::string_view key) const override { return is_key_lost_(key); }
-  std::optional<std::string_view> find_later_command(uint64_t tag) const override {
-    return find_command_(tag, state_.applied_command_count);
-  }
   void propose_command(std::string_view command, const Responder* responder) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;
@@ -71,11 +57,7 @@ class DetachedShard final : public Shard {
   ShardState state_;
   KeyRange accessible_range_;  // Includes the right shard during a merge.
   raft::Index applying_index_ = 0;
-  CommandFinder find_command_;
-  KeyPredicate is_key_lost_;
-  bool is_inexact_ = false;
   DetachedRows rows_;
-  DetachedRows exact_rows_;  // As of mark_inexact(). Those of `rows_` take precedence.
   std::vector<std::string> missing_keys_;
   ShardData data_;
   std::unique_ptr<StateMachine> machine_;

@@ -25,7 +25,8 @@ bool proves_earlier_changes(const raft::Entry* entry) {
 
 class ReplayPlanner {
  public:
-  ReplayPlanner(const ShardLogs& logs, const ReplayOrigin* target) : logs_(logs), target_(target) {}
+  ReplayPlanner(const ShardLogs& logs, const ReplayOrigin* target, const ReplayLimits& limits)
+      : logs_(logs), target_(target), limits_(limits) {}
 
   ReplayPlan create_plan(std::vector<ReplayOrigin> origins) {
     // A merge needs the final state of its right shard, so greater keys are replayed first.
@@ -68,7 +69,6 @@ class ReplayPlanner {
   bool is_target_shard(ShardId shard) const { return target_ && target_->descriptor.id == shard; }
 
   ReplayStep& add_step(ReplayStep::Kind kind, Part& part) {
-    part.is_exact &= kind != SkipMerge;
     return plan_.steps.emplace_back(
         ReplayStep{kind, part.range.start, part.range.end, part.shard, part.position.index});
   }
@@ -105,9 +105,13 @@ class ReplayPlanner {
     auto next = entries.begin();
     for (; next != entries.end(); ++next) {
       if (is_target && part.position.index >= target_->applied.entry.index) break;
+      const std::optional<ControlCommand> command = parse_control(**next);
+      if (!can_replay_exactly(part, **next, command)) {
+        add_step(Stop, part);
+        break;
+      }
       pending_entries.push_back(*next);
       part.position = (*next)->position;
-      const std::optional<ControlCommand> command = parse_control(**next);
       if (!command) continue;
       apply_pending_entries();
       if (command->kind == ControlKind::Unfreeze) ++part.epoch;
@@ -121,7 +125,7 @@ class ReplayPlanner {
     apply_pending_entries();
     part.is_at_target = is_target && part.position == target_->applied.entry;
     if (!part.is_at_target || target_->applied == AppliedPosition{part.position}) return;
-    part.is_at_target = next != entries.end();
+    part.is_at_target = next != entries.end() && can_replay_exactly(part, **next, std::nullopt);
     if (part.is_at_target) add_step(ApplyToTarget, part).entries = {*next};
   }
 
@@ -148,14 +152,26 @@ class ReplayPlanner {
            part.position.index >= merge.freeze_position.index && !part.is_at_target;
   }
 
+  bool can_merge(const Part& left, const ControlCommand& merge) const {
+    const auto right = parts_.find(left.range.end);
+    return right != parts_.end() && is_frozen_for(right->second, merge);
+  }
+
+  bool can_replay_exactly(const Part& part, const raft::Entry& entry,
+                          const std::optional<ControlCommand>& command) const {
+    const auto limit = limits_.find(part.shard);
+    if (limit != limits_.end() && entry.position.index >= limit->second) return false;
+    return !command || command->kind != ControlKind::CommitMerge ||
+           part.origin->has_independent_keys || can_merge(part, *command);
+  }
+
   void merge_part(Part& part, const ControlCommand& command) {
-    const auto right = parts_.find(part.range.end);
-    if (right != parts_.end() && is_frozen_for(right->second, command)) {
+    if (can_merge(part, command)) {
+      const auto right = parts_.find(part.range.end);
       add_step(Merge, part).key = right->first;
       merged_starts_.insert(right->first);
       part.range.end = right->second.range.end;
       part.epoch = std::max(part.epoch, right->second.epoch);
-      part.is_exact &= right->second.is_exact;
       parts_.erase(right);
     } else {
       add_step(SkipMerge, part);
@@ -165,6 +181,7 @@ class ReplayPlanner {
 
   // The source's log can go on after the position at which the remnant was cut.
   void continue_remnant(Part& part) {
+    if (!part.origin->has_independent_keys) return;
     Entries entries = logs_.select_entries(part.shard, part.position, part.position);
     remove_unproven_change(entries, part.position);
     if (entries.empty()) return;
@@ -176,6 +193,7 @@ class ReplayPlanner {
 
   // For a part that was merged into a shard whose state is unavailable. Returns whether it was.
   bool follow_absorbing_shard(Part& part) {
+    if (!part.origin->has_independent_keys) return false;
     for (const LoggedEntry* merge : logs_.list_merges(part.shard)) {
       const raft::Position position = merge->entry.position;
       if (!is_frozen_for(part, parse_control(merge->entry).value_or(ControlCommand{})) ||
@@ -195,6 +213,7 @@ class ReplayPlanner {
 
   const ShardLogs& logs_;
   const ReplayOrigin* target_;
+  const ReplayLimits& limits_;
   std::map<std::string, Part> parts_;  // By start key.
   std::set<std::string> merged_starts_;
   ReplayPlan plan_;
@@ -203,8 +222,8 @@ class ReplayPlanner {
 }  // namespace
 
 ReplayPlan plan_replay(std::vector<ReplayOrigin> origins, const ShardLogs& logs,
-                       const ReplayOrigin* target) {
-  return ReplayPlanner(logs, target).create_plan(std::move(origins));
+                       const ReplayOrigin* target, const ReplayLimits& limits) {
+  return ReplayPlanner(logs, target, limits).create_plan(std::move(origins));
 }
 
 }  // namespace hivegraph::kv

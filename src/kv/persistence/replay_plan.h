@@ -1,6 +1,7 @@
 // Follows the keys of stored replicas through the logs of every shard that owns them later.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -25,6 +26,7 @@ struct ReplayOrigin {
   uint64_t source_epoch = 0;  // See ShardState for these three.
   raft::Position source_position;
   ShardId source_shard{};
+  bool has_independent_keys = false;  // See StateMachine.
 };
 
 // Keys whose replay ends together. Of two overlapping parts, the more recent has the greater epoch
@@ -35,7 +37,6 @@ struct ReplayedPart {
   uint64_t epoch = 0;
   raft::Position position;
   bool is_at_target = false;
-  bool is_exact = true;  // False after a SkipMerge.
 };
 
 struct ReplayStep {
@@ -44,7 +45,9 @@ struct ReplayStep {
     ApplyToTarget,  // The commands of the one element of `entries` that the target has applied
     Split,          // At `key`
     Merge,          // With the part that starts at `key`
-    SkipMerge,      // From now on, the log also covers keys whose state is unavailable.
+    SkipMerge,      // From now on, the log also covers keys whose state is unavailable. Only for
+                    // independent keys.
+    Stop,           // The next entry cannot be replayed exactly.
   };
 
   Kind kind = Kind::Apply;
@@ -63,9 +66,13 @@ struct ReplayPlan {
   std::vector<KeyRange> independent_ranges;
 };
 
+// For each shard, the first entry of its log that cannot be replayed exactly.
+using ReplayLimits = std::map<ShardId, raft::Index>;
+
 // `origins` must be disjoint. The plan points into `logs`. If `target` is not null, the keys that
-// reach its applied position stay there.
+// reach its applied position stay there. Unless its keys are independent, a part stops before a
+// merge with a shard whose state is unavailable.
 ReplayPlan plan_replay(std::vector<ReplayOrigin> origins, const ShardLogs& logs,
-                       const ReplayOrigin* target = nullptr);
+                       const ReplayOrigin* target = nullptr, const ReplayLimits& limits = {});
 
 }  // namespace hivegraph::kv

@@ -37,6 +37,7 @@ class ReplayPlanTest : public testing::Test {
   }
 
   std::vector<std::string> format_parts(std::vector<ReplayOrigin> origins) const {
+    for (ReplayOrigin& origin : origins) origin.has_independent_keys = has_independent_keys_;
     std::vector<std::string> lines;
     for (const ReplayedPart& part : plan_replay(std::move(origins), logs_).parts) {
       lines.push_back(fmt::format("{}-{}: shard {}, epoch {}, at {}.{}", part.range.start,
@@ -47,6 +48,7 @@ class ReplayPlanTest : public testing::Test {
   }
 
   ShardLogs logs_;
+  bool has_independent_keys_ = true;
 
  private:
   void add_command(uint64_t shard, raft::Position position, PayloadKind kind,
@@ -119,13 +121,18 @@ TEST_F(ReplayPlanTest, SplitRaisesTheEpochOnlyIfItHasCommitted) {
               ElementsAre("a-m: shard 1, epoch 2, at 3.4", "m-z: shard 2, epoch 2, at 2.2"));
 }
 
-TEST_F(ReplayPlanTest, EitherHalfFollowsAMergeWithoutTheOther) {
+TEST_F(ReplayPlanTest, EitherHalfFollowsAMergeWithoutTheOtherOnlyIfKeysAreIndependent) {
   add_merge_and_split();
   add_control(2, {2, 3}, {ControlKind::Freeze});
   EXPECT_THAT(format_parts({make_origin(1, {"a", "m"})}),
               ElementsAre("a-m: shard 1, epoch 3, at 2.5"));
   EXPECT_THAT(format_parts({make_origin(2, {"m", "z"})}),
               ElementsAre("m-n: shard 1, epoch 3, at 2.5", "n-z: shard 3, epoch 3, at 2.2"));
+  has_independent_keys_ = false;
+  EXPECT_THAT(format_parts({make_origin(1, {"a", "m"})}),
+              ElementsAre("a-m: shard 1, epoch 1, at 2.2"));
+  EXPECT_THAT(format_parts({make_origin(2, {"m", "z"})}),
+              ElementsAre("m-z: shard 2, epoch 1, at 2.3"));
   EXPECT_THAT(format_parts({make_origin(1, {"a", "m"}), make_origin(2, {"m", "z"}, 5)}),
               ElementsAre("a-n: shard 1, epoch 7, at 2.5", "n-z: shard 3, epoch 7, at 2.2"));
 }

@@ -13,7 +13,9 @@ Task<absl::StatusOr<std::vector<ReplayedPart>>> replay_and_split(
   CO_RETURN_IF_ERROR(co_await replay.run_plan(plan));
   std::vector<ReplayedPart> intact_parts;
   for (const ReplayedPart& part : plan.parts) {
-    const StateMachine& machine = replay.get_shard(part.range.start).get_machine();
+    StateMachine& machine = replay.get_shard(part.range.start).get_machine();
+    machine
+        .abandon_command();  // The source's checkpoint can be inside an entry that is not replayed.
     std::vector<KeyRange> intact_ranges = storage::intersect_ranges(ranges, {part.range});
     for (const KeyRange& missing : replay.list_missing_ranges(part.range)) {
       storage::subtract_range(intact_ranges, machine.get_dependent_range(missing));
@@ -27,18 +29,11 @@ Task<absl::StatusOr<std::vector<ReplayedPart>>> replay_and_split(
   co_return intact_parts;
 }
 
-// Any key that a command has used since the replay became inexact can differ from the original.
 std::vector<KeyRange> list_exact_ranges(DetachedReplay& replay, const ReplayedPart& part,
                                         const std::vector<KeyRange>& ranges) {
   std::vector<KeyRange> exact_ranges = storage::intersect_ranges(ranges, {part.range});
   for (const KeyRange& missing : replay.list_missing_ranges(part.range)) {
     storage::subtract_range(exact_ranges, missing);
-  }
-  DetachedShard& shard = replay.get_shard(part.range.start);
-  if (!shard.lacks_keys()) return exact_ranges;
-  for (const auto& [key, value] : shard.get_recent_rows()) {
-    storage::subtract_range(exact_ranges,
-                            shard.get_machine().get_dependent_range({key, key + '\0'}));
   }
   return exact_ranges;
 }
@@ -106,7 +101,8 @@ std::vector<ReplayOrigin> ReplicaExtractor::list_origins() const {
                        replica.committed,
                        state.source_epoch,
                        state.source_position,
-                       state.source_shard});
+                       state.source_shard,
+                       shard.get_machine().has_independent_keys()});
   }
   return origins;
 }
@@ -129,19 +125,21 @@ StoredRows ReplicaExtractor::open_rows(std::span<const SuppliedRows> supplied_ro
   return rows;
 }
 
-Task<ReplayPlan> ReplicaExtractor::create_plan(const ReplayOrigin* target) const {
-  return run_job(executor_, reactor_, [this, target, origins = list_origins()] {
-    return plan_replay(origins, source_.logs, target);
-  });
+Task<ReplayPlan> ReplicaExtractor::create_plan(const ReplayOrigin* target,
+                                               ReplayLimits limits) const {
+  return run_job(executor_, reactor_,
+                 [this, target, limits = std::move(limits), origins = list_origins()] {
+                   return plan_replay(origins, source_.logs, target, limits);
+                 });
 }
 
 Task<absl::StatusOr<ExtractedParts>> ReplicaExtractor::extract_parts(
     std::vector<KeyRange> ranges, std::span<const SuppliedRows> supplied_rows) const {
   ExtractedParts result{.rows = open_rows(supplied_rows)};
-  const ReplayPlan plan = co_await create_plan(nullptr);
   DetachedReplay replay(reactor_, executor_, options_, source_, result.rows);
   absl::StatusOr<std::vector<ReplayedPart>> parts;
   do {
+    const ReplayPlan plan = co_await create_plan(nullptr, replay.get_limits());
     parts = co_await replay_and_split(replay, plan, ranges);
   } while (absl::IsAborted(parts.status()));
   CO_RETURN_IF_ERROR(parts.status());
@@ -164,12 +162,13 @@ Task<absl::StatusOr<SuppliedRows>> ReplicaExtractor::reproduce_rows(
     ReplayOrigin target, std::vector<KeyRange> ranges, std::span<const SuppliedRows> supplied_rows,
     size_t max_size_bytes) const {
   SuppliedRows result{target.descriptor.id, target.applied};
-  const ReplayPlan plan = co_await create_plan(&target);
-  if (std::ranges::none_of(plan.parts, &ReplayedPart::is_at_target)) co_return result;
   StoredRows rows = open_rows(supplied_rows);
   DetachedReplay replay(reactor_, executor_, options_, source_, rows);
+  ReplayPlan plan;
   absl::Status status;
   do {
+    plan = co_await create_plan(&target, replay.get_limits());
+    if (std::ranges::none_of(plan.parts, &ReplayedPart::is_at_target)) co_return result;
     status = co_await replay.run_plan(plan, target.applied);
   } while (absl::IsAborted(status));
   CO_RETURN_IF_ERROR(status);

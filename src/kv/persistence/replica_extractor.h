@@ -12,7 +12,8 @@
 
 namespace hivegraph::kv {
 
-// Parts of replicas after they have applied all logs and split at their bounds.
+// Parts of replicas after they have applied the logs, as far as they can exactly, and split at
+// their bounds.
 struct ExtractedParts {
   struct Part {
     ShardState state;  // Of its descriptor, only the range and the lane are valid.
@@ -54,7 +55,7 @@ class ReplicaExtractor {
 
  private:
   StoredRows open_rows(std::span<const SuppliedRows> supplied_rows) const;
-  Task<ReplayPlan> create_plan(const ReplayOrigin* target) const;
+  Task<ReplayPlan> create_plan(const ReplayOrigin* target, ReplayLimits limits) const;
 
   Reactor& reactor_;
   Executor& executor_;

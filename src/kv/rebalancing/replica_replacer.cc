@@ -356,6 +356,11 @@ Task<absl::Status> ReplicaReplacer::recover_local_replica(ForcedRecovery recover
   };
   if (recovery.is_damage_known || sources.size() > 1 || log_size_bytes > max_saved_log_bytes ||
       std::ranges::any_of(plan.steps, changes_range)) {
+    // The entries after a stop can hold acknowledged writes, so they must stay in `superseded/`.
+    if (std::ranges::find(plan.steps, ReplayStep::Kind::Stop, &ReplayStep::kind) !=
+        plan.steps.end()) {
+      for (Replica* source : sources) source->mark_divergent();
+    }
     co_await convert_to_remnants(sources, std::move(store), std::move(recovery));
     co_return create_remnant_error();
   }
@@ -437,12 +442,6 @@ Task<> ReplicaReplacer::install_recovered_replica(ReplicaRecord source, std::str
                                                   const ForcedRecovery& recovery,
                                                   Replacement replacement) {
   ReplicaRecord record = create_recovered_record(std::move(source), recovery, context_.reactor);
-  // A node of an earlier release reports no loss, so the shards that it recovers would seem intact
-  // beside this one.
-  constexpr rpc::ClusterVersion loss_term_version = 5;
-  if (context_.endpoint.get_cluster_version() < loss_term_version) {
-    record.raft.hard_state.loss_term = 0;
-  }
   replacement.writes.put_replica(record, absl::Cord(machine_state));
   co_await commit_replacement(std::move(replacement));
   for (const ShardDescriptor& shard : recovery.shards) context_.router.update_route({shard});

@@ -23,7 +23,7 @@ HandlerFunction create_type;
 HandlerFunction get_edge, check_edges, check_link, read_page, get_degree, get_cursors, locate_list,
     list_vertices, enumerate_lists, read_index, list_types, list_routes;
 // loss_commands.cc
-HandlerFunction list_losses, list_key_value_losses, end_repair;
+HandlerFunction list_losses, list_key_value_losses, get_integrity, end_repair;
 // multi_list_commands.cc
 HandlerFunction merge_lists, intersect_lists;
 // key_value_commands.cc

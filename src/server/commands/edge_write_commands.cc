@@ -111,14 +111,21 @@ void repair_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
   ClientDeadline client_deadline;
-  const auto repair = client_deadline.read_options(arguments, "NORESTORE")
-                          ? &graph::GraphService::repair_links
-                          : &graph::GraphService::repair_edge;
+  using enum graph::RepairAction;
+  graph::RepairAction action = Restore;
+  if (arguments.consume_keyword("INDEX")) {
+    action = FollowIndex;
+  } else if (arguments.consume_keyword("ADD")) {
+    action = Add;
+  } else if (arguments.consume_keyword("REMOVE")) {
+    action = Remove;
+  }
+  client_deadline.read_options(arguments);
   const auto edge = claim_edge_for_write(request, arguments, name);
   if (!edge) return;
   if (const auto deadline = client_deadline.limit_request(request)) {
-    (request.get_services().graph.*repair)(*edge, time_ms, *deadline,
-                                           request.make_status_completion());
+    request.get_services().graph.repair_edge(*edge, time_ms, action, *deadline,
+                                             request.make_status_completion());
   }
 }
 

@@ -2,6 +2,7 @@
 #include <absl/strings/escaping.h>
 
 #include "server/commands/commands.h"
+#include "server/commands/edge_arguments.h"
 #include "server/services.h"
 
 namespace hivegraph::server {
@@ -23,7 +24,6 @@ std::string read_cursor_key(ArgumentReader& arguments) {
 }
 
 void write_losses(ReplyWriter& writer, const graph::LossPage& page) {
-  constexpr std::array phase_names = {"unrepaired", "cleaning", "repaired"};
   writer.write_array_header(2);
   writer.write_bulk_string(page.next_key.front() == graph::key_space_prefix
                                ? absl::BytesToHexString(page.next_key.substr(1))
@@ -32,7 +32,15 @@ void write_losses(ReplyWriter& writer, const graph::LossPage& page) {
   for (const graph::Loss& loss : page.losses) {
     writer.write_array_header(2);
     writer.write_bulk_decimal(loss.id);
-    writer.write_bulk_string(phase_names.at(static_cast<size_t>(loss.phase)));
+    writer.write_bulk_string(loss.needs_repair() ? "unrepaired" : "repaired");
+  }
+}
+
+void write_integrity(ReplyWriter& writer, const graph::EdgeIntegrity& copies) {
+  constexpr std::array names = {"intact", "lost", "unknown"};
+  writer.write_array_header(copies.size());
+  for (const graph::Integrity copy : copies) {
+    writer.write_bulk_string(names.at(static_cast<size_t>(copy)));
   }
 }
 
@@ -57,6 +65,15 @@ void list_key_value_losses(Request& request, ArgumentReader& arguments) {
   if (!arguments.ok() || !require_cluster(request)) return;
   request.get_services().key_values.read_losses(key, request.get_deadline(),
                                                 request.make_completion(write_key_value_losses));
+}
+
+void get_integrity(Request& request, ArgumentReader& arguments) {
+  const EdgeName name = read_edge_name(arguments);
+  const uint64_t time_ms = arguments.read_integer("time", 0, graph::max_time_ms);
+  const auto edge = claim_edge_for_read(request, arguments, name);
+  if (!edge) return;
+  request.get_services().graph.read_integrity(*edge, time_ms, request.get_deadline(),
+                                              request.make_completion(write_integrity));
 }
 
 void end_repair(Request& request, ArgumentReader& arguments) {

@@ -1,5 +1,6 @@
 #include "base/logging.h"
 #include "simulation/faults/fault.h"
+#include "simulation/faults/losses.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -60,6 +61,8 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
   context.disk_loss_budget = 0;
   std::vector<SimulatedNode*> nodes = {&node};
   if (context.cluster.draw_boolean(0.5)) nodes = context.cluster.list_nodes();
+  const bool is_majority = nodes.size() > context.cluster.get_scenario().replication_factor / 2;
+  if (is_majority) context.cluster.set_repair_due(true);
   for (SimulatedNode* copied : nodes) {
     log_info("the disk of {} is replaced by a current copy", copied->get_host());
     copied->crash_process();
@@ -68,6 +71,10 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
     count_event<"copied disks">();
   }
   co_await restart_nodes(context, nodes);
+  if (!is_majority) co_return;
+  // The copies have lost nothing. An early repair lets the remaining faults meet writes again.
+  co_await context.wait_for_fault_end();
+  (co_await end_losses(context.cluster)).IgnoreError();
 }
 
 Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {

@@ -3,6 +3,7 @@
 #include "base/containers.h"
 #include "base/logging.h"
 #include "simulation/coverage.h"
+#include "simulation/faults/losses.h"
 #include "simulation/workloads/edge_workload.h"
 
 namespace hivegraph::simulation {
@@ -63,22 +64,82 @@ std::vector<graph::Link> copy_links(const graph::Page& page) {
   return links;
 }
 
-Task<> repair_list(SimulatedCluster& cluster, const TrackedList& list) {
-  const auto links = co_await send_until_success<std::vector<graph::Link>>(
+Task<std::vector<graph::Link>> read_links(SimulatedCluster& cluster, graph::ListId list) {
+  co_return co_await send_until_success<std::vector<graph::Link>>(
       cluster, "a read after the recovery",
       [&](Services& services, MonotonicTime deadline, auto on_done) {
-        services.graph.read_page({.list = list.id, .limit = 10'000, .with_all_links = true},
-                                 deadline, convert_result(std::move(on_done), copy_links));
+        services.graph.read_page({.list = list, .limit = 10'000, .with_all_links = true}, deadline,
+                                 convert_result(std::move(on_done), copy_links));
       });
-  for (const graph::Link link : links) {
-    co_await send_until_success<bool>(
-        cluster, "an edge repair", [&](Services& services, MonotonicTime deadline, auto on_done) {
-          services.graph.repair_edge(list.edges.at(link.neighbor)->id, link.time_ms, deadline,
-                                     [on_done = std::move(on_done)](const auto& status) mutable {
-                                       on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
-                                     });
-        });
+}
+
+Task<graph::EdgeIntegrity> read_integrity(SimulatedCluster& cluster, graph::EdgeId edge,
+                                          uint64_t time_ms) {
+  co_return co_await send_until_success<graph::EdgeIntegrity>(
+      cluster, "a read of losses", [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.read_integrity(edge, time_ms, deadline, std::move(on_done));
+      });
+}
+
+Task<> send_repair(SimulatedCluster& cluster, graph::EdgeId edge, uint64_t time_ms,
+                   graph::RepairAction action) {
+  co_await send_until_success<bool>(
+      cluster, "an edge repair", [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.repair_edge(edge, time_ms, action, deadline,
+                                   [on_done = std::move(on_done)](const auto& status) mutable {
+                                     on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
+                                   });
+      });
+}
+
+// Follows an intact index entry, or else an intact reverse link, or else keeps the edge.
+Task<> repair_list(SimulatedCluster& cluster, const TrackedList& list) {
+  using enum graph::RepairAction;
+  for (const graph::Link link : co_await read_links(cluster, list.id)) {
+    const graph::EdgeId edge = list.edges.at(link.neighbor)->id;
+    const auto [index, forward, reverse] = co_await read_integrity(cluster, edge, link.time_ms);
+    const bool is_index_intact = index == graph::Integrity::Intact;
+    if (!is_index_intact && reverse == graph::Integrity::Intact &&
+        !contains(co_await read_links(cluster, edge.get_reverse_list()),
+                  graph::Link{link.time_ms, edge.source})) {
+      co_await send_repair(cluster, edge, link.time_ms, Remove);
+    }
+    co_await send_repair(cluster, edge, link.time_ms, is_index_intact ? FollowIndex : Restore);
   }
+}
+
+// The links of `edge` in both directions.
+Task<std::vector<graph::Link>> read_edge_links(SimulatedCluster& cluster, graph::EdgeId edge) {
+  std::vector<graph::Link> links = co_await read_links(cluster, edge.get_forward_list());
+  std::erase_if(links, [&](graph::Link link) { return link.neighbor != edge.target; });
+  for (const graph::Link link : co_await read_links(cluster, edge.get_reverse_list())) {
+    if (link.neighbor == edge.source) links.push_back(link);
+  }
+  co_return links;
+}
+
+// Returns false if the removal is refused.
+Task<bool> remove_before_repair(SimulatedCluster& cluster, graph::EdgeId edge) {
+  const std::vector<graph::Link> earlier_links = co_await read_edge_links(cluster, edge);
+  const bool is_accepted = co_await send_until_success<bool>(
+      cluster, "an edge removal", [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.remove_edge(
+            edge, deadline,
+            [on_done = std::move(on_done)](const absl::StatusOr<bool>& result) mutable {
+              const bool is_decided = result.ok() || absl::IsFailedPrecondition(result.status());
+              on_done(is_decided ? absl::StatusOr<bool>(result.ok()) : result);
+            });
+      });
+  if (is_accepted) {
+    const graph::EdgeIntegrity copies = co_await read_integrity(cluster, edge, /*time_ms=*/0);
+    HIVEGRAPH_CHECK(copies.front() == graph::Integrity::Intact,
+                    "a recovered shard accepted the removal of {} -> {}", edge.source, edge.target);
+  } else {
+    count_event<"removals refused after a recovery">();
+    HIVEGRAPH_CHECK(co_await read_edge_links(cluster, edge) == earlier_links,
+                    "the refused removal of {} -> {} changed a link", edge.source, edge.target);
+  }
+  co_return is_accepted;
 }
 
 Task<bool> remove_until_success(SimulatedCluster& cluster, graph::EdgeId edge) {
@@ -131,6 +192,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
   survivor->start_process();
   co_await cluster.sleep_for({5s, 8s});
 
+  cluster.set_repair_due(true);
   workload.get_resp().begin_forced_recovery();
   const Shards recovered_shards = co_await recover_shards(cluster);
   co_await workload.wait_until_idle();
@@ -143,13 +205,15 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
   std::vector<graph::EdgeId> removed_edges;
   for (const TrackedEdge& edge : workload.get_graph().get_edges()) {
     if (!removes_edges_first || cluster.draw_boolean(0.5)) continue;
-    co_await remove_until_success(cluster, removed_edges.emplace_back(edge.id));
+    if (co_await remove_before_repair(cluster, edge.id)) removed_edges.push_back(edge.id);
   }
   count_event<"repairs after removals">(!removed_edges.empty());
   count_event<"repairs without earlier removals">(removed_edges.empty());
   for (const auto& [id, list] : workload.get_graph().get_lists()) {
     co_await repair_list(cluster, list);
   }
+  co_await finish_repair(cluster);
+  cluster.set_repair_due(false);
   co_await erase_data(cluster, workload, std::move(removed_edges));
   co_await workload.generate_load(500ms);
   log_info("the old majority returns");

@@ -95,7 +95,7 @@ Task<> repair_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& ed
   const auto outcome = co_await send_write(
       cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.repair_edge(
-            edge.id, time_ms, deadline,
+            edge.id, time_ms, graph::RepairAction::Restore, deadline,
             [on_done = std::move(on_done)](const absl::Status& status) mutable {
               on_done(status.ok() ? absl::StatusOr<bool>(true) : status);
             });

@@ -60,7 +60,7 @@ std::vector<std::string> RespPipeline::format_arguments(const Command& command) 
   return {"ECHO", command.value};
 }
 
-void RespPipeline::check_reply(const Reply& reply) {
+void RespPipeline::check_reply(const Reply& reply, bool is_repair_due) {
   HIVEGRAPH_CHECK(!is_finished(), "pipeline {} has more replies than commands", id_);
   const Command command = std::move(commands_.front());
   commands_.pop_front();
@@ -72,6 +72,8 @@ void RespPipeline::check_reply(const Reply& reply) {
     } else {
       HIVEGRAPH_CHECK(reply.text.starts_with("UNAVAILABLE") ||
                           reply.text.starts_with("OVERLOADED") ||
+                          (is_write && is_repair_due &&
+                           reply.text.ends_with("`hivegraph verify --repair` has run")) ||
                           (reply.text.starts_with("FULL") && command.action == Action::Write),
                       "pipeline {} got the error '{}'", id_, reply.text);
     }

@@ -20,8 +20,8 @@ class RespPipeline {
 
   std::string_view get_encoded_commands() const { return encoded_commands_; }
   bool is_finished() const { return commands_.empty(); }
-  // Checks the reply to the oldest unanswered command.
-  void check_reply(const client::Reply& reply);
+  // Checks the reply to the oldest unanswered command. A write may be refused if `is_repair_due`.
+  void check_reply(const client::Reply& reply, bool is_repair_due = false);
   // A forced recovery has begun. Each key and edge may from now on revert once to an earlier value;
   // its storage key is then added to `reverted_keys`, which must outlive this object.
   void allow_reversions(std::vector<std::string>& reverted_keys) {

@@ -27,10 +27,11 @@ struct RespClient {
       const client::Reply reply = client::decode_reply({input.data(), size_bytes});
       HIVEGRAPH_CHECK(!must_succeed || reply.type != client::ReplyType::Error,
                       "a command failed on a repaired cluster: {}", reply.text);
-      pipeline.check_reply(reply);
+      pipeline.check_reply(reply, cluster.is_repair_due());
     }
   }
 
+  const SimulatedCluster& cluster;
   RespPipeline pipeline;
   bool must_succeed;
   bool is_closed = false;
@@ -49,8 +50,8 @@ void RespWorkload::begin_forced_recovery() {
 Task<> RespWorkload::run_connection(bool must_succeed) {
   const bool is_slow = !must_succeed && cluster_.draw_boolean(0.3);
   const size_t command_count = is_slow ? 60 : draw_choice<size_t>(cluster_, {1, 10, 30, 140});
-  RespClient client{{cluster_, ++connection_count_, command_count, is_slow ? 0.7 : 0.05},
-                    must_succeed};
+  RespClient client{
+      cluster_, {cluster_, ++connection_count_, command_count, is_slow ? 0.7 : 0.05}, must_succeed};
   open_pipelines_.push_back(&client.pipeline);
   runtime_.get_reactor(0).get_network().connect(
       cluster_.draw_node().get_client_address(), 1s, [&client](auto stream) {

@@ -1,0 +1,45 @@
+# Refusing edge writes until the repair
+
+## Problem
+
+A shard that lost writes went on accepting them, so `verify --repair` had to tell a stale link from the last copy of an add.
+[Tombstones](writes-before-repair.md), [add records and repair versions](repair-deleted-adds.md) and
+[notices to every shard](repair-after-losses-in-turn.md) each fixed one sequence of restores and broke another. Five expected failures
+remained. The repair also trusted any index entry, so it undid every removal that only the source's shard had lost, and it recorded nothing.
+
+## Decision
+
+A range with an unrepaired loss refuses edge writes. The copies of an edge in other ranges then stay what they were at the loss, and
+decide the repair. Where there are none, or they disagree, the operator chooses. Each change is synced to an undo file first.
+
+The first design rejected this because a repair of a large graph takes hours. That cost stands: for that time, writes with either end in a
+recovered range fail, and after a restore or copy of all nodes every edge write does. It buys a rule that fits in one table.
+
+| Where the loss is | How the write is refused |
+|---|---|
+| The index entry | `Begin` replies `Refused` and records nothing, like `Busy`. |
+| The reverse link | `Commit` records a fence, so that no duplicate applies after the repair. `Refuse` then undoes the intent. |
+| The forward link | `Prepare` records a fence, and the coordinator sends `Veto` to the reverse link. |
+
+## Rejected, by argument
+
+| Option | Obstacle |
+|---|---|
+| Broadcast the ranges, and refuse at the index alone | A write can precede the notice. That was the open bug of the notices. |
+| Undo a refused write with `Abort` | It raises the shard's watermark past the write's expiry, which expires every other write in flight. |
+| Undo it as soon as `Prepare` is refused | An earlier prepare can have been admitted and committed before the loss. `WriteThatHasCommittedIsNotRefusedByItsForwardLink` has that order. |
+| Refuse a write that changes no link if the target's range has a loss | It would need a request to that shard for every such write. Its reply agrees with an intact index, which the repair follows. |
+| Refuse writes for a loss from before the upgrade | The upgrade would cause an outage, and that loss is no evidence in any case. |
+| Skip the tombstones of logged commands of versions 5 and 6 | Replicas of a killed cluster have applied different prefixes, and logged effects include the tombstone reads. `legacy_losses.cc` replays them. |
+
+## Exact replay
+
+`shard recover` used to replay a log without a damaged list, and [inferred the outcomes](reordered-recovered-writes.md) of the other writes
+from later commands. Five of that inference's tests were expected failures, and a refused write could be applied. The replay now ends before
+the first entry that needs a missing key or an unavailable half of a merge. The later writes are then an ordinary loss, which the repair restores
+from the other direction. A `KV` command depends only on its own key, so those shards still replay everything.
+
+## Tests
+
+`src/graph/loss_test.cc`, `LostListReplayTest`, `test_writes_before_repair.py` and `test_verify.py`. The simulator checks that a refused
+removal changes no link, and that no shard records a loss unless a majority was lost or copied. No times were measured.
