@@ -133,11 +133,14 @@ def wait_until_listening(endpoints: Sequence[tuple[str, int]], timeout_seconds: 
             time.sleep(0.05)
 
 
-def fetch_text(port: int, command: str) -> str:
+def fetch_text(port: int, command: str, host: str = HOST, password: str | None = None) -> str:
     """Returns a string reply. Raises OSError if there is another reply, or none."""
-    with socket.create_connection((HOST, port), REPLY_TIMEOUT_SECONDS) as connection:
-        connection.sendall(f"{command}\r\n".encode())
+    with socket.create_connection((host, port), REPLY_TIMEOUT_SECONDS) as connection:
+        login = f"AUTH {password}\r\n" if password else ""
+        connection.sendall(f"{login}{command}\r\n".encode())
         with connection.makefile("rb") as reply:
+            if login:
+                reply.readline()
             header = reply.readline()
             if header.startswith(b"+"):
                 return header[1:].decode().strip()

@@ -1,12 +1,11 @@
 """Runs the load driver with the settings of the deployment benchmark."""
 
 import argparse
-import json
 from dataclasses import dataclass
 from typing import Any
 
 from deployment import Deployment, Layout, run_pinned
-from measurement import FOREIGN_DATA_FLAG
+from measurement import FOREIGN_DATA_FLAG, run_and_report
 
 MAX_RATE_PER_CORE = 300_000  # Bounds the writes that a closed loop reserves.
 MAX_THREAD_COUNT = 12
@@ -62,9 +61,8 @@ class Driver:
         for argument in options.bench_arguments:
             settings.pop(argument.partition("=")[0], None)
         arguments += tuple(f"{name}={value}" for name, value in settings.items())
-        text = self.run_subcommand("bench", *options.bench_arguments, *arguments)
-        print(text, end="", flush=True)
-        return json.loads(report_path.read_text())
+        arguments = ("bench", *options.bench_arguments, *arguments)
+        return run_and_report(self.deployment, report_path, lambda: self.run_subcommand(*arguments))
 
     def warm_caches(self) -> None:
         if self.options.warmup > 0:

@@ -6,7 +6,7 @@ import os
 import shutil
 import subprocess
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -22,6 +22,7 @@ from deployment import (
     run_pinned,
     start_hivegraph,
 )
+from time_breakdown import record_profiles
 
 # Where each search starts, which affects only its number of steps.
 INITIAL_RATES_PER_CORE = {"hivegraph": 80_000, "valkey": 45_000, "kvrocks": 6000, "mariadb": 2500}
@@ -133,6 +134,17 @@ def run_workload(
     # The cluster is this script's own, and may hold its probe edges. Release 0.1 has no such flag.
     if FOREIGN_DATA_FLAG in run_driver(options, layout, deployment, "bench", "--help"):
         arguments += (FOREIGN_DATA_FLAG,)
-    text = run_driver(options, layout, deployment, "bench", *options.bench_arguments, *arguments)
-    print(text, end="", flush=True)
-    return json.loads(report_path.read_text())
+    arguments = ("bench", *options.bench_arguments, *arguments)
+    return run_and_report(
+        deployment, report_path, lambda: run_driver(options, layout, deployment, *arguments)
+    )
+
+
+def run_and_report(deployment: Deployment, report_path: Path, run_bench: Callable[[], str]) -> Any:
+    """Prints the result of `run_bench` and where the time went, and returns the JSON report."""
+    with record_profiles(deployment) as recorder:
+        print(run_bench(), end="", flush=True)
+    report = json.loads(report_path.read_text())
+    for run in report.get("runs", [])[-1:]:
+        recorder.print_breakdown(run)
+    return report

@@ -37,7 +37,7 @@ groups:
           hivegraph_command_duration_seconds_bucket{command=~"EDGE.(PAGE|ADD|REMOVE)"}[5m]))) > 0.02
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The p99 of {{ $labels.command }} exceeds 20 ms"}
+        annotations: {summary: "The p99 of {{ $labels.command }} exceeds 20 ms; see `hivegraph status --top`"}
       - alert: HivegraphMemoryOverLimit
         expr: process_resident_memory_bytes > hivegraph_memory_limit_bytes
         for: 5m

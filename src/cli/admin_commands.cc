@@ -9,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/operator_commands.h"
 #include "cli/report_table.h"
+#include "cli/top_report.h"
 
 namespace hivegraph::cli {
 namespace {
@@ -29,6 +30,7 @@ struct AdminOptions {
   bool prints_json = false;
   bool waits_until_healthy = false;
   bool lists_hot_lists = false;
+  bool lists_top = false;
   uint32_t timeout_seconds = 300;
   uint32_t replica_count = 3;
   std::string shard;
@@ -86,32 +88,10 @@ void print_status(const Json& status) {
   fmt::print("Cluster version: {}\n\n", status.value("cluster_version", 1));
   print_table(status.at("nodes"), {"address", "id", "failure_domain", "state", "live",
                                    "replica_count", "leader_count", "size_bytes"});
-  for (const Json& node : status.at("nodes")) {
-    for (const char* phase : {"starting", "stopping"}) {
-      if (node.value(phase, false)) fmt::print("Node {} is {}\n", node.value("address", ""), phase);
-    }
-    if (node.value("disk_full", false)) {
-      fmt::print("Node {} is short of disk space; its shards refuse new data\n",
-                 node.value("address", ""));
-    }
-    if (const std::string resource = node.value("slow_resource", ""); !resource.empty()) {
-      fmt::print("Node {} is slow ({}); other nodes lead its shards\n", node.value("address", ""),
-                 resource);
-    }
-    if (node.value("replaced_missing_store", false)) {
-      fmt::print("Node {} started without its earlier store; check that its disk is mounted\n",
-                 node.value("address", ""));
-    }
-    if (const int count = node.value("superseded_history_count", 0); count > 0) {
-      fmt::print(
-          "Node {} keeps {} superseded histories, whose acknowledged writes the cluster may lack; "
-          "see superseded/ in its data directory\n",
-          node.value("address", ""), count);
-    }
-    if (const int count = node.value("damaged_replica_count", 0); count > 0) {
-      fmt::print("Node {} has {} damaged replicas\n", node.value("address", ""), count);
-    }
+  for (const Json& warning : status.value("warnings", Json::array())) {
+    fmt::print("{}\n", warning.get<std::string>());
   }
+  if (status.contains("top")) print_top(status.at("top"));
   if (!status.contains("hot_lists")) return;
   fmt::print("\n");
   print_table(status.at("hot_lists"), {"type", "direction", "vertex", "reads_per_second",
@@ -125,6 +105,7 @@ absl::Status run_status(const AdminOptions& options) {
   Json status = options.waits_until_healthy ? wait_until_healthy(client, options.get_timeout())
                                             : fetch_report(client, {"ADMIN.STATUS"});
   if (options.lists_hot_lists) status["hot_lists"] = fetch_report(client, {"ADMIN.HOT"});
+  if (options.lists_top) status["top"] = fetch_report(client, {"ADMIN.TOP"});
   options.prints_json ? print_json(status) : print_status(status);
   // The query counts as a client's read, so scripts omit it. It would wait for an unavailable
   // shard.
@@ -266,6 +247,9 @@ class AdminCommandBuilder {
     status.add_flag("--wait-healthy", options_->waits_until_healthy,
                     "Wait until every shard is available, fully replicated and accepts new data");
     status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently used lists");
+    status.add_flag(
+        "--top", options_->lists_top,
+        "Also show where requests wait, and the most expensive clients, commands and lists");
     for (CLI::App* command : {&init, &status}) {
       command->add_option("--timeout", options_->timeout_seconds, "Seconds to wait at most")
           ->capture_default_str();

@@ -104,7 +104,8 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                "Write changes to the storage engine after this much log");
   add_quantity("--scrub-interval-ms", store.scrub_interval, 1ms,
                "Check all stored data for damage once in this time");
-  add_quantity("--slow-request-ms", options.slow_request_threshold, 1ms, "Log slower requests");
+  add_quantity("--slow-request-ms", options.slow_request_threshold, 1ms,
+               "Threshold of SLOWLOG and of the slow-request log");
   command
       .add_option("--balancing", options.node.is_balancing_enabled,
                   "Whether replicas move and shards merge automatically")

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "raft/types.h"
 #include "rpc/endpoint.h"
+#include "trace/trace.h"
 
 namespace hivegraph::kv {
 
@@ -25,6 +26,7 @@ enum class Priority : uint8_t {
 struct Responder {
   rpc::Address address;
   uint64_t attempt_id = 0;
+  trace::Trace trace;  // From the request's arrival at this reactor. The reply carries it.
 };
 
 // A request as a shard's leader receives it. The views are valid during the call that passes it.

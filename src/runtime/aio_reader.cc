@@ -6,6 +6,8 @@
 
 #include <numeric>
 
+#include "runtime/reactor_meter.h"
+
 namespace hivegraph {
 namespace {
 
@@ -84,6 +86,7 @@ iocb AioReader::prepare_control_block(Read& read, size_t slot) {
 void AioReader::submit_reads() {
   if (queued_reads_.size() > free_slots_.size()) collect_completions(/*should_wait=*/false);
   while (!queued_reads_.empty() && !free_slots_.empty()) {
+    const ReactorStateScope disk(ReactorState::Disk);
     std::array<iocb, slot_count> control_blocks;
     std::array<iocb*, slot_count> addresses;
     const size_t count = std::min(queued_reads_.size(), free_slots_.size());

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "runtime/reactor_meter.h"
+
 namespace hivegraph {
 namespace {
 
@@ -127,6 +129,7 @@ Task<> CoreScheduler::run_step(WorkClass work_class, absl::FunctionRef<void()> s
   co_await switch_to(reactor_);
   co_await wait_for_turn(work_class);
   const Duration start_time = reactor_.read_thread_cpu_time();
+  const ReactorStateScope background(ReactorState::Background);
   step();
   add_usage(work_class, reactor_.read_thread_cpu_time() - start_time);
 }

@@ -13,6 +13,8 @@
 
 #include "runtime/tcp_statistics.h"
 
+#include "runtime/reactor_meter.h"
+
 namespace hivegraph {
 namespace {
 
@@ -162,6 +164,7 @@ void SocketStream::perform_handshake(Callback<absl::Status> on_done) {
 }
 
 IoResult SocketStream::send_bytes() {
+  const ReactorStateScope sending(ReactorState::Sending);
   if (is_handshaking_) return socket_->tls->continue_handshake();
   if (socket_->tls) return socket_->tls->write_some(unwritten_bytes_);
   return get_socket_result(

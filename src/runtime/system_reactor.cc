@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/logging.h"
+#include "runtime/reactor_meter.h"
 #include "runtime/thread_scheduling.h"
 
 namespace hivegraph {
@@ -82,6 +83,8 @@ void SystemReactor::run_loop() {
   while (!is_stopping_) {
     poll_events();
     const MonotonicTime start_time = read_monotonic_clock();
+    reactor_meter.start_iteration(
+        start_time, timers_.empty() ? MonotonicTime::max() : timers_.begin()->deadline);
     run_ready_events();
     run_posted_tasks();
     run_timers();
@@ -101,11 +104,13 @@ void SystemReactor::finish_extended_iteration() {
   const MonotonicTime now = read_monotonic_clock();
   extended_iteration_end_ =
       std::max(now, extended_iteration_end_ + std::exchange(iteration_duration_, {}));
+  const ReactorStateScope idle(ReactorState::Idle);
   std::this_thread::sleep_for(extended_iteration_end_ - now);
 }
 
 void SystemReactor::poll_events() {
   if (prepare_to_sleep()) {
+    const ReactorStateScope idle(ReactorState::Idle);
     io_context_.run_one();
     const std::lock_guard lock(post_mutex_);
     is_sleeping_ = false;

@@ -19,7 +19,7 @@ struct ServerOptions {
   std::string users_path;
   std::string peer_secret_path;
   TlsOptions tls;
-  Duration slow_request_threshold = 250ms;
+  Duration slow_request_threshold = 20ms;
   Duration shutdown_delay{};
   // Refuses an empty data directory. It is off because a new or wiped node would need an operator.
   // Turn it on if the disk is mounted by other means than /etc/fstab. See

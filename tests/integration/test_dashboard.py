@@ -3,7 +3,9 @@
 import json
 import os
 import shutil
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness import Cluster, execute_pipeline, wait_until
@@ -204,3 +206,70 @@ def test_shows_no_rate_for_the_time_in_which_its_node_was_down(
     cluster.nodes[0].start()
     rate = wait_until(lambda: browser.execute_script("return window.firstRate"), "it has refreshed")
     assert rate == "\N{EN DASH}"
+
+
+def test_keeps_its_charts_with_a_gap_when_its_node_returns(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    def count_lines() -> int:
+        return len(browser.find_elements("css selector", "#latency-chart .read"))
+
+    open_dashboard(browser, cluster)
+    wait_until(lambda: count_lines() == 1, "a chart is drawn")
+    cluster.nodes[0].kill()
+    wait_for_text(browser, "#health", "No status")
+    cluster.nodes[0].start()
+    wait_until(lambda: count_lines() == 2, "the chart has the samples before and after the gap")
+
+
+def test_counts_rejected_commands_apart_from_reads(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    open_dashboard(browser, cluster)
+    script = """return document.querySelector("#rejection-rate.rejected") &&
+        ["read-rate", "failure-rate"].map((id) => getElement(id).textContent)"""
+    with RawClient(cluster.nodes[1]) as client:
+
+        def send_invalid_command() -> list[str] | None:
+            assert client.execute_command("EDGE.PAGE", "follow", "UP", 1).startswith(b"-ERR")
+            return browser.execute_script(script)
+
+        assert wait_until(send_invalid_command, "rejections are highlighted") == ["0", "0"]
+
+
+def test_shows_the_warnings_of_status(
+    start_cluster: Callable[..., Cluster], browser: webdriver.Chrome
+) -> None:
+    cluster = start_cluster(server_arguments=["--shutdown-delay-ms=60000"])
+    open_dashboard(browser, cluster)
+    assert not find_element(browser, "#warning-card").is_displayed()
+    cluster.nodes[2].process.terminate()
+    warning = f"Node {cluster.nodes[2].address} is stopping"
+    wait_for_text(browser, "#warnings", warning)
+    assert warning in cluster.run("status").stdout
+
+
+def test_leads_from_the_p99_to_a_stalling_node_and_the_waiting_client(
+    cluster: Cluster, browser: webdriver.Chrome
+) -> None:
+    entry, _, stalling = cluster.nodes
+    open_dashboard(browser, cluster)
+    client = entry.connect(client_name="<b>feed")
+
+    def read_during_stall() -> bool:
+        stalling.pause()
+        with ThreadPoolExecutor(1) as executor:
+            commands = [("EDGE.PAGE", "follow", "OUT", vertex) for vertex in range(100)]
+            replies = executor.submit(execute_pipeline, client, commands)
+            time.sleep(0.2)
+            stalling.resume()
+            replies.result()
+        time.sleep(0.5)
+        return find_element(browser, "#cause").text == f"Waiting for {stalling.address}: hop"
+
+    wait_until(read_during_stall, "the stalling node is named")
+    row = find_element(browser, "#waits tr").text
+    assert all(text in row for text in (stalling.address, "hop", "EDGE.PAGE", "<b>feed"))
+    assert "<b>feed" in find_element(browser, "#top-clients").text
+    [highlighted] = browser.find_elements("css selector", "#nodes tr:has(td:last-child .bad)")
+    assert highlighted.text.startswith(stalling.address)

@@ -2,6 +2,8 @@
 
 #include <array>
 
+#include "trace/forwarded_trace.h"
+
 namespace hivegraph::graph {
 namespace {
 
@@ -136,9 +138,13 @@ std::string_view Coordinator::extract_direct_reply(const kv::Request& request) {
     return payload;
   }
   ByteReader suffix(payload.substr(single_commit_size_bytes));
-  direct_replies_.push_back(
-      {request.responder,
-       {{suffix.read_value<NodeId>(), suffix.read_value<Lane>()}, suffix.read_value<uint64_t>()}});
+  const ReactorContext& common = context_.common;
+  direct_replies_.push_back({request.responder.address,
+                             request.responder.attempt_id,
+                             {{suffix.read_value<NodeId>(), suffix.read_value<Lane>()},
+                              suffix.read_value<uint64_t>(),
+                              trace::read_forwarded_trace(suffix, common.reactor.get_time(),
+                                                          common.endpoint.get_cluster_time())}});
   return payload.substr(0, single_commit_size_bytes);
 }
 
@@ -146,14 +152,15 @@ std::string_view Coordinator::extract_direct_reply(const kv::Request& request) {
 void Coordinator::send_direct_reply(const kv::Responder& commit_responder,
                                     const Outcomes& outcomes) {
   if (direct_replies_.empty()) return;
-  const auto [expected_responder, begin_responder] = direct_replies_.front();
-  if (expected_responder.attempt_id != commit_responder.attempt_id ||
-      expected_responder.address != commit_responder.address) {
-    return;
-  }
+  auto [sender, attempt_id, begin_responder] = direct_replies_.front();
+  if (attempt_id != commit_responder.attempt_id || sender != commit_responder.address) return;
   direct_replies_.pop_front();
   if (outcomes.front() != Outcome::Applied) return;
   if (context_.common.router.is_direct_peer(begin_responder.address.node)) {
+    const ReactorContext& common = context_.common;
+    begin_responder.trace.append_trace(commit_responder.trace, common.reactor.get_time(),
+                                       trace::Stage::Apply, NodeId{});
+    begin_responder.trace.set_local_node(common.endpoint.get_local_address().node);
     send_reply(begin_responder, /*is_retry=*/false, {Outcome::Applied});
   }
 }
@@ -201,7 +208,8 @@ void Coordinator::release_writes(const Intent& intent, Outcome outcome) {
 void Coordinator::propose_released_writes() {
   if (released_writes_.empty()) return;
   propose_confirmations();
-  for (const WriteQueue::Write& write : std::exchange(released_writes_, {})) {
+  for (WriteQueue::Write& write : std::exchange(released_writes_, {})) {
+    write.responder.trace.end_stage(trace::Stage::Conflict, context_.common.reactor.get_time());
     state_.shard.propose_command(write.command, &write.responder);
   }
 }
@@ -310,6 +318,8 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
   if (reply == nullptr) return;
   reply->outcomes[intent.reply_index] = outcome;
   if (--reply->pending_count > 0) return;
+  reply->responder.trace.append_response(context_.common.reactor.get_time(),
+                                         trace::Stage::SecondHop);
   send_reply(reply->responder, reply->is_retry, reply->outcomes);
   context_.replies.release(reply);
 }
@@ -327,6 +337,10 @@ std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
     buffer.append_value(responder->address.node);
     buffer.append_value(responder->address.lane);
     buffer.append_value(responder->attempt_id);
+    const ReactorContext& common = context_.common;
+    trace::append_forwarded_trace(buffer, responder->trace,
+                                  common.endpoint.get_local_address().node,
+                                  common.reactor.get_time(), common.endpoint.get_cluster_time());
   }
   return buffer.view();
 }

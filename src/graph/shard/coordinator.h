@@ -40,7 +40,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   using IntentSpan = std::span<Intent* const>;
 
   struct DirectReply {
-    kv::Responder commit_responder;
+    rpc::Address commit_sender;
+    uint64_t commit_attempt_id;
     kv::Responder begin_responder;
   };
 

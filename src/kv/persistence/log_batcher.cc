@@ -25,15 +25,16 @@ size_t LogBatcher::flush_records() {
   if (size_bytes == 0) return effect_bytes;
   log_.append(reactor_, records_.view(),
               [this, count = std::exchange(record_count_, 0), start_time = reactor_.get_time()] {
-                reactor_.get_scheduler().record_sync_latency(reactor_.get_time() - start_time);
-                complete_writes(count);
+                const Duration sync_duration = reactor_.get_time() - start_time;
+                reactor_.get_scheduler().record_sync_latency(sync_duration);
+                complete_writes(count, sync_duration);
               });
   records_.clear();
   retainer_.on_entries_logged(size_bytes);
   return size_bytes + effect_bytes;
 }
 
-void LogBatcher::complete_writes(size_t write_count) {
+void LogBatcher::complete_writes(size_t write_count, Duration sync_duration) {
   constexpr size_t prefetch_distance = 4;
   for (; write_count > 0; --write_count, pending_writes_.pop_front()) {
     if (write_count > 2 * prefetch_distance) {
@@ -47,7 +48,7 @@ void LogBatcher::complete_writes(size_t write_count) {
     const PendingWrite& write = pending_writes_.front();
     Replica* replica = replicas_.find_replica(write.name.shard);
     if (replica && replica->get_name().replica == write.name.replica) {
-      replica->on_persisted(write.log_sequence, write.write_sequence);
+      replica->on_persisted(write.log_sequence, write.write_sequence, sync_duration);
     }
   }
 }

@@ -30,7 +30,7 @@ class LogBatcher {
   };
 
   size_t flush_effects();
-  void complete_writes(size_t write_count);
+  void complete_writes(size_t write_count, Duration sync_duration);
 
   Reactor& reactor_;
   storage::Log& log_;

@@ -234,7 +234,8 @@ Progress EntryApplier::apply_commands(std::string_view body) {
   parse_commands(body, parsed_commands);
   uint32_t& index = state_.applied_command_count;
   machine_->begin_commands(std::span(parsed_commands).subspan(index));
-  const ShardServer* server = owner_.find_server();
+  ShardServer* server = owner_.find_server();
+  if (server) server->trace_apply(applied_index_ + 1);
   const auto responders =
       server ? server->get_responders(applied_index_ + 1) : std::span<const Responder>();
   for (; index < parsed_commands.size(); ++index) {

@@ -35,6 +35,7 @@ void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
   append_varints(output, message.kind, envelope.lane, message.from.replica, message.to.replica,
                  message.term, message.position.term, index, message.commit_index ^ index,
                  message.sequence);
+  if (message.kind == raft::MessageKind::AppendAccepted) append_varints(output, envelope.sync_us);
   if (flags.has_durable_index) append_varints(output, message.durable_index ^ index);
   if (flags.has_replicated_index) append_varints(output, envelope.replicated_index ^ index);
   if (flags.has_rare_fields) {
@@ -55,6 +56,7 @@ void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope) {
   read_varints(input, message.kind, envelope.lane, message.from.replica, message.to.replica,
                message.term, message.position.term, index, message.commit_index, message.sequence);
   message.commit_index ^= index;
+  envelope.sync_us = message.kind == raft::MessageKind::AppendAccepted ? read_varint(input) : 0;
   message.durable_index = flags.has_durable_index ? read_varint(input) ^ index : 0;
   envelope.replicated_index = flags.has_replicated_index ? read_varint(input) ^ index : 0;
   message.report_token = 0;

@@ -17,6 +17,7 @@ struct RaftEnvelope {
   // With a ReadConfirmed that makes its sender a witness; see ReadConfirmer. Otherwise zero.
   uint64_t vote_epoch = 0;
   std::shared_ptr<const ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.
+  uint32_t sync_us = 0;  // With an AppendAccepted, for traces: the duration of the last log sync.
 };
 
 // The encoding omits the nodes of the sender and the receiver, which the transport knows.

@@ -47,15 +47,19 @@ bool ReadConfirmer::hold_read(const ReceivedRequest& received) {
   if (prober.get_held_size_bytes() > max_held_size_bytes_) return false;
   const auto ticket = prober.request_ticket(target);
   if (!ticket || !has_witness(received.shard, ticket->vote_epoch)) return false;
-  RequestQueue::store_record(
-      prober.hold_message(*ticket, RequestQueue::get_record_size_bytes(received), on_released_),
-      received);
+  const NodeId witness = context_.router.get_routes().get_node(ticket->node_index);
+  char* output = prober.hold_message(
+      *ticket, sizeof(witness) + RequestQueue::get_record_size_bytes(received), on_released_);
+  RequestQueue::store_record(store_value(output, witness), received);
   return true;
 }
 
 void ReadConfirmer::release_read(std::string_view record, uint64_t vote_epoch) {
   ByteReader input(record);
-  const ReceivedRequest received = RequestQueue::read_record(input);
+  const auto witness = input.read_value<NodeId>();
+  ReceivedRequest received = RequestQueue::read_record(input);
+  received.request.responder.trace.end_stage(trace::Stage::Confirmation,
+                                             context_.reactor.get_time(), witness);
   if (!confirm_read(received, vote_epoch)) on_unconfirmed_(received);
 }
 

@@ -22,28 +22,32 @@ bool ReadPipeline::has_executable_batch(raft::Index applied_index) const {
          batches_.front().read_index <= applied_index;
 }
 
-void ReadPipeline::execute_reads(raft::Index applied_index) {
+void ReadPipeline::execute_reads(raft::Index applied_index, NodeId follower) {
   const MonotonicTime now = context_.reactor.get_time();
   if (now >= next_repeat_time_) {
     next_repeat_time_ = now + stalled_read_interval;
-    repeat_reads(stalled_reads_);
+    repeat_reads(stalled_reads_, trace::Stage::Conflict);
     is_woken_ = true;
   }
-  if (std::exchange(is_woken_, false)) repeat_reads(blocked_reads_);
+  if (std::exchange(is_woken_, false)) repeat_reads(blocked_reads_, trace::Stage::Conflict);
 
   for (; has_executable_batch(applied_index); batches_.pop_front()) {
     Batch& batch = batches_.front();
-    execute_batch(batch);
+    execute_batch(batch, follower);
     batch_size_bytes_ -= batch.reads.get_size_bytes();
     batch.reads.clear();
     spare_queue_ = std::move(batch.reads);
   }
 }
 
-void ReadPipeline::execute_batch(const Batch& batch) {
+void ReadPipeline::execute_batch(const Batch& batch, NodeId follower) {
   batch.reads.visit_request_groups([&](std::span<ReceivedRequest> requests, auto keys) {
     context_.cache.prefetch(keys);
-    for (ReceivedRequest& received : requests) execute_read(received);
+    for (ReceivedRequest& received : requests) {
+      received.request.responder.trace.end_stage(trace::Stage::Confirmation,
+                                                 context_.reactor.get_time(), follower);
+      execute_read(received);
+    }
   });
 }
 
@@ -53,6 +57,7 @@ bool ReadPipeline::execute_read(ReceivedRequest& received, raft::Index read_inde
   context_.load_waiters.take_last_load();
   if (machine_.execute_read(received.request) == Progress::Done) [[likely]]
     return true;
+  received.request.responder.trace.end_stage(trace::Stage::Queue, context_.reactor.get_time());
   block_read(received);
   return false;
 }
@@ -87,16 +92,18 @@ bool ReadPipeline::resume_reads(LoadId load) {
   auto reads = loading_reads_.extract(load);
   if (reads.empty()) return false;
   loading_size_bytes_ -= reads.mapped().get_size_bytes();
-  repeat_reads(reads.mapped());
+  repeat_reads(reads.mapped(), trace::Stage::Load);
   return true;
 }
 
-void ReadPipeline::repeat_reads(BlockedReads& reads) {
+void ReadPipeline::repeat_reads(BlockedReads& reads, trace::Stage stage) {
   if (reads.empty()) return;
   const auto read_indexes = std::exchange(reads.read_indexes, {});
   size_t index = 0;
-  reads.drain_requests(
-      [&](ReceivedRequest received) { execute_read(received, read_indexes[index++]); });
+  reads.drain_requests([&](ReceivedRequest received) {
+    received.request.responder.trace.end_stage(stage, context_.reactor.get_time());
+    execute_read(received, read_indexes[index++]);
+  });
 }
 
 bool ReadPipeline::wake_reads() {

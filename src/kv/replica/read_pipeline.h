@@ -25,7 +25,8 @@ class ReadPipeline {
   // Starts a round for the new reads. They execute once `read_index` is applied.
   void start_round(raft::Index read_index);
   bool has_executable_batch(raft::Index applied_index) const;
-  void execute_reads(raft::Index applied_index);
+  // `follower` has sent the latest response, which the traces of confirmed reads name.
+  void execute_reads(raft::Index applied_index, NodeId follower);
   // For a confirmed read. Returns false if it is queued as blocked.
   bool execute_read(ReceivedRequest& received) {
     return execute_read(received, raft_.get_commit_index());
@@ -49,10 +50,10 @@ class ReadPipeline {
     absl::InlinedVector<raft::Index, 2> read_indexes;
   };
 
-  void execute_batch(const Batch& batch);
+  void execute_batch(const Batch& batch, NodeId follower);
   bool execute_read(ReceivedRequest& received, raft::Index read_index);
   void block_read(const ReceivedRequest& received);
-  void repeat_reads(BlockedReads& reads);
+  void repeat_reads(BlockedReads& reads, trace::Stage stage);
 
   StoreContext& context_;
   raft::Raft& raft_;

@@ -89,7 +89,14 @@ void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
       raft_.is_quorum_with(envelope.message.from)) {
     host_.get_read_confirmer().add_witness(*this, source, envelope.vote_epoch);
   }
+  quorum_tracer_.record_response(raft_.get_commit_index(), source.node, envelope.sync_us);
   receive_raft_message(std::move(envelope.message));
+}
+
+void Replica::trace_commits() {
+  const raft::Index old_index = quorum_tracer_.advance_traced_index(raft_.get_commit_index());
+  if (old_index == raft_.get_commit_index()) return;
+  if (ShardServer* server = find_server()) server->trace_commits(old_index, quorum_tracer_);
 }
 
 void Replica::on_raft_input() {
@@ -164,8 +171,10 @@ raft::Index Replica::get_replicated_index() const {
   return index;
 }
 
-void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence) {
+void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence, Duration sync_duration) {
   if (log_sequence <= initial_log_sequence_ || write_sequence == 0) return;
+  last_sync_us_ = sync_duration / 1us;
+  quorum_tracer_.record_response(raft_.get_commit_index(), NodeId{}, last_sync_us_);
   const bool is_steady = !is_scheduled_ && !is_suspended_ && !is_fenced_ && !has_apply_backlog_ &&
                          raft_.get_leader_node() != NodeId{} &&
                          !raft_.get_hard_state().is_quarantined;
@@ -225,6 +234,7 @@ void Replica::prefetch_leader_state() const {
 
 void Replica::process_events() {
   if (is_suspended_) return;
+  trace_commits();
   applier_.apply_entries();
   if (!context_.is_started() || is_fenced_) {
     applier_.prefetch_entries();
@@ -307,6 +317,8 @@ void Replica::flush_raft_output(bool force_log_record) {
     }
     envelope.requests_effects = !raft_.is_leader() && context_.cache.is_full() &&
                                 is_initialized() && get_state_machine().supports_effects();
+    if (envelope.message.kind == raft::MessageKind::AppendAccepted)
+      envelope.sync_us = last_sync_us_;
     host_.send_envelope(envelope);
   }
   if (output.write_sequence != 0 || force_log_record) {
@@ -420,7 +432,7 @@ void Replica::propose_command(std::string_view command, const Responder* respond
 }
 
 char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {
-  return kv::allocate_reply(context_.endpoint, responder, size_bytes);
+  return kv::allocate_reply(context_.endpoint, responder, size_bytes, context_.reactor.get_time());
 }
 
 void Replica::send_error(const Responder& responder, const absl::Status& error) {

@@ -8,6 +8,7 @@
 #include "kv/replica/entry_applier.h"
 #include "kv/replica/raft_envelope.h"
 #include "kv/replica/read_confirmer.h"
+#include "trace/quorum_tracer.h"
 
 namespace hivegraph::kv {
 
@@ -89,7 +90,9 @@ class Replica final : public Shard, private EntryApplier::Owner {
   std::shared_ptr<RetainedLog>& get_retained_log() { return applier_.get_retained_log(); }
   // For a leader: the last index that every member holds durably.
   raft::Index get_replicated_index() const;
-  void on_persisted(uint64_t log_sequence, uint64_t write_sequence);
+  // `sync_duration` is from the append of the log record.
+  void on_persisted(uint64_t log_sequence, uint64_t write_sequence, Duration sync_duration);
+  const trace::QuorumTracer& get_quorum_tracer() const { return quorum_tracer_; }
   void receive_effects(raft::Position position, EffectsView effects);
   // Unlike the effects of current entries, these are never dropped. The caller bounds their memory.
   void receive_retained_effects(raft::Position position, EffectsView effects);
@@ -198,6 +201,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Whether the log must record the commit index now, although Raft has nothing to write.
   bool is_commit_record_due();
   void on_raft_input();
+  void trace_commits();
   // Half of a replica's inputs are acknowledgments that commit nothing, and need no processing.
   void on_acknowledgment(raft::Index previous_commit_index);
   void update_leadership();
@@ -229,6 +233,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
   bool is_in_full_checkpoint_ = false;  // Its last saved state needs no change file.
+  uint32_t last_sync_us_ = 0;
+  trace::QuorumTracer quorum_tracer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
   raft::Index descriptor_index_;
   // Log records up to this one belong to a predecessor of this object.

@@ -22,13 +22,17 @@ class RequestQueue {
 
   // A record is the copy of one request.
   static size_t get_record_size_bytes(const ReceivedRequest& received) {
-    return sizeof(Envelope) + received.message.size();
+    return sizeof(Envelope) + received.message.size() +
+           received.request.responder.trace.get_encoded_size_bytes();
   }
 
   static ReceivedRequest read_record(ByteReader& input) {
     const auto envelope = input.read_value<Envelope>();
-    return parse_request({envelope.node, envelope.lane}, input.read_bytes(envelope.size_bytes),
-                         MonotonicTime(Duration(envelope.arrival_time_ns)));
+    ReceivedRequest received =
+        parse_request({envelope.node, envelope.lane}, input.read_bytes(envelope.size_bytes),
+                      MonotonicTime(Duration(envelope.arrival_time_ns)));
+    received.request.responder.trace.decode(input, NodeId{});
+    return received;
   }
 
   static void store_record(char* output, const ReceivedRequest& received) {
@@ -36,7 +40,7 @@ class RequestQueue {
     output =
         store_value(output, Envelope{source.node, received.arrival_time.time_since_epoch().count(),
                                      static_cast<uint32_t>(received.message.size()), source.lane});
-    store_bytes(output, received.message);
+    received.request.responder.trace.encode(store_bytes(output, received.message));
   }
 
   // `visit` must not change this queue.

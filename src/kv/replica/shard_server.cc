@@ -24,6 +24,16 @@ void count_request(const ReceivedRequest& received) {
   routed_interactive_request_count += received.request.priority == Priority::Interactive ? 1 : 0;
 }
 
+void visit_traces(std::span<Responder> responders, const auto& visit) {
+  for (Responder& responder : responders) {
+    if (responder.attempt_id != 0) visit(responder.trace);
+  }
+}
+
+void end_stage(std::span<Responder> responders, trace::Stage stage, MonotonicTime now) {
+  visit_traces(responders, [&](trace::Trace& trace) { trace.end_stage(stage, now); });
+}
+
 }  // namespace
 
 ShardServer::ShardServer(StoreContext& context, Replica& replica)
@@ -91,7 +101,7 @@ void ShardServer::admit_bulk_writes() {
 }
 
 void ShardServer::process_requests() {
-  reads_.execute_reads(replica_.get_applied_index());
+  reads_.execute_reads(replica_.get_applied_index(), replica_.get_quorum_tracer().get_node());
   admit_bulk_writes();
   if (context_.reactor.get_time() >= get_proposal_time()) propose_entry();
   if (reads_.has_new_reads()) reads_.start_round(get_read_index());
@@ -153,6 +163,7 @@ void ShardServer::propose_command(std::string_view command, const Responder* res
 void ShardServer::propose_entry() {
   if (new_commands_.empty()) return;
   last_proposal_time_ = context_.reactor.get_time();
+  end_stage(new_responders_, trace::Stage::Queue, last_proposal_time_);
   min_expiry_ = std::min(min_expiry_, new_expiry_);
   ++context_.unapplied_proposal_count;
   proposals_.push_back({replica_.propose_entry(PayloadKind::Commands, new_commands_.view()),
@@ -167,6 +178,25 @@ void ShardServer::propose_entry() {
 std::span<const Responder> ShardServer::get_responders(raft::Index index) const {
   if (proposals_.empty() || proposals_.front().index != index) return {};
   return proposals_.front().responders;
+}
+
+void ShardServer::trace_commits(raft::Index old_commit_index, const trace::QuorumTracer& quorum) {
+  const MonotonicTime now = context_.reactor.get_time();
+  const raft::Index commit_index = replica_.get_raft().get_commit_index();
+  // From the newest, because a blocked shard can have many committed proposals.
+  for (size_t count = proposals_.size();
+       count > 0 && proposals_[count - 1].index > old_commit_index; --count) {
+    if (proposals_[count - 1].index > commit_index) continue;
+    visit_traces(proposals_[count - 1].responders,
+                 [&](trace::Trace& trace) { quorum.end_commit(trace, now); });
+  }
+}
+
+void ShardServer::trace_apply(raft::Index index) {
+  if (proposals_.empty() || proposals_.front().index != index) return;
+  Proposal& proposal = proposals_.front();
+  end_stage(proposal.responders, std::exchange(proposal.apply_stage, trace::Stage::Load),
+            context_.reactor.get_time());
 }
 
 void ShardServer::on_entry_applied(raft::Index index) {

@@ -8,6 +8,7 @@
 #include "base/inlined_queue.h"
 #include "base/lifetime.h"
 #include "kv/replica/read_pipeline.h"
+#include "trace/quorum_tracer.h"
 
 namespace hivegraph::kv {
 
@@ -43,13 +44,17 @@ class ShardServer {
   // Empty if this object did not propose the entry.
   std::span<const Responder> get_responders(raft::Index index) const;
   void on_entry_applied(raft::Index index);
+  // Extend the traces of writes: those of the entries after `old_commit_index` that are committed,
+  // and those of the entry `index` before each attempt to apply it.
+  void trace_commits(raft::Index old_commit_index, const trace::QuorumTracer& quorum);
+  void trace_apply(raft::Index index);
 
   bool wake_reads() { return reads_.wake_reads(); }
   void resume_reads(LoadId load);
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:
-  using Responders = absl::InlinedVector<Responder, 4>;
+  using Responders = absl::InlinedVector<Responder, 2>;
 
   struct Proposal {
     raft::Index index;
@@ -57,6 +62,7 @@ class ShardServer {
     size_t interactive_size_bytes;
     ClusterTime expiry;  // The earliest of its commands.
     Responders responders;
+    trace::Stage apply_stage = trace::Stage::Apply;  // Load once an attempt has been blocked.
   };
   struct BulkWrite {
     MonotonicTime refusal_time;

@@ -13,7 +13,7 @@ namespace hivegraph::kv {
 
 namespace message_types {
 inline constexpr rpc::MessageType request{16};          // RequestHeader, key, payload
-inline constexpr rpc::MessageType reply{17};            // Attempt ID, payload
+inline constexpr rpc::MessageType reply{17};            // Attempt ID, trace, payload
 inline constexpr rpc::MessageType error{18};            // ErrorReply
 inline constexpr rpc::MessageType redirect{19};         // Redirect
 inline constexpr rpc::MessageType serving_stopped{20};  // ShardId
@@ -55,7 +55,7 @@ inline ReceivedRequest parse_request(rpc::Address source, std::string_view messa
   const std::string_view key = reader.read_bytes(header.key_size_bytes);
   return {.request = {.key = key,
                       .payload = reader.get_remaining(),
-                      .responder = {source, header.attempt_id},
+                      .responder = {source, header.attempt_id, trace::Trace(arrival_time)},
                       .priority = header.priority,
                       .is_retry = header.is_retry},
           .shard = header.shard,
@@ -91,17 +91,20 @@ struct LeaderReport {
   bool can_proxy = false;      // `route` names another node as leader, which the sender reaches.
 };
 
-inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
-                            size_t size_bytes) {
+// The time from the end of the responder's trace to `now` counts as its Queue stage.
+inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder, size_t size_bytes,
+                            std::optional<MonotonicTime> now = std::nullopt) {
   // Shorter replies, which include those to writes, stay ahead of a later `serving_stopped`.
   constexpr size_t min_unordered_size_bytes = 16 * kibibyte;
-  size_bytes += sizeof(responder.attempt_id);
+  trace::Trace trace = responder.trace;
+  if (now) trace.end_stage(trace::Stage::Queue, *now);
+  size_bytes += sizeof(responder.attempt_id) + trace.get_encoded_size_bytes();
   char* output =
       size_bytes < min_unordered_size_bytes
           ? endpoint.allocate_message(responder.address, message_types::reply, size_bytes)
           : endpoint.allocate_unordered_message(responder.address, message_types::reply,
                                                 size_bytes);
-  return store_value(output, responder.attempt_id);
+  return trace.encode(store_value(output, responder.attempt_id));
 }
 
 void send_error(rpc::Endpoint& endpoint, const Responder& responder, const absl::Status& error);

@@ -37,6 +37,10 @@ uint16_t get_timeout_ms(Duration timeout) {
 
 }  // namespace
 
+trace::AttemptTracer::Request Router::PendingRequest::get_traced_request() const {
+  return {static_cast<uint32_t>(attempt_id % attempt_increment), start_time, node};
+}
+
 Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
     : reactor_(reactor),
       endpoint_(endpoint),
@@ -102,6 +106,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
     HIVEGRAPH_CHECK(requests_.size() <= attempt_increment, "too many pending requests");
   }
   PendingRequest& request = requests_[free_indexes_.back()];
+  tracer_.start_request(free_indexes_.back());
   free_indexes_.pop_back();
   prefetch_free_object(free_indexes_, [this](uint32_t index) { return &requests_[index]; });
   request.on_response = std::move(on_response);
@@ -129,6 +134,7 @@ void Router::start_attempt(PendingRequest& request, bool was_redirected) {
 
 void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was_redirected) {
   const auto [shard, leader, lane, followers] = target;
+  tracer_.end_attempt(request.get_traced_request(), reactor_.get_time());
   const bool is_refused = was_redirected && leader == request.node && shard == request.shard;
   request.attempt_id += attempt_increment;
   request.shard = shard;
@@ -146,6 +152,7 @@ void Router::start_attempt(PendingRequest& request, RouteTarget target, bool was
   if (leader == NodeId{} || is_refused || leader_finder_.is_searching(shard) ||
       endpoint_.is_peer_down(leader)) [[unlikely]] {
     request.node = NodeId{};
+    tracer_.set_awaited_leader(request.get_traced_request(), leader);
     if (leader_finder_.wait_for_leader(shard, request.get_key(), request.attempt_id,
                                        request.start_time)) {
       return;
@@ -268,8 +275,9 @@ absl::Status Router::check_disk_space(std::string_view key) {
 void Router::receive_proxy_request(rpc::Address source, std::string_view message) {
   const ReceivedRequest received = parse_request(source, message, reactor_.get_time());
   const Request& original = received.request;
-  auto respond = [this, responder =
-                            original.responder](const absl::StatusOr<std::string_view>& response) {
+  auto respond = [this, responder = original.responder](
+                     const absl::StatusOr<std::string_view>& response) mutable {
+    responder.trace.append_response(reactor_.get_time());
     if (!response.ok()) return send_error(endpoint_, responder, response.status());
     store_bytes(allocate_reply(endpoint_, responder, response->size()), *response);
   };
@@ -287,14 +295,21 @@ void Router::receive_proxy_request(rpc::Address source, std::string_view message
   start_attempt(request);
 }
 
+void Router::complete_request(PendingRequest& request, const absl::Status& error) {
+  complete_request(request, error,
+                   tracer_.finish_with_error(request.get_traced_request(), reactor_.get_time()));
+}
+
 void Router::complete_request(PendingRequest& request,
-                              const absl::StatusOr<std::string_view>& response) {
+                              const absl::StatusOr<std::string_view>& response,
+                              const trace::Trace& trace) {
   // The callback can send requests, which reuse this element or reallocate `requests_`.
   ResponseCallback on_response = std::exchange(request.on_response, nullptr);
   request.attempt_id += attempt_increment;
   request.node = NodeId{};
   request.key_and_payload.clear();
   free_indexes_.push_back(static_cast<uint32_t>(request.attempt_id % attempt_increment));
+  const trace::ResponseScope scope(trace);
   on_response(response);
 }
 
@@ -330,6 +345,7 @@ void Router::receive_error(std::string_view message) {
 }
 
 void Router::schedule_retry(PendingRequest& request) {
+  tracer_.end_attempt(request.get_traced_request(), reactor_.get_time());
   request.attempt_id += attempt_increment;
   request.node = NodeId{};
   retry_attempt_ids_.push_back(request.attempt_id);
@@ -371,20 +387,30 @@ void Router::deliver_reply(std::string_view message) {
   if (request == nullptr) return;
   const EpochProber::Ticket& ticket = tickets_[request->attempt_id % attempt_increment];
   if (!request->has_ticket || epoch_prober_.is_verified(ticket)) {
-    complete_request(*request, reply.get_remaining());
-  } else if (char* output =
-                 epoch_prober_.hold_message(ticket, message.size(), on_reply_released_)) {
-    store_bytes(output, message);
+    const trace::Trace trace =
+        tracer_.finish_with_reply(request->get_traced_request(), reply, reactor_.get_time());
+    complete_request(*request, reply.get_remaining(), trace);
+  } else if (char* output = epoch_prober_.hold_message(ticket, sizeof(int64_t) + message.size(),
+                                                       on_reply_released_)) {
+    store_bytes(store_value(output, reactor_.get_time().time_since_epoch().count()), message);
   } else {
-    release_reply(message, /*verified_epoch=*/0);
+    request->has_unanswered_attempt = true;
+    start_attempt(*request);
   }
 }
 
+// `message` is the time of the reply's arrival, and the reply.
 void Router::release_reply(std::string_view message, uint64_t verified_epoch) {
   ByteReader reply(message);
+  const MonotonicTime receive_time{Duration(reply.read_value<int64_t>())};
   PendingRequest* request = find_request(reply.read_value<uint64_t>());
   if (request == nullptr) return;
-  if (verified_epoch != 0) return complete_request(*request, reply.get_remaining());
+  const trace::AttemptTracer::Request traced = request->get_traced_request();
+  trace::Trace trace = tracer_.finish_with_reply(traced, reply, receive_time);
+  trace.end_stage(trace::Stage::Confirmation, reactor_.get_time(),
+                  routes_.get_node(tickets_[traced.index].node_index));
+  if (verified_epoch != 0) return complete_request(*request, reply.get_remaining(), trace);
+  tracer_.continue_trace(traced.index, trace);
   request->has_unanswered_attempt = true;
   start_attempt(*request);
 }

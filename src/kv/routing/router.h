@@ -17,6 +17,7 @@
 #include "kv/routing/route_table.h"
 #include "rpc/endpoint.h"
 #include "runtime/reactor.h"
+#include "trace/attempt_tracer.h"
 
 namespace hivegraph::kv {
 
@@ -103,6 +104,7 @@ class Router {
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
     std::string_view get_key() const { return {key_and_payload.data(), key_size_bytes}; }
+    trace::AttemptTracer::Request get_traced_request() const;
     bool has_unknown_outcome() const {
       return options.kind == RequestKind::Write && has_unanswered_attempt;
     }
@@ -126,7 +128,9 @@ class Router {
   void send_attempt(PendingRequest& request, rpc::Address receiver, rpc::MessageType type,
                     uint64_t vote_epoch = 0);
   void receive_proxy_request(rpc::Address source, std::string_view message);
-  void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response);
+  void complete_request(PendingRequest& request, const absl::Status& error);
+  void complete_request(PendingRequest& request, const absl::StatusOr<std::string_view>& response,
+                        const trace::Trace& trace);
   void receive_error(std::string_view message);
   void schedule_retry(PendingRequest& request);
   void receive_reply(std::string_view message);
@@ -155,6 +159,7 @@ class Router {
   std::vector<PendingRequest> requests_;
   std::vector<EpochProber::Ticket> tickets_;  // With the indexes of `requests_`.
   std::vector<uint32_t> free_indexes_;
+  trace::AttemptTracer tracer_;
   InlinedQueue<uint64_t, 4> unsent_attempt_ids_;
   ByteBuffer received_replies_;  // Length-prefixed messages.
   std::vector<uint64_t> retry_attempt_ids_;

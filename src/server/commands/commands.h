@@ -35,6 +35,8 @@ HandlerFunction negotiate_protocol, authenticate_session, answer_ping, echo_mess
 HandlerFunction describe_commands;
 // cluster_commands.cc
 HandlerFunction describe_cluster;
+// diagnostic_commands.cc
+HandlerFunction manage_slow_log, list_clients, kill_clients, get_top, get_profile;
 // admin_commands.cc
 HandlerFunction initialize_cluster, get_cluster_status, list_shards, list_hot_lists,
     compare_checksums, decommission_node, list_dependent_shards, split_shard, merge_shard,

@@ -45,10 +45,11 @@ uint64_t hash_edge(const EdgeName& edge) {
 std::optional<graph::EdgeId> claim_edge(Request& request, const ArgumentReader& arguments,
                                         const EdgeName& edge, std::initializer_list<Claim> claims) {
   if (!arguments.ok() || !request.acquire_claims(claims)) return std::nullopt;
-  request.set_vertex(format_as(edge.source));
   const auto type = resolve_type(request, arguments, edge.type);
   if (!type) return std::nullopt;
-  return graph::EdgeId{*type, edge.source, edge.target};
+  const graph::EdgeId id{*type, edge.source, edge.target};
+  request.set_subject(id);
+  return id;
 }
 
 }  // namespace
@@ -131,10 +132,11 @@ std::optional<graph::ListId> claim_list_for_read(Request& request, const Argumen
   if (!arguments.ok() || !request.acquire_claims({{hash_list(list), ClaimMode::Read}})) {
     return std::nullopt;
   }
-  request.set_vertex(format_as(list.vertex));
   const auto type = resolve_type(request, arguments, list.type);
   if (!type) return std::nullopt;
-  return graph::ListId{*type, list.direction, list.vertex};
+  const graph::ListId id{*type, list.direction, list.vertex};
+  request.set_subject(id);
+  return id;
 }
 
 std::optional<std::array<graph::ListId, 2>> claim_lists_for_read(Request& request,

@@ -150,6 +150,10 @@ void configure_client(Request& request, ArgumentReader& arguments) {
     });
   } else if (arguments.consume_keyword("ID")) {
     request.complete([&](ReplyWriter& writer) { writer.write_integer(session.id); });
+  } else if (arguments.consume_keyword("LIST")) {
+    list_clients(request, arguments);
+  } else if (arguments.consume_keyword("KILL")) {
+    kill_clients(request, arguments);
   } else {
     reject_subcommand(arguments);
   }

@@ -14,6 +14,7 @@ inline constexpr size_t max_small_size_bytes = 16 * kibibyte;
 // Shared by the frontends of a node. Thread-safe.
 struct NodeClientState {
   std::atomic<uint64_t> accepted_count = 0;
+  std::atomic<uint64_t> slow_request_count = 0;
   std::atomic<size_t> backlogged_count = 0;
   // Separate, because a command holds its input while it waits for the memory of its request.
   OverdraftPermit input_overdraft;

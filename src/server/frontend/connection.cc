@@ -151,6 +151,7 @@ void Connection::handle_read(const absl::StatusOr<size_t>& size_bytes) {
 // Returns false if the reactor itself was paused for so long that the input is stale.
 bool Connection::record_read(size_t size_bytes) {
   const MonotonicTime now = get_time();
+  socket_wait_.record_read(*stream_, size_bytes, now);
   recent_input_bytes_ += size_bytes;
   if (recent_input_bytes_ >= max_read_size_bytes || input_.get_unparsed().empty()) {
     recent_input_bytes_ = 0;
@@ -278,6 +279,8 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   }
   const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   Request& request = append_request(command, deadlines);
+  request.start_trace(socket_wait_.estimate_wait(deadlines.receive_time,
+                                                 input_.get_unparsed().size() - size_bytes));
   if (!validate_request(request, arguments)) return true;
   if (is_write && arrivals_.has_backlog_expired()) [[unlikely]] {
     has_expired_write_ = true;

@@ -10,6 +10,7 @@
 #include "server/frontend/input_buffer.h"
 #include "server/frontend/poll_monitor.h"
 #include "server/frontend/reply_queue.h"
+#include "trace/socket_wait.h"
 
 namespace hivegraph::server {
 
@@ -38,6 +39,8 @@ class alignas(cache_line_size_bytes) Connection {
   void start_reading() { start_read(/*command_size_bytes=*/0); }
   // Sends an error after the pending replies, and then closes the connection.
   void reject_input(ErrorKind kind, std::string_view message);
+  void close(std::string_view reason) { drop_connection(reason, State::Closed); }
+  bool is_closed() const { return state_ == State::Closed; }
   // `request` has written its reply.
   void finish_request(Request& request);
 
@@ -115,6 +118,7 @@ class alignas(cache_line_size_bytes) Connection {
   MonotonicTime write_start_time_;
   std::unique_ptr<Stream> stream_;
   Session session_;
+  trace::SocketWait socket_wait_;
   DeadlineClock clock_;
   ArrivalTracker arrivals_;
   AdmissionController admission_;

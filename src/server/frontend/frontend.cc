@@ -4,6 +4,7 @@
 
 #include "base/logging.h"
 #include "server/frontend/connection.h"
+#include "server/monitoring/monitor.h"
 
 namespace hivegraph::server {
 namespace {
@@ -63,7 +64,10 @@ void Frontend::add_connection(std::unique_ptr<Stream> stream, AcceptTimes accept
     return;
   }
   stream->set_remote_host_timeout(client_host_timeout);
-  const Session session{.id = ++node_state_.accepted_count, .role = options_.initial_role};
+  const Session session{
+      .id = ++node_state_.accepted_count,
+      .role = options_.initial_role,
+      .usage = {.accept_time = accept.accept_time, .address = stream->get_remote_address()}};
   const auto& connection = connections_[session.id] =
       std::make_unique<Connection>(*this, std::move(stream), session, accept.earliest_input_time);
   if (connections_.size() > options_.max_connection_count) {
@@ -82,7 +86,13 @@ void Frontend::drain_connections(DrainPhase phase) {
 }
 
 void Frontend::visit_sessions(absl::FunctionRef<void(Session&)> visit) {
-  for (const auto& [id, connection] : connections_) visit(connection->get_session());
+  for (const auto& [id, connection] : connections_) {
+    if (!connection->is_closed()) visit(connection->get_session());
+  }
+}
+
+void Frontend::close_connection(uint64_t session_id) {
+  connections_.at(session_id)->close("CLIENT KILL named it");
 }
 
 void Frontend::finish_request(Request& request) {
@@ -92,24 +102,28 @@ void Frontend::finish_request(Request& request) {
   if (!was_scheduled && !unblocked_requests_.empty()) {
     reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
   }
+  const bool is_write = request.get_command() != nullptr && request.get_command()->is_write();
+  const StoredReply& reply = request.get_reply();
+  const size_t reply_bytes =
+      reply.large_bytes ? reply.large_bytes->size() : reply.handle.size_bytes;
+  recorder_.record_result(request, (is_write ? 4 : 1) + (reply_bytes / (4 * kibibyte)));
   if (request.get_command() == nullptr) return;
   const Duration latency = reactor_.get_time() - request.get_start_time();
   statistics_.command_latencies[commands_.get_index(*request.get_command())].record_latency(
       latency);
-  if (latency >= options_.slow_request_threshold &&
-      request.get_command()->kind == CommandKind::Keyed) {
-    log_slow_request(request, latency);
-  }
 }
 
-void Frontend::log_slow_request(const Request& request, Duration latency) {
+void Frontend::log_slow_request(const SlowRequest& request) {
   ++statistics_.slow_request_count;
   if (!acquire_log_permit()) return;
-  const Session& session = request.get_session();
-  log_warning("slow request: command={}{} duration_ms={} client_id={} client_name={}",
-              request.get_command()->name,
-              request.has_vertex() ? fmt::format(" vertex={}", request.get_vertex()) : "",
-              latency / 1ms, session.id, quote_argument(session.name));
+  const bool has_vertex = request.subject.kind != Subject::Kind::None;
+  log_warning(
+      "slow request: command={}{} duration_ms={} client_id={} client_name={} stage={} node={}",
+      request.command->name,
+      has_vertex ? fmt::format(" vertex={}", request.subject.list.vertex) : "",
+      request.trace.get_total_us() / 1000, request.client->id, quote_argument(request.client->name),
+      trace::get_stage_name(request.trace.get_longest_wait().stage),
+      options_.services ? get_awaited_address(*options_.services, request.trace) : "");
 }
 
 bool Frontend::acquire_log_permit() { return ++recent_log_count_ <= max_log_count_per_check; }

@@ -10,6 +10,7 @@
 #include "runtime/network.h"
 #include "server/frontend/poll_monitor.h"
 #include "server/frontend/request_pool.h"
+#include "server/frontend/request_recorder.h"
 #include "server/frontend/statistics.h"
 
 namespace hivegraph::server {
@@ -20,7 +21,7 @@ struct FrontendOptions {
   // Bounds the small requests and replies. Large ones and the input buffers each get half as much.
   size_t memory_bytes = 32 * mebibyte;
   size_t max_connection_count = 10'000;
-  Duration slow_request_threshold = 250ms;
+  Duration slow_request_threshold = 20ms;
 };
 
 // Which connections a frontend closes. Each phase includes those before it.
@@ -64,7 +65,11 @@ class Frontend {
   // Closes connections between two replies. Every request that was started gets its reply.
   void drain_connections(DrainPhase phase);
 
+  // Omits the connections that are closed and only wait for their requests.
   void visit_sessions(absl::FunctionRef<void(Session&)> visit);
+  // Discards the connection's pending replies. Its started commands still take effect.
+  void close_connection(uint64_t session_id);
+  RequestRecorder& get_recorder() { return recorder_; }
 
   // The remaining calls are for its connections and requests.
 
@@ -83,6 +88,9 @@ class Frontend {
 
   // Releases the claims of `request`, and records its latency.
   void finish_request(Request& request);
+  void record_reply(Request& request, trace::ReplyBatch& batch) {
+    if (const SlowRequest* slow = recorder_.record_reply(request, batch)) log_slow_request(*slow);
+  }
   void record_error(ErrorKind kind) { ++statistics_.error_counts[static_cast<size_t>(kind)]; }
   void record_dropped_connection() { ++statistics_.dropped_connection_count; }
   void record_memory_wait() { ++statistics_.memory_wait_count; }
@@ -94,7 +102,7 @@ class Frontend {
 
  private:
   void add_connection(std::unique_ptr<Stream> stream, AcceptTimes accept);
-  void log_slow_request(const Request& request, Duration latency);
+  void log_slow_request(const SlowRequest& request);
   void run_unblocked_requests();
   void flush_connections();
   void check_connections();
@@ -119,6 +127,7 @@ class Frontend {
   DrainPhase drain_phase_ = DrainPhase::None;
   MonotonicTime drain_deadline_ = MonotonicTime::max();
   std::unique_ptr<Timer> check_timer_;
+  RequestRecorder recorder_{reactor_, commands_, node_state_, options_.slow_request_threshold};
 };
 
 }  // namespace hivegraph::server

@@ -175,12 +175,14 @@ class FrontendTest : public testing::Test {
   CommandTable commands_{test_commands};
   NodeClientState client_state_;
   TestUptimeClock uptime_clock_{server_.get_reactor(0)};
-  Frontend frontend_{
-      server_.get_reactor(0),
-      uptime_clock_,
-      commands_,
-      client_state_,
-      {.initial_role = Role::Write, .memory_bytes = memory_bytes, .max_connection_count = 8}};
+  Frontend frontend_{server_.get_reactor(0),
+                     uptime_clock_,
+                     commands_,
+                     client_state_,
+                     {.initial_role = Role::Write,
+                      .memory_bytes = memory_bytes,
+                      .max_connection_count = 8,
+                      .slow_request_threshold = 250ms}};
   std::unique_ptr<Listener> listener_;
   std::deque<TestClient> clients_;
 };

@@ -43,8 +43,10 @@ void ReplyQueue::finish_reply(StoredReply& reply) {
 void ReplyQueue::collect_replies(RequestPool& pool) {
   size_t released_bytes = arena_.get_size_bytes();
   size_t count = 0;
+  trace::ReplyBatch batch;
   for (; count < requests_.size() && requests_[count]->is_complete(); ++count) {
     prefetch_replies(count);
+    requests_[count]->record_reply(batch);
     StoredReply& reply = requests_[count]->get_reply();
     if (reply.large_bytes) {
       output_bytes_ += reply.large_bytes->size();

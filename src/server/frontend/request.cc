@@ -15,13 +15,13 @@ constexpr size_t max_reused_argument_bytes = 256;
 // With less time, starting a write would turn a certain refusal into an unknown outcome.
 constexpr Duration min_write_timeout = 100ms;
 
-static_assert(sizeof(Request) == 2 * cache_line_size_bytes);
+static_assert(sizeof(Request) <= 4 * cache_line_size_bytes);
 
 }  // namespace
 
 void Request::start_command(Connection& connection, const CommandSpec* command,
                             MonotonicTime start_time, const CommandDeadlines& deadlines) {
-  is_complete_ = is_retried_ = has_vertex_ = has_retained_arguments_ = false;
+  is_complete_ = is_retried_ = is_rejected_ = has_retained_arguments_ = false;
   connection_ = &connection;
   command_ = command;
   start_time_ = start_time;
@@ -30,6 +30,28 @@ void Request::start_command(Connection& connection, const CommandSpec* command,
   reply_ = {};
   reservation_ = connection.get_admission().start_request(command);
   credit_bytes_ = 0;
+  subject_ = {};
+
+  Frontend& frontend = connection.get_frontend();
+  const MonotonicTime now = frontend.get_reactor().get_time();
+  frontend.get_recorder().record_start();
+  get_session().usage.last_command = command;
+  get_session().usage.last_command_time = now;
+  trace_ = trace::Trace(now);
+}
+
+void Request::start_trace(Duration socket_wait) {
+  trace_ = trace::Trace(start_time_ - socket_wait);
+  trace_.add_wait({NodeId{}, trace::Timestamp(start_time_).get_us_since(trace_.get_end_time()),
+                   trace::Stage::Socket});
+}
+
+void Request::record_reply(trace::ReplyBatch& batch) {
+  connection_->get_frontend().record_reply(*this, batch);
+}
+
+MonotonicTime Request::get_time() const {
+  return connection_->get_frontend().get_reactor().get_time();
 }
 
 Services& Request::get_services() const { return connection_->get_frontend().get_services(); }
@@ -93,6 +115,7 @@ bool Request::consume_credit(size_t size_bytes) {
 // The handler runs later even if memory is free, because the caller is a lower layer.
 void Request::raise_credit(size_t size_bytes) {
   connection_->get_frontend().record_credit_retry();
+  trace_.append_response(get_time());
   size_bytes = std::max<size_t>(size_bytes, get_session().expected_credit_bytes);
   credit_bytes_ = std::min<size_t>(std::bit_ceil(size_bytes), max_credit_bytes_);
   AdmissionController& admission = connection_->get_admission();
@@ -111,6 +134,7 @@ bool Request::acquire_claims(std::initializer_list<Claim> claims) {
 
 void Request::resume_with_claims() {
   connection_->get_admission().adjust_dependent_count(-1);
+  get_session().usage.blocker.end_stage(trace_, trace::Stage::Ordering, get_time());
   run_handler();
 }
 
@@ -150,6 +174,7 @@ MonotonicTime Request::update_deadline() {
 }
 
 void Request::run_handler() {
+  get_session().usage.blocker.end_stage(trace_, trace::Stage::Admission, get_time());
   if (command_->is_refusable() || command_->is_write()) {
     Frontend& frontend = connection_->get_frontend();
     const MonotonicTime now = frontend.get_reactor().get_time();
@@ -183,6 +208,7 @@ void Request::complete_with_status(const absl::Status& status) {
 
 void Request::fail(ErrorKind kind, std::string_view message) {
   connection_->get_frontend().record_error(kind);
+  is_rejected_ = is_rejection(kind);
   complete([&](ReplyWriter& writer) {
     writer.write_error(fmt::format("{} {}", error_prefixes[static_cast<size_t>(kind)], message));
   });

@@ -11,12 +11,38 @@
 #include "server/frontend/conflict_table.h"
 #include "server/frontend/input_buffer.h"
 #include "server/frontend/reply_arena.h"
+#include "server/frontend/top_report.h"
 #include "server/protocol/reply_writer.h"
+#include "trace/pipeline.h"
+#include "trace/recent_sum.h"
 
 namespace hivegraph::server {
 
 class Connection;
 struct Services;
+
+// What the front end records about a connection.
+struct SessionUsage {
+  trace::Blocker blocker;
+  const CommandSpec* last_command = nullptr;
+  MonotonicTime last_command_time;
+  trace::RecentSum cost;
+  uint64_t unreported_cost = 0;  // Not yet added to that of the connection's group.
+  // Null until it is needed, and after a command that can have changed it.
+  std::shared_ptr<const ClientIdentity> identity;
+  size_t group_hash = 0;  // Of `identity`.
+  MonotonicTime accept_time;
+  std::string address;
+};
+
+// The list or the edge that a command names.
+struct Subject {
+  enum class Kind : uint8_t { None, List, ReadEdge, WrittenEdge };
+
+  Kind kind = Kind::None;
+  graph::ListId list;  // For an edge, the OUT list of its source.
+  graph::VertexId target{};
+};
 
 // The state of a connection that commands read and change.
 struct Session {
@@ -29,6 +55,7 @@ struct Session {
   uint32_t expected_credit_bytes = 0;
   std::string name;
   std::string user_name;  // Empty until it authenticates.
+  SessionUsage usage;
 };
 
 // A reply that awaits those of earlier requests. Only a ReplyQueue changes it.
@@ -52,13 +79,15 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   kv::WriteDeadline get_write_deadline(MonotonicTime client_deadline = MonotonicTime::max()) const {
     return {client_deadline, rpc::Uptime(deadline_)};
   }
-  // The source or the list's vertex, which also names the request in the slow-request log.
-  uint64_t get_vertex() const { return vertex_; }
-  bool has_vertex() const { return has_vertex_; }
-  void set_vertex(uint64_t vertex) {
-    vertex_ = vertex;
-    has_vertex_ = true;
+  // It names the request in SLOWLOG, and bears its cost in `status --top`.
+  const Subject& get_subject() const { return subject_; }
+  void set_subject(const graph::ListId& list) { subject_ = {Subject::Kind::List, list}; }
+  void set_subject(const graph::EdgeId& edge) {
+    subject_ = {command_->is_write() ? Subject::Kind::WrittenEdge : Subject::Kind::ReadEdge,
+                edge.get_forward_list(), edge.target};
   }
+  // The source or the list's vertex.
+  uint64_t get_vertex() const { return format_as(subject_.list.vertex); }
 
   // Declares the cost of the request as a reply size, which delays later commands if it is large.
   void reserve_window(size_t size_bytes);
@@ -125,6 +154,7 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   const CommandSpec* get_command() const { return command_; }
   MonotonicTime get_start_time() const { return start_time_; }
   bool is_complete() const { return is_complete_; }
+  bool is_rejected() const { return is_rejected_; }  // See is_rejection().
   Reservation& get_reservation() { return reservation_; }
   StoredReply& get_reply() { return reply_; }
   // The memory for which the request waits, or zero.
@@ -133,6 +163,11 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // Returns the deadline, which the connection's DeadlineClock can extend for a read.
   MonotonicTime update_deadline();
   void resume_with_claims();
+  // For a command from the input, which waited in the socket before its start time.
+  void start_trace(Duration socket_wait);
+  trace::Trace& get_trace() { return trace_; }
+  // Call it when the reply leaves, in the order of the connection's requests.
+  void record_reply(trace::ReplyBatch& batch);
   void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
 
  private:
@@ -141,19 +176,19 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
     std::vector<std::string_view> views;
   };
 
+  MonotonicTime get_time() const;
   Arguments get_arguments() const;  // Without the command's name.
   void raise_credit(size_t size_bytes);
   ReplyWriter start_reply();
   void finish_reply();
 
-  // Ordered so that a request takes two cache lines.
+  // Ordered so that a request wastes no space.
   bool is_complete_ = false;
   bool is_retried_ = false;
-  bool has_vertex_ = false;
+  bool is_rejected_ = false;
   bool has_retained_arguments_ = false;
   Connection* connection_ = nullptr;
   const CommandSpec* command_ = nullptr;
-  uint64_t vertex_ = 0;
   MonotonicTime start_time_;
   Duration deadline_{};  // An uptime for a write, and otherwise a monotonic time.
   StoredReply reply_;
@@ -162,6 +197,8 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   uint32_t credit_bytes_ = 0;
   uint32_t max_credit_bytes_ = 0;
   std::unique_ptr<RetainedArguments> retained_arguments_;  // Kept for reuse if it is small.
+  Subject subject_;
+  trace::Trace trace_;
 };
 
 }  // namespace hivegraph::server

@@ -1,43 +1,22 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
-#include <bit>
 #include <cstdint>
-#include <numeric>
 #include <vector>
 
 #include "base/types.h"
 #include "server/protocol/reply_writer.h"
+#include "trace/profile.h"
 
 namespace hivegraph::server {
 
-// Each bucket's upper bound is twice that of the previous one. The last bucket has none.
-struct LatencyHistogram {
-  static constexpr Duration first_bound = 125us;
-  static constexpr size_t bucket_count = 17;
+using trace::LatencyHistogram;
 
-  std::array<uint64_t, bucket_count> counts{};
-  double sum_seconds = 0;
-
-  static double get_bound_seconds(size_t bucket_index) {
-    return std::chrono::duration<double>(first_bound * (1 << bucket_index)).count();
-  }
-
-  void record_latency(Duration latency) {
-    const size_t index = std::bit_width(static_cast<uint64_t>(latency / first_bound));
-    ++counts[std::min(index, bucket_count - 1)];
-    sum_seconds += static_cast<double>(latency.count()) * 1e-9;
-  }
-
-  uint64_t get_total_count() const { return std::reduce(counts.begin(), counts.end()); }
-
-  LatencyHistogram& operator+=(const LatencyHistogram& other) {
-    std::ranges::transform(counts, other.counts, counts.begin(), std::plus());
-    sum_seconds += other.sum_seconds;
-    return *this;
-  }
-};
+// Whether the cause of an error is the command or its user, and not the cluster's condition.
+constexpr bool is_rejection(ErrorKind kind) {
+  using enum ErrorKind;
+  return kind != Unavailable && kind != Overloaded && kind != Full && kind != Indeterminate;
+}
 
 // The client traffic of one reactor.
 struct FrontendStatistics {

@@ -40,6 +40,31 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"requests_per_second", node.requests_per_second}};
 }
 
+// The sentences that both `status` and the dashboard show.
+std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
+  std::vector<std::string> warnings;
+  for (const cluster::NodeStatus& node : status.nodes) {
+    const auto warn_if = [&](bool condition, std::string_view predicate) {
+      if (condition)
+        warnings.push_back(fmt::format("Node {} {}", node.record.client_address, predicate));
+    };
+    warn_if(node.is_starting, "is starting");
+    warn_if(node.is_stopping, "is stopping");
+    warn_if(node.record.is_disk_full, "is short of disk space; its shards refuse new data");
+    warn_if(node.slowness != cluster::Slowness::None,
+            fmt::format("is slow ({}); other nodes lead its shards", format_as(node.slowness)));
+    warn_if(node.has_replaced_missing_store,
+            "started without its earlier store; check that its disk is mounted");
+    warn_if(node.superseded_history_count > 0,
+            fmt::format("keeps {} superseded histories, whose acknowledged writes the cluster may "
+                        "lack; see superseded/ in its data directory",
+                        node.superseded_history_count));
+    warn_if(node.damaged_replica_count > 0,
+            fmt::format("has {} damaged replicas", node.damaged_replica_count));
+  }
+  return warnings;
+}
+
 Json describe_range(const kv::ShardDescriptor& shard) {
   return {{"id", format_as(shard.id)},
           {"start", absl::BytesToHexString(shard.range.start)},
@@ -98,6 +123,7 @@ Json describe_cluster(const cluster::ClusterStatus& status) {
           {"unavailable_shard_count", status.unavailable_shard_count},
           {"under_replicated_shard_count", status.under_replicated_shard_count},
           {"unavailable_shards", describe_unavailable_shards(status)},
+          {"warnings", list_warnings(status)},
           {"nodes", transform_to_array(status.nodes, describe_node)}};
 }
 

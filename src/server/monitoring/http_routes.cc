@@ -26,22 +26,24 @@ HttpResponse make_json_response(const Json& value) {
   return {.body = serialize_json(value), .content_type = "application/json"};
 }
 
-Task<absl::StatusOr<Role>> authenticate_request(Services& services, std::string authorization) {
-  if (!services.authenticator.is_enabled()) co_return Role::Read;
+Task<absl::StatusOr<Viewer>> authenticate_request(Services& services, std::string authorization) {
+  if (!services.authenticator.is_enabled()) co_return Viewer{Role::Admin};
   using StringPair = std::pair<std::string, std::string>;
   const StringPair header = absl::StrSplit(authorization, absl::MaxSplits(' ', 1));
   std::string decoded;
   if (!matches_keyword(header.first, "BASIC") || !absl::Base64Unescape(header.second, &decoded)) {
-    co_return Role::None;
+    co_return Viewer{};
   }
   const StringPair credentials = absl::StrSplit(decoded, absl::MaxSplits(':', 1));
-  co_return co_await await_callback<absl::StatusOr<Role>>([&](auto on_done) {
+  const auto role = co_await await_callback<absl::StatusOr<Role>>([&](auto on_done) {
     services.authenticator.authenticate_user(credentials.first, credentials.second,
                                              services.reactor, std::move(on_done));
   });
+  if (!role.ok()) co_return role.status();
+  co_return Viewer{*role, credentials.first};
 }
 
-Task<HttpResponse> get_overview(Services& services) {
+Task<HttpResponse> get_overview(Services& services, Viewer viewer) {
   const auto status = co_await format_cluster_status(services, describe_cluster);
   if (!status.ok()) co_return make_error_response(status.status());
   Json overview = Json::parse(*status);
@@ -49,9 +51,10 @@ Task<HttpResponse> get_overview(Services& services) {
   const std::vector<NodeTraffic> traffic = co_await fetch_cluster_traffic(services);
   overview["types"] = services.get_view().names;
   overview["hot_lists"] = describe_hot_lists(services.get_view(), merge_hot_lists(traffic));
-  overview["first_latency_bound_ms"] = LatencyHistogram::get_bound_seconds(0) * 1000;
-  overview["last_latency_bound_ms"] =
-      LatencyHistogram::get_bound_seconds(LatencyHistogram::bucket_count - 2) * 1000;
+  overview["top"] = describe_cluster_top(services.get_view(), traffic, viewer);
+  for (size_t index = 0; index + 1 < LatencyHistogram::bucket_count; ++index) {
+    overview["latency_bounds_ms"].push_back(LatencyHistogram::get_bound(index) / 1.0ms);
+  }
   overview["traffic"] = Json::object();
   for (const NodeTraffic& node : traffic) {
     overview["traffic"][std::to_string(format_as(node.node))] = {
@@ -59,6 +62,7 @@ Task<HttpResponse> get_overview(Services& services) {
         {"writes", node.write_latency_counts},
         {"uptime_ms", node.uptime / 1ms},
         {"failure_count", node.failure_count},
+        {"rejection_count", node.rejection_count},
         {"remaining_capacity_percent", node.remaining_capacity_percent},
         {"resident_memory_bytes", node.resident_memory_bytes}};
   }
@@ -99,16 +103,18 @@ Task<HttpResponse> route_http_request(Services& services, ReadinessProbe& readin
     co_return status.ok() ? HttpResponse{200, "ok\n"} : make_error_response(status);
   }
 
-  const absl::StatusOr<Role> role = co_await authenticate_request(services, request.authorization);
-  if (!role.ok()) co_return make_error_response(role.status());
-  if (*role == Role::None) co_return {401, "authentication required\n"};
+  const auto viewer = co_await authenticate_request(services, request.authorization);
+  if (!viewer.ok()) co_return make_error_response(viewer.status());
+  if (viewer->role == Role::None) co_return {401, "authentication required\n"};
 
   if (path == "/") co_return {200, std::string(dashboard_page), "text/html; charset=utf-8"};
   if (path == "/metrics") {
     const NodeSample sample = co_await services.monitor->sample_node(services);
-    co_return {200, format_prometheus_metrics(sample), "text/plain; version=0.0.4; charset=utf-8"};
+    const NodeProfile profile = co_await services.monitor->measure_profile(services);
+    co_return {200, format_prometheus_metrics(sample, profile),
+               "text/plain; version=0.0.4; charset=utf-8"};
   }
-  if (path == "/api/overview") co_return co_await get_overview(services);
+  if (path == "/api/overview") co_return co_await get_overview(services, *viewer);
   if (path.starts_with(locate_path_prefix)) {
     co_return co_await get_sub_partitions(services, path.substr(locate_path_prefix.size()));
   }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <nlohmann/json.hpp>
+
 #include "server/commands/commands.h"
 
 namespace hivegraph::server {
@@ -124,23 +126,64 @@ std::string format_scalar(std::string_view name, auto value, std::string_view he
          fmt::format("{} {}\n", name, value);
 }
 
+double to_seconds(Duration duration) { return static_cast<double>(duration.count()) / 1e9; }
+
+// `label` has the form name="value".
+std::string format_histogram(std::string_view name, std::string_view label,
+                             const LatencyHistogram& histogram) {
+  std::string text;
+  uint64_t count = 0;
+  for (size_t index = 0; index < histogram.counts.size(); ++index) {
+    count += histogram.counts[index];
+    const std::string bound = index + 1 == histogram.counts.size()
+                                  ? "+Inf"
+                                  : fmt::to_string(to_seconds(LatencyHistogram::get_bound(index)));
+    text += fmt::format("{}_bucket{{{},le=\"{}\"}} {}\n", name, label, bound, count);
+  }
+  return text + fmt::format("{0}_sum{{{1}}} {2}\n{0}_count{{{1}}} {3}\n", name, label,
+                            histogram.sum_seconds, count);
+}
+
 std::string format_latencies(const NodeSample& sample) {
   constexpr std::string_view name = "hivegraph_command_duration_seconds";
   std::string text = format_header(name, "histogram", "Time from reading a command to its result.");
   for (const CommandSpec& command : get_command_table().get_commands()) {
     const LatencyHistogram histogram = sum_latencies(sample, command);
     if (!command.is_refusable() && histogram.get_total_count() == 0) continue;
-    uint64_t count = 0;
-    for (size_t index = 0; index < histogram.counts.size(); ++index) {
-      count += histogram.counts[index];
-      const std::string bound = index + 1 == histogram.counts.size()
-                                    ? "+Inf"
-                                    : fmt::to_string(LatencyHistogram::get_bound_seconds(index));
-      text += fmt::format("{}_bucket{{command=\"{}\",le=\"{}\"}} {}\n", name, command.name, bound,
-                          count);
-    }
-    text += fmt::format("{0}_sum{{command=\"{1}\"}} {2}\n{0}_count{{command=\"{1}\"}} {3}\n", name,
-                        command.name, histogram.sum_seconds, count);
+    text += format_histogram(name, fmt::format("command=\"{}\"", command.name), histogram);
+  }
+  return text;
+}
+
+std::string format_request_durations(const NodeSample& sample) {
+  constexpr std::string_view name = "hivegraph_request_duration_seconds";
+  LatencyHistogram reads;
+  LatencyHistogram writes;
+  for (const ReactorSample& reactor : sample.reactors) {
+    reads += reactor.read_durations;
+    writes += reactor.write_durations;
+  }
+  return format_header(name, "histogram", "Time of a data command from the socket to its reply.") +
+         format_histogram(name, "kind=\"read\"", reads) +
+         format_histogram(name, "kind=\"write\"", writes);
+}
+
+std::string format_stage_durations(const trace::StageProfile& profile) {
+  constexpr std::string_view name = "hivegraph_stage_duration_seconds";
+  std::string text = format_header(name, "histogram", "Time of sampled requests in each stage.");
+  for (size_t index = 0; index < trace::stage_count; ++index) {
+    text += format_histogram(name, fmt::format("stage=\"{}\"", trace::stage_names[index]),
+                             profile.get_histogram(static_cast<trace::Stage>(index)));
+  }
+  return text;
+}
+
+std::string format_reactor_states(const ReactorMeter::StateDurations& durations) {
+  constexpr std::string_view name = "hivegraph_reactor_seconds_total";
+  std::string text = format_header(name, "counter", "Elapsed time of the reactors in each state.");
+  for (size_t index = 0; index < reactor_state_names.size(); ++index) {
+    text += fmt::format("{}{{state=\"{}\"}} {}\n", name, reactor_state_names[index],
+                        to_seconds(durations[index]));
   }
   return text;
 }
@@ -160,8 +203,10 @@ std::string format_error_counts(const NodeSample& sample) {
 
 }  // namespace
 
-std::string format_prometheus_metrics(const NodeSample& sample) {
-  std::string text = format_latencies(sample) + format_error_counts(sample);
+std::string format_prometheus_metrics(const NodeSample& sample, const NodeProfile& profile) {
+  std::string text = format_latencies(sample) + format_request_durations(sample) +
+                     format_stage_durations(profile.stages) +
+                     format_reactor_states(profile.state_durations) + format_error_counts(sample);
   for (const Metric& metric : list_node_metrics(sample)) {
     text += format_scalar(fmt::format("hivegraph_{}", metric.name), metric.value, metric.help);
   }
@@ -171,6 +216,26 @@ std::string format_prometheus_metrics(const NodeSample& sample) {
   text +=
       format_scalar("process_resident_memory_bytes", process.resident_bytes, "Resident memory.");
   return text;
+}
+
+Json describe_profile(const NodeProfile& profile) {
+  Json description{{"unix_seconds", to_seconds(profile.time.time_since_epoch())},
+                   {"stages", trace::stage_names}};
+  for (const bool is_write : {false, true}) {
+    const trace::StageProfile::Bands& bands = profile.stages.get_bands(is_write);
+    Json& output = description[is_write ? "writes" : "reads"] = Json::array();
+    for (size_t index = 0; index < bands.size(); ++index) {
+      const auto& [count, sums_us] = bands[index];
+      if (count != 0) output.push_back({{"band", index}, {"count", count}, {"stage_us", sums_us}});
+    }
+  }
+  for (size_t index = 0; index < reactor_state_names.size(); ++index) {
+    description["reactor_seconds"][std::string(reactor_state_names[index])] =
+        to_seconds(profile.state_durations[index]);
+  }
+  description["reactor_cpu_seconds"] = to_seconds(profile.reactor_cpu_time);
+  description["process_cpu_seconds"] = to_seconds(profile.process_cpu_time);
+  return description;
 }
 
 std::string format_info(const NodeSample& sample) {

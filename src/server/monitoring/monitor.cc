@@ -7,7 +7,7 @@
 
 #include "base/codec.h"
 #include "runtime/core_scheduler.h"
-#include "server/commands/commands.h"
+#include "runtime/thread_scheduling.h"
 #include "server/frontend/frontend.h"
 
 namespace hivegraph::server {
@@ -24,7 +24,7 @@ bool is_decommissioned(const Services& services) {
   return record && record->state == cluster::NodeState::Removed && !record->is_replaced;
 }
 
-Task<ReactorSample> sample_reactor(Services& services, const Frontend& frontend) {
+Task<ReactorSample> sample_reactor(Services& services, Frontend& frontend) {
   kv::Store& store = services.node.get_store(services.reactor.get_index());
   ReactorSample sample{frontend.get_statistics(), store.get_statistics(),
                        services.graph.get_statistics(),
@@ -32,6 +32,8 @@ Task<ReactorSample> sample_reactor(Services& services, const Frontend& frontend)
   std::ranges::copy(services.graph.get_write_hot_lists(max_hot_list_count),
                     std::back_inserter(sample.hot_lists));
   sample.utilization = services.reactor.get_scheduler().get_utilization();
+  sample.read_durations = frontend.get_recorder().get_durations(/*is_write=*/false);
+  sample.write_durations = frontend.get_recorder().get_durations(/*is_write=*/true);
   co_await store.visit_replicas([&](const kv::ShardStatus& replica) {
     sample.leaderless_replica_count += replica.route.leader == NodeId{};
     sample.degraded_shard_count += !replica.lagging_nodes.empty();
@@ -43,16 +45,13 @@ NodeTraffic summarize_traffic(const NodeSample& sample) {
   NodeTraffic traffic{.node = sample.node, .resident_memory_bytes = sample.process.resident_bytes};
   LatencyHistogram reads;
   LatencyHistogram writes;
-  const CommandTable& table = get_command_table();
   for (const ReactorSample& reactor : sample.reactors) {
-    for (const CommandSpec& command : table.get_commands()) {
-      if (!command.is_refusable()) continue;
-      (command.is_write() ? writes : reads) +=
-          reactor.frontend.command_latencies[table.get_index(command)];
-    }
-    using enum ErrorKind;
-    for (const ErrorKind kind : {Unavailable, Overloaded, Full, Indeterminate}) {
-      traffic.failure_count += reactor.frontend.error_counts[static_cast<size_t>(kind)];
+    reads += reactor.read_durations;
+    writes += reactor.write_durations;
+    for (size_t index = 0; index < error_prefixes.size(); ++index) {
+      (is_rejection(static_cast<ErrorKind>(index)) ? traffic.rejection_count
+                                                   : traffic.failure_count) +=
+          reactor.frontend.error_counts[index];
     }
     std::ranges::copy(reactor.hot_lists, std::back_inserter(traffic.hot_lists));
   }
@@ -102,16 +101,50 @@ Monitor::Monitor(Runtime& runtime, const storage::RocksDbEngine& engine, std::st
       memory_limit_bytes_(memory_limit_bytes),
       start_time_(runtime.get_reactor(0).get_time()) {}
 
-void Monitor::add_reactor(Services& services, const Frontend& frontend) {
+void Monitor::add_reactor(Services& services, Frontend& frontend) {
   reactors_.emplace_back(&services, &frontend);
   const auto send_traffic = [this, &services](rpc::Address, std::string_view,
                                               rpc::CallResponder respond) {
-    spawn_task(sample_node(services), [respond = std::move(respond)](NodeSample sample) mutable {
-      respond(encode(summarize_traffic(sample)));
-    });
+    spawn_task(measure_traffic(services),
+               [respond = std::move(respond)](const NodeTraffic& traffic) mutable {
+                 respond(encode(traffic));
+               });
   };
   services.node.get_endpoint(services.reactor.get_index())
       .set_call_handler(get_traffic_call, send_traffic);
+}
+
+Task<> Monitor::visit_frontends(Services& services, std::function<void(Frontend&)> visit) {
+  for (const auto& [reactor_services, frontend] : reactors_) {
+    co_await switch_to(reactor_services->reactor);
+    visit(*frontend);
+  }
+  co_await switch_to(services.reactor);
+}
+
+Task<NodeProfile> Monitor::measure_profile(Services& services) {
+  NodeProfile profile;
+  co_await visit_frontends(services, [&profile](Frontend& frontend) {
+    profile.stages += frontend.get_recorder().get_profile();
+    for (size_t index = 0; index < reactor_state_names.size(); ++index) {
+      profile.state_durations[index] += reactor_meter.get_durations()[index];
+    }
+    profile.reactor_cpu_time += frontend.get_reactor().read_thread_cpu_time();
+  });
+  profile.process_cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID);
+  profile.time = services.reactor.get_wall_time();
+  co_return profile;
+}
+
+Task<NodeTraffic> Monitor::measure_traffic(Services& services) {
+  NodeTraffic traffic = summarize_traffic(co_await sample_node(services));
+  std::vector<TopReport> reports;
+  co_await visit_frontends(services, [&](Frontend& frontend) {
+    reports.push_back(frontend.get_recorder().create_top_report(traffic.node));
+  });
+  traffic.top = co_await run_job(executor_, services.reactor,
+                                 [&reports] { return merge_top_reports(reports); });
+  co_return traffic;
 }
 
 Task<NodeSample> Monitor::sample_node(Services& services) {
@@ -153,6 +186,26 @@ Task<absl::StatusOr<std::string>> format_cluster_status(Services& services,
 Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services) {
   co_return co_await await_callback<std::vector<NodeTraffic>>(
       [&](auto on_done) { call_every_node(services, std::move(on_done)); });
+}
+
+Json describe_cluster_top(const cluster::ClusterView& view, std::span<const NodeTraffic> nodes,
+                          const Viewer& viewer) {
+  std::vector<TopReport> reports;
+  std::ranges::transform(nodes, std::back_inserter(reports), &NodeTraffic::top);
+  Json top = describe_top(view, merge_top_reports(reports), viewer);
+  top["silent_nodes"] = Json::array();
+  for (const cluster::NodeRecord& node : view.nodes) {
+    if (node.state != cluster::NodeState::Removed &&
+        std::ranges::find(nodes, node.id, &NodeTraffic::node) == nodes.end()) {
+      top["silent_nodes"].push_back(node.client_address);
+    }
+  }
+  return top;
+}
+
+std::string get_awaited_address(const Services& services, const trace::Trace& trace) {
+  const NodeId node = trace.get_longest_wait().node;
+  return get_client_address(services.get_view(), node == NodeId{} ? services.node.get_id() : node);
 }
 
 std::vector<graph::HotList> merge_hot_lists(std::span<const NodeTraffic> nodes) {

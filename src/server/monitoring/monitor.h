@@ -2,12 +2,14 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <vector>
 
 #include "runtime/task.h"
 #include "server/frontend/statistics.h"
 #include "server/host.h"
 #include "server/monitoring/cluster_json.h"
+#include "server/monitoring/top.h"
 #include "server/services.h"
 #include "storage/rocksdb_engine.h"
 
@@ -23,6 +25,8 @@ struct ReactorSample {
   size_t leaderless_replica_count = 0;
   size_t degraded_shard_count = 0;  // Led here, with a member that is down or far behind.
   double utilization = 0;
+  LatencyHistogram read_durations;  // From the socket to the reply.
+  LatencyHistogram write_durations;
 };
 
 struct NodeSample {
@@ -45,6 +49,15 @@ struct NodeSample {
   uint64_t get_remaining_capacity_percent() const;
 };
 
+// Where the time of a node's requests and reactors has gone since it started.
+struct NodeProfile {
+  trace::StageProfile stages;
+  ReactorMeter::StateDurations state_durations{};
+  Duration reactor_cpu_time{};
+  Duration process_cpu_time{};
+  WallTime time;
+};
+
 // The data commands that one node has answered since it started.
 struct NodeTraffic {
   NodeId node{};
@@ -55,6 +68,8 @@ struct NodeTraffic {
   std::vector<graph::HotList> hot_lists;
   uint64_t remaining_capacity_percent = 0;
   Duration uptime{};
+  uint64_t rejection_count = 0;  // The other error replies, whose cause is the command or its user.
+  TopReport top;
 };
 
 // One for each node. It is set up before the runtime runs, and then usable on every reactor.
@@ -64,15 +79,20 @@ class Monitor {
           size_t memory_limit_bytes);
 
   // Also answers the other nodes' requests for this node's traffic on that reactor.
-  void add_reactor(Services& services, const Frontend& frontend);
+  void add_reactor(Services& services, Frontend& frontend);
 
   // `services` must be those of the calling reactor.
   Task<NodeSample> sample_node(Services& services);
+  Task<NodeProfile> measure_profile(Services& services);
+  // Calls `visit` on each reactor in turn.
+  Task<> visit_frontends(Services& services, std::function<void(Frontend&)> visit);
 
   void set_certificate_expiry_time(WallTime time) { certificate_expiry_time_ = time; }
   void record_reload_failure() { ++reload_failure_count_; }
 
  private:
+  Task<NodeTraffic> measure_traffic(Services& services);
+
   Executor& executor_;
   const storage::RocksDbEngine& engine_;
   const std::string data_directory_;
@@ -80,7 +100,7 @@ class Monitor {
   const MonotonicTime start_time_;
   std::atomic<WallTime> certificate_expiry_time_;
   std::atomic<uint64_t> reload_failure_count_ = 0;
-  std::vector<std::pair<Services*, const Frontend*>> reactors_;
+  std::vector<std::pair<Services*, Frontend*>> reactors_;
 };
 
 using StatusFormatter = Json (*)(const cluster::ClusterStatus& status);
@@ -89,6 +109,13 @@ Task<absl::StatusOr<std::string>> format_cluster_status(Services& services, Stat
 
 // Returns the traffic of each node that answers within a second.
 Task<std::vector<NodeTraffic>> fetch_cluster_traffic(Services& services);
+
+// The JSON of `status --top`, which also names the nodes that did not answer.
+Json describe_cluster_top(const cluster::ClusterView& view, std::span<const NodeTraffic> nodes,
+                          const Viewer& viewer);
+
+// Returns the client address of the node at which a request of this node has waited longest.
+std::string get_awaited_address(const Services& services, const trace::Trace& trace);
 
 // Adds up the rates of each list, and returns the hottest lists first. Omits the rates that are too
 // low for sampling to measure.

@@ -1,0 +1,184 @@
+#include "server/frontend/request_recorder.h"
+
+#include <absl/hash/hash.h>
+
+namespace hivegraph::server {
+namespace {
+
+// A list whose cost has fewer samples may have been read only once or twice.
+constexpr uint64_t min_list_sample_count = 3;
+
+const std::shared_ptr<const ClientIdentity>& get_identity(Session& session) {
+  SessionUsage& usage = session.usage;
+  if (!usage.identity) {
+    usage.identity = std::make_shared<const ClientIdentity>(session.id, usage.address, session.name,
+                                                            session.user_name);
+    usage.group_hash = absl::HashOf(usage.identity->get_group());
+  }
+  return usage.identity;
+}
+
+}  // namespace
+
+RequestRecorder::RequestRecorder(Reactor& reactor, const CommandTable& commands,
+                                 NodeClientState& node_state, Duration slow_threshold)
+    : reactor_(reactor),
+      commands_(commands),
+      node_state_(node_state),
+      slow_threshold_(slow_threshold),
+      start_time_(reactor.get_time()),
+      command_costs_(commands.get_commands().size()),
+      tick_timer_(reactor.create_timer([this] {
+        is_ticking_ = started_count_ != std::exchange(finished_count_at_tick_, finished_count_);
+        if (is_ticking_) schedule_tick();
+      })) {}
+
+// A reactor that sleeps notices its own stall only by a late timer. Without one, it would blame the
+// nodes whose replies waited in its sockets.
+void RequestRecorder::schedule_tick() {
+  tick_timer_->schedule_after(ReactorMeter::min_stall_duration);
+}
+
+void RequestRecorder::record_result(Request& request, uint32_t cost) {
+  ++finished_count_;
+  const MonotonicTime now = reactor_.get_time();
+  Session& session = request.get_session();
+  const CommandSpec* command = request.get_command();
+  request.get_trace().append_response(now);
+  session.usage.blocker.record_request(request.get_trace());
+  if (command == nullptr || !command->is_refusable()) {
+    session.usage.identity = nullptr;  // The command can have changed the name or the user.
+    return;
+  }
+  CommandEntry& entry = command_costs_[commands_.get_index(*command)];
+  entry.cost.add_value(cost, now);
+  entry.request_count.add_value(1, now);
+  record_client_cost(session, *command, cost);
+  record_list_cost(request.get_subject(), cost);
+}
+
+void RequestRecorder::record_client_cost(Session& session, const CommandSpec& command,
+                                         uint32_t cost) {
+  const MonotonicTime now = reactor_.get_time();
+  SessionUsage& usage = session.usage;
+  usage.cost.add_value(cost, now);
+  usage.unreported_cost += cost;
+  // A connection's first commands are reported at once, because it may send no others.
+  if (usage.unreported_cost < cost_quantum && usage.cost.get_sum(now) > cost_quantum) return;
+  const auto& identity = get_identity(session);
+  ClientEntry& entry = client_costs_.get_entry(usage.group_hash, now);
+  entry.weight.add_value(std::exchange(usage.unreported_cost, 0), now);
+  entry.connection = identity;
+  entry.command = &command;
+}
+
+// Samples in proportion to the cost.
+void RequestRecorder::record_list_cost(const Subject& subject, uint32_t cost) {
+  if (subject.kind == Subject::Kind::None) return;
+  if (cost < cost_quantum) {
+    if ((cost_until_sample_ -= cost) > 0) return;
+    cost_until_sample_ +=
+        static_cast<int64_t>((cost_quantum / 2) + (random_() % (cost_quantum + 1)));
+    cost = cost_quantum;
+  }
+  const MonotonicTime now = reactor_.get_time();
+  list_costs_.get_entry(subject.list, now).weight.add_value(cost, now);
+  if (subject.kind == Subject::Kind::WrittenEdge) {
+    const graph::ListId reverse{subject.list.type, graph::Direction::In, subject.target};
+    list_costs_.get_entry(reverse, now).weight.add_value(cost, now);
+  }
+}
+
+const SlowRequest* RequestRecorder::record_reply(Request& request, trace::ReplyBatch& batch) {
+  trace::Trace& trace = request.get_trace();
+  batch.add_request(trace);
+  const CommandSpec* command = request.get_command();
+  if (command == nullptr || !command->is_refusable() || request.is_rejected()) return nullptr;
+  const MonotonicTime now = reactor_.get_time();
+  const Duration duration =
+      (trace.get_total_us() + trace::Timestamp(now).get_us_since(trace.get_end_time())) * 1us;
+  durations_[command->is_write() ? 1 : 0].record_latency(duration);
+  // A bulk command yields to the others, so its duration is no fault.
+  if (command->kind != CommandKind::Keyed) return nullptr;
+  const bool is_slow = duration >= slow_threshold_;
+  const bool is_sampled = --requests_until_sample_ == 0;
+  if (!is_slow && !is_sampled) [[likely]]
+    return nullptr;
+  batch.finish_trace(trace, now);
+  if (is_sampled) {
+    // A fixed interval could coincide with a period of the traffic.
+    requests_until_sample_ = 1 + (random_() % (2 * sampling_period - 1));
+    profile_.record_trace(trace, command->is_write());
+  }
+  record_wait(request, is_slow);
+  return is_slow ? &record_slow_request(request) : nullptr;
+}
+
+void RequestRecorder::record_wait(Request& request, bool is_slow) {
+  const MonotonicTime now = reactor_.get_time();
+  const trace::Wait& wait = request.get_trace().get_longest_wait();
+  Session& session = request.get_session();
+  const auto& identity = get_identity(session);
+  WaitEntry& entry =
+      waits_.get_entry({wait.node, wait.stage, commands_.get_index(*request.get_command()),
+                        session.usage.group_hash},
+                       now);
+  entry.weight.add_value(uint64_t{wait.duration_us} * (is_slow ? 1 : sampling_period), now);
+  if (is_slow) entry.slow_request_count.add_value(1, now);
+  if (!entry.client) entry.client = identity;
+}
+
+const SlowRequest& RequestRecorder::record_slow_request(Request& request) {
+  if (next_slow_index_ == slow_requests_.size()) slow_requests_.emplace_back();
+  SlowRequest& entry = slow_requests_[next_slow_index_];
+  next_slow_index_ = (next_slow_index_ + 1) % max_slow_request_count;
+  entry = {.id = node_state_.slow_request_count++,
+           .end_time = reactor_.get_wall_time(),
+           .command = request.get_command(),
+           .subject = request.get_subject(),
+           .client = get_identity(request.get_session()),
+           .trace = request.get_trace()};
+  return entry;
+}
+
+void RequestRecorder::clear_slow_requests() {
+  slow_requests_.clear();
+  next_slow_index_ = 0;
+}
+
+double RequestRecorder::compute_rate(uint64_t sum) const {
+  const MonotonicTime now = reactor_.get_time();
+  const std::chrono::duration<double> duration =
+      std::clamp<Duration>(now - start_time_, 1s, trace::RecentSum::get_covered_duration(now));
+  return static_cast<double>(sum) / duration.count();
+}
+
+TopReport RequestRecorder::create_top_report(NodeId local_node) const {
+  const MonotonicTime now = reactor_.get_time();
+  const auto get_rate = [&](const trace::RecentSum& sum) { return compute_rate(sum.get_sum(now)); };
+  TopReport report;
+  for (const CommandSpec& command : commands_.get_commands()) {
+    const CommandEntry& entry = command_costs_[commands_.get_index(command)];
+    if (entry.request_count.get_sum(now) == 0) continue;
+    report.commands.push_back(
+        {std::string(command.name), get_rate(entry.cost), get_rate(entry.request_count)});
+  }
+  client_costs_.visit_entries(now, [&](size_t /*hash*/, const ClientEntry& entry) {
+    report.clients.push_back(
+        {*entry.connection, local_node, std::string(entry.command->name), get_rate(entry.weight)});
+  });
+  list_costs_.visit_entries(now, [&](const graph::ListId& list, const ListEntry& entry) {
+    if (entry.weight.get_sum(now) < min_list_sample_count * cost_quantum) return;
+    report.lists.push_back({list, get_rate(entry.weight)});
+  });
+  waits_.visit_entries(now, [&](const WaitKey& key, const WaitEntry& entry) {
+    const auto& [node, stage, command_index, hash] = key;
+    report.waits.push_back({node == NodeId{} ? local_node : node, stage,
+                            std::string(commands_.get_commands()[command_index].name),
+                            *entry.client, get_rate(entry.weight) * 1e-6,
+                            entry.slow_request_count.get_sum(now)});
+  });
+  return report;
+}
+
+}  // namespace hivegraph::server

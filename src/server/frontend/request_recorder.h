@@ -1,0 +1,107 @@
+#pragma once
+
+#include <array>
+#include <memory>
+#include <random>
+#include <vector>
+
+#include "runtime/reactor.h"
+#include "server/frontend/request.h"
+#include "trace/profile.h"
+
+namespace hivegraph::server {
+
+// An entry of SLOWLOG.
+struct SlowRequest {
+  uint64_t id = 0;  // Rises with each slow request of the node.
+  WallTime end_time;
+  const CommandSpec* command = nullptr;
+  Subject subject;
+  std::shared_ptr<const ClientIdentity> client;
+  trace::Trace trace;
+};
+
+// Aggregates the traces and costs of one reactor's data commands. Its memory is bounded.
+class RequestRecorder {
+ public:
+  static constexpr size_t max_slow_request_count = 128;
+  static constexpr uint32_t sampling_period = 16;
+
+  RequestRecorder(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
+                  Duration slow_threshold);
+
+  // Each request makes these calls in this order: when it starts, when it has its result, and when
+  // its reply leaves. record_reply() returns the request's entry if it is slow, or else null.
+  void record_start() {
+    ++started_count_;
+    if (!std::exchange(is_ticking_, true)) schedule_tick();
+  }
+  void record_result(Request& request, uint32_t cost);
+  const SlowRequest* record_reply(Request& request, trace::ReplyBatch& batch);
+
+  // Of all requests that were not rejected, from the socket to the reply.
+  const trace::LatencyHistogram& get_durations(bool is_write) const {
+    return durations_[is_write ? 1 : 0];
+  }
+  const trace::StageProfile& get_profile() const { return profile_; }
+  // The newest ones, in no particular order.
+  const std::vector<SlowRequest>& get_slow_requests() const { return slow_requests_; }
+  void clear_slow_requests();
+  TopReport create_top_report(NodeId local_node) const;
+  // Converts a recent sum.
+  double compute_rate(uint64_t sum) const;
+
+ private:
+  // The sampled cost of lists, and the unreported cost of a connection, have this granularity.
+  static constexpr uint32_t cost_quantum = 64;
+
+  struct ClientEntry {
+    trace::RecentSum weight;  // Its cost.
+    std::shared_ptr<const ClientIdentity> connection;
+    const CommandSpec* command = nullptr;
+  };
+  struct CommandEntry {
+    trace::RecentSum cost;
+    trace::RecentSum request_count;
+  };
+  struct ListEntry {
+    trace::RecentSum weight;  // Its cost.
+  };
+  struct WaitEntry {
+    trace::RecentSum weight;  // In microseconds.
+    trace::RecentSum slow_request_count;
+    std::shared_ptr<const ClientIdentity> client;
+  };
+  // The node and the stage, the index of the command, and the hash of the client's group.
+  using WaitKey = std::tuple<NodeId, trace::Stage, size_t, size_t>;
+
+  void schedule_tick();
+  void record_client_cost(Session& session, const CommandSpec& command, uint32_t cost);
+  void record_list_cost(const Subject& subject, uint32_t cost);
+  void record_wait(Request& request, bool is_slow);
+  const SlowRequest& record_slow_request(Request& request);
+
+  Reactor& reactor_;
+  const CommandTable& commands_;
+  NodeClientState& node_state_;
+  const Duration slow_threshold_;
+  const MonotonicTime start_time_;
+  std::minstd_rand random_;  // NOLINT(*-msc32-c,*-msc51-cpp): sampling needs no secret seed.
+  uint32_t requests_until_sample_ = 1;
+  int64_t cost_until_sample_ = 0;
+  uint64_t started_count_ = 0;
+  uint64_t finished_count_ = 0;
+  uint64_t finished_count_at_tick_ = 0;
+  bool is_ticking_ = false;
+  std::vector<CommandEntry> command_costs_;  // By index in the command table.
+  std::array<trace::LatencyHistogram, 2> durations_;
+  trace::RecentTable<size_t, ClientEntry> client_costs_;  // By the hash of the client's group.
+  trace::RecentTable<graph::ListId, ListEntry> list_costs_;
+  trace::RecentTable<WaitKey, WaitEntry> waits_;
+  std::vector<SlowRequest> slow_requests_;  // A ring buffer.
+  size_t next_slow_index_ = 0;
+  std::unique_ptr<Timer> tick_timer_;
+  trace::StageProfile profile_;
+};
+
+}  // namespace hivegraph::server

@@ -1,0 +1,1 @@
+add_layer(trace DEPENDS hivegraph_runtime)

@@ -1,0 +1,46 @@
+#pragma once
+
+#include "runtime/network.h"
+#include "runtime/reactor_meter.h"
+
+namespace hivegraph::trace {
+
+// Estimates how long the input of a connection's last read has waited in the kernel. It arrived
+// between two polls, and usually their midpoint is close enough. After a long gap, the kernel
+// reports when the last byte arrived, and the earlier bytes are assumed to have arrived evenly.
+class SocketWait {
+ public:
+  void record_read(const Stream& stream, size_t size_bytes, MonotonicTime now) {
+    read_time_ = now;
+    size_bytes_ = size_bytes;
+    last_byte_wait_ = first_byte_wait_ = reactor_meter.estimate_input_wait(now);
+    if (last_byte_wait_ < min_measured_wait || now < next_measurement_time_) [[likely]]
+      return;
+    next_measurement_time_ = now + min_measurement_interval;
+    last_byte_wait_ = stream.get_receive_idle_time();
+    first_byte_wait_ = std::max(2 * first_byte_wait_, last_byte_wait_);
+  }
+
+  // For a command that was read at `read_time`, and that `later_bytes` of input follow. Returns
+  // zero if it is from an earlier read.
+  Duration estimate_wait(MonotonicTime read_time, size_t later_bytes) const {
+    if (read_time != read_time_) return {};
+    if (first_byte_wait_ == last_byte_wait_) [[likely]]
+      return last_byte_wait_;
+    return last_byte_wait_ +
+           (first_byte_wait_ - last_byte_wait_) / size_bytes_ * std::min(later_bytes, size_bytes_);
+  }
+
+ private:
+  // These keep the system call off the path of a reactor whose iterations are all long.
+  static constexpr Duration min_measured_wait = 10ms;
+  static constexpr Duration min_measurement_interval = 250ms;
+
+  MonotonicTime read_time_;
+  MonotonicTime next_measurement_time_;
+  Duration first_byte_wait_{};
+  Duration last_byte_wait_{};
+  size_t size_bytes_ = 0;
+};
+
+}  // namespace hivegraph::trace
