@@ -13,8 +13,8 @@
 #include "cluster/membership_manager.h"
 #include "cluster/metadata_state_machine.h"
 #include "cluster/placement/candidacy.h"
-#include "cluster/placement/delay_prober.h"
 #include "cluster/placement/placement_driver.h"
+#include "cluster/placement/slowness_monitor.h"
 #include "cluster/progress_recorder.h"
 #include "cluster/recovering_runtime.h"
 #include "cluster/recovery/metadata_rebuild.h"
@@ -49,8 +49,9 @@ struct Components {
   Administrator administrator{context, peer_client, node_files, stores,    shard_client,
                               cache,   client,      discovery,  collector, fence};
   ProgressRecorder recorder{context, peer_client, node_files, stores, progress_files};
-  DelayProber delay_prober{context, peer_client, stores, cache};
-  PlacementDriver placement{context, peer_client, stores, shard_client, cache};
+  SlownessMonitor slowness_monitor{context, peer_client, stores, cache};
+  PlacementDriver placement{context,      peer_client, stores,
+                            shard_client, cache,       slowness_monitor.get_condition()};
 };
 
 class ClusterNode final : public Node {
@@ -327,7 +328,7 @@ class ClusterNode final : public Node {
     spawn_task(count_superseded_histories_periodically());
     spawn_task(components_->membership.maintain_membership());
     spawn_task(components_->sole_voter_check.check_periodically());
-    spawn_task(components_->delay_prober.probe_periodically());
+    spawn_task(components_->slowness_monitor.monitor_periodically());
     spawn_task(components_->placement.run_rounds());
   }
 

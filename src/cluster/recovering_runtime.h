@@ -26,6 +26,7 @@ class RecoveringRuntime final : public Runtime {
   void generate_secure_random(std::span<char> output) override {
     runtime_.generate_secure_random(output);
   }
+  ProcessUsage read_process_usage() const override { return runtime_.read_process_usage(); }
 
   // Blocks even on a reactor, which must not run another callback on the invalid store.
   void request_stop(absl::Status reason) override {

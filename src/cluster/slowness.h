@@ -7,13 +7,13 @@
 namespace hivegraph::cluster {
 
 // The resource on which a node is persistently slower than its peers.
-enum class Slowness : uint8_t { Scheduling, Log, Network, None };
+enum class Slowness : uint8_t { Scheduling, Log, Reads, Network, None };
 
 inline constexpr size_t slow_resource_count = static_cast<size_t>(Slowness::None);
 
 inline std::string_view format_as(Slowness slowness) {
   constexpr std::array<std::string_view, slow_resource_count + 1> names = {"scheduling", "log",
-                                                                           "network", ""};
+                                                                           "reads", "network", ""};
   return names.at(static_cast<size_t>(slowness));
 }
 

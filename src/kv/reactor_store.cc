@@ -24,7 +24,7 @@ ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
       cache_(resources.runtime, reactor, resources.engine, resources.load_executor,
              resources.options.cache_size_bytes / resources.runtime.get_reactor_count(),
              [this] { load_waiters_.resume_refused_waiters(); }),
-      load_waiters_(cache_,
+      load_waiters_(reactor, cache_,
                     [this](ShardId shard, LoadId load) {
                       if (Replica* replica = replicas_.find_replica(shard))
                         replica->resume_blocked_work(load);

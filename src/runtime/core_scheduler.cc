@@ -161,6 +161,11 @@ void CoreScheduler::record_sync_latency(Duration latency) {
   sync_delay_ = std::max<Duration>(delay, 0s);
 }
 
+void CoreScheduler::record_read_wait(Duration duration) {
+  read_wait_count_.store(read_wait_count_ + 1, std::memory_order_relaxed);
+  read_wait_duration_.store(read_wait_duration_.load() + duration, std::memory_order_relaxed);
+}
+
 void CoreScheduler::update_mean_usage(Duration elapsed) {
   for (Bucket& bucket : buckets_) {
     const Duration usage(bucket.sampled_usage_ns.exchange(0));

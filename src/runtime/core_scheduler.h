@@ -38,6 +38,12 @@ struct SchedulerOptions {
   double max_cpu_share = 0.8;
 };
 
+// How often, and for how long in total, requests have waited for a read from the disk.
+struct ReadWaits {
+  uint64_t count = 0;
+  Duration duration{};
+};
+
 // Each class of work is a token bucket that fills at its CPU share. The share has two parts:
 // - A guarantee that rises with the class's backlog, so it settles where the work keeps up.
 //   Checkpoints and compactions recur, so theirs starts slightly above their mean usage, which
@@ -60,6 +66,7 @@ class CoreScheduler {
   MonotonicTime get_resume_time(WorkClass work_class, MonotonicTime now);
   double get_cpu_share(WorkClass work_class, MonotonicTime now) const;
   bool has_interactive_load(MonotonicTime now) const { return now < interactive_end_time_.load(); }
+  ReadWaits get_read_waits() const { return {read_wait_count_, read_wait_duration_}; }
 
   // Only the reactor's thread may make the remaining calls.
 
@@ -74,6 +81,9 @@ class CoreScheduler {
   void record_iteration(MonotonicTime start_time, MonotonicTime end_time);
   // `latency` is from the append of a log record to its completion.
   void record_sync_latency(Duration latency);
+  // The store calls this for each read that a request or a log entry has awaited. `duration`
+  // includes the time in every queue. Slow-node detection depends on it.
+  void record_read_wait(Duration duration);
 
  private:
   struct Bucket {
@@ -128,6 +138,8 @@ class CoreScheduler {
   alignas(64) std::array<Bucket, static_cast<size_t>(WorkClass::Maintenance) + 1> buckets_;
   DelayAverages iteration_durations_;
   DelayAverages sync_delays_;
+  std::atomic<uint64_t> read_wait_count_ = 0;
+  std::atomic<Duration> read_wait_duration_{};
   std::atomic<double> spare_share_ = 0;
   std::atomic<MonotonicTime> interactive_end_time_ = MonotonicTime::min();
 };

@@ -34,6 +34,12 @@ class Executor {
   }
 };
 
+// The totals of all threads since the process started.
+struct ProcessUsage {
+  Duration cpu_time{};
+  uint64_t disk_bytes = 0;  // Read and written.
+};
+
 // The only source of threads, time, I/O and randomness for one node.
 //
 // A node's objects are constructed before the runtime runs and destroyed after it has stopped; at
@@ -59,6 +65,9 @@ class Runtime {
 
   // Thread-safe.
   virtual void generate_secure_random(std::span<char> output) = 0;
+
+  // Thread-safe. It is a system call.
+  virtual ProcessUsage read_process_usage() const { return {}; }
 
   // Stops the node, which runs no callback after those in progress. Thread-safe. `reason` is OK for
   // a shutdown, Aborted if the node must be started again at once, or else a fatal error.

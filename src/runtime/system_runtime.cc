@@ -57,6 +57,14 @@ class ThreadedRuntime final : public SystemRuntime {
     for (size_t index = 0; index < job_count; ++index) threads.emplace_back(job, index);
   }
 
+  ProcessUsage read_process_usage() const override {
+    constexpr uint64_t block_size_bytes = 512;
+    rusage usage{};
+    getrusage(RUSAGE_SELF, &usage);
+    return {.cpu_time = read_clock(CLOCK_PROCESS_CPUTIME_ID),
+            .disk_bytes = (usage.ru_inblock + usage.ru_oublock) * block_size_bytes};
+  }
+
   void generate_secure_random(std::span<char> output) override {
     const int return_code = RAND_bytes(reinterpret_cast<unsigned char*>(output.data()),
                                        static_cast<int>(output.size()));

@@ -34,7 +34,14 @@ class SimulatedRuntime final : public Runtime {
     for (size_t index = 0; index < job_count; ++index) job(index);
   }
   void generate_secure_random(std::span<char> output) override;
+  ProcessUsage read_process_usage() const override { return usage_; }
   void request_stop(absl::Status reason) override;
+
+  // Simulated code takes no time and no disk bandwidth, so only this adds to the process's usage.
+  void add_usage(const ProcessUsage& usage) {
+    usage_.cpu_time += usage.cpu_time;
+    usage_.disk_bytes += usage.disk_bytes;
+  }
 
   // Adds `delay` to each later job of the executors named `name`.
   void set_executor_delay(const std::string& name, Duration delay);
@@ -59,6 +66,7 @@ class SimulatedRuntime final : public Runtime {
   void schedule_stop(absl::Status reason, const CrashOptions& options);
 
   Process process_;
+  ProcessUsage usage_;
   std::deque<SimulatedReactor> reactors_;
   std::vector<std::unique_ptr<SimulatedExecutor>> executors_;
   std::optional<absl::Status> stop_reason_;

@@ -43,6 +43,8 @@ class SimulatedNode {
   std::string get_client_address() const { return get_host() + ":7400"; }
   NodeId get_id() const { return id_; }  // Of the last process.
   bool is_serving() const { return node_ && node_->is_serving(); }
+  bool is_running() const { return node_ != nullptr; }
+  bool is_slow() const { return node_ && node_->get_slowness() != cluster::Slowness::None; }
   bool is_retired() const { return is_retired_; }
 
   // These two require a running process.

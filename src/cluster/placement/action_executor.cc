@@ -8,13 +8,16 @@
 namespace hivegraph::cluster {
 namespace {
 
+// From this NodeCondition::pressure on, a cold leader serves a shard better than the slow one.
+constexpr double min_urgent_pressure = 3;
+
 // The source of a repair can be dead, and its load does not matter.
 bool reserves_source(const PlacementAction& action) {
   return action.kind != ActionKind::RepairReplica;
 }
 
 StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
-                         const kv::ShardStatus& status, ShardWeight weight) {
+                         const kv::ShardStatus& status, ShardWeight weight, LeaderOffer offer) {
   if (action.target == NodeId{}) co_return absl::OkStatus();
   const bool is_transfer = action.is_leader_transfer();
   const ShardId shard = status.route.descriptor.id;
@@ -23,7 +26,7 @@ StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
                              .role = {.is_voter = true, .is_leader = is_transfer},
                              .needs_snapshot = !is_transfer,
                              .size_bytes = status.size_bytes,
-                             .requests_per_second = status.requests_per_second,
+                             .leader_offer = is_transfer ? offer : LeaderOffer{},
                              .is_repair = action.kind == ActionKind::RepairReplica};
   CO_ASSIGN_OR_RETURN(const GroupLoad target,
                       co_await peer_client.call_peer(action.target, reserve_method, addition));
@@ -42,11 +45,10 @@ StatusTask reserve_nodes(PeerClient& peer_client, PlacementAction action,
 }
 
 StatusTask change_shard(ShardClient& shard_client, PlacementAction action,
-                        kv::ShardDescriptor shard) {
+                        kv::ShardDescriptor shard, bool warms_target) {
   if (action.is_leader_transfer()) {
     log_debug("transferring the leadership of shard {} to node {}", shard.id, action.target);
-    return shard_client.transfer_leadership(
-        shard, action.target, /*warms_target=*/action.kind != ActionKind::EvacuateLeader);
+    return shard_client.transfer_leadership(shard, action.target, warms_target);
   }
   log_info("{} shard {}: moving a replica from node {} to node {}",
            action.kind == ActionKind::RepairReplica ? "repairing" : "balancing", shard.id,
@@ -57,13 +59,16 @@ StatusTask change_shard(ShardClient& shard_client, PlacementAction action,
 }  // namespace
 
 StatusTask execute_action(PeerClient& peer_client, ShardClient& shard_client,
-                          PlacementAction action, PlacementShard shard) {
+                          PlacementAction action, PlacementShard shard, LeaderOffer offer) {
   const kv::ShardDescriptor& descriptor = shard.status.route.descriptor;
   if (action.kind == ActionKind::Split) {
     co_return co_await shard_client.split_at_key(descriptor, compute_middle_key(descriptor.range));
   }
-  absl::Status status = co_await reserve_nodes(peer_client, action, shard.status, shard.weight);
-  if (status.ok()) status = co_await change_shard(shard_client, action, descriptor);
+  absl::Status status =
+      co_await reserve_nodes(peer_client, action, shard.status, shard.weight, offer);
+  const bool is_urgent = offer.is_evacuation && offer.source_pressure >= min_urgent_pressure;
+  if (status.ok())
+    status = co_await change_shard(shard_client, action, descriptor, /*warms_target=*/!is_urgent);
   for (const NodeId node : {action.target, reserves_source(action) ? action.source : NodeId{}}) {
     if (node == NodeId{}) continue;
     spawn_and_ignore_result(

@@ -1,90 +1,119 @@
 #include "cluster/placement/delay_prober.h"
 
 #include "base/containers.h"
-#include "base/logging.h"
 #include "cluster/gossip.h"
-#include "cluster/message_types.h"
-#include "cluster/placement/candidacy.h"
 
 namespace hivegraph::cluster {
 namespace {
 
-constexpr PeerMethod<std::monostate, ResourceDelays> report_delays_method{
-    message_types::report_delays, 1s};
+using Seconds = std::chrono::duration<double>;
 
 constexpr Duration period_duration = 1s;
 constexpr Duration mean_sample_interval = 50ms;
+constexpr Duration summary_lifetime = 2s;
 constexpr size_t probed_peer_count = 2;
 constexpr Duration max_log_wait = 250ms;
-// A reactor above this CPU share is delayed by its own work. Moving all of that work to its peers
-// would overload them too.
-constexpr double max_sampled_cpu_share = 0.75;
+// A random read occupies a disk about as long as this many sequential bytes do.
+constexpr uint64_t read_cost_bytes = 16 * kibibyte;
+// Fewer reads in a period delay too few requests to count in full.
+constexpr uint64_t min_read_count = 10;
+// The reactor submits a read and collects its completion, and can be late for both.
+constexpr int iterations_per_read = 2;
+
+// Returns the part of a reactor's lateness that other processes or the hypervisor cause. A process
+// that gets most of its cores is delayed by its own work, which would overload its peers too.
+double estimate_external_fraction(double cpu_share) {
+  constexpr double starved_share = 0.25;
+  constexpr double busy_share = 0.75;
+  return std::clamp((busy_share - cpu_share) / (busy_share - starved_share), 0.0, 1.0);
+}
 
 }  // namespace
 
-DelayProber::DelayProber(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                         MetadataCache& cache)
-    : context_(context), peer_client_(peer_client), stores_(stores), cache_(cache) {
-  peer_client.set_handler(report_delays_method,
-                          [this](NodeId, std::monostate) { return report_delays(); });
+Task<MeasuredPeriod> DelayProber::measure_period(bool may_idle) {
+  const Counters start = co_await read_counters();
+  const bool is_idle =
+      std::exchange(activity_count_, start.activity_count) == start.activity_count && may_idle;
+  if (is_idle) co_await sleep_for(context_.reactor, period_duration);
+  std::vector<Sample> samples;
+  do {
+    samples.push_back(co_await take_sample(is_idle ? std::vector<NodeId>() : choose_peers()));
+  } while (context_.reactor.get_time() < start.time + period_duration);
+  const Counters end = co_await read_counters();
+  co_return summarize_period(samples, start, end);
 }
 
-ResultTask<ResourceDelays> DelayProber::report_delays() const {
-  co_return unfiltered_history_.get_reference_delays();
-}
-
-Task<> DelayProber::probe_periodically() {
-  while (context_.phase == NodePhase::Running) {
-    const bool is_idle =
-        !co_await has_new_activity() && !detector_.get_persistent_delays().are_significant();
-    const std::vector<NodeId> peers = is_idle ? std::vector<NodeId>() : choose_peers();
-    const MonotonicTime end_time = context_.reactor.get_time() + period_duration;
-    if (is_idle) co_await sleep_for(context_.reactor, period_duration);
-    const size_t first_sample_index = sample_count_;
-    ResourceDelays delays = co_await sample_delays(peers);
-    while (context_.reactor.get_time() < end_time) delays.raise_to(co_await sample_delays(peers));
-
-    // A busy reactor has some samples with a low CPU share, in which other threads used its core.
-    if (2 * std::exchange(busy_sample_count_, 0) > sample_count_ - first_sample_index) {
-      delays.scheduling = delays.network = {};
-    }
-    unfiltered_history_.add_period(std::exchange(unfiltered_delays_, {}));
-    detector_.add_period(delays);
-    const Slowness slowness = detector_.update_slowness(peer_delays_, context_.reactor.get_time());
-    if (context_.slowness.exchange(slowness) == slowness) continue;
-    publish_candidacy(context_, stores_);
-    if (slowness == Slowness::None) {
-      log_info("this node is no longer slow");
-      continue;
-    }
-    const ResourceDelays medians = detector_.get_persistent_delays();
-    log_warning(
-        "this node transfers its leaders because its {} is slower than its peers': the delays are "
-        "{} ms for scheduling, {} ms for the log and {} ms for the network",
-        format_as(slowness), medians.scheduling / 1ms, medians.log / 1ms, medians.network / 1ms);
+Task<DelayProber::Counters> DelayProber::read_counters() {
+  Counters counters{.time = context_.reactor.get_time(),
+                    .process = context_.runtime.read_process_usage(),
+                    .activity_count = stores_.node_store.get_log().get_end_position()};
+  for (size_t index = 0; index < context_.runtime.get_reactor_count(); ++index) {
+    const ReadWaits waits = context_.runtime.get_reactor(index).get_scheduler().get_read_waits();
+    counters.read_waits.count += waits.count;
+    counters.read_waits.duration += waits.duration;
   }
+  counters.activity_count += counters.read_waits.count;
+  co_await stores_.visit_stores(
+      [&](kv::Store& store) { counters.activity_count += store.get_lookup_count(); });
+  co_return counters;
 }
 
-Task<bool> DelayProber::has_new_activity() {
-  uint64_t activity_count = stores_.node_store.get_log().get_end_position();
-  co_await stores_.visit_stores(
-      [&](kv::Store& store) { activity_count += store.get_lookup_count(); });
-  co_return std::exchange(activity_count_, activity_count) != activity_count;
+double DelayProber::compute_cpu_share(Duration cpu_time, Duration elapsed) const {
+  return Seconds(cpu_time) / elapsed / static_cast<double>(context_.runtime.get_reactor_count());
+}
+
+MeasuredPeriod DelayProber::summarize_period(const std::vector<Sample>& samples,
+                                             const Counters& start, const Counters& end) const {
+  const Duration elapsed = end.time - start.time;
+  const uint64_t read_count = end.read_waits.count - start.read_waits.count;
+  const uint64_t disk_bytes =
+      end.process.disk_bytes - start.process.disk_bytes + (read_count * read_cost_bytes);
+  const ResourceLoads loads{
+      .cpu_share = compute_cpu_share(end.process.cpu_time - start.process.cpu_time, elapsed),
+      .disk_bytes_per_second = static_cast<double>(disk_bytes) / Seconds(elapsed).count()};
+
+  ResourceDelays delays;
+  ResourceDelays external;
+  const auto count = std::ssize(samples);
+  const auto log_count = std::ranges::count_if(
+      samples, [](const Sample& sample) { return sample.log_delay.has_value(); });
+  for (const Sample& sample : samples) {
+    const double fraction = estimate_external_fraction(std::max(sample.cpu_share, loads.cpu_share));
+    delays.scheduling += sample.lateness / count;
+    delays.network += sample.added_round_trip / count;
+    if (sample.log_delay) delays.log += *sample.log_delay / log_count;
+    external.scheduling += duration_cast<Duration>(fraction * sample.lateness / count);
+    external.network += duration_cast<Duration>(fraction * sample.added_round_trip / count);
+  }
+  const Duration read_duration = end.read_waits.duration - start.read_waits.duration;
+  const Duration read_wait =
+      read_duration / static_cast<int64_t>(std::max(read_count, min_read_count));
+  delays.reads = std::max(read_wait - (iterations_per_read * delays.scheduling), Duration::zero());
+  external.reads = delays.reads;
+  external.log = std::max(delays.log - delays.scheduling, Duration::zero());
+  return {{delays, loads}, external, Seconds(read_duration) / elapsed};
+}
+
+std::vector<UsageSummary> DelayProber::list_peer_summaries() const {
+  std::vector<UsageSummary> summaries;
+  for (const auto& [id, peer] : peers_) {
+    if (context_.reactor.get_time() < peer.summary_expiry_time) summaries.push_back(peer.summary);
+  }
+  return summaries;
 }
 
 std::vector<NodeId> DelayProber::choose_peers() {
-  std::vector<NodeId> peers = list_gossip_peers(*cache_.get_view(), context_.self.id);
-  absl::erase_if(min_round_trips_,
-                 [&](const auto& entry) { return !contains(peers, entry.first); });
-  std::erase_if(peers, [this](NodeId peer) { return peer_client_.endpoint.is_peer_down(peer); });
-  while (peers.size() > probed_peer_count) {
-    peers[context_.reactor.generate_random() % peers.size()] = peers.back();
-    peers.pop_back();
+  std::vector<NodeId> ids = list_gossip_peers(*cache_.get_view(), context_.self.id);
+  absl::erase_if(peers_, [&](const auto& entry) { return !contains(ids, entry.first); });
+  std::erase_if(ids, [this](NodeId id) { return peer_client_.endpoint.is_peer_down(id); });
+  while (ids.size() > probed_peer_count) {
+    ids[context_.reactor.generate_random() % ids.size()] = ids.back();
+    ids.pop_back();
   }
-  return peers;
+  return ids;
 }
 
-Task<ResourceDelays> DelayProber::sample_delays(std::vector<NodeId> peers) {
+Task<DelayProber::Sample> DelayProber::take_sample(std::vector<NodeId> peers) {
   const size_t index = sample_count_++ % context_.runtime.get_reactor_count();
   Reactor& reactor = context_.runtime.get_reactor(index);
   co_await switch_to(reactor);
@@ -92,56 +121,47 @@ Task<ResourceDelays> DelayProber::sample_delays(std::vector<NodeId> peers) {
   const Duration interval = (mean_sample_interval / 2) +
                             Duration(reactor.generate_random() % mean_sample_interval.count());
   const MonotonicTime start_time = reactor.get_time();
-  const Duration start_cpu_time = reactor.read_thread_cpu_time();
+  const Duration thread_cpu_time = reactor.read_thread_cpu_time();
+  const Duration process_cpu_time = context_.runtime.read_process_usage().cpu_time;
   co_await sleep_for(reactor, interval);
   const Duration elapsed = reactor.get_time() - start_time;
-  const bool is_busy =
-      reactor.read_thread_cpu_time() - start_cpu_time > max_sampled_cpu_share * elapsed;
-  ResourceDelays delays;
+  const double thread_share = Seconds(reactor.read_thread_cpu_time() - thread_cpu_time) / elapsed;
+  const double process_share =
+      compute_cpu_share(context_.runtime.read_process_usage().cpu_time - process_cpu_time, elapsed);
+  Sample sample{.lateness = elapsed - interval, .cpu_share = std::max(thread_share, process_share)};
   co_await switch_to(context_.reactor);
 
-  delays.log = co_await measure_log_delay();
-  const auto samples = co_await run_concurrently<std::optional<PeerSample>>(
+  sample.log_delay = co_await measure_log_delay();
+  const auto round_trips = co_await run_concurrently<std::optional<Duration>>(
       std::move(peers), std::bind_front(&DelayProber::probe_peer, this));
-  peer_delays_.clear();
-  Duration added_round_trip = Duration::max();
-  for (const std::optional<PeerSample>& sample : samples) {
-    if (!sample) continue;
-    peer_delays_.push_back(sample->delays);
-    added_round_trip = std::min(added_round_trip, sample->added_round_trip);
+  // One slow link does not show which of its nodes is the cause. A failed probe is the minimum.
+  if (round_trips.size() == probed_peer_count) {
+    sample.added_round_trip = std::ranges::min(round_trips).value_or(0s);
   }
-  delays.scheduling = elapsed - interval;
-  // One slow link does not show which of its nodes is the cause.
-  if (peer_delays_.size() == probed_peer_count) delays.network = added_round_trip;
-  unfiltered_delays_.raise_to(delays);
-  if (is_busy) {
-    ++busy_sample_count_;
-    delays.scheduling = delays.network = {};
-  }
-  co_return delays;
+  co_return sample;
 }
 
-Task<Duration> DelayProber::measure_log_delay() {
+Task<std::optional<Duration>> DelayProber::measure_log_delay() {
   const storage::Log& log = stores_.node_store.get_log();
   const storage::LogPosition position = log.get_end_position();
   const MonotonicTime start_time = context_.reactor.get_time();
-  Duration delay{};
+  std::optional<Duration> delay;
   while (log.get_durable_position() < position && delay < max_log_wait) {
     delay = context_.reactor.get_time() - start_time;
-    co_await sleep_for(context_.reactor, 2ms + (delay / 4));
+    co_await sleep_for(context_.reactor, 2ms + (*delay / 4));
   }
   co_return delay;
 }
 
-Task<std::optional<DelayProber::PeerSample>> DelayProber::probe_peer(NodeId peer) {
+Task<std::optional<Duration>> DelayProber::probe_peer(NodeId id) {
   const MonotonicTime start_time = context_.reactor.get_time();
-  const absl::StatusOr<ResourceDelays> delays =
-      co_await peer_client_.call_peer(peer, report_delays_method, {});
-  if (!delays.ok()) co_return std::nullopt;
-  const Duration round_trip = context_.reactor.get_time() - start_time;
-  Duration& min_round_trip = min_round_trips_.try_emplace(peer, round_trip).first->second;
-  min_round_trip = std::min(min_round_trip, round_trip);
-  co_return PeerSample{*delays, round_trip - min_round_trip};
+  const absl::StatusOr<DelayReport> report =
+      co_await peer_client_.call_peer(id, report_delays_method, DelayQuery::Probe);
+  if (!report.ok()) co_return std::nullopt;
+  const MonotonicTime now = context_.reactor.get_time();
+  Peer& peer = peers_[id];
+  peer = {std::min(peer.min_round_trip, now - start_time), report->summary, now + summary_lifetime};
+  co_return now - start_time - peer.min_round_trip;
 }
 
 }  // namespace hivegraph::cluster

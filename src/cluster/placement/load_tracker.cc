@@ -18,15 +18,12 @@ constexpr uint64_t max_unapplied_size_bytes = 128 * kibibyte;
 constexpr Duration min_caught_up_duration = 1s;
 // A measurement takes microseconds for each replica, so reservations adjust a recent one.
 constexpr Duration measurement_lifetime_per_replica = 500us;
-// A transfer pauses its shard for about 8 ms. Replies are ordered, so consecutive pauses add up.
-// The interval is shorter in proportion for a shard below this request rate.
-constexpr Duration busy_leader_interval = 100ms;
-constexpr double min_busy_requests_per_second = 1000;
 
 }  // namespace
 
-LoadTracker::LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores)
-    : context_(context), peer_client_(peer_client), stores_(stores) {
+LoadTracker::LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
+                         const NodeCondition& condition)
+    : context_(context), peer_client_(peer_client), stores_(stores), condition_(condition) {
   peer_client.set_handler(report_load_method, [this](NodeId, uint64_t fingerprint) {
     return report_load(fingerprint);
   });
@@ -160,14 +157,15 @@ absl::Status LoadTracker::check_disk_space(const Reservation& reservation) const
                   incoming_bytes, limit_bytes));
 }
 
-StatusTask LoadTracker::pace_leader_transfer(double requests_per_second) {
-  const MonotonicTime now = context_.reactor.get_time();
-  const Duration delay = std::max(next_leader_time_, now) - now;
-  if (delay > reserve_method.timeout / 4) {
-    co_return absl::ResourceExhaustedError("the node is taking other leaders");
+StatusTask LoadTracker::pace_leader_transfer(LeaderOffer offer) {
+  double pending_fraction = 0;
+  for (const auto& [shard, grant] : grants_) {
+    if (!grant.has_succeeded)
+      pending_fraction += grant.reservation.leader_offer.compute_load_fraction();
   }
-  const double fraction = std::min(1.0, requests_per_second / min_busy_requests_per_second);
-  next_leader_time_ = now + delay + duration_cast<Duration>(busy_leader_interval * fraction);
+  CO_ASSIGN_OR_RETURN(const Duration delay,
+                      leader_intake_.schedule_transfer(offer, condition_.pressure, pending_fraction,
+                                                       context_.reactor.get_time()));
   if (delay > 0s) co_await sleep_for(context_.reactor, delay);
   co_return absl::OkStatus();
 }
@@ -187,7 +185,7 @@ ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation re
   cancel_grant(reservation.shard);
   CO_RETURN_IF_ERROR(check_capacity(reservation));  // Saves the measurement.
   if (reservation.role.is_leader) {
-    CO_RETURN_IF_ERROR(co_await pace_leader_transfer(reservation.requests_per_second));
+    CO_RETURN_IF_ERROR(co_await pace_leader_transfer(reservation.leader_offer));
   }
   if (context_.reactor.get_time() >= measurement_expiry_) co_await measure_load();
   CO_RETURN_IF_ERROR(check_capacity(reservation));

@@ -6,6 +6,8 @@
 #include "cluster/message_types.h"
 #include "cluster/node_context.h"
 #include "cluster/peer_client.h"
+#include "cluster/placement/leader_intake.h"
+#include "cluster/placement/node_condition.h"
 #include "cluster/placement/node_load.h"
 #include "cluster/reactor_stores.h"
 
@@ -24,7 +26,7 @@ struct Reservation {
   ReplicaRole role;
   bool needs_snapshot = false;
   uint64_t size_bytes = 0;
-  double requests_per_second = 0;
+  LeaderOffer leader_offer;  // If `role.is_leader`.
   bool is_repair = false;
   // Reserves only disk space: it changes no load, and is not refused for concurrent transfers.
   bool is_space_only = false;
@@ -49,7 +51,8 @@ inline constexpr PeerMethod<ReservationRelease, std::monostate> release_method{
 // so leaders that decide concurrently do not all correct the same imbalance.
 class LoadTracker {
  public:
-  LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores);
+  LoadTracker(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
+              const NodeCondition& condition);
 
   // Recomputes the reported load, and returns the local replicas.
   Task<std::vector<kv::ShardStatus>> measure_load();
@@ -74,7 +77,7 @@ class LoadTracker {
   ResultTask<std::monostate> release_capacity(NodeId owner, ReservationRelease release);
   absl::Status check_capacity(const Reservation& reservation) const;
   absl::Status check_disk_space(const Reservation& reservation) const;
-  StatusTask pace_leader_transfer(double requests_per_second);
+  StatusTask pace_leader_transfer(LeaderOffer offer);
   // Changes the load by the effect of `grant`, or reverts that if `sign` is -1.
   void apply_grant(const Grant& grant, int sign);
   void cancel_grant(ShardId shard);
@@ -83,11 +86,12 @@ class LoadTracker {
   NodeContext& context_;
   PeerClient& peer_client_;
   ReactorStores& stores_;
+  const NodeCondition& condition_;
   NodeLoad load_;
   bool has_measured_ = false;
   MonotonicTime measurement_expiry_;
   MonotonicTime catch_up_time_;  // When a replica last had many entries to apply.
-  MonotonicTime next_leader_time_;
+  LeaderIntake leader_intake_;
   std::optional<uint64_t> fingerprint_;
   absl::btree_map<ShardId, Grant> grants_;
   absl::btree_map<ShardId, LoadFactorFilter> load_factors_;

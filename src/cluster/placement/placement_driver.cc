@@ -1,5 +1,7 @@
 #include "cluster/placement/placement_driver.h"
 
+#include <cmath>
+
 #include "base/logging.h"
 #include "cluster/placement/action_executor.h"
 #include "cluster/shard_operations.h"
@@ -38,12 +40,13 @@ double compute_load_ratio(const PlacementShard& shard, PlacementInput& input) {
 
 PlacementDriver::PlacementDriver(NodeContext& context, PeerClient& peer_client,
                                  ReactorStores& stores, ShardClient& shard_client,
-                                 MetadataCache& cache)
+                                 MetadataCache& cache, const NodeCondition& condition)
     : context_(context),
       peer_client_(peer_client),
       shard_client_(shard_client),
       cache_(cache),
-      tracker_(context, peer_client, stores),
+      condition_(condition),
+      tracker_(context, peer_client, stores, condition),
       neighborhood_(context, peer_client, cache) {}
 
 Task<> PlacementDriver::run_rounds() {
@@ -61,6 +64,7 @@ Task<Duration> PlacementDriver::run_round() {
   std::erase_if(shards,
                 [this](const auto& shard) { return shard.route.leader != context_.self.id; });
   update_histories(shards);
+  update_led_load(shards);
   if (!is_plan_due()) co_return interval;
 
   absl::btree_set<NodeId> voters;
@@ -89,6 +93,7 @@ bool PlacementDriver::is_plan_due() {
   const MonotonicTime now = context_.reactor.get_time();
   const std::pair state(tracker_.get_fingerprint(), cache_.get_metadata().get_version());
   if (std::exchange(planned_state_, state) != state) last_change_time_ = now;
+  if (context_.slowness != Slowness::None) last_change_time_ = now;
   const Duration stable_duration =
       now - std::max(last_change_time_, neighborhood_.get_last_change_time());
   if (now - last_plan_time_ < std::min(stable_duration / 8, max_plan_interval)) return false;
@@ -110,6 +115,16 @@ void PlacementDriver::update_histories(const std::vector<kv::ShardStatus>& led_s
     history.range_change_time = now;
     history.range_end = descriptor.range.end;
   }
+}
+
+void PlacementDriver::update_led_load(const std::vector<kv::ShardStatus>& led_shards) {
+  led_requests_per_second_ = 0;
+  double cost = 0;
+  for (const kv::ShardStatus& shard : led_shards) {
+    led_requests_per_second_ += shard.requests_per_second;
+    cost += get_leader_cost(shard);
+  }
+  initial_leader_cost_ = condition_.leader_share < 1 ? std::max(initial_leader_cost_, cost) : cost;
 }
 
 // A replacement can be a temporary store, such as the mount point of a missing disk. Repair gives
@@ -138,6 +153,8 @@ PlacementInput PlacementDriver::create_input(std::vector<kv::ShardStatus> led_sh
       .cluster_reactor_count = 0,
       .is_balancing_enabled = context_.options.is_balancing_enabled && !has_replaced_voter(),
       .max_action_count = led_shards.size(),
+      .max_leader_cost =
+          condition_.leader_share < 1 ? condition_.leader_share * initial_leader_cost_ : INFINITY,
       .nodes = std::move(nodes)};
   for (const NodeRecord& node : view.nodes) {
     if (node.state == NodeState::Active) input.cluster_reactor_count += node.reactor_count;
@@ -175,8 +192,12 @@ void PlacementDriver::start_action(std::list<PlannedAction>::iterator planned) {
   const size_t weight =
       kv::get_transfer_weight(action.is_leader_transfer() ? 0 : shard.status.size_bytes);
   running_weight_ += weight;
+  const LeaderOffer offer{.requests_per_second = shard.status.requests_per_second,
+                          .source_requests_per_second = led_requests_per_second_,
+                          .source_pressure = condition_.pressure,
+                          .is_evacuation = action.kind == ActionKind::EvacuateLeader};
   spawn_task(track_operation(shard.status.route.descriptor.id,
-                             execute_action(peer_client_, shard_client_, action, shard)),
+                             execute_action(peer_client_, shard_client_, action, shard, offer)),
              [=, this](const absl::Status& status) {
                running_weight_ -= weight;
                if (!status.ok() || !can_start_action()) return;

@@ -19,7 +19,7 @@ namespace hivegraph::cluster {
 class PlacementDriver {
  public:
   PlacementDriver(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                  ShardClient& shard_client, MetadataCache& cache);
+                  ShardClient& shard_client, MetadataCache& cache, const NodeCondition& condition);
 
   Task<> run_rounds();
 
@@ -40,6 +40,7 @@ class PlacementDriver {
   Task<Duration> run_round();
   bool is_plan_due();
   void update_histories(const std::vector<kv::ShardStatus>& led_shards);
+  void update_led_load(const std::vector<kv::ShardStatus>& led_shards);
   bool has_replaced_voter();
   PlacementInput create_input(std::vector<kv::ShardStatus> led_shards,
                               absl::btree_map<NodeId, PlacementNode> nodes);
@@ -52,6 +53,7 @@ class PlacementDriver {
   PeerClient& peer_client_;
   ShardClient& shard_client_;
   MetadataCache& cache_;
+  const NodeCondition& condition_;
   LoadTracker tracker_;
   Neighborhood neighborhood_;
   absl::btree_map<ShardId, ShardHistory> histories_;
@@ -63,6 +65,9 @@ class PlacementDriver {
   std::pair<uint64_t /*load fingerprint*/, MetadataVersion> planned_state_;
   MonotonicTime last_change_time_;
   MonotonicTime last_plan_time_;
+  double led_requests_per_second_ = 0;
+  // The greatest sum of get_leader_cost() since the evacuation began, or else the current one.
+  double initial_leader_cost_ = 0;
   bool needs_more_candidates_ = false;
   absl::btree_set<NodeId> replaced_nodes_;
   absl::btree_set<NodeId> replaced_voters_;  // Those that were voters at `scanned_version_`.

@@ -28,6 +28,7 @@ class Planner {
   explicit Planner(PlacementInput& input) : input_(input), pending_indexes_(input.shards.size()) {
     for (const PlacementShard& shard : input.shards) {
       lagging_nodes_.insert(shard.status.lagging_nodes.begin(), shard.status.lagging_nodes.end());
+      leader_cost_ += get_leader_cost(shard.status);
     }
     // Heavy shards reach balance in fewer moves, and moving idle ones disturbs fewer requests.
     std::iota(pending_indexes_.begin(), pending_indexes_.end(), 0);
@@ -154,10 +155,14 @@ class Planner {
 
   Decision plan_evacuation(const PlacementShard& shard, Voters targets) {
     std::erase_if(targets, [this](NodeId target) { return !can_take_leader(target); });
-    if (targets.empty()) return std::nullopt;
+    if (targets.empty() || leader_cost_ <= input_.max_leader_cost) return std::nullopt;
+    // Many groups have few shards, so the requests that a target has just been given break ties.
     const NodeId target = std::ranges::min(targets, {}, [&](NodeId id) {
-      return get_lane_weight(get_group(id, shard).leaders, shard.weight.lane);
+      return std::pair(get_lane_weight(get_group(id, shard).leaders, shard.weight.lane),
+                       evacuated_costs_[id]);
     });
+    leader_cost_ -= get_leader_cost(shard.status);
+    evacuated_costs_[target] += get_leader_cost(shard.status);
     return PlacementAction{
         .kind = ActionKind::EvacuateLeader, .source = input_.self, .target = target};
   }
@@ -216,7 +221,8 @@ class Planner {
         const ReactorWeights& target_load = node.load.get_group(shard.weight).replicas;
         const double gain =
             compute_gain(source_load, target_load, shard.weight.lane, shard.weight.replica_weight);
-        if (gain == 0 || lagging_nodes_.contains(target) || !can_replace(voters, source, target) ||
+        if (gain == 0 || node.load.is_slow || lagging_nodes_.contains(target) ||
+            !can_replace(voters, source, target) ||
             shard.status.size_bytes >= node.load.disk_headroom.move_bytes) {
           continue;
         }
@@ -265,6 +271,8 @@ class Planner {
   PlacementInput& input_;
   std::vector<size_t> pending_indexes_;  // Of the shards without an action.
   absl::btree_set<NodeId> lagging_nodes_;
+  double leader_cost_ = 0;  // Of the shards that no planned evacuation takes away.
+  absl::btree_map<NodeId, double> evacuated_costs_;  // By target.
   PlacementPlan plan_;
 };
 

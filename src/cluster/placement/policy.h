@@ -41,6 +41,7 @@ struct PlacementInput {
   size_t cluster_reactor_count = 1;  // Of the active nodes.
   bool is_balancing_enabled = true;
   size_t max_action_count = 0;
+  double max_leader_cost = 0;  // The sum of get_leader_cost() over `shards` that a slow node keeps.
   absl::btree_map<NodeId, PlacementNode> nodes;  // Every voter, and the candidate targets.
   std::vector<PlacementShard> shards;            // Led by `self`, with no change in progress.
 };
@@ -71,6 +72,11 @@ struct PlacementPlan {
   std::vector<PlacementAction> actions;  // At most one for each shard.
   bool needs_more_candidates = false;    // A repair has no target among the nodes.
 };
+
+// How much work its leadership gives a node. Even an idle shard counts.
+inline double get_leader_cost(const kv::ShardStatus& shard) {
+  return 1 + shard.requests_per_second;
+}
 
 // Also applies the planned actions to the loads in `input`.
 PlacementPlan plan_placement(PlacementInput& input);

@@ -6,73 +6,112 @@
 namespace hivegraph::cluster {
 namespace {
 
-struct Resource {
-  Slowness slowness;
-  Duration ResourceDelays::* delay;
-  // A smaller excess costs clients less than the cold caches of the new leaders would.
-  Duration min_excess;
-};
-
-// A delay of one resource also appears in the measurements of those that follow it.
-constexpr std::array<Resource, slow_resource_count> resources = {{
-    {Slowness::Scheduling, &ResourceDelays::scheduling, 5ms},
-    {Slowness::Log, &ResourceDelays::log, 20ms},
-    {Slowness::Network, &ResourceDelays::network, 10ms},
-}};
-constexpr int min_delay_ratio = 3;
-
-constexpr Duration min_hold_duration = 10s;
+constexpr double min_slow_delay_ratio = 3;
+constexpr double max_recovered_delay_ratio = 1.25;
+// Queueing can multiply a delay by any factor, so a peer with less work than this proves nothing.
+constexpr double max_comparable_load_ratio = 2;
 constexpr Duration max_hold_duration = 10min;
+constexpr int max_relapse_count = 6;
 
-Slowness compare_delays(const ResourceDelays& local, const ResourceDelays& reference) {
-  for (const auto& [slowness, delay, min_excess] : resources) {
-    if (local.*delay > (min_delay_ratio * reference.*delay) + min_excess) return slowness;
+bool is_supermajority(size_t count, size_t total_count) {
+  return count > 0 && 3 * count >= 2 * total_count;
+}
+
+// Under overload, all queueing gathers at the busiest node, however small its lead is. So a deep
+// queue of reads is evidence only if the node completes clearly fewer than `peer` or than any SSD.
+bool is_read_bottleneck(const MeasuredPeriod& period, const UsageSummary& peer) {
+  constexpr double min_deep_queue_depth = 32;
+  constexpr double min_throughput_ratio = 0.75;
+  constexpr double min_ssd_bytes_per_second = 40e6;  // 2,500 reads a second.
+  return period.read_queue_depth >= min_deep_queue_depth &&
+         period.usage.loads.disk_bytes_per_second >
+             std::max(min_throughput_ratio * peer.peak.loads.disk_bytes_per_second,
+                      min_ssd_bytes_per_second);
+}
+
+bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
+                    const Resource& resource) {
+  const double load = std::max(period.usage.loads.*resource.load, resource.min_load);
+  size_t comparable_count = 0;
+  size_t faster_count = 0;
+  for (const UsageSummary& peer : peers) {
+    const double load_ratio =
+        std::max(load / std::max(peer.peak.loads.*resource.load, resource.min_load), 1.0);
+    if (load_ratio > max_comparable_load_ratio) continue;
+    ++comparable_count;
+    if (resource.slowness == Slowness::Reads && is_read_bottleneck(period, peer)) continue;
+    const auto expected_delay = peer.peak.delays.*resource.delay * load_ratio * load_ratio;
+    faster_count += period.external_delays.*resource.delay >
+                    min_slow_delay_ratio * expected_delay + resource.margin;
   }
-  return Slowness::None;
+  return 2 * comparable_count >= peers.size() && is_supermajority(faster_count, comparable_count);
+}
+
+// Loads do not matter here: a node that has lost its leaders has the least.
+bool is_delayed_beside(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
+                       const Resource& resource) {
+  const auto is_faster = [&](const UsageSummary& peer) {
+    return period.external_delays.*resource.delay >
+           max_recovered_delay_ratio * peer.median_delays.*resource.delay + resource.margin / 2;
+  };
+  return is_supermajority(std::ranges::count_if(peers, is_faster), peers.size());
 }
 
 }  // namespace
 
-void ResourceDelays::raise_to(const ResourceDelays& other) {
-  for (const Resource& resource : resources) {
-    this->*resource.delay = std::max(this->*resource.delay, other.*resource.delay);
-  }
+bool SlownessDetector::holds_in_most_periods(const auto& predicate) const {
+  return 2 * std::ranges::count_if(periods_, predicate) > std::ssize(periods_);
 }
 
-bool ResourceDelays::are_significant() const { return compare_delays(*this, {}) != Slowness::None; }
-
-void SlownessDetector::add_period(const ResourceDelays& delays) {
+void SlownessDetector::add_period(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
+                                  MonotonicTime now) {
   periods_.pop_front();
-  periods_.push_back(delays);
+  periods_.push_back(period);
+  update_summary();
+
+  const auto is_delayed = [&](const MeasuredPeriod& recent) {
+    return slow_resource_ && is_delayed_beside(recent, peers, *slow_resource_);
+  };
+  const bool is_still_delayed = holds_in_most_periods(is_delayed);
+  const auto* resource = std::ranges::find_if(resources, [&](const Resource& candidate) {
+    return (is_still_delayed && &candidate == slow_resource_) ||
+           holds_in_most_periods([&](const MeasuredPeriod& recent) {
+             return is_slow_beside(recent, peers, candidate);
+           });
+  });
+  if (resource != resources.end()) {
+    if (!slow_resource_) {
+      const bool is_relapse = now < hold_end_time_ + max_hold_duration;
+      relapse_count_ = is_relapse ? std::min(relapse_count_ + 1, max_relapse_count) : 0;
+    }
+    slow_resource_ = resource;
+    const Duration hold_duration = resource->min_hold_duration * (1 << relapse_count_);
+    hold_end_time_ = now + std::min(hold_duration, max_hold_duration);
+  } else if (now >= hold_end_time_) {
+    slow_resource_ = nullptr;
+  }
+  is_delay_ongoing_ = is_delayed(period);
 }
 
-ResourceDelays SlownessDetector::select_delays(size_t rank) const {
-  ResourceDelays delays;
-  std::vector<ResourceDelays> periods(periods_.begin(), periods_.end());
-  const auto selected = periods.begin() + rank;
+void SlownessDetector::shorten_hold(MonotonicTime now) {
+  if (relapse_count_ == 0) hold_end_time_ = std::min(hold_end_time_, now);
+}
+
+void SlownessDetector::update_summary() {
+  const auto sort_values = [this](const auto& get_value) {
+    std::vector<decltype(get_value(ResourceUsage{}))> values;
+    for (const MeasuredPeriod& period : periods_) values.push_back(get_value(period.usage));
+    std::ranges::sort(values, std::greater());
+    return values;
+  };
   for (const Resource& resource : resources) {
-    std::ranges::nth_element(periods, selected, {}, resource.delay);
-    delays.*resource.delay = (*selected).*resource.delay;
+    const auto delays =
+        sort_values([&](const auto& usage) { return usage.delays.*resource.delay; });
+    const auto loads = sort_values([&](const auto& usage) { return usage.loads.*resource.load; });
+    summary_.peak.delays.*resource.delay = delays[1];
+    summary_.peak.loads.*resource.load = loads[1];
+    summary_.median_delays.*resource.delay = delays[delays.size() / 2];
   }
-  return delays;
-}
-
-Slowness SlownessDetector::update_slowness(std::span<const ResourceDelays> peer_delays,
-                                           MonotonicTime now) {
-  ResourceDelays reference;
-  for (const ResourceDelays& delays : peer_delays) reference.raise_to(delays);
-  const Slowness observed =
-      peer_delays.empty() ? Slowness::None : compare_delays(get_persistent_delays(), reference);
-  if (observed == Slowness::None) {
-    if (now >= hold_end_time_) slowness_ = Slowness::None;
-    return slowness_;
-  }
-  if (slowness_ == Slowness::None) {
-    if (now > hold_end_time_ + max_hold_duration) hold_duration_ = {};
-    hold_duration_ = std::clamp(2 * hold_duration_, min_hold_duration, max_hold_duration);
-  }
-  hold_end_time_ = now + hold_duration_;
-  return slowness_ = std::min(slowness_, observed);
 }
 
 }  // namespace hivegraph::cluster

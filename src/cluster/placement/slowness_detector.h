@@ -1,46 +1,58 @@
 // Decides, without I/O, whether the local node is too slow to lead. See journal/slow-nodes.md.
 #pragma once
 
-#include <array>
 #include <deque>
 #include <span>
 
-#include "base/types.h"
-#include "cluster/slowness.h"
+#include "cluster/placement/resource_delays.h"
 
 namespace hivegraph::cluster {
 
-struct ResourceDelays {
-  Duration scheduling{};  // How late a reactor's timer expires.
-  Duration log{};         // Until the appended records are durable.
-  Duration network{};     // The rise of the round trip to every probed peer.
-
-  void raise_to(const ResourceDelays& other);
-  // Whether they would be slow beside peers without any delay.
-  bool are_significant() const;
+// The measurements of about one second.
+struct MeasuredPeriod {
+  ResourceUsage usage;
+  // The part of the delays that the node's own use of its cores does not explain.
+  ResourceDelays external_delays;
+  double read_queue_depth = 0;  // The mean number of awaited reads.
 };
 
+// What a node tells the peers that compare themselves with it.
+struct UsageSummary {
+  // The second greatest values of the recent periods. If all nodes become slow together, these rise
+  // before any node has been slow for long enough.
+  ResourceUsage peak;
+  ResourceDelays median_delays;
+};
+
+// A node becomes slow if, in most recent periods, most peers did comparable work with a fraction of
+// its delay. It has recovered once its delay is close to theirs and a hold time has passed.
 class SlownessDetector {
  public:
-  // `delays` are the maxima of a period of about one second.
-  void add_period(const ResourceDelays& delays);
-  // The medians of the recent periods, so that a single stall has no effect.
-  ResourceDelays get_persistent_delays() const { return select_delays(periods_.size() / 2); }
-  // The second greatest, for peers. It rises before their medians do if all nodes become slow.
-  ResourceDelays get_reference_delays() const { return select_delays(periods_.size() - 2); }
+  // `peers` are the current summaries of other nodes.
+  void add_period(const MeasuredPeriod& period, std::span<const UsageSummary> peers,
+                  MonotonicTime now);
 
-  // The node is slow if it is much slower than all of `peer_delays`, and for a hold time after
-  // that. The hold time doubles with each relapse, because losing its leaders can be what makes a
-  // node fast again.
-  Slowness update_slowness(std::span<const ResourceDelays> peer_delays, MonotonicTime now);
+  // Ends a first hold time with the next period, unless the delay persists.
+  void shorten_hold(MonotonicTime now);
+
+  Slowness get_slowness() const {
+    return slow_resource_ ? slow_resource_->slowness : Slowness::None;
+  }
+  // Whether the node is slow, and the last period still had the delay.
+  bool is_delay_ongoing() const { return is_delay_ongoing_; }
+  const UsageSummary& get_summary() const { return summary_; }
 
  private:
-  ResourceDelays select_delays(size_t rank) const;
+  void update_summary();
+  bool holds_in_most_periods(const auto& predicate) const;
 
-  std::deque<ResourceDelays> periods_{7};
-  Slowness slowness_ = Slowness::None;
-  Duration hold_duration_{};
-  MonotonicTime hold_end_time_;
+  std::deque<MeasuredPeriod> periods_{7};
+  UsageSummary summary_;
+  const Resource* slow_resource_ = nullptr;
+  bool is_delay_ongoing_ = false;
+  // Doubles the hold time, because losing its leaders can be what makes a node fast again.
+  int relapse_count_ = 0;
+  MonotonicTime hold_end_time_ = MonotonicTime::min();
 };
 
 }  // namespace hivegraph::cluster

@@ -3,6 +3,7 @@
 #include <absl/hash/hash.h>
 
 #include "base/containers.h"
+#include "runtime/core_scheduler.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -11,8 +12,8 @@ LoadId compute_load_id(std::string_view key) { return absl::HashOf(key) | 1; }
 
 }  // namespace
 
-LoadWaiters::LoadWaiters(storage::Cache& cache, Callback<ShardId, LoadId> resume)
-    : cache_(cache), resume_(std::move(resume)) {
+LoadWaiters::LoadWaiters(Reactor& reactor, storage::Cache& cache, Callback<ShardId, LoadId> resume)
+    : reactor_(reactor), cache_(cache), resume_(std::move(resume)) {
   cache.set_load_listener([this](std::string_view key) { resume_key_waiters(key); });
 }
 
@@ -23,14 +24,16 @@ void LoadWaiters::add_waiter(std::string_view key, ShardId shard) {
     return;
   }
   last_load_ = compute_load_id(key);
-  auto& shards = shards_by_load_[last_load_];
+  auto& [start_time, shards] = waiters_by_load_[last_load_];
+  if (shards.empty()) start_time = reactor_.get_time();
   if (!contains(shards, shard)) shards.push_back(shard);
 }
 
 void LoadWaiters::resume_key_waiters(std::string_view key) {
-  const auto waiters = shards_by_load_.extract(compute_load_id(key));
+  const auto waiters = waiters_by_load_.extract(compute_load_id(key));
   if (waiters.empty()) return;
-  for (const ShardId shard : waiters.mapped()) resume_(shard, waiters.key());
+  reactor_.get_scheduler().record_read_wait(reactor_.get_time() - waiters.mapped().start_time);
+  for (const ShardId shard : waiters.mapped().shards) resume_(shard, waiters.key());
 }
 
 void LoadWaiters::resume_refused_waiters() {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "kv/descriptor.h"
+#include "runtime/reactor.h"
 #include "storage/cache.h"
 
 namespace hivegraph::kv {
@@ -19,7 +20,7 @@ class LoadWaiters {
  public:
   // `resume` receives `no_load` for a replica whose load the cache has refused, once another load
   // has ended.
-  LoadWaiters(storage::Cache& cache, Callback<ShardId, LoadId> resume);
+  LoadWaiters(Reactor& reactor, storage::Cache& cache, Callback<ShardId, LoadId> resume);
   LoadWaiters(const LoadWaiters&) = delete;
 
   // Call it after Cache::find() has returned nullopt for `key`.
@@ -31,11 +32,17 @@ class LoadWaiters {
   void resume_refused_waiters();
 
  private:
+  struct Waiters {
+    MonotonicTime start_time;
+    absl::InlinedVector<ShardId, 1> shards;
+  };
+
   void resume_key_waiters(std::string_view key);
 
+  Reactor& reactor_;
   const storage::Cache& cache_;
   Callback<ShardId, LoadId> resume_;
-  absl::flat_hash_map<LoadId, absl::InlinedVector<ShardId, 1>> shards_by_load_;
+  absl::flat_hash_map<LoadId, Waiters> waiters_by_load_;
   std::set<ShardId> refused_shards_;
   LoadId last_load_ = no_load;
 };

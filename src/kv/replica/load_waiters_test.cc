@@ -47,7 +47,8 @@ class LoadWaitersTest : public testing::Test {
       runtime_, runtime_.get_reactor(0),
       *engine_, runtime_.create_executor("load", 4, Runtime::JobPriority::Foreground),
       mebibyte, [this] { waiters_.resume_refused_waiters(); }};
-  LoadWaiters waiters_{cache_, [this](ShardId shard, LoadId load) { resume_shard(shard, load); }};
+  LoadWaiters waiters_{runtime_.get_reactor(0), cache_,
+                       [this](ShardId shard, LoadId load) { resume_shard(shard, load); }};
   std::map<ShardId, LoadId> awaited_loads_;
   size_t hit_count_ = 0;
   size_t load_count_ = 0;

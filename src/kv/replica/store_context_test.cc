@@ -22,7 +22,7 @@ TEST_F(StoreContextTest, SkipsQueuedCommitJobAfterFailure) {
                                      [](std::string_view) { return absl::OkStatus(); });
   ASSERT_EQ(log.status(), absl::OkStatus());
   storage::Cache cache(node.runtime, reactor, *node.engine, executor, mebibyte, [] {});
-  LoadWaiters load_waiters(cache, [](ShardId, LoadId) {});
+  LoadWaiters load_waiters(reactor, cache, [](ShardId, LoadId) {});
   const std::string change_directory = "/changes";
   VoteEpochs vote_epochs;
   const StoreContext context{{runtime, *node.engine, **log, change_directory, options_, executor,

@@ -52,7 +52,7 @@ std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
     warn_if(node.is_stopping, "is stopping");
     warn_if(node.record.is_disk_full, "is short of disk space; its shards refuse new data");
     warn_if(node.slowness != cluster::Slowness::None,
-            fmt::format("is slow ({}); other nodes lead its shards", format_as(node.slowness)));
+            fmt::format("is slow ({}); it takes no further leaders", format_as(node.slowness)));
     warn_if(node.has_replaced_missing_store,
             "started without its earlier store; check that its disk is mounted");
     warn_if(node.superseded_history_count > 0,

@@ -21,6 +21,15 @@ Task<> slow_disk(FaultContext& context, SimulatedNode& node) {
   disk.set_latency({100us, 1ms});
 }
 
+// A restart ends the fault. The syncs of the log keep their speed.
+Task<> slow_down_reads(FaultContext& context, SimulatedNode& node) {
+  if (!node.is_serving()) co_return;
+  node.get_runtime().set_executor_delay("load",
+                                        draw_choice<Duration>(context.cluster, {10ms, 100ms}));
+  co_await context.cluster.sleep_for({4s, 10s});
+  if (node.is_running()) node.get_runtime().set_executor_delay("load", 0s);
+}
+
 Task<> stall_disk(FaultContext& context, SimulatedNode& node) {
   node.get_machine().disk.set_stalled(true);
   co_await context.wait_for_fault_end();
@@ -126,6 +135,7 @@ Task<> corrupt_rows(FaultContext& context, SimulatedNode& node) {
 std::span<const Fault> get_disk_faults() {
   static constexpr Fault faults[] = {
       {"slow disk", slow_disk},
+      {"slow reads", slow_down_reads},
       {"stalled disk", stall_disk},
       {"full disk", fill_disk},
       {"low disk space", reduce_free_space},

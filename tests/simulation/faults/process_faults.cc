@@ -44,6 +44,24 @@ Task<> shut_down_node(FaultContext& context, SimulatedNode& node) {
   co_await context.cluster.sleep_for({3s, 3s});
 }
 
+Task<> shut_down_all_nodes(FaultContext& context, SimulatedNode& /*node*/) {
+  for (SimulatedNode* node : context.cluster.list_nodes()) node->shut_down_process();
+  co_await context.cluster.sleep_for({3s, 3s});
+}
+
+// Lasts long enough for the node to become slow and to transfer its leaders.
+Task<> starve_node(FaultContext& context, SimulatedNode& node) {
+  SimulatedCluster& cluster = context.cluster;
+  const Duration end_time = cluster.get_elapsed_time() + cluster.draw_delay({4s, 10s});
+  while (cluster.get_elapsed_time() < end_time) {
+    node.set_paused(true);
+    co_await cluster.sleep_for({10ms, 50ms});
+    node.set_paused(false);
+    co_await cluster.sleep_for({5ms, 15ms});
+  }
+  if (node.is_slow()) count_event<"starved nodes that became slow">();
+}
+
 // The delay spans both consensus rounds of a write, so the fault strikes between any two steps of
 // the edge protocol, at the coordinator, a holder of the forward link or the reverse shard.
 Task<> interrupt_edge_write(FaultContext& context, SimulatedNode& /*node*/) {
@@ -116,6 +134,8 @@ std::span<const Fault> get_process_faults() {
       {"crash of all nodes", crash_all_nodes},
       {"crash of all nodes before a sync", crash_all_before_sync},
       {"shutdown", shut_down_node},
+      {"shutdown of all nodes", shut_down_all_nodes},
+      {"starved processor", starve_node},
       {"interrupted edge write", interrupt_edge_write},
       {"pause during hot reads", pause_during_hot_reads},
       {"clock error", disturb_clock},
