@@ -17,7 +17,8 @@ CTEST = ctest --output-on-failure --parallel $(JOBS) --timeout 1200 --test-dir
 INSTALL_PACKAGES := scripts/install_packages.sh
 CONFIGURE := cmake -G Ninja --log-level=WARNING
 RUFF ?= build/ruff/bin/ruff
-NODE_MODULES := tests/integration/node_clients/node_modules
+NODE_PACKAGE := clients/node
+NODE_MODULES := $(NODE_PACKAGE)/node_modules
 list_files = $(shell git ls-files --cached --others --exclude-standard $(1))
 
 .PHONY: build run test test-faults test-sanitizers simulate benchmark lint format install package \
@@ -76,20 +77,22 @@ profile:
 	ninja -C build-profile -j $(JOBS) hivegraph
 	scripts/train_profile.sh build-profile/hivegraph cmake/hivegraph.profdata $(BASE_PORT)
 
-lint: configure-tests $(RUFF)
+lint: configure-tests $(RUFF) $(NODE_MODULES)
 	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 --dry-run --Werror $(call list_files,'*.cc' '*.h')
 	shellcheck .ci/run $(call list_files,'*.sh')
 	$(RUFF) format --check
 	$(RUFF) check
 	$(PYTHON) -m mypy $(call list_files,'*.py' ':!tests')
+	npm run --prefix $(NODE_PACKAGE) lint
 	$(PYTHON) scripts/check_layer_includes.py src
 	scripts/run_clang_tidy.sh build $(JOBS)
 
-format: $(RUFF)
+format: $(RUFF) $(NODE_MODULES)
 	@$(INSTALL_PACKAGES) lint
 	@clang-format-19 -i $(call list_files,'*.cc' '*.h')
 	$(RUFF) format
+	npm run --prefix $(NODE_PACKAGE) format
 
 install: build
 	cmake --install build --prefix $(PREFIX)
@@ -113,7 +116,7 @@ build-fault-tools: configure-tests install-test-tools
 install-test-tools:
 	@$(INSTALL_PACKAGES) test package
 
-$(NODE_MODULES): tests/integration/node_clients/package-lock.json | install-test-tools
+$(NODE_MODULES): $(NODE_PACKAGE)/package-lock.json | install-test-tools
 	npm ci --prefix $(@D) --ignore-scripts --no-audit --no-fund
 
 # Debian 12 has no ruff package. Without micromamba, pass RUFF=/path/to/ruff.

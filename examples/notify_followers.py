@@ -9,8 +9,7 @@ no server state, so the job can resume at any later time and on any node.
 import argparse
 import sqlite3
 
-import redis
-from connection import connect_client
+import hivegraph
 
 SCHEMA = """
 CREATE TABLE IF NOT EXISTS notifications (
@@ -21,17 +20,21 @@ CREATE TABLE IF NOT EXISTS checkpoints (post_id TEXT PRIMARY KEY, cursor TEXT, i
 
 
 def notify_followers(
-    client: redis.Redis, outbox: sqlite3.Connection, account_id: int, post_id: str, page_size: int
+    client: hivegraph.Client,
+    outbox: sqlite3.Connection,
+    account_id: int,
+    post_id: str,
+    page_size: int,
 ) -> None:
     query = "SELECT cursor, is_done FROM checkpoints WHERE post_id = ?"
     cursor, is_done = outbox.execute(query, [post_id]).fetchone() or ("0", False)
     while not is_done:
-        cursor, followers = client.execute_command(
-            "EDGE.PAGE", "follow", "IN", account_id, "LIMIT", page_size, "CURSOR", cursor
+        cursor, followers = client.read_page(
+            "follow", "IN", account_id, limit=page_size, cursor=cursor
         )
         is_done = cursor == "0"
         with outbox:
-            rows = [(post_id, follower) for follower in followers]
+            rows = [(post_id, str(follower)) for follower in followers]
             outbox.executemany("INSERT OR IGNORE INTO notifications VALUES (?, ?)", rows)
             outbox.execute("REPLACE INTO checkpoints VALUES (?, ?, ?)", (post_id, cursor, is_done))
         print(f"queued {len(followers)} notifications", flush=True)
@@ -43,11 +46,11 @@ def main() -> None:
     parser.add_argument("--account-id", required=True, type=int)
     parser.add_argument("--post-id", required=True)
     parser.add_argument("--page-size", type=int, default=1000)
-    parser.add_argument("--url", default="redis://127.0.0.1:7400")
+    parser.add_argument("--address", default="127.0.0.1:7400", help="HOST:PORT[,...]")
     arguments = parser.parse_args()
     outbox = sqlite3.connect(arguments.outbox)
     outbox.executescript(SCHEMA)
-    client = connect_client(arguments.url)
+    client = hivegraph.Client(arguments.address)
     notify_followers(client, outbox, arguments.account_id, arguments.post_id, arguments.page_size)
 
 

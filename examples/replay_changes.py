@@ -16,14 +16,12 @@ from collections.abc import Iterator
 from contextlib import suppress
 from typing import Any, NamedTuple
 
-import redis
-from connection import SETTINGS
+import hivegraph
 
 BATCH_SIZE = 1000
 READ_SIZE_BYTES = 1 << 20
-DEADLINE_SECONDS = 5
 SETTLEMENT_SECONDS = 10
-RETRYABLE_PREFIXES = ("UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "FULL")
+RETRYABLE_CODES = ("UNAVAILABLE", "OVERLOADED", "INDETERMINATE", "FULL")
 
 Command = tuple[str | bytes | int, ...]
 
@@ -80,20 +78,15 @@ def combine_changes(changes: list[Change]) -> list[Change]:
     return [Change(edge, edge in removed_edges, time_ms) for edge, time_ms in last_times.items()]
 
 
-def execute_commands(client: redis.Redis, commands: list[Command]) -> list[Any]:
-    deadline = ("DEADLINE", int((time.time() + DEADLINE_SECONDS) * 1000))
-    pipeline = client.pipeline(transaction=False)
-    for command in commands:
-        has_deadline = command[0] in ("EDGE.ADD", "EDGE.REMOVE")
-        pipeline.execute_command(*command, *(deadline if has_deadline else ()))
-    replies: list[Any] = pipeline.execute(raise_on_error=False)
+def execute_commands(client: hivegraph.Client, commands: list[Command]) -> list[Any]:
+    replies = client.execute_pipeline(commands)
     for command, reply in zip(commands, replies, strict=True):
-        if isinstance(reply, redis.ResponseError):
-            raise redis.ResponseError(f"{reply}, in {command[:4]}")
+        if isinstance(reply, hivegraph.Error):
+            raise hivegraph.Error(reply.code, f"{reply.message}, in {command[:4]}")
     return replies
 
 
-def apply_changes(client: redis.Redis, changes: list[Change]) -> None:
+def apply_changes(client: hivegraph.Client, changes: list[Change]) -> None:
     """Applies changes of distinct edges. It can be interrupted at any point and repeated.
 
     EDGE.ADD keeps the time of an existing edge, so an edge with another time is added anew. Its
@@ -131,18 +124,15 @@ def apply_changes(client: redis.Redis, changes: list[Change]) -> None:
         execute_commands(client, commands)
 
 
-def apply_batch(client: redis.Redis, changes: list[Change]) -> None:
+def apply_batch(client: hivegraph.Client, changes: list[Change]) -> None:
     """Leaves each edge in the state of its last change, and repeats what fails."""
     pending_parts = [combine_changes(changes)]
     while pending_parts:
         part = pending_parts.pop()
         try:
             apply_changes(client, part)
-        except redis.AuthenticationError:
-            raise
-        except redis.RedisError as error:
-            is_retryable = str(error).startswith(RETRYABLE_PREFIXES)
-            if isinstance(error, redis.ResponseError) and not is_retryable:
+        except hivegraph.Error as error:
+            if error.code not in RETRYABLE_CODES:
                 raise
             print(f"repeating a batch in {SETTLEMENT_SECONDS} s: {error}", file=sys.stderr)
             # No write of the failed attempt may take effect after the next attempt.
@@ -154,10 +144,11 @@ def apply_batch(client: redis.Redis, changes: list[Change]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--type", required=True)
-    parser.add_argument("--url", default="redis://127.0.0.1:7400")
+    parser.add_argument("--address", default="127.0.0.1:7400", help="HOST:PORT[,...]")
     arguments = parser.parse_args()
-    client = redis.Redis.from_url(arguments.url, **SETTINGS)
-    time.sleep(DEADLINE_SECONDS)  # Until the pending writes of a killed replay have expired.
+    client = hivegraph.Client(arguments.address)
+    # Until the pending writes of a killed replay have expired.
+    time.sleep(hivegraph.WRITE_TIMEOUT_SECONDS)
     change_count = 0
     for batch in read_batches(arguments.type):
         apply_batch(client, batch)

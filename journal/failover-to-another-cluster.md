@@ -27,3 +27,12 @@ still follows a configured address to another cluster, like a `Client`; that nee
 The same test found that `status --wait-healthy` could fail over to another cluster and succeed, and that an outdated address ended `import`
 if it replied with an error, as a Redis server can. The wait now keeps the ID of its first report, and the client skips such an address. The tests are
 `test_wait_for_health_ignores_another_cluster` and `SkipsAnAddressThatNowBelongsToAnotherRespServer`.
+
+## Pinning by default
+
+The reason above for having no default was wrong. Following a name to a restored cluster is rare and planned, and costs a
+new client object. Following it by accident writes acknowledged data into the wrong cluster. So every client now keeps the
+first ID that it sees, and `DoesNotFailOverToAnotherClusterByDefault` passes.
+
+`INFO cluster` replaces the handshake's `PING`, so the check costs no round trip, and unlike `INFO` it does not wait for
+the other reactors. A node that has not joined reports 0. The client pins nothing then, and asks again before each exchange.

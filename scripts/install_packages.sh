@@ -17,7 +17,8 @@ list_packages() {
     unit-test) echo libbenchmark-dev libgmock-dev libgtest-dev librapidcheck-dev ;;
     test)
       echo ca-certificates g++ openssl python3 python3-pytest python3-pytest-xdist python3-redis \
-        golang-go golang-gopkg-redis.v5-dev haproxy redis-tools strace util-linux-extra
+        golang-go golang-gopkg-redis.v5-dev haproxy redis-tools strace util-linux-extra \
+        python3-pip python3-setuptools python3-wheel
       command -v npm >/dev/null || echo nodejs npm
       ;;
     fault-test) echo iproute2 mount nftables ;;

@@ -2,15 +2,15 @@
 
 import random
 import sqlite3
-import sys
 
 from edge_files import HUB_ID, export_edges, import_edges
 from harness import REPOSITORY_ROOT, run_program, start_program
+from package_driver import build_python_command
 
 
 def build_example_command(name, node, *arguments):
     path = REPOSITORY_ROOT / "examples" / name
-    return [sys.executable, path, "--url", f"redis://{node.address}", *arguments]
+    return build_python_command(path, "--address", node.address, *arguments)
 
 
 def test_feed_merges_likes_of_followed_accounts(shared_cluster):
@@ -23,6 +23,14 @@ def test_feed_merges_likes_of_followed_accounts(shared_cluster):
         "30: account 2 liked item 21",
         "20: account 3 liked item 30",
     ]
+
+
+def test_feed_covers_more_than_one_page_of_followees(shared_cluster):
+    targets = range(100_000, 112_500)
+    import_edges(shared_cluster, "follow", {(9, target): (target, b"") for target in targets})
+    import_edges(shared_cluster, "like", {(targets[0], 7): (20, b""), (targets[-1], 8): (10, b"")})
+    output = run_program(*build_example_command("feed.py", shared_cluster.nodes[0], 9)).stdout
+    assert output == "20: account 100000 liked item 7\n10: account 112499 liked item 8\n"
 
 
 def test_account_summary_counts_orders_and_intersects_followers(shared_cluster):

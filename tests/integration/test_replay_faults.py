@@ -7,10 +7,12 @@ import time
 from collections.abc import Callable
 from typing import Any
 
+import hivegraph
 import pytest
 import redis
 from edge_files import export_edges, import_edges
 from harness import REPOSITORY_ROOT, start_program, wait_until
+from hivegraph.errors import convert_error_reply
 from test_examples import build_example_command
 
 # Receives a command and its index in the pipeline. Returns an error reply, or None to run it.
@@ -37,26 +39,24 @@ def run_replay(shared_cluster, edge_type, tmp_path):
         def skip_delay(_: float) -> None:
             assert next(delay_counts) < 50, "the replay makes no progress"
 
-        def execute_pipeline(pipeline: Any, raise_on_error: bool = True) -> list[Any]:
+        def execute_pipeline(_: hivegraph.Client, commands: list[tuple[Any, ...]]) -> list[Any]:
             replies = []
-            for index, (command, _) in enumerate(pipeline.command_stack):
+            for index, command in enumerate(commands):
                 error = fault(command, index)
                 replies.append(
-                    redis.ResponseError(error) if error else client.execute_command(*command)
+                    convert_error_reply(redis.ResponseError(error))
+                    if error
+                    else client.execute_command(*command)
                 )
-            for reply in replies:
-                if raise_on_error and isinstance(reply, Exception):
-                    raise reply
             return replies
 
         (tmp_path / "changes.csv").write_text(changes)
-        _, *arguments = build_example_command("replay_changes.py", node, "--type", edge_type)
+        arguments = [REPOSITORY_ROOT / "examples/replay_changes.py", "--type", edge_type]
         with pytest.MonkeyPatch.context() as patch, (tmp_path / "changes.csv").open() as log:
-            patch.syspath_prepend(REPOSITORY_ROOT / "examples")
             patch.setattr(sys, "argv", list(map(str, arguments)))
             patch.setattr(sys, "stdin", log)
             patch.setattr(time, "sleep", skip_delay)
-            patch.setattr(redis.client.Pipeline, "execute", execute_pipeline)
+            patch.setattr(hivegraph.Client, "execute_pipeline", execute_pipeline)
             runpy.run_path(sys.argv[0], run_name="__main__")
 
     return run_with_fault

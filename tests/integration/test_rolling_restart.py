@@ -14,10 +14,10 @@ import pytest
 import redis
 from harness import HOST, REPOSITORY_ROOT, execute_pipeline, reserve_port, start_program, wait_until
 from http_client import fetch_path
+from package_driver import LANGUAGES, start_driver
 from raw_client import RawClient, encode_command
 from redis.backoff import NoBackoff
 from redis.retry import Retry
-from test_node_clients import build_scenario_command
 
 
 def wait_for_readiness(node, expected_code=200):
@@ -62,6 +62,19 @@ def add_edges_until_stopped(port, stop_event, target, pause_seconds):
     assert client.execute_command("EDGE.DEGREE", "like", "IN", target) == edge_count
 
 
+def start_ordered_writes(driver, target, pause_seconds):
+    """Sends dependent writes together, so a resent or reordered one replies 0."""
+    assert driver.execute("PING") == "PONG"
+    commands = [(name, "follow", "#", target) for name in ("EDGE.ADD", "EDGE.REMOVE", "EDGE.ADD")]
+    driver.start_load([*commands, ("EDGE.DEGREE", "like", "IN", 7)], 4, pause_seconds)
+
+
+def check_ordered_writes(driver, target):
+    rounds = driver.stop_load()
+    assert [round for round in rounds if round.results != [1, 1, 1, 0]] == []
+    assert driver.execute("EDGE.DEGREE", "follow", "IN", target, "SINCE", 0) == len(rounds) > 0
+
+
 def test_rolling_restart_behind_haproxy_causes_no_client_error(start_cluster):
     cluster = start_cluster(server_arguments=["--shutdown-delay-ms=4000"])
     stop_event = threading.Event()
@@ -71,15 +84,11 @@ def test_rolling_restart_behind_haproxy_causes_no_client_error(start_cluster):
             executor.submit(add_edges_until_stopped, port, stop_event, target, pause_seconds)
             for target, pause_seconds in enumerate((0, 0.1))
         ]
-        processes = [
-            cleanup.enter_context(
-                start_program(*build_scenario_command(library, scenario, port, "follow"))
-            )
-            for library in ("ioredis", "node-redis")
-            for scenario in ("paced-writer", "busy-writer")
-        ]
-        for process in processes:
-            assert process.stdout.readline() == "connected\n"
+        drivers = []
+        for language, pause_seconds in itertools.product(LANGUAGES, (0, 0.1)):
+            driver = cleanup.enter_context(start_driver(language, f"{HOST}:{port}", routing=False))
+            start_ordered_writes(driver, len(drivers), pause_seconds)
+            drivers.append(driver)
         for node in cluster.nodes:
             assert node.stop() == 0
             node.start()
@@ -87,8 +96,8 @@ def test_rolling_restart_behind_haproxy_causes_no_client_error(start_cluster):
         stop_event.set()
         for writer in writers:
             writer.result()
-        for process in processes:
-            assert process.communicate("\n", timeout=60)[0] == "passed\n", process.args
+        for target, driver in enumerate(drivers):
+            check_ordered_writes(driver, target)
 
 
 def test_node_is_not_ready_while_it_reaches_no_leader(cluster):
