@@ -46,7 +46,11 @@ class FakeGraph:
         match command:
             case ["PING"]:
                 return b"PONG"
-            case ["INFO"]:
+            case ["TIME"]:
+                return [b"1800000000", b"0"]
+            case [*write, "DEADLINE", _]:
+                return self.execute_command(write)
+            case ["INFO", *_]:
                 return b"# Server\r\ncluster_id:1\r\nreactor_count:1\r\n"
             case ["ADMIN.STATUS"]:
                 return b'{"nodes": []}'
