@@ -133,7 +133,17 @@ TEST_F(DiskTest, NewClusterKeepsTheRetiredStoresOfThePreviousOne) {
     ASSERT_TRUE(nodes_[index].machine.disk.corrupt_file("/data/store/engine"));
   }
   for (const size_t index : {0, 1, 2}) start_node(index);
+  ASSERT_THAT(initialize_cluster(0).ToString(), testing::HasSubstr("shard recover"));
+  const auto restart_after_rename = [&](const char* source, const char* target) {
+    for (const size_t index : {0, 1, 2}) {
+      crash_node(index);
+      ASSERT_EQ(nodes_[index].machine.disk.rename_path(source, target), absl::OkStatus());
+      start_node(index);
+    }
+  };
+  restart_after_rename("/data/retired-1", "/data/moved");
   ASSERT_EQ(initialize_cluster(0), absl::OkStatus());
+  restart_after_rename("/data/moved", "/data/retired-1");
   add_nodes(1);
   ASSERT_TRUE(wait_for_status([](const auto& status) { return status.nodes.size() == 4; }, 10s));
   decommission_node(3);
