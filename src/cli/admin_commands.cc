@@ -38,6 +38,9 @@ struct AdminOptions {
   std::string failure_domain;
   std::string target_node;
   std::string split_key_hex;
+  bool accepts_data_loss = false;
+  bool is_dry_run = false;
+  std::vector<std::string> lost_nodes;
 
   Duration get_timeout() const { return std::chrono::seconds(timeout_seconds); }
 
@@ -205,13 +208,12 @@ absl::Status run_transfer_leader(const AdminOptions& options) {
 }
 
 // A node that has lost its disk cannot coordinate, so the command moves on to the next address.
-Json request_recovery(client::ClientOptions connection) {
+Json request_recovery(client::ClientOptions connection, const client::Command& command) {
   connection.reply_timeout = 24h;  // Nodes can have to copy whole retired stores.
   for (;; connection.addresses.erase(connection.addresses.begin())) {
     try {
       client::Client client(connection);
-      return fetch_report(client, {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"},
-                          client::Retry::IfNotApplied);
+      return fetch_report(client, command, client::Retry::IfNotApplied);
     } catch (const client::Error& error) {
       const bool is_wiped =
           std::string_view(error.what()).find("belongs to no cluster") != std::string_view::npos;
@@ -220,8 +222,39 @@ Json request_recovery(client::ClientOptions connection) {
   }
 }
 
+void print_preview(const Json& preview) {
+  const auto missing_nodes = preview.at("missing_nodes").get<std::vector<std::string>>();
+  const Json& shards_without_survivor = preview.at("shards_without_survivor");
+  if (!preview.at("ranges").empty()) {
+    print_table(preview.at("ranges"), {"start", "end", "source", "store", "damaged"});
+    fmt::print(
+        "A recovery would rebuild these key ranges, and lose the writes that their sources "
+        "lack.\n");
+  } else if (shards_without_survivor.empty()) {
+    fmt::print("Every shard has a usable majority.\n");
+  }
+  if (!shards_without_survivor.empty()) {
+    fmt::print("No live node has a replica of shards {}.\n", shards_without_survivor.dump());
+  }
+  if (!missing_nodes.empty()) {
+    fmt::print("Start the nodes that do not answer, or give them up with --lost-node {}\n",
+               fmt::join(missing_nodes, ","));
+  }
+  fmt::print("Nothing was changed.\n");
+}
+
 absl::Status run_recover(const AdminOptions& options) {
-  const Json shards = request_recovery(options.connection);
+  if (options.is_dry_run) {
+    const Json preview = request_recovery(options.connection, {"ADMIN.RECOVER", "DRY-RUN"});
+    options.prints_json ? print_json(preview) : print_preview(preview);
+    return absl::OkStatus();
+  }
+  if (!options.accepts_data_loss) {
+    return absl::InvalidArgumentError("--accept-data-loss or --dry-run is required");
+  }
+  client::Command command = {"ADMIN.RECOVER", "ACCEPT-DATA-LOSS"};
+  command.insert(command.end(), options.lost_nodes.begin(), options.lost_nodes.end());
+  const Json shards = request_recovery(options.connection, command);
   if (options.prints_json) {
     print_json(shards);
   } else if (shards.empty()) {
@@ -285,11 +318,18 @@ class AdminCommandBuilder {
     for (CLI::App* command : {&move, &transfer}) {
       command->add_option("--to", options_->target_node, "Address or ID of a node")->required();
     }
-    add_report(group, "recover", "Rebuild shards whose majority is gone for good", run_recover)
-        .add_flag("--accept-data-loss")
-        ->description("Confirm that acknowledged writes may be lost")
-        ->disable_flag_override()
-        ->required();
+    CLI::App& recover =
+        add_report(group, "recover", "Rebuild shards whose majority is gone for good", run_recover);
+    recover
+        .add_flag("--accept-data-loss", options_->accepts_data_loss,
+                  "Confirm that acknowledged writes may be lost")
+        ->disable_flag_override();
+    recover.add_flag("--dry-run", options_->is_dry_run,
+                     "Only list the key ranges, their sources and the nodes that do not answer");
+    recover
+        .add_option("--lost-node", options_->lost_nodes,
+                    "Addresses or IDs of the nodes that do not answer and are gone for good")
+        ->delimiter(',');
   }
 
  private:

@@ -57,6 +57,21 @@ struct ReplicaComparison {
   std::vector<kv::ShardDescriptor> divergent_shards;
 };
 
+// What a recovery would do now.
+struct RecoveryPreview {
+  struct Source {
+    KeyRange range;
+    std::string node;           // Its client address.
+    std::string retired_store;  // The path, or empty for the node's current store.
+    bool is_damaged = false;    // Other replicas must then supply a part of the range.
+  };
+
+  std::vector<Source> sources;  // In key order.
+  std::vector<ShardId> shards_without_survivor;
+  // The voters of those ranges that do not answer, by client address or else by ID.
+  std::vector<std::string> missing_nodes;
+};
+
 template <typename T>
 using ResultCallback = Callback<absl::StatusOr<T>>;
 using StatusCallback = Callback<absl::Status>;
@@ -99,7 +114,13 @@ class Administration {
   // Rebuilds each key range that has no usable majority from its most recent surviving replica,
   // which can be quarantined or in a retired store, and returns the new shards. Writes that the
   // replica has not received are lost, and the other replicas never serve again.
-  virtual void recover_shards(ResultCallback<std::vector<kv::ShardDescriptor>> on_done) = 0;
+  //
+  // A node that does not answer may only be restarting. So this returns FailedPrecondition unless
+  // `lost_nodes` names every such voter of those ranges that has not been removed or replaced.
+  virtual void recover_shards(std::vector<std::string> lost_nodes,
+                              ResultCallback<std::vector<kv::ShardDescriptor>> on_done) = 0;
+  // Changes no shard. Like a recovery, it exempts the retired stores from deletion.
+  virtual void preview_recovery(ResultCallback<RecoveryPreview> on_done) = 0;
 
   // Compares the checksums of the replicas of every shard.
   virtual void compare_replicas(ResultCallback<ReplicaComparison> on_done) = 0;

@@ -39,8 +39,13 @@ class AdministrationProxy final : public Administration {
     start_operation(administrator_.transfer_leader(shard, std::move(target_node)),
                     std::move(on_done));
   }
-  void recover_shards(ResultCallback<std::vector<kv::ShardDescriptor>> on_done) override {
-    spawn_task(run_on_control_reactor(administrator_.recover_shards()), std::move(on_done));
+  void recover_shards(std::vector<std::string> lost_nodes,
+                      ResultCallback<std::vector<kv::ShardDescriptor>> on_done) override {
+    spawn_task(run_on_control_reactor(administrator_.recover_shards(std::move(lost_nodes))),
+               std::move(on_done));
+  }
+  void preview_recovery(ResultCallback<RecoveryPreview> on_done) override {
+    spawn_task(run_on_control_reactor(administrator_.preview_recovery()), std::move(on_done));
   }
   void compare_replicas(ResultCallback<ReplicaComparison> on_done) override {
     start_operation(administrator_.compare_replicas(), std::move(on_done));

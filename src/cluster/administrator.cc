@@ -232,12 +232,25 @@ StatusTask Administrator::transfer_leader(ShardId shard, std::string target_node
   co_return co_await shard_client_.transfer_leadership(descriptor, target);
 }
 
-ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards() {
+ResultTask<std::vector<kv::ShardDescriptor>> Administrator::recover_shards(
+    std::vector<std::string> lost_nodes) {
   if (!is_member())
     CO_RETURN_IF_ERROR(
         co_await resume_retired_cluster(context_, peer_client_, node_files_, discovery_));
-  co_return co_await recover_lost_shards(context_, peer_client_, stores_, cache_, client_,
-                                         collector_, fence_, node_files_.executor);
+  co_return co_await recover_lost_shards(
+      {context_, peer_client_, stores_, cache_, client_, collector_, fence_, node_files_.executor},
+      std::move(lost_nodes));
+}
+
+ResultTask<RecoveryPreview> Administrator::preview_recovery() {
+  if (!is_member()) {
+    co_return absl::FailedPreconditionError(
+        "this node belongs to no cluster, so it cannot plan a dry run; use the address of a "
+        "member. "
+        "If every node has retired its store, start them all and omit --dry-run");
+  }
+  co_return co_await preview_lost_shards(
+      {context_, peer_client_, stores_, cache_, client_, collector_, fence_, node_files_.executor});
 }
 
 // Follows the key range and not one shard, which can split or merge meanwhile.

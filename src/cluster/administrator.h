@@ -33,7 +33,8 @@ class Administrator {
   StatusTask merge_shard(ShardId shard);
   StatusTask move_replica(ShardId shard, std::string source_node, std::string target_node);
   StatusTask transfer_leader(ShardId shard, std::string target_node);
-  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards();
+  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards(std::vector<std::string> lost_nodes);
+  ResultTask<RecoveryPreview> preview_recovery();
   ResultTask<ReplicaComparison> compare_replicas();
   ResultTask<ReplicaComparison> compare_shard(ShardId shard);
   StatusTask create_name(std::string name, std::optional<NameId> id = {});

@@ -19,7 +19,6 @@ inline constexpr rpc::MessageType check_replacement{58};
 inline constexpr rpc::MessageType ping{59};
 inline constexpr rpc::MessageType report_delays{60};
 inline constexpr rpc::MessageType survey_replicas{61};
-inline constexpr rpc::MessageType survey_retired_replicas{62};
 inline constexpr rpc::MessageType exchange_recovered_routes{63};
 inline constexpr rpc::MessageType survey_survivors{68};
 inline constexpr rpc::MessageType supply_damaged_rows{69};

@@ -130,6 +130,13 @@ bool ClusterFixture::wait_until_stable(Duration timeout) {
   return false;
 }
 
+std::vector<std::string> ClusterFixture::list_node_names() const {
+  std::vector<std::string> names;
+  names.reserve(nodes_.size());
+  for (const TestNode& node : nodes_) names.push_back(node.options.client_address);
+  return names;
+}
+
 void ClusterFixture::decommission_node(size_t index) {
   for (int attempt_count = 0; attempt_count < 100; ++attempt_count) {
     const auto replica_count = administer<absl::StatusOr<uint64_t>>(

@@ -70,6 +70,8 @@ class ClusterFixture : public testing::Test {
   kv::ShardDescriptor find_shard(std::string_view key);
   // Returns the indexes of the running nodes that have a voter of `shard`.
   std::vector<size_t> list_voter_indexes(const kv::ShardDescriptor& shard) const;
+  // The addresses of all nodes, for a recovery that gives up whichever do not answer.
+  std::vector<std::string> list_node_names() const;
   std::string get_address(size_t index) const { return nodes_[index].options.client_address; }
 
   absl::Status put_value(size_t index, const std::string& key, const std::string& value);

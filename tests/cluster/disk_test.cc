@@ -286,7 +286,7 @@ TEST_P(SnapshotRestoreTest, ShardsThatSplitAndMovedBetweenTheSnapshotsAreRecover
   }
   restore_nodes(images);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      0, &Administration::recover_shards);
+      0, &Administration::recover_shards, list_node_names());
   ASSERT_EQ(shards.status(), absl::OkStatus());
   ASSERT_FALSE(shards->empty());
   ASSERT_TRUE(wait_until_healthy(60s));

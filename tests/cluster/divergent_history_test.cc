@@ -378,7 +378,7 @@ TEST_F(DivergentHistoryTest, RestoredSurvivorKeepsItsRecoveryBesideAReturningMaj
   for (const size_t index : {1, 2}) crash_node(index);
   restart_with_image(0, get_disk(0).copy_image(), RestoreLevel::File);
   ASSERT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-                  0, &Administration::recover_shards)
+                  0, &Administration::recover_shards, list_node_names())
                   .ok());
   put_all_keys("new");
   crash_node(0);

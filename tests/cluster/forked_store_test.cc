@@ -63,7 +63,7 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     }
     simulation_.run_for(8s);
     EXPECT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-                    0, &Administration::recover_shards)
+                    0, &Administration::recover_shards, list_node_names())
                     .ok());
     simulation_.run_for(20s);
     for (int count = 0; count < GetParam().recovered_write_count; ++count) {
@@ -128,7 +128,7 @@ class ForkedStoreTest : public ClusterFixture, public testing::WithParamInterfac
     for (const size_t offset : {1, 2}) crash_node(nodes_.size() - offset);
     simulation_.run_for(5s);
     const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-        1, &Administration::recover_shards);
+        1, &Administration::recover_shards, list_node_names());
     EXPECT_TRUE(shards.ok() && !shards->empty());
     start_nodes_from(nodes_.size() - 2);
     simulation_.run_for(30s);

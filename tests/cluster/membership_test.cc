@@ -260,7 +260,7 @@ TEST_F(MembershipTest, RecoveryRebuildsShardsFromTheSurvivingNode) {
   ASSERT_EQ(status.unavailable_shard_count, status.shards.size());
 
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      0, &Administration::recover_shards);
+      0, &Administration::recover_shards, list_node_names());
   ASSERT_EQ(shards.status(), absl::OkStatus());
   EXPECT_EQ(shards->size(), status.shards.size());
   expect_one_cluster();

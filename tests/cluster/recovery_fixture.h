@@ -12,7 +12,7 @@ class RecoveryTest : public ClusterFixture {
   size_t recover_shards(size_t index) {
     simulation_.run_for(5s);
     const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-        index, &Administration::recover_shards);
+        index, &Administration::recover_shards, list_node_names());
     EXPECT_EQ(shards.status(), absl::OkStatus());
     return shards.ok() ? shards->size() : 0;
   }

@@ -49,7 +49,7 @@ TEST_F(RecoveryOrderTest, LaterRecoveryPrevailsAfterALongDowntime) {
 TEST_F(RecoveryOrderTest, ConsecutiveRecoveriesDoNotShareASecond) {
   const auto recover_immediately = [&](size_t index) {
     const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-        index, &Administration::recover_shards);
+        index, &Administration::recover_shards, list_node_names());
     return shards.value().at(0).epoch / kv::recovery_epoch_increment;
   };
   invalidate_store(1);
@@ -69,7 +69,9 @@ TEST_F(RecoveryOrderTest, MajorityThatReturnsDuringTheWaitForTheNextSecondIsNotR
   simulation_.run_for(1010ms - subsecond);
   using Shards = absl::StatusOr<std::vector<kv::ShardDescriptor>>;
   const auto shards = await_result<Shards>([&](auto on_done) {
-    nodes_[0].node->get_administration(reactor_count_ - 1).recover_shards(on_done);
+    nodes_[0]
+        .node->get_administration(reactor_count_ - 1)
+        .recover_shards(list_node_names(), on_done);
     simulation_.run_for(300ms);
     for (const size_t index : {1, 2}) start_node(index);
   });
@@ -85,9 +87,11 @@ TEST_F(RecoveryOrderTest, CommandsOnTwoNodesDoNotSurveyAtTheSameInstant) {
   const Duration subsecond = nodes_[0].machine.clock.get_wall_time().time_since_epoch() % 1s;
   simulation_.run_for(1010ms - subsecond);
   for (const size_t index : {0, 1}) {
-    nodes_[index].node->get_administration(reactor_count_ - 1).recover_shards([&](const Shards&) {
-      end_times.push_back(simulation_.get_elapsed_time());
-    });
+    nodes_[index]
+        .node->get_administration(reactor_count_ - 1)
+        .recover_shards(list_node_names(), [&](const Shards&) {
+          end_times.push_back(simulation_.get_elapsed_time());
+        });
     simulation_.run_for(500ms);
   }
   simulation_.run_for(10s);
@@ -131,7 +135,7 @@ TEST_F(RecoveryOrderTest, RecoveriesAfterOneWithAWallClockAheadGetIncreasingLeve
   const auto recover_level = [&](size_t index) {
     simulation_.run_for(10s);
     const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-        index, &Administration::recover_shards);
+        index, &Administration::recover_shards, list_node_names());
     return shards.value().at(0).epoch / kv::recovery_epoch_increment;
   };
   const uint64_t earlier_level = recover_level(0);

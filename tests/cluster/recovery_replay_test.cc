@@ -105,7 +105,7 @@ TEST_F(RecoveryReplayTest, EntriesOfOtherNodesContinueARemnant) {
   start_node(2);
   simulation_.run_for(5s);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      2, &Administration::recover_shards);
+      2, &Administration::recover_shards, list_node_names());
   ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
   start_node(1);
   simulation_.run_for(15s);
@@ -182,7 +182,7 @@ TEST_F(RecoveryReplayTest, EntriesOfARemovedReplicaOutlastARestartBetweenAttempt
   start_node(2);
   simulation_.run_for(5s);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      2, &Administration::recover_shards);
+      2, &Administration::recover_shards, list_node_names());
   ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
   while (is_value_logged(2, keys_[1])) {
     ASSERT_EQ(put_value(2, "filler", std::string(64 * kibibyte, 'x')), absl::OkStatus());

@@ -294,7 +294,7 @@ TEST_F(RecoveryTest, ReturningNodesSupplyTheRangeThatTheSurvivorCouldNotRead) {
   get_disk(2).corrupt_rows("/data", {"k", "k\x08"}, /*is_known=*/true);
   simulation_.run_for(5s);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      2, &Administration::recover_shards);
+      2, &Administration::recover_shards, list_node_names());
   ASSERT_TRUE(absl::IsDataLoss(shards.status())) << shards.status();
   ASSERT_EQ(put_value(2, "\x09", "new"), absl::OkStatus());
   for (const size_t index : {0, 1}) start_node(index);
@@ -404,7 +404,7 @@ TEST_F(RecoveryTest, ReplicaThatMissedASplitDoesNotBlockTheRightHalf) {
 TEST_F(RecoveryTest, RefusesANodeThatNeverHadACluster) {
   add_nodes(1);
   const auto shards = administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-      0, &Administration::recover_shards);
+      0, &Administration::recover_shards, list_node_names());
   EXPECT_THAT(shards.status().ToString(), testing::HasSubstr("belongs to no cluster"));
 }
 

@@ -41,7 +41,7 @@ TEST_P(RestoredMetadataTest, RecoveryCoversASplitThatOnlyOneCacheHas) {
   const ShardId cached_shard = route->descriptor.id;
   EXPECT_EQ(cached_shard, find_shard("k\x10").id);
   ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-                0, &Administration::recover_shards)
+                0, &Administration::recover_shards, list_node_names())
                 .status(),
             absl::OkStatus());
   ASSERT_TRUE(wait_until_healthy(60s));

@@ -33,7 +33,7 @@ class RestoredReplicaTest : public ClusterFixture {
 
   void recover_shards() {
     ASSERT_EQ(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-                  0, &Administration::recover_shards)
+                  0, &Administration::recover_shards, list_node_names())
                   .status(),
               absl::OkStatus());
     simulation_.run_for(5s);
@@ -381,7 +381,7 @@ TEST_F(RestoredReplicaTest, ReplacedDiskKeepsTheWritesThatARecoveryHasLost) {
   for (const size_t index : {0, 1, 2}) start_node(index);
   simulation_.run_for(10s);
   ASSERT_TRUE(administer<absl::StatusOr<std::vector<kv::ShardDescriptor>>>(
-                  2, &Administration::recover_shards)
+                  2, &Administration::recover_shards, list_node_names())
                   .ok());
   ASSERT_TRUE(wait_until_healthy(90s, 2));
 

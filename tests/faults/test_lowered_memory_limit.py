@@ -46,7 +46,7 @@ class LargeNode:
         (self.node.data_directory / "store/invalid").write_text("damaged")
         self.cluster.memory_mib = MEMORY_MIB
         self.node.start()
-        self.cluster.run("shard", "recover", "--accept-data-loss")
+        self.cluster.recover_shards()
         return read_memory_mib(self.node, "VmHWM")
 
     def measure_restart_mib(self) -> float:
@@ -161,7 +161,7 @@ def test_lagging_replica_is_recovered_within_limit(create_cluster: Callable[...,
     overwrite_value(list_tables(cluster), value)
     wait_until(lambda: "awaits a snapshot" in damaged_node.read_log(), "the replica is damaged")
     lagging_node.start()
-    cluster.run("shard", "recover", "--accept-data-loss")
+    cluster.recover_shards()
     assert client.execute_command("KV.GET", "key") == value.encode()
     peak_mib = read_memory_mib(lagging_node, "VmHWM")
     assert peak_mib <= MEMORY_MIB + 400 * 20 * len(PROPERTIES) / 2**20

@@ -46,7 +46,7 @@ def list_data_tables(directory: Path) -> list[Path]:
 
 def recover_shards(cluster: Cluster) -> int:
     """Returns the exit status."""
-    return cluster.run("shard", "recover", "--accept-data-loss", check=False).returncode
+    return cluster.recover_shards(check=False).returncode
 
 
 def get_key_shard(cluster: Cluster) -> int:

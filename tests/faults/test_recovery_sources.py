@@ -94,5 +94,5 @@ def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) ->
         (node.data_directory / "store/invalid").write_text("damaged")
     cluster.nodes[0].delete_data()
     cluster.start()
-    assert recover_shards(cluster) == 0
+    cluster.recover_shards(cluster.nodes[0])
     assert cluster.nodes[1].connect().execute_command("KV.GET", "key") == b"value"

@@ -37,7 +37,7 @@ def test_lost_nodes_that_return_in_turn_serve_only_the_recovered_history(
         original = survivor.data_directory.rename(survivor.data_directory.with_suffix(".original"))
         shutil.copytree(original, survivor.data_directory)
         survivor.start()
-    cluster.run("shard", "recover", "--accept-data-loss")
+    cluster.recover_shards()
     survivor.connect().execute_command("KV.PUT", "key", "new")
     survivor.stop()
     survivor.start()

@@ -158,7 +158,7 @@ def test_applied_writes_are_printed_as_rows(start_cluster: Callable[..., Cluster
         lambda: sum(node["live"] for node in cluster.run_json("status", check=False)["nodes"]) == 1,
         "only node 0 is live",
     )
-    cluster.run("shard", "recover", "--accept-data-loss")
+    cluster.recover_shards(cluster.nodes[2])
     cluster.nodes[2].resume()
     wait_until(
         lambda: read_superseded_lines(cluster.nodes[2]) >= ENTRIES_BY_ROW.keys(),
@@ -262,7 +262,7 @@ def test_snapshots_of_all_nodes_keep_an_earlier_write(start_cluster, steps):
 
     switch_directories(cluster.nodes, hidden_suffix=".lost", visible_suffix=".snapshot")
     time.sleep(10)
-    cluster.run("shard", "recover", "--accept-data-loss", check=False)
+    cluster.recover_shards(check=False)
     with detect_known_issue(TimeoutError):
         wait_until(lambda: read_key(cluster) == b"old", "the key is served", 20)
     for writer in cluster.nodes:

@@ -24,7 +24,7 @@ def one_sided_edge(create_cluster) -> tuple[Cluster, tuple[int, int]]:
     stale_node.start()
 
     def recover_shards() -> bool:
-        cluster.run("shard", "recover", "--accept-data-loss", check=False)
+        cluster.recover_shards(check=False)
         status = cluster.run_json("status", check=False)
         live_count = sum(node["live"] for node in status["nodes"])
         return live_count == 3 and status["unavailable_shard_count"] == 0

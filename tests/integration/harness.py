@@ -286,6 +286,12 @@ class Cluster:
     def run_json(self, *arguments: object, **options: Any) -> Any:
         return json.loads(self.run(*arguments, "--json", **options).stdout)
 
+    def recover_shards(self, *lost_nodes: Node, **options: Any) -> subprocess.CompletedProcess[str]:
+        """Runs `shard recover`, and gives up `lost_nodes` and every stopped node."""
+        nodes = [*lost_nodes, *(node for node in self.nodes if not node.is_running())]
+        names = [f"--lost-node={node.address}" for node in nodes]
+        return self.run("shard", "recover", "--accept-data-loss", *names, **options)
+
     def wait_until_healthy(self) -> None:
         self.run("status", "--wait-healthy")
 

@@ -86,7 +86,7 @@ def test_backup_fails_only_if_a_kv_shard_is_recovered_meanwhile(
         for node in kv_nodes:
             node.kill()
         stale_node.start()
-        cluster.run("shard", "recover", "--accept-data-loss")
+        cluster.recover_shards()
 
     def split_and_restart() -> None:
         cluster.run("shard", "split", find_kv_shard(cluster)["id"], "--key", b"kc".hex())

@@ -76,7 +76,7 @@ def test_cluster_resumes_at_new_addresses_from_snapshots_of_different_ages(start
 
     restored.start()
     wait_until(are_all_nodes_live, "every restored node is live")
-    restored.run("shard", "recover", "--accept-data-loss")
+    restored.recover_shards()
     restored.wait_until_healthy()
     restored.run("verify", "--repair")
     assert not any(list(node.data_directory.glob("retired-*")) for node in restored.nodes)

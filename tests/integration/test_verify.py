@@ -176,7 +176,7 @@ def test_repair_restores_edges_from_surviving_direction(start_cluster):
     lagging_node.start()
     wait_until(
         lambda: (
-            cluster.run("shard", "recover", "--accept-data-loss", check=False).returncode == 0
+            cluster.recover_shards(check=False).returncode == 0
             and cluster.run_json("status", check=False)["unavailable_shard_count"] == 0
         ),
         "every shard is recovered",

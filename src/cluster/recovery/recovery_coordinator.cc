@@ -5,8 +5,8 @@
 #include <random>
 
 #include "base/logging.h"
-#include "cluster/recovery/older_nodes.h"
 #include "cluster/recovery/recovery_service.h"
+#include "cluster/shard_operations.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -34,23 +34,48 @@ uint64_t compute_min_epoch(WallTime wall_time, ClusterTime cluster_time) {
 
 class RecoveryCoordinator {
  public:
-  RecoveryCoordinator(NodeContext& context, PeerClient& peer_client, ReactorStores& stores,
-                      MetadataCache& cache, MetadataClient& client, RecoveryFence& fence,
-                      Executor& executor)
-      : context_(context),
-        peer_client_(peer_client),
-        stores_(stores),
-        cache_(cache),
-        client_(client),
-        fence_(fence),
-        executor_(executor) {}
+  RecoveryCoordinator(const RecoveryContext& context, bool is_dry_run)
+      : context_(context.node),
+        peer_client_(context.peer_client),
+        stores_(context.stores),
+        cache_(context.cache),
+        client_(context.client),
+        fence_(context.fence),
+        executor_(context.executor),
+        is_dry_run_(is_dry_run) {}
 
-  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards() {
+  ResultTask<RecoveryPreview> preview_recovery() {
+    CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
+    CO_ASSIGN_OR_RETURN(const RecoveryPlan plan, co_await create_plan(lost_ranges));
+    RecoveryPreview preview{.shards_without_survivor = plan.shards_without_survivor};
+    for (const RecoveryStep& step : plan.steps) {
+      for (const kv::ShardDescriptor& shard : step.recovery.shards) {
+        preview.sources.push_back({shard.range, live_records_.at(step.source.node).client_address,
+                                   step.source.retired_store, step.recovery.is_damage_known});
+      }
+    }
+    std::ranges::sort(preview.sources, {}, [](const auto& source) { return source.range.start; });
+    preview.missing_nodes = list_missing_nodes(lost_ranges, /*lost_nodes=*/{});
+    co_return preview;
+  }
+
+  ResultTask<std::vector<kv::ShardDescriptor>> recover_shards(std::vector<std::string> lost_nodes) {
     // The first change of a recovered metadata shard can overwrite records that only caches have.
     const ChangePage cached_metadata = co_await cache_.copy_changes();
     RecoveryPlan plan;
     for (int attempt_count = 0;; ++attempt_count) {
-      CO_ASSIGN_OR_RETURN(plan, co_await create_plan());
+      // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one. The
+      // survey follows the wait, because a majority can return meanwhile.
+      co_await sleep_for(context_.reactor, 1s);
+      CO_ASSIGN_OR_RETURN(const auto lost_ranges, co_await wait_for_lost_ranges());
+      if (const auto nodes = list_missing_nodes(lost_ranges, lost_nodes); !nodes.empty()) {
+        co_return absl::FailedPreconditionError(fmt::format(
+            "recovered {} shards; {} nodes do not answer and may only be restarting. Start them, "
+            "or, "
+            "if their acknowledged writes are lost for good, name them with --lost-node {}",
+            recovered_shards_.size(), nodes.size(), fmt::join(nodes, ",")));
+      }
+      CO_ASSIGN_OR_RETURN(plan, co_await create_plan(lost_ranges));
       if (plan.steps.empty()) break;
       if (attempt_count == max_attempt_count) {
         co_return absl::UnavailableError(
@@ -75,17 +100,20 @@ class RecoveryCoordinator {
   using StoreName = std::pair<NodeId, std::string /*retired_store*/>;
 
   StatusTask survey_nodes(std::vector<NodeId> nodes) {
-    auto responses = co_await run_concurrently<absl::StatusOr<std::vector<kv::ShardStatus>>>(
+    auto responses = co_await run_concurrently<absl::StatusOr<NodeSurvey>>(
         nodes, [this](NodeId node) { return peer_client_.call_peer(node, survey_method, {}); });
     for (size_t index = 0; index < nodes.size(); ++index) {
       if (absl::IsUnavailable(responses[index].status())) continue;
-      CO_ASSIGN_OR_RETURN(survey_[nodes[index]], std::move(responses[index]));
+      CO_ASSIGN_OR_RETURN(NodeSurvey response, std::move(responses[index]));
+      survey_[nodes[index]] = std::move(response.replicas);
+      live_records_[nodes[index]] = std::move(response.node);
     }
     co_return absl::OkStatus();
   }
 
   StatusTask survey_cluster() {
     survey_.clear();
+    live_records_.clear();
     const std::shared_ptr<const ClusterView> view = cache_.get_view();
     absl::btree_set<NodeId> nodes = {context_.self.id};
     for (const NodeRecord& node : view->nodes) nodes.insert(node.id);
@@ -107,6 +135,38 @@ class RecoveryCoordinator {
       if (node.ok() && !survey_.contains(*node)) nodes.insert(*node);
     }
     co_return co_await survey_nodes({nodes.begin(), nodes.end()});
+  }
+
+  // A later identity offers whatever its machine still has of the earlier one's store.
+  bool has_live_successor(const NodeRecord& record) const {
+    return std::ranges::any_of(live_records_,
+                               [&](const auto& entry) { return entry.second.replaces(record); });
+  }
+
+  // Returns the names of the voters of `lost_ranges` that can return with writes that no live node
+  // has, except those that `lost_nodes` names. No timeout can show that a node stays away.
+  std::vector<std::string> list_missing_nodes(const std::vector<LostRange>& lost_ranges,
+                                              const std::vector<std::string>& lost_nodes) const {
+    absl::btree_set<NodeId> silent_voters;
+    for (const LostRange& lost : lost_ranges) {
+      for (const NodeId voter : list_voters(lost.shard)) {
+        if (!survey_.contains(voter)) silent_voters.insert(voter);
+      }
+    }
+    const std::shared_ptr<const ClusterView> view = cache_.get_view();
+    absl::btree_set<std::string> names;
+    for (const NodeId voter : silent_voters) {
+      const NodeRecord* known = view->find_node(voter);
+      const NodeRecord record = known != nullptr ? *known : NodeRecord{.id = voter};
+      const auto names_voter = [&](const std::string& name) {
+        return record.has_address_or_id(name);
+      };
+      if (record.state != NodeState::Removed && !has_live_successor(record) &&
+          std::ranges::none_of(lost_nodes, names_voter)) {
+        names.insert(known != nullptr ? record.client_address : fmt::format("{}", voter));
+      }
+    }
+    return {names.begin(), names.end()};
   }
 
   std::vector<NodeId> list_live_nodes() const {
@@ -161,7 +221,7 @@ class RecoveryCoordinator {
       const absl::Status status = co_await survey_cluster();
       const MonotonicTime now = context_.reactor.get_time();
       if (status.ok()) {
-        co_await spread_recovered_routes();
+        if (!is_dry_run_) co_await spread_recovered_routes();
         std::vector<LostRange> lost_ranges = co_await evaluate_survey();
         bool may_change = co_await run_job(executor_, context_.reactor, [&] {
           return has_replaying_survivor(lost_ranges, now >= replay_deadline);
@@ -181,65 +241,24 @@ class RecoveryCoordinator {
     }
   }
 
-  ResultTask<SurvivorReport> survey_older_node(NodeId node) {
-    CO_ASSIGN_OR_RETURN(
-        const auto retired_survivors,
-        co_await peer_client_.call_peer(node, older_nodes::retired_survey_method, {}));
-    older_nodes_.insert(node);
-    SurvivorReport report;
-    for (const kv::ShardStatus& replica : survey_[node]) {
-      report.survivors.push_back({node,
-                                  "",
-                                  {.descriptor = replica.route.descriptor,
-                                   .applied = {replica.last_position},
-                                   .source_epoch = replica.source_epoch,
-                                   .source_position = replica.last_position}});
-    }
-    for (const older_nodes::Survivor& retired : retired_survivors) {
-      report.survivors.push_back(
-          {node, retired.retired_store, {retired.descriptor, {retired.last_position}}});
-    }
-    for (Survivor& survivor : report.survivors) survivor.is_on_older_node = true;
-    co_return report;
-  }
-
-  ResultTask<std::vector<kv::ShardDescriptor>> send_steps(NodeId node,
-                                                          const std::vector<RecoveryStep>& steps) {
-    if (!older_nodes_.contains(node)) return peer_client_.call_peer(node, recover_method, steps);
-    std::vector<older_nodes::RecoveryStep> older_steps;
-    older_steps.reserve(steps.size());
-    for (const RecoveryStep& step : steps) {
-      older_steps.push_back(
-          {node, step.source.retired_store, {step.recovery.source, step.recovery.shards}});
-    }
-    return peer_client_.call_peer(node, older_nodes::recover_method, older_steps);
-  }
-
   StatusTask survey_survivors(NodeId node, const SurvivorRequest& request,
                               std::vector<Survivor>& survivors,
                               std::vector<kv::LoggedEntry>& entries) {
     auto report = co_await peer_client_.call_peer(node, survivor_survey_method, request);
-    if (absl::IsUnavailable(report.status())) report = co_await survey_older_node(node);
     CO_RETURN_IF_ERROR(report.status());
     for (Survivor& survivor : report->survivors) {
       std::ranges::copy(tried_ranges_[{node, survivor.retired_store}],
                         std::back_inserter(survivor.excluded_ranges));
       survivors.push_back(std::move(survivor));
     }
-    if (older_nodes_.contains(node)) co_return absl::OkStatus();
     co_return co_await fetch_entries(peer_client_, node, std::nullopt, [&](kv::LoggedEntry logged) {
       entries.push_back(std::move(logged));
     });
   }
 
-  ResultTask<RecoveryPlan> create_plan() {
-    // Epochs have a resolution of 1 s, so no plan may share its second with an earlier one. The
-    // survey follows the wait, because a majority can return meanwhile.
-    co_await sleep_for(context_.reactor, 1s);
-    CO_ASSIGN_OR_RETURN(const std::vector<LostRange> lost_ranges, co_await wait_for_lost_ranges());
+  ResultTask<RecoveryPlan> create_plan(const std::vector<LostRange>& lost_ranges) {
     if (lost_ranges.empty()) co_return RecoveryPlan();
-    older_nodes_.clear();
-    SurvivorRequest request{.accepts_outline = true};
+    SurvivorRequest request;
     for (const LostRange& lost : lost_ranges) request.ranges.push_back(lost.range);
     std::vector<Survivor> survivors;
     std::map<NodeId, std::vector<kv::LoggedEntry>> entries_by_node;
@@ -269,15 +288,14 @@ class RecoveryCoordinator {
     for (const RecoveryStep& step : steps) {
       const StoreName store{step.source.node, step.source.retired_store};
       steps_by_store[store].push_back(step);
-      const bool is_tried_once =
-          step.recovery.is_damage_known || older_nodes_.contains(store.first);
-      if (store.second.empty() || !is_tried_once) continue;
+      if (store.second.empty() || !step.recovery.is_damage_known) continue;
       for (const kv::ShardDescriptor& shard : step.recovery.shards) {
         tried_ranges_[store].push_back(shard.range);
       }
     }
     for (const auto& entry : steps_by_store) {
-      CO_ASSIGN_OR_RETURN(const auto shards, co_await send_steps(entry.first.first, entry.second));
+      CO_ASSIGN_OR_RETURN(const auto shards, co_await peer_client_.call_peer(
+                                                 entry.first.first, recover_method, entry.second));
       std::ranges::copy(shards, std::back_inserter(recovered_shards_));
     }
     co_return absl::OkStatus();
@@ -305,8 +323,9 @@ class RecoveryCoordinator {
   MetadataClient& client_;
   RecoveryFence& fence_;
   Executor& executor_;
+  const bool is_dry_run_;
   ReplicaSurvey survey_;
-  absl::btree_set<NodeId> older_nodes_;
+  absl::btree_map<NodeId, NodeRecord> live_records_;  // Of the nodes of `survey_`.
   // A damaged replica stays in its retired store, but has supplied all that it can of these ranges.
   absl::btree_map<StoreName, std::vector<KeyRange>> tried_ranges_;
   std::vector<kv::ShardDescriptor> recovered_shards_;
@@ -315,11 +334,17 @@ class RecoveryCoordinator {
 }  // namespace
 
 ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(
-    NodeContext& context, PeerClient& peer_client, ReactorStores& stores, MetadataCache& cache,
-    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence, Executor& executor) {
-  co_await collector.collect_reports();  // Updates `cache` from the node with the newest metadata.
-  RecoveryCoordinator coordinator(context, peer_client, stores, cache, client, fence, executor);
-  co_return co_await coordinator.recover_shards();
+    RecoveryContext context, std::vector<std::string> lost_nodes) {
+  // This updates the cache from the node with the newest metadata.
+  co_await context.collector.collect_reports();
+  RecoveryCoordinator coordinator(context, /*is_dry_run=*/false);
+  co_return co_await coordinator.recover_shards(std::move(lost_nodes));
+}
+
+ResultTask<RecoveryPreview> preview_lost_shards(RecoveryContext context) {
+  co_await context.collector.collect_reports();
+  RecoveryCoordinator coordinator(context, /*is_dry_run=*/true);
+  co_return co_await coordinator.preview_recovery();
 }
 
 }  // namespace hivegraph::cluster

@@ -10,10 +10,21 @@
 
 namespace hivegraph::cluster {
 
-// See Administration::recover_shards. The arguments must outlive the task. The planning,
-// which takes time for each shard of the cluster, runs on `executor`.
+// The references must outlive the tasks below.
+struct RecoveryContext {
+  NodeContext& node;
+  PeerClient& peer_client;
+  ReactorStores& stores;
+  MetadataCache& cache;
+  MetadataClient& client;
+  StatusCollector& collector;
+  RecoveryFence& fence;
+  Executor& executor;  // For the planning, which takes time for each shard of the cluster.
+};
+
+// See Administration::recover_shards() and preview_recovery().
 ResultTask<std::vector<kv::ShardDescriptor>> recover_lost_shards(
-    NodeContext& context, PeerClient& peer_client, ReactorStores& stores, MetadataCache& cache,
-    MetadataClient& client, StatusCollector& collector, RecoveryFence& fence, Executor& executor);
+    RecoveryContext context, std::vector<std::string> lost_nodes);
+ResultTask<RecoveryPreview> preview_lost_shards(RecoveryContext context);
 
 }  // namespace hivegraph::cluster

@@ -126,9 +126,7 @@ void add_source_groups(const std::vector<const Survivor*>& survivors, const LogS
   std::vector<kv::ReplayOrigin> origins;
   origins.reserve(survivors.size());
   for (const Survivor* survivor : survivors) origins.push_back(survivor->origin);
-  const kv::ShardLogs empty_logs;
-  const kv::ReplayPlan plan = kv::plan_replay(
-      std::move(origins), survivors.front()->is_on_older_node ? empty_logs : log_survey.logs);
+  const kv::ReplayPlan plan = kv::plan_replay(std::move(origins), log_survey.logs);
   absl::btree_map<std::string, size_t> indexes_by_end;
   for (const KeyRange& range : plan.independent_ranges) {
     indexes_by_end[range.end] = groups.size();

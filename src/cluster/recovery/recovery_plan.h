@@ -32,7 +32,6 @@ struct Survivor {
   kv::ReplayOrigin origin;
   bool is_damaged = false;                // It may supply only some of its keys.
   std::vector<KeyRange> excluded_ranges;  // It must not be selected for these.
-  bool is_on_older_node = false;          // `origin` is then the end of its log. See older_nodes.h.
 };
 
 // The entries of all nodes, which need not have their state machine commands.

@@ -1,14 +1,11 @@
 #include "cluster/recovery/recovery_plan.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 namespace hivegraph::cluster {
 namespace {
 
-using testing::AnyOf;
 using testing::ElementsAre;
-using testing::Field;
 using testing::IsEmpty;
 
 // The voters are nodes 1 to 3.
@@ -49,40 +46,6 @@ TEST(RecoveryPlanTest, RangeIsLostOnlyWithoutAUsableMajority) {
   EXPECT_TRUE(find_lost_ranges({route}, survey).at(0).has_live_majority);
   survey[NodeId{2}].front().is_quarantined = false;
   EXPECT_THAT(find_lost_ranges({route}, survey), IsEmpty());
-}
-
-// Returns how `plan` treats the replica of `shard` on `older_node`, which cannot supply rows.
-std::string classify_older_replica(const RecoveryPlan& plan, ShardId shard, NodeId older_node) {
-  bool is_replayed = false;
-  for (const RecoveryStep& step : plan.steps) {
-    if (std::ranges::count(step.other_sources, older_node, &ReplaySource::node) > 0) {
-      return "blocks a step";
-    }
-    is_replayed |= step.source.node == older_node;
-  }
-  if (is_replayed) return "is replayed by its node";
-  return std::ranges::count(plan.shards_without_survivor, shard) > 0 ? "is reported as unrecovered"
-                                                                     : "is discarded";
-}
-
-// The recovery must make progress, and must not report success without the keys that only node 2
-// can read. Expected failure: see journal/older-node-blocked-recovery.md.
-TEST(RecoveryPlanTest, OlderNodeNeitherBlocksARecoveryNorLosesItsKeys) {
-  const kv::ShardDescriptor shard = make_shard(1, {"a", "d"}, 1);
-  const RecoveryPlan plan = create_plan(
-      {shard},
-      {{.node = NodeId{1}, .origin = {shard}, .is_damaged = true},
-       {.node = NodeId{2}, .origin = {shard}, .is_damaged = true, .is_on_older_node = true},
-       {.node = NodeId{3}, .origin = {shard}, .is_damaged = true}});
-  ASSERT_THAT(format_steps(plan), ElementsAre("node 1: a-d"));
-  std::vector<ReplaySource> current_sources = plan.steps.front().other_sources;
-  std::erase_if(current_sources,
-                [](const ReplaySource& source) { return source.node == NodeId{2}; });
-  EXPECT_THAT(current_sources, ElementsAre(Field(&ReplaySource::node, NodeId{3})));
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_THAT(classify_older_replica(plan, shard.id, NodeId{2}),
-                  AnyOf("is replayed by its node", "is reported as unrecovered")),
-      "Actual: \"blocks a step\"");
 }
 
 TEST(RecoveryPlanTest, RangeIsLostIfTheLoggedConfigurationHasNoQuorum) {

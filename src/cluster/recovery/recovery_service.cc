@@ -1,7 +1,6 @@
 #include "cluster/recovery/recovery_service.h"
 
 #include "base/logging.h"
-#include "cluster/recovery/older_nodes.h"
 #include "kv/persistence/logged_entry_reader.h"
 #include "kv/persistence/replica_extractor.h"
 #include "storage/key_ranges.h"
@@ -39,13 +38,6 @@ Task<std::vector<kv::ShardStatus>> list_all_replicas(ReactorStores& stores) {
   co_return replicas;
 }
 
-// Its plan would ignore intact writes that this node has.
-ResultTask<std::vector<older_nodes::Survivor>> refuse_older_coordinator(std::string address) {
-  co_return absl::FailedPreconditionError(fmt::format(
-      "an upgraded node must coordinate the recovery: repeat the command with --address {}",
-      address));
-}
-
 }  // namespace
 
 template <typename Result>
@@ -76,28 +68,22 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
   peer_client.set_handler(survivor_survey_method, [this](NodeId, SurvivorRequest request) {
     return run_exclusively(survey_survivors(std::move(request)));
   });
-  peer_client.set_handler(older_nodes::retired_survey_method, [this](NodeId, std::monostate) {
-    return refuse_older_coordinator(context_.self.client_address);
-  });
   peer_client.set_handler(recover_method, [this](NodeId, std::vector<RecoveryStep> steps) {
     return run_exclusively(run_steps(std::move(steps)));
   });
 }
 
-ResultTask<std::vector<kv::ShardStatus>> RecoveryService::survey_replicas() {
+ResultTask<NodeSurvey> RecoveryService::survey_replicas() {
   if (context_.phase == NodePhase::Starting) {
     co_return absl::FailedPreconditionError(
         fmt::format("node {} is still starting", context_.self.client_address));
   }
   std::vector<kv::ShardStatus> replicas = co_await list_all_replicas(stores_);
   std::erase_if(replicas, [](const kv::ShardStatus& replica) { return replica.is_damaged; });
-  co_return replicas;
+  co_return NodeSurvey{context_.self, std::move(replicas)};
 }
 
 ResultTask<SurvivorReport> RecoveryService::survey_survivors(SurvivorRequest request) {
-  if (!request.accepts_outline) {
-    co_return (co_await refuse_older_coordinator(context_.self.client_address)).status();
-  }
   CO_ASSIGN_OR_RETURN(
       const std::vector<std::string> paths,
       co_await keep_retired_stores(node_files_, [](const std::string&) { return true; }));

@@ -14,21 +14,24 @@
 
 namespace hivegraph::cluster {
 
-// Lists the intact replicas of the current store. FailedPrecondition while the node is starting.
-inline constexpr PeerMethod<std::monostate, std::vector<kv::ShardStatus>> survey_method{
+struct NodeSurvey {
+  NodeRecord node;  // As configured. Without the metadata shard, a new identity cannot register.
+  std::vector<kv::ShardStatus> replicas;  // The intact ones of the current store.
+};
+
+// Returns FailedPrecondition while the node is starting.
+inline constexpr PeerMethod<std::monostate, NodeSurvey> survey_method{
     message_types::survey_replicas, 5s};
 
 struct SurvivorRequest {
   std::vector<KeyRange> ranges;
-  bool accepts_outline = false;  // The coordinator knows kv::LoggedEntry::omitted_count.
 };
 struct SurvivorReport {
   std::vector<Survivor> survivors;
 };
 
 // Lists the replicas of all stores that can supply `ranges`, offers their entries to
-// fetch_entries(), and exempts the retired stores from deletion. It cannot wait for a cluster
-// version, which needs the metadata shard, so it fails on a node of an older release.
+// fetch_entries(), and exempts the retired stores from deletion.
 inline constexpr PeerMethod<SurvivorRequest, SurvivorReport> survivor_survey_method{
     message_types::survey_survivors, 10min};
 // Carries out steps that have the same node and store, and returns the shards of those that
@@ -43,7 +46,7 @@ class RecoveryService {
                   ReactorStores& stores, MetadataCache& cache, RecoveryFence& fence);
 
  private:
-  ResultTask<std::vector<kv::ShardStatus>> survey_replicas();
+  ResultTask<NodeSurvey> survey_replicas();
   ResultTask<SurvivorReport> survey_survivors(SurvivorRequest request);
   Task<> survey_current_store(const SurvivorRequest& request, SurvivorReport& report);
   Task<> add_retained_log(Reactor& spool_reactor, kv::ExportedLog log);

@@ -100,14 +100,14 @@ Task<std::optional<NodeId>> SoleVoterCheck::find_successor(NodeId peer) {
 }
 
 StatusTask SoleVoterCheck::add_peer_routes(NodeId peer, kv::RouteTable& routes) {
-  auto replicas = co_await peer_client_.call_peer(peer, survey_method, {});
-  if (absl::IsUnavailable(replicas.status())) {
+  auto survey = co_await peer_client_.call_peer(peer, survey_method, {});
+  if (absl::IsUnavailable(survey.status())) {
     if (const std::optional<NodeId> successor = co_await find_successor(peer)) {
-      replicas = co_await peer_client_.call_peer(*successor, survey_method, {});
+      survey = co_await peer_client_.call_peer(*successor, survey_method, {});
     }
   }
-  CO_RETURN_IF_ERROR(replicas.status());
-  for (const kv::ShardStatus& replica : *replicas) routes.update_route(replica.route);
+  CO_RETURN_IF_ERROR(survey.status());
+  for (const kv::ShardStatus& replica : survey->replicas) routes.update_route(replica.route);
   co_return absl::OkStatus();
 }
 

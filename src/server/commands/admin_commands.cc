@@ -1,4 +1,6 @@
 // The commands behind the operator's subcommands. Reports are JSON in a bulk string.
+#include <absl/strings/escaping.h>
+
 #include <nlohmann/json.hpp>
 
 #include "cluster/status_collector.h"
@@ -74,6 +76,20 @@ Task<absl::StatusOr<std::vector<ShardId>>> confirm_dependent_shards(Services& se
     if (is_final || !shards.ok() || shards->empty()) co_return shards;
     co_await sleep_for(services.reactor, retry_delay);
   }
+}
+
+Json describe_preview(const cluster::RecoveryPreview& preview) {
+  Json ranges = Json::array();
+  for (const auto& [range, node, retired_store, is_damaged] : preview.sources) {
+    ranges.push_back({{"start", absl::BytesToHexString(range.start)},
+                      {"end", absl::BytesToHexString(range.end)},
+                      {"source", node},
+                      {"store", retired_store.empty() ? "current" : retired_store},
+                      {"damaged", is_damaged}});
+  }
+  return {{"ranges", ranges},
+          {"shards_without_survivor", preview.shards_without_survivor},
+          {"missing_nodes", preview.missing_nodes}};
 }
 
 }  // namespace
@@ -167,10 +183,18 @@ void transfer_leader(Request& request, ArgumentReader& arguments) {
 
 void recover_shards(Request& request, ArgumentReader& arguments) {
   if (!require_cluster_time(request)) return;
-  if (!arguments.consume_keyword("ACCEPT-DATA-LOSS")) {
-    return arguments.set_error("ADMIN.RECOVER needs the argument ACCEPT-DATA-LOSS");
+  if (arguments.size() == 1 && arguments.consume_keyword("DRY-RUN")) {
+    return get_administration(request).preview_recovery(
+        make_report_completion(request, describe_preview));
   }
-  get_administration(request).recover_shards(make_report_completion(request, describe_ranges));
+  if (!arguments.consume_keyword("ACCEPT-DATA-LOSS")) {
+    return arguments.set_error(
+        "ADMIN.RECOVER needs the argument ACCEPT-DATA-LOSS, or DRY-RUN alone");
+  }
+  std::vector<std::string> lost_nodes;
+  while (!arguments.empty()) lost_nodes.emplace_back(arguments.read_string("lost node"));
+  get_administration(request).recover_shards(std::move(lost_nodes),
+                                             make_report_completion(request, describe_ranges));
 }
 
 }  // namespace hivegraph::server

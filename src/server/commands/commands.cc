@@ -138,8 +138,9 @@ constexpr CommandSpec commands[] = {
      {0, "shard from to", "Moves a replica to another node."}},
     {"ADMIN.TRANSFER", 2, 2, Role::Admin, Exclusive, transfer_leader,
      {0, "shard to", "Transfers the leadership of a shard."}},
-    {"ADMIN.RECOVER", 1, 1, Role::Admin, Exclusive, recover_shards,
-     {0, "ACCEPT-DATA-LOSS", "Rebuilds the shards that have lost their majority."}},
+    {"ADMIN.RECOVER", 1, max_argument_count, Role::Admin, Exclusive, recover_shards,
+     {0, "DRY-RUN | ACCEPT-DATA-LOSS [lost_node...]",
+      "Rebuilds the shards that have lost their majority."}},
 };
 // clang-format on
 

@@ -45,10 +45,10 @@ Task<> split_shards(SimulatedCluster& cluster) {
   }
 }
 
-Task<Shards> recover_shards(SimulatedCluster& cluster) {
+Task<Shards> recover_shards(SimulatedCluster& cluster, std::vector<std::string> lost_nodes) {
   const auto outcome =
-      co_await cluster.send_request<Shards>([](Services& services, MonotonicTime, auto on_done) {
-        services.administration.recover_shards(std::move(on_done));
+      co_await cluster.send_request<Shards>([&](Services& services, MonotonicTime, auto on_done) {
+        services.administration.recover_shards(lost_nodes, std::move(on_done));
       });
   log_info("the recovery ended with {}", outcome.result.status().ToString());
   HIVEGRAPH_CHECK(outcome.result.ok(), "the recovery failed: {}",
@@ -181,6 +181,13 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
   SimulatedNode* survivor = draw_element(cluster, lost_nodes);
   std::erase(lost_nodes, survivor);
 
+  std::vector<std::string> lost_node_ids;
+  for (const raft::Member& member : shard.configuration.members) {
+    if (contains(lost_nodes, cluster.find_node(member.peer.node))) {
+      lost_node_ids.push_back(fmt::format("{}", member.peer.node));
+    }
+  }
+
   const bool is_survivor_lagging = cluster.draw_boolean(0.6);
   if (is_survivor_lagging) survivor->crash_process();
   co_await workload.generate_load(cluster.draw_delay({0s, 1s}));
@@ -194,7 +201,7 @@ Task<> recover_from_lost_majority(SimulatedCluster& cluster, Workload& workload,
 
   cluster.set_repair_due(true);
   workload.get_resp().begin_forced_recovery();
-  const Shards recovered_shards = co_await recover_shards(cluster);
+  const Shards recovered_shards = co_await recover_shards(cluster, std::move(lost_node_ids));
   co_await workload.wait_until_idle();
   for (const std::string& key : workload.get_resp().get_reverted_keys()) {
     const auto contains_key = [&](const auto& recovered) { return recovered.range.contains(key); };
