@@ -21,6 +21,14 @@ groups:
         expr: increase(hivegraph_damage_detections_total[1h]) > 0 or hivegraph_damaged_replicas > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has found damaged data; check its disk"}
+      - alert: HivegraphRepairDue
+        expr: sum(hivegraph_unrepaired_shards) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} shards can lack writes; run `hivegraph verify --repair`"}
+      - alert: HivegraphHistorySuperseded
+        expr: hivegraph_superseded_histories > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has writes in superseded/ that the cluster may lack"}
       - alert: HivegraphCapacityLow
         expr: avg_over_time(hivegraph_remaining_capacity_percent[5m]) < 30
         for: 10m

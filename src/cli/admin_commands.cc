@@ -4,7 +4,6 @@
 #include <thread>
 
 #include "base/status.h"
-#include "bulk/verify/losses.h"
 #include "cli/admin_client.h"
 #include "cli/command.h"
 #include "cli/operator_commands.h"
@@ -29,6 +28,7 @@ struct AdminOptions {
   client::ClientOptions connection;
   bool prints_json = false;
   bool waits_until_healthy = false;
+  bool waits_until_replicated = false;
   bool lists_hot_lists = false;
   bool lists_top = false;
   uint32_t timeout_seconds = 300;
@@ -57,15 +57,23 @@ absl::Status run_init(const AdminOptions& options) {
   return absl::OkStatus();
 }
 
-// Returns the first healthy status, or the last one before the timeout.
-Json wait_until_healthy(client::Client& client, Duration timeout) {
+// Returns the first status whose field `condition` is true, or the last one before the timeout.
+Json wait_for_status(client::Client& client, const char* condition, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
   for (std::string last_error; std::chrono::steady_clock::now() < deadline;) {
     try {
       Json status = fetch_report(client, {"ADMIN.STATUS"});
-      if (status.at("healthy")) {
+      if (status.at(condition)) {
         std::this_thread::sleep_for(route_refresh_delay);
         return status;
+      }
+      // Without a message, the wait for a step that only an operator takes would look like a hang.
+      if (const Json warnings = status.value("warnings", Json::array());
+          status.value("replicated", false) &&
+          std::exchange(last_error, warnings.dump()) != warnings.dump()) {
+        for (const Json& warning : warnings) {
+          fmt::print(stderr, "waiting: {}\n", warning.get<std::string>());
+        }
       }
       // An outdated address can belong to another cluster, which can be healthy.
       if (client::ClientOptions options = client.get_options(); options.cluster_id.empty()) {
@@ -105,20 +113,16 @@ absl::Status run_status(const AdminOptions& options) {
   client::ClientOptions connection = options.connection;
   connection.reply_timeout = status_reply_timeout;
   client::Client client(connection);
-  Json status = options.waits_until_healthy ? wait_until_healthy(client, options.get_timeout())
-                                            : fetch_report(client, {"ADMIN.STATUS"});
+  const bool waits = options.waits_until_healthy || options.waits_until_replicated;
+  const char* condition = options.waits_until_healthy ? "healthy" : "replicated";
+  Json status = waits ? wait_for_status(client, condition, options.get_timeout())
+                      : fetch_report(client, {"ADMIN.STATUS"});
   if (options.lists_hot_lists) status["hot_lists"] = fetch_report(client, {"ADMIN.HOT"});
   if (options.lists_top) status["top"] = fetch_report(client, {"ADMIN.TOP"});
   options.prints_json ? print_json(status) : print_status(status);
-  // The query counts as a client's read, so scripts omit it. It would wait for an unavailable
-  // shard.
-  if (!options.prints_json && !options.waits_until_healthy &&
-      status.at("unavailable_shard_count") == 0 && bulk::is_repair_due(client)) {
-    fmt::print("A shard was recovered, restored or copied; run `hivegraph verify --repair`\n");
-  }
-  if (!options.waits_until_healthy || status.at("healthy")) return absl::OkStatus();
-  return absl::DeadlineExceededError(
-      fmt::format("the cluster is not healthy after --timeout {} s", options.timeout_seconds));
+  if (!waits || status.at(condition)) return absl::OkStatus();
+  return absl::DeadlineExceededError(fmt::format("the cluster is not {} after --timeout {} s",
+                                                 condition, options.timeout_seconds));
 }
 
 // Returns nothing unless exactly one member has the address or ID `node`.
@@ -277,8 +281,10 @@ class AdminCommandBuilder {
         ->check(CLI::IsMember({1, 3, 5}))
         ->capture_default_str();
     CLI::App& status = add_report(app, "status", "Show the cluster's health", run_status);
+    status.add_flag("--wait-replicated", options_->waits_until_replicated,
+                    "Wait until every shard is available, fully replicated and has disk space");
     status.add_flag("--wait-healthy", options_->waits_until_healthy,
-                    "Wait until every shard is available, fully replicated and accepts new data");
+                    "Also wait until no repair is due and no node keeps a superseded history");
     status.add_flag("--hot", options_->lists_hot_lists, "Also list the most frequently used lists");
     status.add_flag(
         "--top", options_->lists_top,

@@ -46,6 +46,7 @@ struct ClusterStatus {
   std::vector<ShardReport> shards;  // In key order.
   uint64_t unavailable_shard_count = 0;
   uint64_t under_replicated_shard_count = 0;
+  uint64_t unrepaired_shard_count = 0;  // Those whose leaders report ShardStatus::needs_repair.
   ClusterView view;
 };
 

@@ -94,6 +94,9 @@ class ClusterNode final : public Node {
   }
   bool is_serving() const override { return components_->context.is_serving; }
   Slowness get_slowness() const override { return components_->context.slowness; }
+  uint64_t get_superseded_history_count() const override {
+    return components_->context.superseded_history_count;
+  }
   void announce_shutdown() override {
     components_->context.is_stopping = true;
     publish_candidacy(components_->context, components_->stores);

@@ -31,6 +31,7 @@ class Node {
   // Thread-safe. Requests may be routed as soon as the view has a cluster ID.
   virtual bool is_serving() const = 0;
   virtual Slowness get_slowness() const = 0;
+  virtual uint64_t get_superseded_history_count() const = 0;  // See DataDirectory. Thread-safe.
 
   // Thread-safe.
   virtual rpc::TransportStatistics get_transport_statistics() const = 0;

@@ -23,8 +23,8 @@ struct NodeContext {
   std::atomic<bool> is_stopping = false;  // See Node::announce_shutdown().
   std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
-  uint64_t superseded_history_count = 0;  // See DataDirectory.
-  bool was_data_directory_empty = false;  // When this process started.
+  std::atomic<uint64_t> superseded_history_count = 0;  // See DataDirectory.
+  bool was_data_directory_empty = false;               // When this process started.
   // The store was restored, so its cache of the metadata can be newer than the metadata shard.
   bool has_restored_cache = false;
 };

@@ -199,6 +199,7 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
     shard.is_under_replicated |= replaying_shards.contains(id);
     status.unavailable_shard_count += shard.is_available ? 0 : 1;
     status.under_replicated_shard_count += shard.is_under_replicated ? 1 : 0;
+    status.unrepaired_shard_count += shard.status.needs_repair ? 1 : 0;
   }
   status.nodes = summarize_nodes(view, status.shards, reports);
   for (NodeStatus& node : status.nodes) {

@@ -128,6 +128,7 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.unapplied_size_bytes = replica.get_unapplied_size_bytes();
   status.is_quarantined = replica.get_raft().get_hard_state().is_quarantined;
   status.is_damaged = replica.is_damaged();
+  status.needs_repair = leader != nullptr && replica.get_state_machine().needs_repair();
   status.vote_threshold = replica.get_raft().get_vote_threshold();
   if (replica.get_raft().get_configuration() != replica.get_descriptor().configuration) {
     status.logged_configuration = replica.get_raft().get_configuration();

@@ -42,6 +42,7 @@ struct ShardStatus {
   std::optional<raft::Configuration> logged_configuration;
   // See ShardState. Set only in the reply to Describe.
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
+  bool needs_repair = false;  // See StateMachine. Set by Store::list_replicas, on a leader.
 };
 
 enum class AdminOperation : uint8_t {

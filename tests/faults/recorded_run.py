@@ -81,7 +81,7 @@ class RecordedRun:
         for node in self.nodes:
             assert node.is_running(), f"{node.name} exited:\n{node.read_log()[-2000:]}"
             status = node.query_json("ADMIN.STATUS")
-            if not status or not status["healthy"]:
+            if not status or not status["replicated"]:
                 return False
             if addresses - {entry["address"] for entry in status["nodes"] if entry["live"]}:
                 return False

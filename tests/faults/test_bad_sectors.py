@@ -177,7 +177,7 @@ def test_member_with_stale_routes_approves_no_retirement(create_cluster: CreateC
     cluster.start()
     wait_until(lambda: len(cluster.run_json("status")["nodes"]) == 3, "the nodes have joined")
     execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
-    run_hivegraph("status", "--wait-healthy", "--address", stale_member.address)
+    run_hivegraph("status", "--wait-replicated", "--address", stale_member.address)
     stale_member.stop()
     for shard in cluster.run_json("shard", "list"):
         cluster.run("shard", "move", shard["id"], "--from", source.address, "--to", target.address)

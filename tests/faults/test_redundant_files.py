@@ -31,7 +31,7 @@ def test_node_starts_from_the_copy_of_an_unreadable_change_file(
     faults.set_rule("read", "fail", "/changes/0$")
     try:
         node.start()
-        cluster.run("status", "--wait-healthy", "--timeout=20")
+        cluster.run("status", "--wait-replicated", "--timeout=20")
     finally:
         assert node.is_running() or "changes/0': Input/output error" not in node.read_log()
     assert faults.count_faults() > 0

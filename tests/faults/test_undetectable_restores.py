@@ -191,7 +191,7 @@ def switch_directories(nodes, *, hidden_suffix, visible_suffix):
 
 def replace_stores_in_turn(cluster, **suffixes):
     def get_node_id(address):
-        nodes = cluster.run_json("status", "--wait-healthy")["nodes"]
+        nodes = cluster.run_json("status", "--wait-replicated")["nodes"]
         return next(node["id"] for node in nodes if node["address"] == address)
 
     for node in cluster.nodes:

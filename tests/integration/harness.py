@@ -293,7 +293,8 @@ class Cluster:
         return self.run("shard", "recover", "--accept-data-loss", *names, **options)
 
     def wait_until_healthy(self) -> None:
-        self.run("status", "--wait-healthy")
+        """Waits for all that needs no operator: a repair can be due, and a history superseded."""
+        self.run("status", "--wait-replicated")
 
     def connect(self, **options: Any) -> redis.Redis:
         """Connects to the first running node."""

@@ -273,3 +273,16 @@ def test_leads_from_the_p99_to_a_stalling_node_and_the_waiting_client(
     assert "<b>feed" in find_element(browser, "#top-clients").text
     [highlighted] = browser.find_elements("css selector", "#nodes tr:has(td:last-child .bad)")
     assert highlighted.text.startswith(stalling.address)
+
+
+def test_shows_a_due_repair(browser, start_cluster) -> None:
+    cluster = start_cluster(1, replica_count=1)
+    [node] = cluster.nodes
+    open_dashboard(browser, cluster)
+    node.stop()
+    (node.data_directory / "store/outdated").touch()
+    node.start()
+    wait_for_text(browser, "#warnings", "verify --repair")
+    wait_for_text(browser, "#health", "Degraded")
+    cluster.run("verify", "--repair")
+    wait_for_text(browser, "#health", "Healthy")

@@ -10,7 +10,7 @@ import pytest
 import redis
 from client_proxy import start_proxy
 from edge_files import export_edges, import_edges
-from harness import BINARY_PATH, HOST, Cluster, Node, execute_pipeline, run_hivegraph
+from harness import BINARY_PATH, HOST, Cluster, Node, execute_pipeline, run_hivegraph, wait_until
 
 Edge = tuple[int, int]
 
@@ -393,13 +393,49 @@ def test_export_needs_no_repair_if_a_copy_has_lost_nothing(
     assert export_edges(two_nodes, "follow") == EDGES
 
 
-def test_status_reports_an_unrepaired_loss(two_nodes: Cluster, tmp_path: Path) -> None:
-    assert "repair" not in two_nodes.run("status").stdout.lower()
-    lose_writes_of_first_node(two_nodes, tmp_path / "snapshot", lambda: None)
-    assert list_loss_phases(two_nodes) == {b"unrepaired"}
-    assert "verify --repair" in two_nodes.run("status", check=False).stdout
-    two_nodes.run("verify", "--repair")
-    assert "repair" not in two_nodes.run("status").stdout.lower()
+def sum_metric(cluster: Cluster, name: str) -> int:
+    return sum(node.connect().info()[name] for node in cluster.nodes)
+
+
+def expect_unhealthy_cluster(cluster: Cluster, warning: str) -> None:
+    result = cluster.run("status", "--wait-healthy", "--timeout=1", check=False)
+    assert result.returncode == 1
+    assert "NOT healthy" in result.stdout
+    assert result.stdout.count(warning) == result.stderr.count(warning) == 1
+    assert cluster.run_json("status", "--wait-replicated")["condition"] == "degraded"
+
+
+def test_cluster_is_not_healthy_until_the_repair(two_nodes: Cluster, tmp_path: Path) -> None:
+    cluster = two_nodes
+    assert cluster.run_json("status", "--wait-healthy")["warnings"] == []
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
+    expect_unhealthy_cluster(cluster, "verify --repair")
+    shard_count = list_shard_phases(cluster).count({b"unrepaired"})
+    assert sum_metric(cluster, "unrepaired_shards") == shard_count > 0
+    assert sum(shard["needs_repair"] for shard in cluster.run_json("shard", "list")) == shard_count
+    cluster.run("verify", "--repair")
+    assert cluster.run_json("status", "--wait-healthy")["warnings"] == []
+    assert sum_metric(cluster, "unrepaired_shards") == 0
+
+
+def test_cluster_is_not_healthy_while_a_node_keeps_a_superseded_history(cluster: Cluster) -> None:
+    cluster.wait_until_healthy()
+    survivor, lost_node, returning_node = cluster.nodes
+    survivor.stop()
+    import_edges(cluster, "follow", EDGES)
+    lost_node.delete_data()
+    returning_node.kill()
+    survivor.start()
+    cluster.recover_shards()
+    returning_node.start()
+    lost_node.start()
+    cluster.wait_until_healthy()
+    cluster.run("verify", "--repair")
+    wait_until(lambda: sum_metric(cluster, "superseded_histories"), "a history is superseded")
+    expect_unhealthy_cluster(cluster, "superseded histories")
+    shutil.rmtree(returning_node.data_directory / "superseded")
+    cluster.run("status", "--wait-healthy", "--timeout=30")
+    assert sum_metric(cluster, "superseded_histories") == 0
 
 
 @pytest.mark.parametrize("cursor", ["", "1", "zz", "00" * 40])

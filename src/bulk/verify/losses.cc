@@ -10,9 +10,8 @@ struct LossPage {
   std::string next_cursor;  // "0" at the end.
 };
 
-LossPage read_loss_page(client::Client& client, const std::string& cursor,
-                        client::Retry retry = client::Retry::Always) {
-  const client::Reply reply = client.execute({"EDGE.LOSSES", cursor}, retry);
+LossPage read_loss_page(client::Client& client, const std::string& cursor) {
+  const client::Reply reply = client.execute({"EDGE.LOSSES", cursor}, client::Retry::Always);
   LossPage page{.next_cursor = reply.get_element(0).get_string()};
   for (const client::Reply& loss : reply.get_element(1).elements) {
     page.losses.emplace_back(loss.get_element(0).get_string(), loss.get_element(1).get_string());
@@ -37,20 +36,6 @@ std::optional<LossSummary> read_losses(client::Client& client) try {
 } catch (const client::Error& error) {
   if (error.get_code() != client::ErrorCode::InvalidRequest) throw;
   return std::nullopt;
-}
-
-bool is_repair_due(client::Client& client) try {
-  std::string cursor = "0";
-  do {
-    const LossPage page = read_loss_page(client, cursor, client::Retry::Never);
-    if (std::ranges::any_of(page.losses,
-                            [](const auto& loss) { return loss.second != "repaired"; }))
-      return true;
-    cursor = page.next_cursor;
-  } while (cursor != "0");
-  return false;
-} catch (const client::Error&) {
-  return false;
 }
 
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier) {

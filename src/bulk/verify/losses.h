@@ -20,9 +20,6 @@ struct LossSummary {
 // losses.
 std::optional<LossSummary> read_losses(client::Client& client);
 
-// Does not retry. Returns false if a shard cannot answer.
-bool is_repair_due(client::Client& client);
-
 absl::Status check_no_loss_since(client::Client& client, const LossSummary& earlier);
 
 // Asks every KV shard. Returns no IDs if the cluster's version is too low to report them.

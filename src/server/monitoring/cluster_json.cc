@@ -43,6 +43,11 @@ Json describe_node(const cluster::NodeStatus& node) {
 // The sentences that both `status` and the dashboard show.
 std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
   std::vector<std::string> warnings;
+  if (status.unrepaired_shard_count > 0) {
+    warnings.push_back(
+        fmt::format("{} shards were recovered, restored or copied; run `hivegraph verify --repair`",
+                    status.unrepaired_shard_count));
+  }
   for (const cluster::NodeStatus& node : status.nodes) {
     const auto warn_if = [&](bool condition, std::string_view predicate) {
       if (condition)
@@ -57,7 +62,7 @@ std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
             "started without its earlier store; check that its disk is mounted");
     warn_if(node.superseded_history_count > 0,
             fmt::format("keeps {} superseded histories, whose acknowledged writes the cluster may "
-                        "lack; see superseded/ in its data directory",
+                        "lack; inspect superseded/ in its data directory, then move them away",
                         node.superseded_history_count));
     warn_if(node.damaged_replica_count > 0,
             fmt::format("has {} damaged replicas", node.damaged_replica_count));
@@ -88,12 +93,24 @@ Json describe_unavailable_shards(const cluster::ClusterStatus& status) {
   return shards;
 }
 
-// Whether every shard is available, is fully replicated and accepts new data.
-bool are_shards_healthy(const cluster::ClusterStatus& status) {
+// Whether every shard is available, is fully replicated and has disk space for new data.
+bool are_shards_replicated(const cluster::ClusterStatus& status) {
   return status.unavailable_shard_count + status.under_replicated_shard_count == 0 &&
          std::ranges::none_of(status.nodes, [](const cluster::NodeStatus& node) {
            return node.record.is_disk_full && node.replica_count > 0;
          });
+}
+
+// Acknowledged writes can be missing until an operator has acted.
+bool needs_operator(const cluster::ClusterStatus& status) {
+  return status.unrepaired_shard_count > 0 ||
+         std::ranges::any_of(status.nodes, [](const cluster::NodeStatus& node) {
+           return node.superseded_history_count > 0;
+         });
+}
+
+bool are_shards_healthy(const cluster::ClusterStatus& status) {
+  return are_shards_replicated(status) && !needs_operator(status);
 }
 
 // The verdict that both `status` and the dashboard show.
@@ -117,11 +134,13 @@ Json describe_cluster(const cluster::ClusterStatus& status) {
   return {{"cluster_id", std::to_string(status.cluster_id)},
           {"cluster_version", status.cluster_version},
           {"healthy", are_shards_healthy(status)},
+          {"replicated", are_shards_replicated(status)},
           {"condition", describe_condition(status)},
           {"replication_factor", status.replication_factor},
           {"shard_count", status.shards.size()},
           {"unavailable_shard_count", status.unavailable_shard_count},
           {"under_replicated_shard_count", status.under_replicated_shard_count},
+          {"unrepaired_shard_count", status.unrepaired_shard_count},
           {"unavailable_shards", describe_unavailable_shards(status)},
           {"warnings", list_warnings(status)},
           {"nodes", transform_to_array(status.nodes, describe_node)}};
@@ -134,6 +153,7 @@ Json describe_shards(const cluster::ClusterView& view, const cluster::ClusterSta
     shard["epoch"] = route.descriptor.epoch;
     shard["available"] = report.is_available;
     shard["under_replicated"] = report.is_under_replicated;
+    shard["needs_repair"] = report.status.needs_repair;
     shard["changing"] = report.status.is_changing;
     shard["leader"] = route.leader == NodeId{} ? "" : get_client_address(view, route.leader);
     shard["replicas"] = describe_replicas(view, route.descriptor);

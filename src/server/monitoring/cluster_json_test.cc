@@ -17,5 +17,17 @@ TEST(ClusterJsonTest, IsNotHealthyWhileAFullNodeHasAReplica) {
   EXPECT_EQ(describe_cluster(status).at("condition"), "degraded");
 }
 
+TEST(ClusterJsonTest, IsReplicatedButNotHealthyWithADueRepairOrASupersededHistory) {
+  for (const cluster::ClusterStatus& status :
+       {cluster::ClusterStatus{.nodes = {{.is_live = true}}, .unrepaired_shard_count = 1},
+        cluster::ClusterStatus{.nodes = {{.is_live = true, .superseded_history_count = 1}}}}) {
+    const Json report = describe_cluster(status);
+    EXPECT_EQ(report.at("healthy"), false);
+    EXPECT_EQ(report.at("replicated"), true);
+    EXPECT_EQ(report.at("condition"), "degraded");
+    EXPECT_EQ(report.at("warnings").size(), 1);
+  }
+}
+
 }  // namespace
 }  // namespace hivegraph::server

@@ -37,6 +37,7 @@ Task<ReactorSample> sample_reactor(Services& services, Frontend& frontend) {
   co_await store.visit_replicas([&](const kv::ShardStatus& replica) {
     sample.leaderless_replica_count += replica.route.leader == NodeId{};
     sample.degraded_shard_count += !replica.lagging_nodes.empty();
+    sample.unrepaired_shard_count += replica.needs_repair;
   });
   co_return sample;
 }
@@ -155,6 +156,7 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .is_decommissioned = is_decommissioned(services),
                     .is_disk_full = record && record->is_disk_full,
                     .is_slow = services.node.get_slowness() != cluster::Slowness::None,
+                    .superseded_history_count = services.node.get_superseded_history_count(),
                     .uptime = services.reactor.get_time() - start_time_,
                     .memory_limit_bytes = memory_limit_bytes_,
                     .certificate_expiry_time = certificate_expiry_time_,

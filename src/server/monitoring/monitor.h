@@ -23,7 +23,8 @@ struct ReactorSample {
   graph::GraphStatistics graph;
   std::vector<graph::HotList> hot_lists;
   size_t leaderless_replica_count = 0;
-  size_t degraded_shard_count = 0;  // Led here, with a member that is down or far behind.
+  size_t degraded_shard_count = 0;    // Led here, with a member that is down or far behind.
+  size_t unrepaired_shard_count = 0;  // Led here.
   double utilization = 0;
   LatencyHistogram read_durations;  // From the socket to the reply.
   LatencyHistogram write_durations;
@@ -36,6 +37,7 @@ struct NodeSample {
   bool is_decommissioned = false;
   bool is_disk_full = false;
   bool is_slow = false;
+  uint64_t superseded_history_count = 0;
   Duration uptime{};
   size_t memory_limit_bytes = 0;
   WallTime certificate_expiry_time;
