@@ -25,6 +25,8 @@ class File {
   virtual absl::StatusOr<size_t> read_at(uint64_t offset, std::span<char> buffer) = 0;
   virtual absl::Status write_at(uint64_t offset, std::string_view bytes) = 0;
   virtual absl::Status sync() = 0;
+  // For an AsyncReader. Negative if only read_at() can read the file.
+  virtual int get_descriptor() const { return -1; }
 };
 
 // Differs between a file and any copy of it, including a copy written over the original.

@@ -89,6 +89,8 @@ class PosixFile final : public File {
     return fdatasync(descriptor_) == 0 ? absl::OkStatus() : make_error("sync", path_);
   }
 
+  int get_descriptor() const override { return descriptor_; }
+
   absl::Status reserve_blocks() {
     if (fallocate(descriptor_, FALLOC_FL_KEEP_SIZE, 0, reserved_size_bytes) != 0 &&
         errno != EOPNOTSUPP && errno != ENOSPC) {

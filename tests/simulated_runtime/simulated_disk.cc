@@ -76,9 +76,41 @@ absl::StatusOr<std::string> SimulatedDisk::read_file(const std::string& path) {
 }
 
 absl::Status SimulatedDisk::write_file(const std::string& path, std::string_view content) {
+  if (has_directory_syncs_) return replace_file_in_steps(path, content);
   ASSIGN_OR_RETURN(const auto inode, create_inode(path));
   inode->content = content;
   inode->synced_size_bytes = content.size();
+  return absl::OkStatus();
+}
+
+absl::Status SimulatedDisk::replace_file_in_steps(const std::string& path,
+                                                  std::string_view content) {
+  const std::string temporary_path = path + ".tmp";
+  ASSIGN_OR_RETURN(const auto inode, create_inode(temporary_path));
+  inode->content = content.substr(0, scheduler_.draw_below(content.size() + 1));
+  RETURN_IF_ERROR(admit_mutation(/*needs_space=*/true));
+  inode->content = content;
+  inode->synced_size_bytes = content.size();
+  RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
+  record_unsynced_entry(temporary_path);
+  record_unsynced_entry(path);
+  inodes_.erase(normalize_path(temporary_path));
+  inodes_[normalize_path(path)] = inode;
+  return sync_parent_directory(path);
+}
+
+void SimulatedDisk::record_unsynced_entry(const std::string& path) {
+  if (!has_directory_syncs_) return;
+  unsynced_entries_[normalize_path(path)].push_back(find_inode(path).value_or(nullptr));
+}
+
+absl::Status SimulatedDisk::sync_parent_directory(const std::string& path) {
+  if (!has_directory_syncs_) return absl::OkStatus();
+  RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
+  const std::string directory = normalize_path(path + "/..");
+  std::erase_if(unsynced_entries_, [&](const auto& entry) {
+    return entry.first.substr(0, entry.first.rfind('/')) == directory;
+  });
   return absl::OkStatus();
 }
 
@@ -94,6 +126,7 @@ absl::Status SimulatedDisk::create_directories(const std::string& path) {
     if (find_inode(ancestor).ok()) continue;
     ASSIGN_OR_RETURN(const auto inode, create_inode(ancestor));
     inode->is_directory = true;
+    RETURN_IF_ERROR(sync_parent_directory(ancestor));
   }
   return absl::OkStatus();
 }
@@ -127,8 +160,10 @@ absl::Status SimulatedDisk::rename_path(const std::string& source, const std::st
 
 absl::Status SimulatedDisk::remove_path(const std::string& path) {
   RETURN_IF_ERROR(admit_mutation(/*needs_space=*/false));
-  for (const auto& [descendant, inode] : find_tree(path)) inodes_.erase(descendant);
-  return absl::OkStatus();
+  const InodeMap tree = find_tree(path);
+  if (tree.size() == 1) record_unsynced_entry(path);
+  for (const auto& [descendant, inode] : tree) inodes_.erase(descendant);
+  return tree.empty() ? absl::OkStatus() : sync_parent_directory(path);
 }
 
 bool SimulatedDisk::corrupt_file(const std::string& path) {
@@ -161,6 +196,7 @@ DiskImage SimulatedDisk::copy_image() const {
 
 void SimulatedDisk::restore_image(const DiskImage& image, RestoreLevel level) {
   inodes_.clear();
+  unsynced_entries_.clear();
   for (const auto& [path, original] : image) {
     const auto& inode = inodes_[path] = std::make_shared<Inode>(original);
     if (level == RestoreLevel::File) inode->identity = generate_identity();
@@ -182,6 +218,12 @@ void SimulatedDisk::clear_interruption() {
 }
 
 void SimulatedDisk::lose_unsynced_writes() {
+  for (const auto& [path, earlier_inodes] : std::exchange(unsynced_entries_, {})) {
+    const size_t index = scheduler_.draw_below(earlier_inodes.size() + 1);
+    if (index == earlier_inodes.size()) continue;
+    for (const auto& [descendant, inode] : find_tree(path)) inodes_.erase(descendant);
+    if (earlier_inodes[index]) inodes_[path] = earlier_inodes[index];
+  }
   for (const auto& [path, inode] : inodes_) {
     if (inode->overwritten_sectors.empty()) continue;
     const double loss_probability = static_cast<double>(scheduler_.draw_below(5)) / 4;
@@ -206,8 +248,10 @@ absl::Status SimulatedDisk::admit_mutation(bool needs_space) {
 }
 
 absl::StatusOr<std::shared_ptr<Inode>> SimulatedDisk::open_inode(const std::string& path) {
-  auto inode = find_inode(path);
-  return inode.ok() ? inode : create_inode(path);
+  if (auto inode = find_inode(path); inode.ok()) return inode;
+  ASSIGN_OR_RETURN(auto inode, create_inode(path));
+  RETURN_IF_ERROR(sync_parent_directory(path));
+  return inode;
 }
 
 void SimulatedDisk::update_change_time(Inode& inode) {
@@ -224,6 +268,7 @@ absl::StatusOr<std::shared_ptr<Inode>> SimulatedDisk::find_inode(const std::stri
 absl::StatusOr<std::shared_ptr<Inode>> SimulatedDisk::create_inode(const std::string& path) {
   RETURN_IF_ERROR(find_inode(path + "/..").status());
   RETURN_IF_ERROR(admit_mutation(/*needs_space=*/true));
+  record_unsynced_entry(path);
   return inodes_[normalize_path(path)] =
              std::make_shared<Inode>(Inode{.identity = generate_identity()});
 }

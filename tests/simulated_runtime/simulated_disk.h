@@ -71,6 +71,11 @@ class SimulatedDisk final : public FileSystem {
   bool has_lacked_space() const { return has_lacked_space_; }
   static constexpr uint64_t capacity_bytes = uint64_t{1} << 40;
 
+  // From now on, creating, replacing or removing a path takes the several mutations that it takes
+  // on a real file system. A crash before the last one, the sync of the directory, leaves the
+  // change visible, and a power loss can then undo it.
+  void enable_directory_syncs() { has_directory_syncs_ = true; }
+
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
   // An engine's file loses all of its rows.
   bool corrupt_file(const std::string& path);
@@ -88,7 +93,8 @@ class SimulatedDisk final : public FileSystem {
   // Lets `mutation_count` mutations succeed, then calls `on_interrupted` and fails all others.
   void interrupt_after(size_t mutation_count, Callback<> on_interrupted);
   void clear_interruption();
-  // Reverts a random subset of the sectors that were written since their file was last synced.
+  // Reverts a random subset of the sectors that were written since their file was last synced, and
+  // of the unsynced directory entries.
   void lose_unsynced_writes();
   absl::Status admit_mutation(bool needs_space);
   // Creates an empty file if `path` is missing.
@@ -103,9 +109,16 @@ class SimulatedDisk final : public FileSystem {
   // Returns `path` and its descendants.
   InodeMap find_tree(const std::string& path) const;
   FileIdentity generate_identity();
+  // Call it before the entry `path` changes.
+  void record_unsynced_entry(const std::string& path);
+  absl::Status sync_parent_directory(const std::string& path);
+  absl::Status replace_file_in_steps(const std::string& path, std::string_view content);
 
   Scheduler& scheduler_;
   InodeMap inodes_;  // By normalized path.
+  bool has_directory_syncs_ = false;
+  // The earlier inodes of each path since its directory was last synced. Null stands for absence.
+  std::map<std::string, std::vector<std::shared_ptr<Inode>>> unsynced_entries_;
   DelayRange latency_{100us, 1ms};
   bool is_stalled_ = false;
   bool is_full_ = false;

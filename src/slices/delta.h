@@ -1,0 +1,129 @@
+// A delta is the put or the deletion of one row. It has the same encoding in memory and in files: a
+// 16-bit header with the key's size and two flags, the value's 32-bit size unless that is zero, the
+// key and the value.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "base/prefetch.h"
+#include "slices/page.h"
+
+namespace hivegraph::slices {
+
+struct Delta {
+  static constexpr uint16_t deletion_flag = 1 << 14;
+  static constexpr uint16_t value_flag = 1 << 15;
+  static_assert(max_key_size_bytes == deletion_flag - 1);
+
+  size_t get_encoded_size() const {
+    return sizeof(uint16_t) + key.size() + (value.empty() ? 0 : sizeof(uint32_t) + value.size());
+  }
+
+  void encode_to(char* output) const {
+    output =
+        store_value(output, static_cast<uint16_t>(key.size() | (is_deletion ? deletion_flag : 0) |
+                                                  (value.empty() ? 0 : value_flag)));
+    if (!value.empty()) output = store_value(output, static_cast<uint32_t>(value.size()));
+    store_bytes(store_bytes(output, key), value);
+  }
+
+  void append_to(ByteBuffer& output) const { encode_to(output.extend(get_encoded_size())); }
+
+  std::string_view key;
+  std::string_view value;  // Empty for a deletion.
+  bool is_deletion;
+};
+
+// Decodes the delta at `position`, which it advances. The bytes must have been verified.
+inline Delta read_delta(const char*& position) {
+  const auto header = load_value<uint16_t>(position);
+  position += sizeof(header);
+  uint32_t value_size_bytes = 0;
+  if ((header & Delta::value_flag) != 0) {
+    value_size_bytes = load_value<uint32_t>(position);
+    position += sizeof(value_size_bytes);
+  }
+  const std::string_view key(position, header & max_key_size_bytes);
+  position += key.size() + value_size_bytes;
+  return {key, {key.data() + key.size(), value_size_bytes}, (header & Delta::deletion_flag) != 0};
+}
+
+// Like std::string_view's operator<, but inlined for keys that differ within their first 8 bytes.
+inline bool is_key_less(std::string_view left, std::string_view right) {
+  if (std::min(left.size(), right.size()) >= sizeof(uint64_t)) {
+    const uint64_t left_word = load_big_endian(left.data());
+    const uint64_t right_word = load_big_endian(right.data());
+    if (left_word != right_word) return left_word < right_word;
+  }
+  return left < right;
+}
+
+// The keys in [start, end). It owns nothing.
+struct KeyBounds {
+  // Contains every valid key.
+  static KeyBounds get_unbounded();
+
+  bool is_empty() const { return !is_key_less(start, end); }
+  bool contains(std::string_view key) const {
+    return !is_key_less(key, start) && is_key_less(key, end);
+  }
+  KeyBounds intersect_with(const KeyBounds& other) const {
+    return {is_key_less(start, other.start) ? other.start : start,
+            is_key_less(other.end, end) ? other.end : end};
+  }
+
+  std::string_view start;
+  std::string_view end;
+};
+
+// The latest delta of each of a few keys, encoded and sorted in one allocation. An empty list
+// occupies only a pointer.
+class DeltaList {
+ public:
+  // A list must be divided once it exceeds either limit, so it has at most one more delta.
+  static constexpr size_t max_count = 64;
+  static constexpr size_t max_size_bytes = 16 * kibibyte;
+
+  DeltaList() = default;
+  DeltaList(const DeltaList& other) : DeltaList(other.get_bytes(), other.get_count()) {}
+  DeltaList(DeltaList&&) = default;
+  DeltaList& operator=(DeltaList&&) = default;
+
+  bool empty() const { return header_ == nullptr; }
+  size_t get_count() const { return empty() ? 0 : header_->count; }
+  size_t get_memory_bytes() const { return empty() ? 0 : sizeof(Header) + header_->capacity_bytes; }
+  std::string_view get_bytes() const {
+    return empty() ? std::string_view() : std::string_view(get_data(), header_->size_bytes);
+  }
+  bool is_oversized() const {
+    return get_count() > max_count || (get_count() > 1 && header_->size_bytes > max_size_bytes);
+  }
+  void prefetch_deltas() const {
+    if (!empty()) prefetch_bytes(header_.get(), 3 * cache_line_size_bytes);
+  }
+
+  // Replaces any delta of the same key.
+  void insert_delta(const Delta& delta);
+  std::optional<Delta> find_delta(std::string_view key) const;
+  // Removes and returns the upper half. The list must have at least two deltas.
+  DeltaList split_upper_half();
+
+ private:
+  struct Header {
+    uint32_t capacity_bytes;
+    uint32_t size_bytes;
+    uint32_t count;
+  };
+  struct Deleter {
+    void operator()(Header* header) const { ::operator delete(header); }
+  };
+
+  DeltaList(std::string_view bytes, size_t count, size_t extra_capacity_bytes = 0);
+  char* get_data() const { return reinterpret_cast<char*>(header_.get() + 1); }
+
+  std::unique_ptr<Header, Deleter> header_;
+};
+
+}  // namespace hivegraph::slices

@@ -1,0 +1,285 @@
+#include "slices/delta_index.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "slices/binary_search.h"
+#include "slices/page_builder.h"
+
+namespace hivegraph::slices {
+namespace {
+
+// A smaller image is folded again with a preceding leaf that has changed.
+constexpr size_t min_kept_image_bytes = block_size_bytes / 4;
+
+using DeltaArray = std::array<Delta, DeltaList::max_count + 1>;
+
+std::span<const Delta> select_deltas(const DeltaList& list, const KeyBounds& bounds,
+                                     DeltaArray& storage) {
+  const std::string_view bytes = list.get_bytes();
+  size_t count = 0;
+  for (const char* position = bytes.data(); position != bytes.data() + bytes.size();) {
+    const Delta delta = read_delta(position);
+    if (is_key_less(delta.key, bounds.start)) continue;
+    if (!is_key_less(delta.key, bounds.end)) break;
+    storage[count++] = delta;
+  }
+  return {storage.data(), count};
+}
+
+bool emit_delta(const Delta& delta, RowSink& sink) {
+  return delta.is_deletion || sink.add_row(delta.key, delta.value);
+}
+
+DeltaIndex::ScanResult merge_rows(const PageView& page, const DeltaList& list,
+                                  const KeyBounds& bounds, KeyOrder order, RowSink& sink) {
+  // A union leaves the array uninitialized, which would otherwise cost more than a typical merge.
+  union Storage {
+    Storage() {}  // NOLINT(modernize-use-equals-default)
+    DeltaArray deltas;
+  } storage;
+  uint32_t first_index = page.find_row(bounds.start).index;
+  uint32_t end_index = page.find_row(bounds.end).index;
+  page.prefetch_rows(first_index, end_index, order);
+  const std::span<const Delta> deltas = select_deltas(list, bounds, storage.deltas);
+  const bool is_ascending = order == KeyOrder::Ascending;
+  for (size_t step = 0; step < deltas.size(); ++step) {
+    const Delta& delta = deltas[is_ascending ? step : deltas.size() - 1 - step];
+    bool should_continue = true;
+    if (first_index < end_index) {
+      const RowPosition position = page.find_row(delta.key);
+      const uint32_t next_index = position.index + (position.is_equal ? 1 : 0);
+      should_continue =
+          is_ascending
+              ? page.emit_rows(std::exchange(first_index, next_index), position.index, order, sink)
+              : page.emit_rows(next_index, std::exchange(end_index, position.index), order, sink);
+    }
+    if (!should_continue || !emit_delta(delta, sink)) return {false, step + 1};
+  }
+  return {page.emit_rows(first_index, end_index, order, sink), deltas.size()};
+}
+
+uint32_t count_merged_rows(const PageView& page, const DeltaList& list, const KeyBounds& bounds) {
+  uint32_t count = page.find_row(bounds.end).index - page.find_row(bounds.start).index;
+  const std::string_view bytes = list.get_bytes();
+  for (const char* position = bytes.data(); position != bytes.data() + bytes.size();) {
+    const Delta delta = read_delta(position);
+    if (!bounds.contains(delta.key)) continue;
+    count += delta.is_deletion ? 0 : 1;
+    count -= page.find_row(delta.key).is_equal ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace
+
+size_t DeltaIndex::Leaf::get_memory_bytes() const {
+  return sizeof(Leaf) + sizeof(Leaf*) + start_key.capacity() + deltas.get_memory_bytes() +
+         (image ? 2 * sizeof(std::string) + image->size() : 0);
+}
+
+size_t DeltaIndex::Division::find_leaf(std::string_view key) const {
+  return find_partition_index(
+             1, leaves.size(),
+             [&](uint32_t leaf) { return !is_key_less(key, leaves[leaf]->start_key); }) -
+         1;
+}
+
+KeyBounds DeltaIndex::Division::get_leaf_bounds(size_t leaf) const {
+  KeyBounds bounds = KeyBounds::get_unbounded();
+  if (leaf > 0) bounds.start = leaves[leaf]->start_key;
+  if (leaf + 1 < leaves.size()) bounds.end = leaves[leaf + 1]->start_key;
+  return bounds;
+}
+
+PageView DeltaIndex::Division::get_source_page(size_t leaf, const char* base_page) const {
+  if (!is_folded) return PageView(base_page);
+  return PageView(leaves[leaf]->image ? leaves[leaf]->image->data() : nullptr);
+}
+
+size_t DeltaIndex::PageDeltas::get_memory_bytes() const {
+  size_t memory_bytes = deltas.get_memory_bytes();
+  if (division) {
+    memory_bytes += sizeof(Division);
+    for (const auto& leaf : division->leaves) memory_bytes += leaf->get_memory_bytes();
+  }
+  return memory_bytes;
+}
+
+DeltaIndex::Division& DeltaIndex::PageDeltas::create_division() {
+  division = std::make_unique<Division>();
+  division->leaves.push_back(std::make_unique<Leaf>(Leaf{.deltas = std::move(deltas)}));
+  return *division;
+}
+
+DeltaIndex::DeltaIndex(const PageTable& table)
+    : pages_(table.get_page_count()),
+      row_counts_(table.get_page_count()),
+      has_base_rows_(table.get_row_count(0) > 0) {
+  for (uint32_t page = 0; page < row_counts_.size(); ++page) {
+    row_counts_[page] = table.get_row_count(page);
+  }
+}
+
+void DeltaIndex::add_delta(uint32_t page, const Delta& delta) {
+  const uint32_t row_count = get_row_count(page);
+  row_counts_[page] =
+      estimate_flag | (delta.is_deletion ? std::max(row_count, 1U) - 1 : row_count + 1);
+
+  PageDeltas& entry = pages_[page];
+  const size_t leaf = entry.division ? entry.division->find_leaf(delta.key) : 0;
+  DeltaList& list = entry.division ? entry.division->leaves[leaf]->deltas : entry.deltas;
+  delta_memory_bytes_ -= list.get_memory_bytes();
+  list.insert_delta(delta);
+  delta_memory_bytes_ += list.get_memory_bytes();
+  if (!list.is_oversized()) return;
+
+  if (!entry.division) {
+    delta_memory_bytes_ -= entry.get_memory_bytes();
+    entry.create_division();
+    delta_memory_bytes_ += entry.get_memory_bytes();
+  }
+  auto& leaves = entry.division->leaves;
+  Leaf& lower = *leaves[leaf];
+  delta_memory_bytes_ -= lower.get_memory_bytes();
+  auto upper =
+      std::make_unique<Leaf>(Leaf{.image = lower.image, .deltas = lower.deltas.split_upper_half()});
+  const char* first_delta = upper->deltas.get_bytes().data();
+  upper->start_key = read_delta(first_delta).key;
+  delta_memory_bytes_ += lower.get_memory_bytes() + upper->get_memory_bytes();
+  leaves.insert(leaves.begin() + static_cast<ptrdiff_t>(leaf) + 1, std::move(upper));
+}
+
+void DeltaIndex::split_into(uint32_t boundary_page, DeltaIndex& target) {
+  const PageDeltas& source = pages_[boundary_page];
+  PageDeltas& copy = target.pages_[boundary_page];
+  copy.deltas = DeltaList(source.deltas);
+  if (source.division) {
+    copy.division = std::make_unique<Division>(Division{source.division->is_folded});
+    for (const auto& leaf : source.division->leaves) {
+      copy.division->leaves.push_back(std::make_unique<Leaf>(*leaf));
+    }
+  }
+  target.row_counts_ = row_counts_;
+  target.delta_memory_bytes_ = copy.get_memory_bytes();
+  for (uint32_t page = boundary_page + 1; page < pages_.size(); ++page) {
+    const size_t memory_bytes = pages_[page].get_memory_bytes();
+    delta_memory_bytes_ -= memory_bytes;
+    target.delta_memory_bytes_ += memory_bytes;
+    target.pages_[page] = std::move(pages_[page]);
+  }
+}
+
+std::optional<Delta> DeltaIndex::find_delta(uint32_t page, std::string_view key) const {
+  const PageDeltas& entry = pages_[page];
+  if (!entry.division) return entry.deltas.find_delta(key);
+  return entry.division->leaves[entry.division->find_leaf(key)]->deltas.find_delta(key);
+}
+
+PageView DeltaIndex::get_source_page(uint32_t page, const char* base_page,
+                                     std::string_view key) const {
+  const Division* division = pages_[page].division.get();
+  return division ? division->get_source_page(division->find_leaf(key), base_page)
+                  : PageView(base_page);
+}
+
+DeltaIndex::ScanResult DeltaIndex::scan_page(uint32_t page, const char* base_page,
+                                             const KeyBounds& bounds, KeyOrder order,
+                                             RowSink& sink) const {
+  const Division* division = pages_[page].division.get();
+  if (!division) return merge_rows(PageView(base_page), pages_[page].deltas, bounds, order, sink);
+  const size_t first_leaf = division->find_leaf(bounds.start);
+  const size_t last_leaf = division->find_leaf(bounds.end);
+  ScanResult result;
+  for (size_t step = 0; step <= last_leaf - first_leaf && result.is_complete; ++step) {
+    const size_t leaf = order == KeyOrder::Ascending ? first_leaf + step : last_leaf - step;
+    const ScanResult leaf_result = scan_leaf(page, leaf, base_page, bounds, order, sink);
+    result = {leaf_result.is_complete, result.merged_delta_count + leaf_result.merged_delta_count};
+  }
+  return result;
+}
+
+size_t DeltaIndex::get_leaf_count(uint32_t page) const {
+  return has_leaves(page) ? pages_[page].division->leaves.size() : 1;
+}
+
+DeltaIndex::ScanResult DeltaIndex::scan_leaf(uint32_t page, size_t leaf, const char* base_page,
+                                             const KeyBounds& bounds, KeyOrder order,
+                                             RowSink& sink) const {
+  const Division* division = pages_[page].division.get();
+  if (!division) return merge_rows(PageView(base_page), pages_[page].deltas, bounds, order, sink);
+  return merge_rows(division->get_source_page(leaf, base_page), division->leaves[leaf]->deltas,
+                    bounds.intersect_with(division->get_leaf_bounds(leaf)), order, sink);
+}
+
+uint32_t DeltaIndex::count_rows(uint32_t page, const char* base_page,
+                                const KeyBounds& bounds) const {
+  const Division* division = pages_[page].division.get();
+  if (!division) return count_merged_rows(PageView(base_page), pages_[page].deltas, bounds);
+  const size_t first_leaf = division->find_leaf(bounds.start);
+  const size_t last_leaf = division->find_leaf(bounds.end);
+  uint32_t count = 0;
+  for (size_t leaf = first_leaf; leaf <= last_leaf; ++leaf) {
+    const PageView source = division->get_source_page(leaf, base_page);
+    const DeltaList& deltas = division->leaves[leaf]->deltas;
+    count += deltas.empty() && leaf != first_leaf && leaf != last_leaf
+                 ? source.get_row_count()
+                 : count_merged_rows(source, deltas,
+                                     bounds.intersect_with(division->get_leaf_bounds(leaf)));
+  }
+  return count;
+}
+
+void DeltaIndex::resolve_row_count(uint32_t page, const char* base_page) {
+  if (is_row_count_exact(page)) return;
+  row_counts_[page] = count_rows(page, base_page, KeyBounds::get_unbounded());
+}
+
+DeltaIndex::CountSum DeltaIndex::sum_row_counts(uint32_t first_page, uint32_t end_page) const {
+  uint32_t row_count = 0;  // A slice has far fewer than 2^32 rows.
+  uint32_t flags = 0;
+  for (size_t page = first_page; page < end_page; ++page) {
+    row_count += row_counts_[page] & ~estimate_flag;
+    flags |= row_counts_[page];
+  }
+  return {row_count, (flags & estimate_flag) == 0};
+}
+
+void DeltaIndex::fold_page(uint32_t page, const char* base_page) {
+  PageDeltas& entry = pages_[page];
+  delta_memory_bytes_ -= entry.get_memory_bytes();
+  Division& division = entry.division ? *entry.division : entry.create_division();
+  std::vector<std::unique_ptr<Leaf>> leaves;
+  uint32_t row_count = 0;
+  PageBuilder builder([&](const BuiltPage& image) {
+    leaves.push_back(std::make_unique<Leaf>(
+        Leaf{std::string(image.first_key), std::make_shared<const std::string>(image.bytes)}));
+    row_count += image.row_count;
+  });
+  bool follows_changed_leaf = false;
+  for (size_t index = 0; index < division.leaves.size(); ++index) {
+    Leaf& leaf = *division.leaves[index];
+    if (leaf.image && leaf.deltas.empty() &&
+        (!follows_changed_leaf || leaf.image->size() >= min_kept_image_bytes)) {
+      builder.finish_page();
+      row_count += PageView(leaf.image->data()).get_row_count();
+      // A scan reads only the start keys of its own leaf and the next one, so this can move.
+      leaves.push_back(std::move(division.leaves[index]));
+      follows_changed_leaf = false;
+    } else {
+      scan_leaf(page, index, base_page, KeyBounds::get_unbounded(), KeyOrder::Ascending, builder);
+      follows_changed_leaf = true;
+    }
+  }
+  builder.finish_page();
+  if (leaves.empty()) leaves.push_back(std::make_unique<Leaf>());
+  division = {.is_folded = true, .leaves = std::move(leaves)};
+  row_counts_[page] = row_count;
+  delta_memory_bytes_ += entry.get_memory_bytes();
+}
+
+size_t DeltaIndex::get_memory_bytes() const {
+  return pages_.size() * (sizeof(PageDeltas) + sizeof(uint32_t)) + delta_memory_bytes_;
+}
+
+}  // namespace hivegraph::slices

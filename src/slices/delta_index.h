@@ -1,0 +1,111 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <utility>
+#include <vector>
+
+#include "slices/delta.h"
+#include "slices/page_table.h"
+
+namespace hivegraph::slices {
+
+// The deltas of a slice, by page of its base, and the row count of each page. It is derived from
+// the slice's delta chunks, so it can be discarded at any time.
+//
+// A page's deltas are one short DeltaList. Once that is oversized, the page's key range is divided
+// into leaves with a list each, so an insertion is cheap whatever the skew and never needs the
+// page. Folding merges a page with its deltas into images: pages in memory that replace it for
+// reads.
+//
+// Each `base_page` parameter is the stored page. It may be null unless needs_base_page() is true.
+class DeltaIndex {
+ public:
+  struct ScanResult {
+    bool is_complete = true;  // False if the sink ended the scan.
+    size_t merged_delta_count = 0;
+  };
+  struct CountSum {
+    uint64_t row_count = 0;
+    bool is_exact = true;
+  };
+
+  explicit DeltaIndex(const PageTable& table);
+
+  void add_delta(uint32_t page, const Delta& delta);
+  // Moves the pages after `boundary_page` to `target`, which must be new, and copies that page.
+  void split_into(uint32_t boundary_page, DeltaIndex& target);
+
+  void prefetch_deltas(uint32_t page) const { pages_[page].deltas.prefetch_deltas(); }
+  bool has_deltas(uint32_t page) const { return !pages_[page].deltas.empty() || has_leaves(page); }
+  bool has_leaves(uint32_t page) const { return pages_[page].division != nullptr; }
+  bool is_folded(uint32_t page) const {
+    return has_leaves(page) && pages_[page].division->is_folded;
+  }
+  bool needs_base_page(uint32_t page) const { return has_base_rows_ && !is_folded(page); }
+
+  std::optional<Delta> find_delta(uint32_t page, std::string_view key) const;
+  // Returns the page that holds `key` unless find_delta() finds it.
+  PageView get_source_page(uint32_t page, const char* base_page, std::string_view key) const;
+
+  ScanResult scan_page(uint32_t page, const char* base_page, const KeyBounds& bounds,
+                       KeyOrder order, RowSink& sink) const;
+  // For a scan in bounded steps. A page without leaves counts as one.
+  size_t get_leaf_count(uint32_t page) const;
+  ScanResult scan_leaf(uint32_t page, size_t leaf, const char* base_page, const KeyBounds& bounds,
+                       KeyOrder order, RowSink& sink) const;
+
+  uint32_t count_rows(uint32_t page, const char* base_page, const KeyBounds& bounds) const;
+  // A new delta turns the count of its page into an estimate, until this call.
+  void resolve_row_count(uint32_t page, const char* base_page);
+  bool is_row_count_exact(uint32_t page) const { return (row_counts_[page] & estimate_flag) == 0; }
+  uint32_t get_row_count(uint32_t page) const { return row_counts_[page] & ~estimate_flag; }
+  bool is_known_empty(uint32_t page) const { return row_counts_[page] == 0; }
+  CountSum sum_row_counts(uint32_t first_page, uint32_t end_page) const;
+
+  void fold_page(uint32_t page, const char* base_page);
+  // Frees the deltas of a page that will not be read again.
+  void discard_deltas(uint32_t page) {
+    delta_memory_bytes_ -= std::exchange(pages_[page], {}).get_memory_bytes();
+  }
+
+  size_t get_memory_bytes() const;
+  // The part that a rewrite would release.
+  size_t get_delta_memory_bytes() const { return delta_memory_bytes_; }
+
+ private:
+  static constexpr uint32_t estimate_flag = uint32_t{1} << 31;
+
+  // Covers the keys from `start_key` to that of the next leaf. The first leaf covers all earlier
+  // keys too. The halves of a divided leaf share its image, so an image can have rows outside its
+  // leaf, but only while the leaf has deltas.
+  struct Leaf {
+    size_t get_memory_bytes() const;
+
+    std::string start_key;
+    std::shared_ptr<const std::string> image;  // Null if the page is not folded, or has no rows.
+    DeltaList deltas;
+  };
+  struct Division {
+    size_t find_leaf(std::string_view key) const;
+    KeyBounds get_leaf_bounds(size_t leaf) const;
+    PageView get_source_page(size_t leaf, const char* base_page) const;
+
+    bool is_folded = false;
+    std::vector<std::unique_ptr<Leaf>> leaves;  // Never empty.
+  };
+  struct PageDeltas {
+    size_t get_memory_bytes() const;
+    Division& create_division();
+
+    DeltaList deltas;  // Empty if there is a division.
+    std::unique_ptr<Division> division;
+  };
+
+  std::vector<PageDeltas> pages_;
+  std::vector<uint32_t> row_counts_;
+  bool has_base_rows_;
+  size_t delta_memory_bytes_ = 0;
+};
+
+}  // namespace hivegraph::slices

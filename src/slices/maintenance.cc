@@ -1,0 +1,264 @@
+#include "slices/maintenance.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include "base/logging.h"
+#include "slices/rewrite.h"
+#include "slices/shard_rows.h"
+#include "slices/snapshot_stream.h"
+
+namespace hivegraph::slices {
+namespace {
+
+constexpr Duration sweep_interval = 2s;
+// A failed rewrite is logged only after this long without one.
+constexpr Duration quiet_duration = 1min;
+// A rewrite costs about as much as copying this many bytes, besides its rows.
+constexpr double rewrite_overhead_bytes = 64 * kibibyte;
+// Reads trigger a rewrite once they have wasted about a quarter of its cost.
+constexpr uint64_t max_skipped_work_per_block = 256;
+constexpr uint64_t min_skipped_work = 64 * max_skipped_work_per_block;
+// Adjacent slices are combined while they fill less than this part of one.
+constexpr double max_combined_fill_ratio = 0.5;
+
+double divide(uint64_t numerator, uint64_t denominator) {
+  return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
+}
+
+// Returns what a rewrite gains for each byte that it copies.
+double get_gain_ratio(const Slice& slice, uint64_t gained_bytes) {
+  return static_cast<double>(gained_bytes) /
+         (static_cast<double>(slice.image.base_bytes) + rewrite_overhead_bytes);
+}
+
+}  // namespace
+
+Maintenance::Maintenance(StoreCore& core)
+    : core_(core),
+      signal_(core.reactor),
+      sweep_timer_(core.reactor.create_timer([this] { sweep_slices(); })) {
+  sweep_timer_->schedule_after(sweep_interval);
+  core_.reactor.post([this] { spawn_task(run_worker()); });
+}
+
+double Maintenance::get_backlog() const {
+  const StoreUsage& usage = core_.usage;
+  const double ratio =
+      std::max({divide(usage.delta_bytes, core_.get_delta_budget_bytes()),
+                divide(usage.indexed_delta_bytes, core_.limits.get_index_limit_bytes()),
+                divide(usage.max_slice_delta_bytes, core_.limits.max_slice_delta_bytes)});
+  return std::clamp(ratio - 1, 0.0, 1.0);
+}
+
+void Maintenance::sweep_slices() {
+  close_idle_followers();
+  mark_slices_in_sparse_files();
+  core_.update_usage();
+  core_.decay_reservations();
+  sweep_timer_->schedule_after(sweep_interval);
+}
+
+void Maintenance::close_idle_followers() {
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    if (slice->shard->get_role() == ShardRole::Follower &&
+        slice->last_read_number <= read_count_at_last_sweep_) {
+      slice->open = nullptr;
+    }
+  });
+  read_count_at_last_sweep_ = core_.read_count;
+}
+
+// A delta file stays until every slice with a chunk in it has been rewritten, so slices that are
+// seldom written could keep any number of files that are otherwise obsolete.
+void Maintenance::mark_slices_in_sparse_files() {
+  absl::flat_hash_map<const StoredFile*, uint64_t> live_bytes_by_file;
+  uint64_t file_bytes = 0;
+  uint64_t live_bytes = 0;
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    if (slice->shard->is_damaged()) return;
+    for (const DeltaChunk& chunk : slice->image.chunks) {
+      if (!chunk.extent.file) continue;
+      uint64_t& size_bytes = live_bytes_by_file[chunk.extent.file.get()];
+      if (size_bytes == 0) file_bytes += chunk.extent.file->size_bytes - block_size_bytes;
+      size_bytes += chunk.extent.size_bytes;
+      live_bytes += chunk.extent.size_bytes;
+    }
+  });
+  if (file_bytes <= 3 * live_bytes + core_.options.min_delta_budget_bytes) return;
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    slice->needs_resave |= std::ranges::any_of(slice->image.chunks, [&](const DeltaChunk& chunk) {
+      const StoredFile* file = chunk.extent.file.get();
+      return file && 3 * live_bytes_by_file[file] + block_size_bytes < file->size_bytes;
+    });
+  });
+}
+
+Task<> Maintenance::run_worker() {
+  SliceDirectory& directory = core_.directory;
+  while (!directory.has_failed()) {
+    bool has_worked = false;
+    if (directory.has_unreferenced_files()) {
+      const absl::Status status =
+          co_await run_job(directory.get_background_executor(), core_.reactor,
+                           [&] { return directory.delete_unreferenced_files(); });
+      directory.stop_if_fatal(status);
+      has_worked = status.ok();
+    }
+    core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, get_backlog());
+    if (co_await run_next_job()) {
+      core_.update_usage();
+    } else if (!has_worked) {
+      is_idle_ = true;
+      co_await signal_.wait_for_work();
+      is_idle_ = false;
+    }
+  }
+}
+
+Task<bool> Maintenance::run_next_job() {
+  const MonotonicTime now = core_.reactor.get_time();
+  const auto choose_scrub = [&](Duration min_delay) {
+    return find_best_slice([&](const Slice& slice) { return slice.scrub_time + min_delay <= now; });
+  };
+  // A scrub goes first only once it is late by a whole interval, or has been requested.
+  if (auto slice = choose_scrub(core_.options.scrub_interval)) {
+    std::ignore = co_await scrub_slice(std::move(slice));
+    co_return true;
+  }
+  std::shared_ptr<Slice> rewritten_slice = choose_due_rewrite();
+  // A resave is cheap, and bounds the manifest and the delta files, so it precedes all but urgent
+  // rewrites. Its deltas are in memory until the next checkpoint.
+  if ((!rewritten_slice || get_backlog() < 0.5) &&
+      core_.usage.unsaved_bytes < core_.limits.get_unsaved_limit_bytes()) {
+    auto slice = find_best_slice([&](const Slice& candidate) {
+      const size_t needed_count = 2 * candidate.image.delta_bytes / Slice::max_chunk_bytes + 1;
+      return (candidate.needs_resave ||
+              candidate.image.chunks.size() > needed_count + core_.options.max_extra_chunk_count) &&
+             candidate.image.delta_bytes <= 2 * core_.limits.max_slice_delta_bytes;
+    });
+    if (slice) {
+      std::ignore = co_await resave_deltas(core_, std::move(slice));
+      co_return true;
+    }
+  }
+  if (!rewritten_slice && !is_waiting_for_space()) rewritten_slice = choose_optional_rewrite();
+  if (rewritten_slice) {
+    const bool is_shrinking = would_shrink(rewritten_slice->image);
+    const absl::Status status =
+        co_await rewrite_slices(core_, add_small_neighbors(rewritten_slice));
+    // DataLoss without a damaged shard concerns the output, so the device has lost a write.
+    if (!status.ok() && !rewritten_slice->is_retired() && !rewritten_slice->shard->is_damaged()) {
+      if (core_.reactor.get_time() > retry_time_ + quiet_duration) {
+        log_warning("rewrites pause: {}", status.ToString());
+      }
+      retry_time_ = core_.reactor.get_time() + sweep_interval;
+      if (is_shrinking) shrinking_retry_time_ = retry_time_;
+    }
+    co_return true;
+  }
+  auto slice = choose_scrub(0s);
+  if (!slice) co_return false;
+  std::ignore = co_await scrub_slice(std::move(slice));
+  co_return true;
+}
+
+std::shared_ptr<Slice> Maintenance::find_best_slice(
+    absl::FunctionRef<double(const Slice&)> get_score) const {
+  std::shared_ptr<Slice> best_slice;
+  double best_score = 0;
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    if (slice->shard->is_damaged()) return;
+    if (const double score = get_score(*slice); score > best_score) {
+      best_score = score;
+      best_slice = slice;
+    }
+  });
+  return best_slice;
+}
+
+std::shared_ptr<Slice> Maintenance::choose_due_rewrite() const {
+  const bool exceeds_budget = core_.usage.delta_bytes > core_.get_delta_budget_bytes();
+  const bool exceeds_memory =
+      core_.usage.indexed_delta_bytes > core_.limits.get_index_limit_bytes();
+  const MonotonicTime now = core_.reactor.get_time();
+  return find_best_slice([&](const Slice& slice) {
+    const SliceImage& image = slice.image;
+    if (now < retry_time_ && (now < shrinking_retry_time_ || !would_shrink(image))) return 0.0;
+    const uint64_t deleted_bytes = estimate_deleted_bytes(image);
+    uint64_t gained_bytes = 0;
+    if (exceeds_budget && !exceeds_memory) gained_bytes = image.delta_bytes;
+    if (exceeds_memory && slice.open) gained_bytes = slice.open->index.get_delta_memory_bytes();
+    // A deletion is a small delta, however large its row.
+    if (deleted_bytes > image.base_bytes / 4 + block_size_bytes) {
+      gained_bytes = std::max(gained_bytes, deleted_bytes);
+    }
+    if (image.delta_bytes > core_.limits.max_slice_delta_bytes ||
+        (image.delta_bytes > 0 &&
+         slice.skipped_work >
+             min_skipped_work + count_blocks(image.base_bytes) * max_skipped_work_per_block)) {
+      gained_bytes = image.base_bytes + image.delta_bytes;
+    }
+    return get_gain_ratio(slice, gained_bytes);
+  });
+}
+
+// A clipped slice keeps its parent's whole file, and small slices add up after merges and
+// deletions.
+std::shared_ptr<Slice> Maintenance::choose_optional_rewrite() const {
+  const Slice* previous = nullptr;
+  return find_best_slice([&](const Slice& slice) {
+    const Slice* neighbor = std::exchange(previous, &slice);
+    const bool has_small_neighbor =
+        neighbor && neighbor->shard == slice.shard && neighbor->family == slice.family &&
+        get_fill_ratio(*neighbor) + get_fill_ratio(slice) < max_combined_fill_ratio;
+    return slice.image.is_clipped || has_small_neighbor;
+  });
+}
+
+double Maintenance::get_fill_ratio(const Slice& slice) const {
+  const SliceImage& image = slice.image;
+  return std::max({divide(image.base_bytes + image.delta_bytes, core_.limits.slice.max_base_bytes),
+                   divide(image.fence_bytes, core_.limits.slice.max_fence_bytes),
+                   divide(image.delta_bytes, 4 * core_.limits.max_slice_delta_bytes)});
+}
+
+SliceList Maintenance::add_small_neighbors(const std::shared_ptr<Slice>& slice) const {
+  const SliceList& slices = slice->shard->get_slices(slice->family);
+  auto first = std::ranges::find(slices, slice);
+  auto end = first + 1;
+  double fill_ratio = get_fill_ratio(*slice);
+  const auto try_add = [&](const Slice& neighbor) {
+    const double neighbor_ratio = get_fill_ratio(neighbor);
+    if (neighbor_ratio >= max_combined_fill_ratio || fill_ratio + neighbor_ratio > 0.75)
+      return false;
+    fill_ratio += neighbor_ratio;
+    return true;
+  };
+  while (first != slices.begin() && try_add(**(first - 1))) --first;
+  while (end != slices.end() && try_add(**end)) ++end;
+  return {first, end};
+}
+
+// Encoding a snapshot verifies exactly the bytes that the slice needs.
+Task<absl::Status> Maintenance::scrub_slice(std::shared_ptr<Slice> slice) {
+  ShardImage image = create_empty_image(slice->shard->get_id(), {}, slice->image.range);
+  image.slices[slice->family] = {slice->capture_image()};
+  slice->scrub_time = core_.reactor.get_time() + core_.options.scrub_interval;
+  SnapshotEncoder encoder(core_.directory, std::move(image), core_.limits.batch_bytes);
+  absl::Status status;
+  while (status.ok() && !encoder.is_done() && !slice->is_retired()) {
+    co_await core_.reactor.get_scheduler().wait_for_turn(WorkClass::Maintenance);
+    status = co_await run_job(core_.directory.get_background_executor(), core_.reactor, [&] {
+      const Duration start_time = core_.reactor.read_thread_cpu_time();
+      absl::Status read_status = encoder.read_piece().status();
+      core_.reactor.get_scheduler().add_usage(WorkClass::Maintenance,
+                                              core_.reactor.read_thread_cpu_time() - start_time);
+      return read_status;
+    });
+  }
+  core_.report_error(status, slice.get());
+  ++core_.metrics.scrub_count;
+  co_return status;
+}
+
+}  // namespace hivegraph::slices

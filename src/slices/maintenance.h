@@ -1,0 +1,47 @@
+#pragma once
+
+#include "slices/store_core.h"
+
+namespace hivegraph::slices {
+
+// Chooses and runs a store's rewrites, resaves and scrubs, one at a time, and deletes the files
+// that nothing refers to.
+class Maintenance {
+ public:
+  explicit Maintenance(StoreCore& core);
+
+  // Call it after the slices or their usage have changed.
+  void wake_worker() { signal_.wake_waiter(); }
+  // Whether the worker has found nothing to do.
+  bool is_idle() const { return is_idle_; }
+  bool is_waiting_for_space() const { return core_.reactor.get_time() < retry_time_; }
+  // 0 while the deltas are within their budget, and 1 once writes should wait for rewrites.
+  double get_backlog() const;
+
+ private:
+  Task<> run_worker();
+  // Returns false if no job is due.
+  Task<bool> run_next_job();
+  void sweep_slices();
+  void close_idle_followers();
+  void mark_slices_in_sparse_files();
+
+  // Returns the undamaged slice with the highest positive score, or null.
+  std::shared_ptr<Slice> find_best_slice(absl::FunctionRef<double(const Slice&)> get_score) const;
+  std::shared_ptr<Slice> choose_due_rewrite() const;
+  std::shared_ptr<Slice> choose_optional_rewrite() const;
+  double get_fill_ratio(const Slice& slice) const;
+  SliceList add_small_neighbors(const std::shared_ptr<Slice>& slice) const;
+  Task<absl::Status> scrub_slice(std::shared_ptr<Slice> slice);
+
+  StoreCore& core_;
+  WorkSignal signal_;
+  std::unique_ptr<Timer> sweep_timer_;
+  uint64_t read_count_at_last_sweep_ = 0;
+  // After a failure, rewrites pause until the first time, or the second if they would free space.
+  MonotonicTime retry_time_ = MonotonicTime::min();
+  MonotonicTime shrinking_retry_time_ = MonotonicTime::min();
+  bool is_idle_ = false;
+};
+
+}  // namespace hivegraph::slices

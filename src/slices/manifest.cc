@@ -1,0 +1,206 @@
+#include "slices/manifest.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "base/logging.h"
+#include "base/varint.h"
+#include "runtime/file_window.h"
+#include "storage/repeated_read.h"
+
+namespace hivegraph::slices {
+namespace {
+
+constexpr uint64_t mirrored_file_magic = 0x7365'6369'6c73'6768;  // "hgslices"
+constexpr uint64_t format_version = 1;
+
+struct CopyHeader {
+  uint64_t checksum;  // Of the other fields and the content.
+  uint64_t magic;
+  uint64_t version;
+  uint64_t content_size_bytes;
+};
+
+using FilesById = absl::flat_hash_map<uint64_t, std::shared_ptr<const StoredFile>>;
+
+uint64_t compute_copy_checksum(std::string_view copy) {
+  copy.remove_prefix(sizeof(CopyHeader::checksum));
+  return XXH3_64bits(copy.data(), copy.size());
+}
+
+absl::StatusOr<std::string> read_copy(File& file, const std::string& path, uint64_t offset,
+                                      uint64_t file_size_bytes) {
+  const auto damage =
+      absl::DataLossError(fmt::format("the copy at offset {} of '{}' is damaged", offset, path));
+  FileWindow window;
+  const auto read_range = [&](size_t size_bytes) -> absl::StatusOr<std::string_view> {
+    ASSIGN_OR_RETURN(const size_t read_bytes,
+                     file.read_at(offset, window.prepare_read(offset, size_bytes)));
+    window.set_size(read_bytes);
+    if (read_bytes < size_bytes) return damage;
+    return window.find_range(offset, size_bytes);
+  };
+  ASSIGN_OR_RETURN(const std::string_view header_bytes, read_range(sizeof(CopyHeader)));
+  const auto header = load_value<CopyHeader>(header_bytes.data());
+  if (header.magic != mirrored_file_magic || header.content_size_bytes > file_size_bytes) {
+    return damage;
+  }
+  ASSIGN_OR_RETURN(const std::string_view copy,
+                   read_range(sizeof(header) + header.content_size_bytes));
+  if (compute_copy_checksum(copy) != header.checksum) return damage;
+  if (header.version != format_version) {
+    return absl::FailedPreconditionError(
+        fmt::format("'{}' has format version {}, but this program reads {}", path, header.version,
+                    format_version));
+  }
+  return std::string(copy.substr(sizeof(header)));
+}
+
+void append_extent(ByteBuffer& output, const FileExtent& extent) {
+  append_varints(output, extent.file ? extent.file->id : 0, extent.offset, extent.size_bytes);
+  output.append_value(extent.checksum);
+}
+
+FileExtent read_extent(ByteReader& input, const FilesById& files) {
+  FileExtent extent;
+  if (const uint64_t file_id = read_varint(input); file_id != 0) {
+    const auto file = files.find(file_id);
+    file == files.end() ? input.set_failed() : void(extent.file = file->second);
+  }
+  read_varints(input, extent.offset, extent.size_bytes);
+  extent.checksum = input.read_value<uint32_t>();
+  return extent;
+}
+
+void append_shard(ByteBuffer& output, const ShardImage& shard) {
+  append_varints(output, shard.id, shard.lane, shard.log_position, shard.is_damaged);
+  output.append_string(shard.range.start);
+  output.append_string(shard.range.end);
+  output.append_string(*shard.state);
+  for (const std::vector<SliceImage>& slices : shard.slices) {
+    append_varints(output, slices.size());
+    for (const SliceImage& slice : slices) {
+      output.append_string(slice.range.end);
+      append_varints(output, slice.is_clipped, slice.base_bytes, slice.base_row_count,
+                     slice.fence_bytes, slice.delta_bytes, slice.deletion_count);
+      append_extent(output, slice.page_table);
+      append_varints(output, slice.chunks.size());
+      for (const DeltaChunk& chunk : slice.chunks) {
+        HIVEGRAPH_CHECK(!chunk.unsaved_bytes, "shard {} has an unsaved chunk", shard.id);
+        append_extent(output, chunk.extent);
+      }
+    }
+  }
+}
+
+ShardImage read_shard(ByteReader& input, const FilesById& files) {
+  ShardImage shard;
+  read_varints(input, shard.id, shard.lane, shard.log_position, shard.is_damaged);
+  shard.range.start = input.read_string();
+  shard.range.end = input.read_string();
+  shard.state = std::make_shared<const std::string>(input.read_string());
+  for (std::vector<SliceImage>& slices : shard.slices) {
+    for (uint64_t count = read_varint(input); count > 0 && input.ok(); --count) {
+      SliceImage slice{.range = {slices.empty() ? shard.range.start : slices.back().range.end,
+                                 std::string(input.read_string())}};
+      read_varints(input, slice.is_clipped, slice.base_bytes, slice.base_row_count,
+                   slice.fence_bytes, slice.delta_bytes, slice.deletion_count);
+      slice.page_table = read_extent(input, files);
+      for (uint64_t chunk_count = read_varint(input); chunk_count > 0 && input.ok();
+           --chunk_count) {
+        slice.chunks.push_back({.extent = read_extent(input, files)});
+      }
+      slices.push_back(std::move(slice));
+    }
+  }
+  return shard;
+}
+
+}  // namespace
+
+std::vector<std::shared_ptr<const StoredFile>> list_files(std::span<const ShardImage> shards) {
+  std::vector<std::shared_ptr<const StoredFile>> files;
+  absl::flat_hash_set<uint64_t> file_ids;
+  const auto add_file = [&](const FileExtent& extent) {
+    if (extent.file && file_ids.insert(extent.file->id).second) files.push_back(extent.file);
+  };
+  for (const ShardImage& shard : shards) {
+    for (const std::vector<SliceImage>& slices : shard.slices) {
+      for (const SliceImage& slice : slices) {
+        add_file(slice.page_table);
+        for (const DeltaChunk& chunk : slice.chunks) add_file(chunk.extent);
+      }
+    }
+  }
+  std::ranges::sort(files, {}, &StoredFile::id);
+  return files;
+}
+
+std::string encode_manifest(const Manifest& manifest) {
+  ByteBuffer output;
+  const auto files = list_files(manifest.shards);
+  append_varints(output, manifest.log_position, manifest.next_file_id, files.size(),
+                 manifest.shards.size());
+  output.append_string(manifest.reactor_state);
+  for (const auto& file : files) append_varints(output, file->id, file->kind, file->size_bytes);
+  for (const ShardImage& shard : manifest.shards) append_shard(output, shard);
+  return std::string(output.view());
+}
+
+absl::StatusOr<Manifest> decode_manifest(
+    std::string_view bytes,
+    absl::FunctionRef<std::shared_ptr<const StoredFile>(const StoredFile&)> share_file) {
+  ByteReader input(bytes);
+  Manifest manifest;
+  uint64_t file_count = 0;
+  uint64_t shard_count = 0;
+  read_varints(input, manifest.log_position, manifest.next_file_id, file_count, shard_count);
+  manifest.reactor_state = input.read_string();
+  FilesById files;
+  for (; file_count > 0 && input.ok(); --file_count) {
+    StoredFile file{};
+    read_varints(input, file.id, file.kind, file.size_bytes);
+    files[file.id] = share_file(file);
+  }
+  for (; shard_count > 0 && input.ok(); --shard_count) {
+    manifest.shards.push_back(read_shard(input, files));
+  }
+  if (!input.ok() || !input.empty()) {
+    return absl::InternalError(fmt::format("malformed manifest of {} bytes", bytes.size()));
+  }
+  return manifest;
+}
+
+absl::StatusOr<size_t> write_mirrored_file(FileSystem& file_system, const std::string& path,
+                                           std::string_view content) {
+  const size_t copy_bytes = sizeof(CopyHeader) + content.size();
+  const size_t padded_bytes = count_blocks(copy_bytes) * block_size_bytes;
+  std::string bytes(2 * padded_bytes, '\0');
+  store_bytes(
+      store_value(bytes.data(), CopyHeader{0, mirrored_file_magic, format_version, content.size()}),
+      content);
+  store_value(bytes.data(), compute_copy_checksum({bytes.data(), copy_bytes}));
+  store_bytes(bytes.data() + padded_bytes, {bytes.data(), copy_bytes});
+  RETURN_IF_ERROR(file_system.write_file(path, bytes));
+  return bytes.size();
+}
+
+absl::StatusOr<std::string> read_mirrored_file(FileSystem& file_system, const std::string& path) {
+  RETURN_IF_ERROR(file_system.get_identity(path).status());  // open_file() would create it.
+  ASSIGN_OR_RETURN(const std::unique_ptr<File> file, file_system.open_file(path));
+  ASSIGN_OR_RETURN(const uint64_t size_bytes, file->get_size());
+  const auto read_copy_at = [&](uint64_t offset) {
+    return storage::repeat_on_data_loss([&] { return read_copy(*file, path, offset, size_bytes); });
+  };
+  auto first_copy = read_copy_at(0);
+  if (first_copy.ok() || absl::IsFailedPrecondition(first_copy.status())) return first_copy;
+  auto second_copy = read_copy_at(count_blocks(size_bytes) / 2 * block_size_bytes);
+  if (second_copy.ok()) log_warning("using the second copy: {}", first_copy.status().ToString());
+  // A failed read of either copy proves nothing about it, so it outranks damage of the other.
+  return second_copy.ok() || absl::IsDataLoss(first_copy.status()) ? second_copy : first_copy;
+}
+
+}  // namespace hivegraph::slices

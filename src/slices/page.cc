@@ -1,0 +1,194 @@
+#include "slices/page.h"
+
+#include <algorithm>
+
+#include "base/prefetch.h"
+#include "slices/binary_search.h"
+
+namespace hivegraph::slices {
+namespace {
+
+constexpr uint32_t max_emitted_batch_count = 256;
+constexpr uint32_t max_prefetched_row_count = 48;
+
+constexpr auto masks_by_width = [] {
+  std::array<PackedPrefix, packed_prefix_size_bytes + 1> masks{};
+  for (size_t width = 0; width < masks.size(); ++width) {
+    masks[width] = (PackedPrefix{1} << (8 * width)) - 1;
+  }
+  return masks;
+}();
+
+__uint128_t to_integer(const PackedSuffix& suffix) {
+  return __uint128_t{suffix.high} << 64 | suffix.low;
+}
+
+}  // namespace
+
+PageView::PageView(const char* data) : data_(data) {
+  if (data == nullptr) return;
+  is_packed_ = load_value<PageEncoding>(data) == PageEncoding::Packed;
+  if (!is_packed_) {
+    row_count_ = group_count_ = load_value<GeneralPageHeader>(data).row_count;
+    return;
+  }
+  const auto header = load_value<PackedPageHeader>(data);
+  row_count_ = header.row_count;
+  group_count_ = header.group_count;
+  group_size_bytes_ = header.prefix_width_bytes + sizeof(uint16_t);
+  low_width_bytes_ = header.low_width_bytes;
+  row_size_bytes_ = header.low_width_bytes + header.high_width_bytes;
+  rows_ = data + sizeof(header) + size_t{group_count_} * group_size_bytes_;
+  prefix_base_ = load_value<PackedPrefix>(header.prefix_base.data());
+  prefix_mask_ = masks_by_width[header.prefix_width_bytes];
+  suffix_base_ = {header.high_base, header.low_base};
+  suffix_mask_ = {static_cast<uint64_t>(masks_by_width[header.high_width_bytes]),
+                  static_cast<uint64_t>(masks_by_width[header.low_width_bytes])};
+}
+
+RowPosition PageView::find_row(std::string_view key) const {
+  if (row_count_ == 0) return {0, false};
+  return is_packed_ ? find_packed_row(key) : find_general_row(key);
+}
+
+std::string_view PageView::get_value(uint32_t index) const {
+  if (is_packed_) return {};
+  const uint32_t end_offset = index + 1 < row_count_
+                                  ? load_offsets(index + 1).key_suffix_offset
+                                  : load_value<GeneralPageHeader>(data_).end_offset;
+  return {data_ + load_offsets(index).value_offset, data_ + end_offset};
+}
+
+std::string PageView::get_key(uint32_t index) const {
+  if (!is_packed_) return std::string(get_shared_prefix()).append(get_key_suffix(index));
+  const PackedPrefix prefix = prefix_base_ + load_prefix_difference(find_group_of_row(index));
+  return std::string(PackedKeyBytes(prefix, load_suffix(index)).view());
+}
+
+void PageView::prefetch_rows(uint32_t first_index, uint32_t end_index, KeyOrder order) const {
+  if (!is_packed_ || first_index >= end_index) return;
+  const uint32_t count = std::min(end_index - first_index, max_prefetched_row_count);
+  const uint32_t start_index = order == KeyOrder::Ascending ? first_index : end_index - count;
+  const char* const start = rows_ + size_t{start_index} * row_size_bytes_;
+  prefetch_range(start, start + size_t{count} * row_size_bytes_);
+}
+
+bool PageView::emit_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
+                         RowSink& sink) const {
+  if (first_index >= end_index) return true;
+  return is_packed_ ? emit_packed_rows(first_index, end_index, order, sink)
+                    : emit_general_rows(first_index, end_index, order, sink);
+}
+
+inline PackedPrefix PageView::load_prefix_difference(uint32_t group) const {
+  const char* entry = data_ + sizeof(PackedPageHeader) + size_t{group} * group_size_bytes_;
+  return load_value<PackedPrefix>(entry) & prefix_mask_;
+}
+
+// `group` can be the group count.
+inline uint32_t PageView::get_group_start(uint32_t group) const {
+  const char* entry = data_ + sizeof(PackedPageHeader) + size_t{group} * group_size_bytes_;
+  return group == 0 ? 0 : load_value<uint16_t>(entry - sizeof(uint16_t));
+}
+
+inline uint32_t PageView::find_group_of_row(uint32_t index) const {
+  return find_partition_index(0, group_count_,
+                              [&](uint32_t group) { return get_group_start(group + 1) <= index; });
+}
+
+inline PackedSuffix PageView::load_suffix(uint32_t index) const {
+  const char* row = rows_ + size_t{index} * row_size_bytes_;
+  return {suffix_base_.high + (load_value<uint64_t>(row + low_width_bytes_) & suffix_mask_.high),
+          suffix_base_.low + (load_value<uint64_t>(row) & suffix_mask_.low)};
+}
+
+RowPosition PageView::find_packed_row(std::string_view key) const {
+  const PackedKey target = round_up_to_packed_key(key);
+  if (target.prefix < prefix_base_) return {0, false};
+  const PackedPrefix difference = target.prefix - prefix_base_;
+  const uint32_t group = find_partition_index(
+      0, group_count_, [&](uint32_t index) { return load_prefix_difference(index) < difference; });
+  const uint32_t start_index = get_group_start(group);
+  // The start of a group is found without touching its rows, which would be another cache miss.
+  if (key.size() <= packed_prefix_size_bytes || group == group_count_ ||
+      load_prefix_difference(group) != difference) {
+    return {start_index, false};
+  }
+  const uint32_t end_index = get_group_start(group + 1);
+  const uint32_t row = find_partition_index(start_index, end_index, [&](uint32_t index) {
+    return to_integer(load_suffix(index)) < to_integer(target.suffix);
+  });
+  return {row, key.size() == packed_key_size_bytes && row < end_index &&
+                   load_suffix(row) == target.suffix};
+}
+
+bool PageView::emit_packed_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
+                                RowSink& sink) const {
+  std::array<PackedSuffix, max_emitted_batch_count> batch;
+  const PageView page = *this;  // A local copy stays in registers across the stores to `batch`.
+  const bool is_ascending = order == KeyOrder::Ascending;
+  uint32_t group = find_group_of_row(is_ascending ? first_index : end_index - 1);
+  while (first_index < end_index) {
+    const PackedPrefix prefix = prefix_base_ + load_prefix_difference(group);
+    auto count = static_cast<uint32_t>(
+        std::min<size_t>(std::min(end_index - first_index, max_emitted_batch_count),
+                         sink.get_remaining_row_count()));
+    if (is_ascending) {
+      const uint32_t group_end = get_group_start(group + 1);
+      count = std::min(count, group_end - first_index);
+      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(first_index + row);
+      first_index += count;
+      group += static_cast<uint32_t>(first_index == group_end);
+    } else {
+      const uint32_t group_start = get_group_start(group);
+      count = std::min(count, end_index - group_start);
+      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(end_index - 1 - row);
+      end_index -= count;
+      group -= static_cast<uint32_t>(end_index == group_start);
+    }
+    if (!sink.add_packed_rows(prefix, {batch.data(), count})) return false;
+  }
+  return true;
+}
+
+inline GeneralRowOffsets PageView::load_offsets(uint32_t index) const {
+  return load_value<GeneralRowOffsets>(data_ + sizeof(GeneralPageHeader) +
+                                       index * sizeof(GeneralRowOffsets));
+}
+
+inline std::string_view PageView::get_shared_prefix() const {
+  return {data_ + sizeof(GeneralPageHeader) + row_count_ * sizeof(GeneralRowOffsets),
+          load_value<GeneralPageHeader>(data_).prefix_size_bytes};
+}
+
+inline std::string_view PageView::get_key_suffix(uint32_t index) const {
+  const GeneralRowOffsets offsets = load_offsets(index);
+  return {data_ + offsets.key_suffix_offset, data_ + offsets.value_offset};
+}
+
+RowPosition PageView::find_general_row(std::string_view key) const {
+  const std::string_view prefix = get_shared_prefix();
+  if (const int order = key.substr(0, prefix.size()).compare(prefix); order != 0) {
+    return {order < 0 ? 0 : row_count_, false};
+  }
+  key.remove_prefix(prefix.size());
+  const uint32_t row = find_partition_index(
+      0, row_count_, [&](uint32_t index) { return get_key_suffix(index) < key; });
+  return {row, row < row_count_ && get_key_suffix(row) == key};
+}
+
+bool PageView::emit_general_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
+                                 RowSink& sink) const {
+  std::array<char, max_key_size_bytes> key;
+  char* const suffix_start = store_bytes(key.data(), get_shared_prefix());
+  for (uint32_t step = 0; step < end_index - first_index; ++step) {
+    const uint32_t row = order == KeyOrder::Ascending ? first_index + step : end_index - 1 - step;
+    if (!sink.add_row({key.data(), store_bytes(suffix_start, get_key_suffix(row))},
+                      get_value(row))) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace hivegraph::slices

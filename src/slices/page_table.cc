@@ -1,0 +1,118 @@
+#include "slices/page_table.h"
+
+#include <bit>
+
+#include "base/status.h"
+#include "base/varint.h"
+#include "slices/binary_search.h"
+#include "slices/page_builder.h"
+
+namespace hivegraph::slices {
+
+void PageTableEncoder::add_page(const PageEntry& entry) {
+  const size_t shared_bytes = count_shared_bytes(last_fence_, entry.fence);
+  append_varints(bytes_, entry.block_count, uint64_t{entry.row_count} * 2 + (entry.is_tail ? 1 : 0),
+                 shared_bytes, entry.fence.size() - shared_bytes);
+  bytes_.append(entry.fence.substr(shared_bytes));
+  bytes_.append_value(entry.checksum);
+  last_fence_ = entry.fence;
+  fence_bytes_ += entry.fence.size();
+}
+
+PageTable::PageTable(std::string_view bytes) {
+  uint32_t block_count = 0;
+  std::string fence;
+  for (ByteReader input(bytes); !input.empty();) {
+    uint32_t page_block_count = 0;
+    uint32_t flagged_row_count = 0;
+    size_t shared_bytes = 0;
+    size_t suffix_bytes = 0;
+    read_varints(input, page_block_count, flagged_row_count, shared_bytes, suffix_bytes);
+    fence.resize(shared_bytes);
+    fence.append(input.read_bytes(suffix_bytes));
+    pages_.push_back({block_count, static_cast<uint32_t>(fences_.size()),
+                      input.read_value<uint32_t>(), flagged_row_count / 2,
+                      flagged_row_count % 2 != 0});
+    HIVEGRAPH_CHECK(input.ok(), "malformed page table of {} bytes", bytes.size());
+    fences_ += fence;
+    block_count += page_block_count;
+  }
+  if (pages_.empty()) pages_.emplace_back();
+  pages_.push_back({block_count, static_cast<uint32_t>(fences_.size())});
+  pages_.shrink_to_fit();
+  fences_.shrink_to_fit();
+  if (get_page_count() > 1) build_radix_table();
+}
+
+void PageTable::build_radix_table() {
+  const uint32_t page_count = get_page_count();
+  shared_prefix_ =
+      get_fence(1).substr(0, count_shared_bytes(get_fence(1), get_fence(page_count - 1)));
+  fence_words_.resize(page_count);
+  for (uint32_t page = 1; page < page_count; ++page)
+    fence_words_[page] = load_word(get_fence(page));
+  min_word_ = fence_words_[1];
+  const uint64_t word_range = fence_words_.back() - min_word_;
+  radix_shift_ = std::max<int>(0, static_cast<int>(std::bit_width(word_range)) -
+                                      static_cast<int>(std::bit_width(page_count / 2)));
+  radix_table_.resize((word_range >> radix_shift_) + 2);
+  uint32_t page = 1;
+  for (size_t bucket = 0; bucket < radix_table_.size(); ++bucket) {
+    while (page < page_count && (fence_words_[page] - min_word_) >> radix_shift_ < bucket) ++page;
+    radix_table_[bucket] = page;
+  }
+}
+
+PageEntry PageTable::get_entry(uint32_t page) const {
+  return {get_fence(page), static_cast<uint32_t>(get_size_bytes(page) / block_size_bytes),
+          get_row_count(page), pages_[page].checksum, is_tail(page)};
+}
+
+inline bool PageTable::has_shared_prefix(std::string_view key) const {
+  if (key.size() < shared_prefix_.size()) return false;
+  // The prefix of hashed keys has a byte or two, for which a loop is faster than memcmp().
+  for (size_t index = 0; index < shared_prefix_.size(); ++index) {
+    if (key[index] != shared_prefix_[index]) return false;
+  }
+  return true;
+}
+
+inline uint64_t PageTable::load_word(std::string_view key) const {
+  key.remove_prefix(shared_prefix_.size());
+  if (key.size() >= sizeof(uint64_t)) return load_big_endian(key.data());
+  std::array<char, sizeof(uint64_t)> padded{};
+  store_bytes(padded.data(), key);
+  return load_big_endian(padded.data());
+}
+
+uint32_t PageTable::find_page(std::string_view key) const {
+  if (radix_table_.empty()) return 0;
+  if (!has_shared_prefix(key)) return key < shared_prefix_ ? 0 : get_page_count() - 1;
+  const uint64_t word = load_word(key);
+  if (word < min_word_) return 0;
+  const uint64_t bucket = (word - min_word_) >> radix_shift_;
+  if (bucket >= radix_table_.size() - 1) return get_page_count() - 1;
+  return find_partition_index(radix_table_[bucket], radix_table_[bucket + 1],
+                              [&](uint32_t page) {
+                                if (fence_words_[page] == word) [[unlikely]]
+                                  return get_fence(page) <= key;
+                                return fence_words_[page] < word;
+                              }) -
+         1;
+}
+
+uint32_t PageTable::find_last_page(uint32_t first_page, std::string_view end_key) const {
+  if (first_page + 1 == get_page_count() ||
+      (has_shared_prefix(end_key) && load_word(end_key) < fence_words_[first_page + 1])) {
+    return first_page;
+  }
+  const uint32_t page = find_page(end_key);
+  return page > first_page && get_fence(page) == end_key ? page - 1 : page;
+}
+
+size_t PageTable::get_memory_bytes() const {
+  return sizeof(*this) + pages_.size() * sizeof(Page) + fences_.size() + shared_prefix_.size() +
+         fence_words_.size() * sizeof(uint64_t) + radix_table_.size() * sizeof(uint32_t);
+}
+
+}  // namespace hivegraph::slices

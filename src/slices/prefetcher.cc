@@ -1,0 +1,113 @@
+#include "slices/prefetcher.h"
+
+#include "slices/shard_rows.h"
+
+namespace hivegraph::slices {
+namespace {
+
+constexpr uint32_t max_step_page_count = 64;
+
+bool should_read_page(const OpenSlice& open, uint32_t page, PrefetchStage stage) {
+  if (!open.index.needs_base_page(page) || open.pages->peek_page(page) != nullptr) return false;
+  if (stage == PrefetchStage::CountRows) {
+    return open.table.is_tail(page) && !open.index.is_row_count_exact(page);
+  }
+  return !open.table.is_tail(page);
+}
+
+PrefetchStage get_next_stage(PrefetchStage stage, RowFamily family) {
+  if (stage == PrefetchStage::Open) {
+    return family == RowFamily::Packed ? PrefetchStage::LoadPackedPages
+                                       : PrefetchStage::LoadGeneralPages;
+  }
+  return stage == PrefetchStage::LoadPackedPages ? PrefetchStage::CountRows : PrefetchStage::Done;
+}
+
+}  // namespace
+
+Prefetcher::Prefetcher(StoreCore& core, SliceLoader& loader)
+    : core_(core), loader_(loader), signal_(core.reactor) {
+  core_.reactor.post([this] { spawn_task(run_worker()); });
+}
+
+Task<> Prefetcher::run_worker() {
+  while (!core_.directory.has_failed()) {
+    const std::shared_ptr<Slice> slice = choose_slice();
+    if (!slice) {
+      is_idle_ = true;
+      co_await signal_.wait_for_work();
+      is_idle_ = false;
+      continue;
+    }
+    const PrefetchStage stage = slice->prefetch_stage;
+    co_await (stage == PrefetchStage::Open ? open_slice(slice) : read_pages(slice, stage));
+    // A change of role restarts the prefetch, which must then not skip a stage.
+    if (slice->prefetch_stage == stage && !slice->is_retired() &&
+        slice->shard->get_role() == ShardRole::Leader) {
+      slice->prefetch_stage = get_next_stage(stage, slice->family);
+    }
+  }
+}
+
+std::shared_ptr<Slice> Prefetcher::choose_slice() const {
+  std::shared_ptr<Slice> chosen_slice;
+  PrefetchStage min_stage = PrefetchStage::Done;
+  if (!core_.options.prefetches_pages) return nullptr;
+  core_.visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    if (slice->prefetch_stage < min_stage && slice->shard->get_role() == ShardRole::Leader &&
+        !slice->shard->is_damaged()) {
+      min_stage = slice->prefetch_stage;
+      chosen_slice = slice;
+    }
+  });
+  return chosen_slice;
+}
+
+Task<> Prefetcher::open_slice(std::shared_ptr<Slice> slice) {
+  co_await switch_to(core_.reactor);
+  // It must not close the slices that reads have opened.
+  if (slice->open || slice->is_retired() || slice->shard->get_role() != ShardRole::Leader ||
+      core_.usage.open_bytes > core_.limits.get_open_limit_bytes() / 4 * 3 ||
+      core_.usage.open_slice_count >= core_.options.max_open_slice_count) {
+    co_return;
+  }
+  loader_.begin_miss();
+  loader_.request_opening(slice);
+  co_await await_callback([&](auto on_done) { loader_.wait_for_last_miss(std::move(on_done)); });
+}
+
+Task<> Prefetcher::read_pages(std::shared_ptr<Slice> slice, PrefetchStage stage) {
+  if (!slice->open) co_return;
+  const std::shared_ptr<const BaseFile> base = slice->open->base;
+  const bool should_cache = stage != PrefetchStage::CountRows;
+  uint32_t page = base->get_table().find_page(slice->image.range.start);
+  const uint32_t end_page = base->get_table().find_last_page(page, slice->image.range.end) + 1;
+  FileWindow window;
+  while (slice->open) {
+    while (page < end_page && !should_read_page(*slice->open, page, stage)) ++page;
+    if (page == end_page) co_return;
+    uint32_t batch_end = base->find_batch_end(page, end_page, core_.limits.batch_bytes);
+    while (!should_read_page(*slice->open, batch_end - 1, stage)) --batch_end;
+    if (should_cache && !core_.cache.has_room_for(core_.limits.batch_bytes)) co_return;
+    const absl::Status status =
+        co_await run_job(core_.directory.get_background_executor(), core_.reactor,
+                         [&] { return base->read_pages(page, batch_end, window); });
+    core_.report_error(status, slice.get());
+    if (!status.ok()) co_return;
+    while (page < batch_end) {
+      co_await core_.run_step(WorkClass::Warming, [&] {
+        for (const uint32_t step_end = std::min(batch_end, page + max_step_page_count);
+             page < step_end; ++page) {
+          if (!slice->open || !should_read_page(*slice->open, page, stage)) continue;
+          const std::string_view bytes = base->find_page(window, page);
+          const bool has_room = should_cache && core_.cache.has_room_for(2 * bytes.size());
+          slice->open->receive_page(
+              page, bytes, has_room ? std::optional(CachedPages::Origin::Prefetch) : std::nullopt);
+          ++core_.metrics.prefetched_page_count;
+        }
+      });
+    }
+  }
+}
+
+}  // namespace hivegraph::slices

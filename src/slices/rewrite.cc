@@ -1,0 +1,223 @@
+#include "slices/rewrite.h"
+
+#include "slices/shard_rows.h"
+#include "slices/slice_scanner.h"
+
+namespace hivegraph::slices {
+namespace {
+
+uint64_t estimate_output_bytes(const SliceImage& image) {
+  const uint64_t deletion_bytes = image.deletion_count * packed_key_size_bytes;
+  const uint64_t added_bytes = image.delta_bytes - std::min(image.delta_bytes, deletion_bytes);
+  return image.base_bytes - estimate_deleted_bytes(image) + added_bytes;
+}
+
+// Caches each output page that holds rows of a cached input page.
+class CacheTransfer {
+ public:
+  explicit CacheTransfer(PageCache& cache) : cache_(cache) {}
+
+  void begin_input_page(const Slice& slice, uint32_t page) {
+    is_leader_ = !slice.is_retired() && slice.shard->get_role() == ShardRole::Leader && slice.open;
+    input_usage_ = slice.open ? get_usage(*slice.open, page) : std::nullopt;
+    if (input_usage_ && (!output_usage_ || input_usage_->hit_count > output_usage_->hit_count)) {
+      output_usage_ = input_usage_;
+    }
+  }
+
+  void add_output_page(const SliceBuilder::NewPage& page) {
+    const std::optional<PageUsage> usage = std::exchange(output_usage_, input_usage_);
+    // Free memory also takes the pages that a prefetch would read.
+    if (!usage && !(is_leader_ && !page.is_tail && cache_.has_room_for(2 * page.bytes.size())))
+      return;
+    CachedPages& pages = *get_pages(page.slice_index);
+    pages.grow_to(page.page + 1);
+    pages.insert_page(page.page, page.bytes, page.is_tail, CachedPages::Origin::Prefetch);
+    if (usage) pages.inherit_usage(page.page, *usage);
+  }
+
+  std::unique_ptr<CachedPages>& get_pages(size_t slice_index) {
+    while (outputs_.size() <= slice_index) {
+      outputs_.push_back(std::make_unique<CachedPages>(cache_, 0));
+    }
+    return outputs_[slice_index];
+  }
+
+ private:
+  std::optional<PageUsage> get_usage(const OpenSlice& open, uint32_t page) const {
+    if (open.index.is_folded(page)) return cache_.create_frequent_usage();
+    if (open.pages->peek_page(page) == nullptr) return std::nullopt;
+    const PageUsage usage = open.pages->get_usage(page);
+    // One scan hits a tail page a few times, and then never again.
+    if (open.table.is_tail(page) && usage.hit_count < PageUsage::max_hit_count) return std::nullopt;
+    return usage;
+  }
+
+  PageCache& cache_;
+  bool is_leader_ = false;
+  std::optional<PageUsage> input_usage_;
+  std::optional<PageUsage> output_usage_;  // The best of the inputs of the unfinished output page.
+  std::vector<std::unique_ptr<CachedPages>> outputs_;
+};
+
+class Rewrite {
+ public:
+  Rewrite(StoreCore& core, SliceList inputs)
+      : core_(core), inputs_(std::move(inputs)), cache_transfer_(core.cache) {}
+
+  Task<absl::Status> run_rewrite();
+  // The input in which the rewrite found DataLoss, if it did.
+  const Slice* get_damaged_input() const { return damaged_input_; }
+
+ private:
+  bool is_current() const {
+    // A split between two inputs retires neither.
+    return std::ranges::all_of(inputs_, [&](const auto& slice) {
+      return !slice->is_retired() && slice->shard == inputs_[0]->shard &&
+             !slice->shard->is_damaged();
+    });
+  }
+  template <typename Job>
+  auto run_io(Job job) {
+    return run_job(core_.directory.get_background_executor(), core_.reactor, std::move(job));
+  }
+  Task<absl::Status> write_outputs(std::vector<SliceImage> images, uint64_t expected_bytes);
+  Task<absl::Status> open_outputs();
+  void publish_outputs();
+
+  StoreCore& core_;
+  const SliceList inputs_;
+  CacheTransfer cache_transfer_;
+  SliceList outputs_;
+  const Slice* damaged_input_ = nullptr;
+};
+
+Task<absl::Status> Rewrite::run_rewrite() {
+  const auto tail = std::make_shared<ByteBuffer>();
+  std::vector<SliceImage> images;
+  bool frees_space = false;
+  uint64_t expected_bytes = 0;
+  for (const auto& slice : inputs_) {
+    const SliceImage& image = images.emplace_back(slice->capture_image());
+    slice->add_tail(tail);
+    frees_space |= would_shrink(image);
+    expected_bytes += estimate_output_bytes(image);
+  }
+  // A rewrite that frees space must also be possible when little is left.
+  CO_ASSIGN_OR_RETURN(const auto reservation, co_await run_io([&] {
+                        return core_.directory.reserve_space(expected_bytes, frees_space);
+                      }));
+  CO_RETURN_IF_ERROR(co_await write_outputs(std::move(images), expected_bytes));
+  if (!is_current()) co_return absl::OkStatus();
+  if (std::ranges::any_of(inputs_, [](auto& slice) { return slice->open || slice->is_opening; })) {
+    CO_RETURN_IF_ERROR(co_await open_outputs());
+  }
+  co_await drain_tail(core_, *tail, [&](const Delta& delta) {
+    outputs_[find_slice(outputs_, delta.key)]->append_delta(delta);
+  });
+  if (is_current()) publish_outputs();
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images, uint64_t expected_bytes) {
+  const KeyRange range{images.front().range.start, images.back().range.end};
+  const RowFamily family = inputs_.front()->family;
+  // The outputs get about equal sizes, with a margin so that no small one is left over.
+  SliceLimits limits = core_.limits.slice;
+  const uint64_t output_count = expected_bytes / limits.max_base_bytes + 1;
+  limits.max_base_bytes =
+      (output_count == 1 ? limits.max_base_bytes : expected_bytes / output_count) / 8 * 9;
+  SliceBuilder builder(core_.directory, family, range, limits,
+                       [this](const auto& page) { cache_transfer_.add_output_page(page); });
+  SliceScanner scanner(core_, std::move(images), range, WorkClass::Compaction,
+                       [this](size_t slice_index, uint32_t page) {
+                         cache_transfer_.begin_input_page(*inputs_[slice_index], page);
+                       });
+  while (!scanner.is_done()) {
+    if (!is_current()) co_return absl::OkStatus();
+    if (const absl::Status status = co_await scanner.scan_step(builder); !status.ok()) {
+      damaged_input_ = inputs_[scanner.get_slice_index()].get();
+      co_return status;
+    }
+    if (builder.get_buffered_bytes() >= core_.limits.batch_bytes) {
+      CO_RETURN_IF_ERROR(co_await run_io([&] { return builder.write_buffered_pages(); }));
+    }
+  }
+  builder.finish_rows();
+  CO_ASSIGN_OR_RETURN(std::vector<SliceImage> outputs,
+                      co_await run_io([&] { return builder.finish(); }));
+  for (SliceImage& image : outputs) {
+    if (image.page_table.file)
+      core_.metrics.written_base_bytes += image.page_table.file->size_bytes;
+    outputs_.push_back(std::make_shared<Slice>(std::move(image), family));
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> Rewrite::open_outputs() {
+  for (size_t index = 0; index < outputs_.size(); ++index) {
+    Slice& output = *outputs_[index];
+    CO_ASSIGN_OR_RETURN(auto base, co_await run_io([&] {
+                          return BaseFile::open(core_.directory, output.image.page_table);
+                        }));
+    output.attach_open_slice(
+        std::make_shared<OpenSlice>(std::move(base), std::move(cache_transfer_.get_pages(index))));
+  }
+  co_return absl::OkStatus();
+}
+
+void Rewrite::publish_outputs() {
+  PrefetchStage prefetch_stage = PrefetchStage::Done;
+  uint64_t last_read_number = 0;
+  for (const auto& input : inputs_) {
+    prefetch_stage = std::min(prefetch_stage, input->prefetch_stage);
+    last_read_number = std::max(last_read_number, input->last_read_number);
+    core_.record_obsolete_bytes(input->image.base_bytes + input->image.delta_bytes);
+  }
+  for (const auto& output : outputs_) {
+    output->prefetch_stage = prefetch_stage;
+    output->last_read_number = last_read_number;
+    output->scrub_time = core_.reactor.get_time() + core_.options.scrub_interval;
+  }
+  inputs_.front()->shard->replace_slices(inputs_, outputs_);
+  ++core_.metrics.rewrite_count;
+}
+
+}  // namespace
+
+uint64_t estimate_deleted_bytes(const SliceImage& image) {
+  if (image.deletion_count >= image.base_row_count) return image.base_bytes;
+  return image.base_bytes * image.deletion_count / image.base_row_count;
+}
+
+bool would_shrink(const SliceImage& image) {
+  return estimate_output_bytes(image) + block_size_bytes < image.base_bytes;
+}
+
+Task<absl::Status> rewrite_slices(StoreCore& core, SliceList inputs) {
+  Rewrite rewrite(core, std::move(inputs));
+  const absl::Status status = co_await rewrite.run_rewrite();
+  core.report_error(status, rewrite.get_damaged_input());
+  co_return status;
+}
+
+Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) {
+  const SliceImage image = slice->capture_image();
+  Slice copy({.range = image.range}, slice->family);
+  const absl::Status status = co_await visit_deltas(
+      core, image, WorkClass::Compaction, [&](const Delta& delta) { copy.append_delta(delta); });
+  core.report_error(status, slice.get());
+  if (!status.ok() || slice->is_retired()) co_return status;
+  // Meanwhile, chunks can only have been saved or appended.
+  std::vector<DeltaChunk> chunks = copy.capture_image().chunks;
+  chunks.insert(chunks.end(), slice->image.chunks.begin() + std::ssize(image.chunks),
+                slice->image.chunks.end());
+  slice->image.chunks = std::move(chunks);
+  slice->image.delta_bytes += copy.image.delta_bytes - image.delta_bytes;
+  slice->needs_resave = false;
+  core.record_obsolete_bytes(image.delta_bytes);
+  ++core.metrics.resave_count;
+  co_return absl::OkStatus();
+}
+
+}  // namespace hivegraph::slices

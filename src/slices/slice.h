@@ -1,0 +1,103 @@
+#pragma once
+
+#include <memory>
+#include <utility>
+#include <vector>
+
+#include "slices/base_file.h"
+#include "slices/delta_index.h"
+#include "slices/page_cache.h"
+
+namespace hivegraph::slices {
+
+class ShardRows;
+struct Slice;
+
+// What one read is waiting for.
+struct Miss {
+  size_t pending_load_count = 0;
+  size_t requested_bytes = 0;  // Of the pages that it needs in the cache.
+  std::vector<Callback<>> callbacks;
+};
+
+// What reading a slice needs. All of it is derived from the slice's image.
+struct OpenSlice {
+  OpenSlice(std::shared_ptr<const BaseFile> base_file, std::unique_ptr<CachedPages> cached_pages)
+      : table(base_file->get_table()),
+        index(table),
+        pages(std::move(cached_pages)),
+        base(std::move(base_file)) {
+    pages->grow_to(table.get_page_count());
+  }
+
+  void add_delta(const Delta& delta) { index.add_delta(table.find_page(delta.key), delta); }
+  // Resolves the page's row count, and caches it if `origin` is set.
+  void receive_page(uint32_t page, std::string_view bytes,
+                    std::optional<CachedPages::Origin> origin);
+  size_t get_memory_bytes() const {
+    return table.get_memory_bytes() + index.get_memory_bytes() + pages->get_memory_bytes();
+  }
+
+  const PageTable& table;
+  DeltaIndex index;
+  const std::unique_ptr<CachedPages> pages;
+  const std::shared_ptr<const BaseFile> base;
+  Slice* slice = nullptr;  // Its only owner.
+};
+
+// How far the prefetch of a leader's slice has come. All slices finish one stage before the next.
+enum class PrefetchStage : uint8_t { Open, LoadPackedPages, LoadGeneralPages, CountRows, Done };
+
+// The rows of one family in a key range, on a reactor. Its range and base never change: a split or
+// a rewrite retires it, and the work that still refers to it is abandoned.
+struct Slice {
+  static constexpr size_t max_chunk_bytes = 256 * kibibyte;
+
+  Slice(SliceImage slice_image, RowFamily row_family);
+
+  KeyBounds get_bounds() const { return image.get_bounds(); }
+  bool is_retired() const { return shard == nullptr; }
+  void retire();
+
+  void append_delta(const Delta& delta);
+  // Seals `open_chunk`, so that the result includes every delta.
+  const SliceImage& capture_image();
+  // Copies each later delta to `tail` too, for as long as that exists.
+  void add_tail(const std::shared_ptr<ByteBuffer>& tail) { tails.push_back(tail); }
+
+  void attach_open_slice(std::shared_ptr<OpenSlice> open_slice);
+  // Returns the halves, which share the files and take over the open state. `key` must be inside
+  // the range, and not its start. The caller retires this slice.
+  std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> split_at(std::string_view key,
+                                                                     PageCache& cache);
+  size_t get_unsaved_bytes() const;
+
+  std::shared_ptr<OpenSlice> open;  // Null unless the slice is being read.
+  uint64_t last_read_number = 0;
+  SliceImage image;
+  std::string open_chunk;  // The deltas that follow the image's chunks.
+  std::vector<std::weak_ptr<ByteBuffer>> tails;
+  const RowFamily family;
+  ShardRows* shard = nullptr;
+
+  bool is_opening = false;
+  std::vector<std::shared_ptr<Miss>> opening_misses;
+
+  // Inputs of the background work.
+  uint64_t skipped_work = 0;  // Of reads that passed deleted rows, in units of an empty page.
+  MonotonicTime scrub_time = MonotonicTime::max();
+  bool needs_resave = false;
+  PrefetchStage prefetch_stage = PrefetchStage::Open;
+};
+
+using SliceList = std::vector<std::shared_ptr<Slice>>;
+
+// Returns the index of the slice that holds `key`, or of the nearest one. `slices` is not empty.
+inline size_t find_slice(const SliceList& slices, std::string_view key) {
+  const auto next = std::partition_point(slices.begin() + 1, slices.end(), [&](const auto& slice) {
+    return !is_key_less(key, slice->image.range.start);
+  });
+  return next - slices.begin() - 1;
+}
+
+}  // namespace hivegraph::slices

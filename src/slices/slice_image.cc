@@ -1,0 +1,19 @@
+#include "slices/slice_image.h"
+
+#include <xxhash.h>
+
+namespace hivegraph::slices {
+
+ShardImage create_empty_image(ShardId id, Lane lane, const KeyRange& range) {
+  ShardImage image{id, lane, range, std::make_shared<const std::string>()};
+  if (range.start < range.end) {
+    for (std::vector<SliceImage>& slices : image.slices) slices.push_back({.range = range});
+  }
+  return image;
+}
+
+uint32_t compute_checksum(std::string_view bytes) {
+  return static_cast<uint32_t>(XXH3_64bits(bytes.data(), bytes.size()));
+}
+
+}  // namespace hivegraph::slices

@@ -1,0 +1,169 @@
+#include "slices/slice_loader.h"
+
+#include "runtime/async_reader.h"
+#include "runtime/disk_operation.h"
+#include "slices/shard_rows.h"
+#include "slices/slice_scanner.h"
+
+namespace hivegraph::slices {
+namespace {
+
+// Each holds the deltas of a slice before the memory budget includes them.
+constexpr size_t max_running_opening_count = 3;
+
+bool is_page_in_range(const Slice& slice, const PageTable& table, uint32_t page) {
+  const uint32_t first_page = table.find_page(slice.image.range.start);
+  return first_page <= page && page <= table.find_last_page(first_page, slice.image.range.end);
+}
+
+}  // namespace
+
+void SliceLoader::wait_for_last_miss(Callback<> on_loaded) {
+  if (last_miss_ && last_miss_->pending_load_count > 0) {
+    // This covers an operation of several reads, each of which only reserves for itself.
+    if (retry_start_bytes_) reserve_cache_for_miss(*retry_start_bytes_);
+    last_miss_->callbacks.push_back(std::move(on_loaded));
+  } else {
+    core_.reactor.post(std::move(on_loaded));
+  }
+}
+
+void SliceLoader::reserve_cache_for_miss(uint64_t previous_accessed_bytes) {
+  core_.reserve_cache_bytes(core_.cache.get_accessed_bytes() - previous_accessed_bytes +
+                            last_miss_->requested_bytes);
+}
+
+void SliceLoader::finish_request(Miss& miss) {
+  if (--miss.pending_load_count > 0) return;
+  for (Callback<>& callback : std::exchange(miss.callbacks, {})) {
+    retry_start_bytes_ = core_.cache.get_accessed_bytes();
+    callback();
+  }
+  retry_start_bytes_.reset();
+}
+
+void SliceLoader::request_opening(const std::shared_ptr<Slice>& slice) {
+  ++last_miss_->pending_load_count;
+  slice->opening_misses.push_back(last_miss_);
+  if (std::exchange(slice->is_opening, true)) return;
+  queued_openings_.push_back(slice);
+  start_openings();
+}
+
+void SliceLoader::start_openings() {
+  while (!queued_openings_.empty() && running_opening_count_ < max_running_opening_count) {
+    ++running_opening_count_;
+    std::shared_ptr<Slice> slice = std::move(queued_openings_.front());
+    queued_openings_.pop_front();
+    spawn_task(open_slice(std::move(slice)));
+  }
+}
+
+Task<> SliceLoader::open_slice(std::shared_ptr<Slice> slice) {
+  const DiskOperation request_wait(DiskOperation::Kind::RequestWait);
+  const absl::Status status = co_await build_open_slice(*slice);
+  core_.report_error(status, slice.get());
+  if (core_.directory.has_failed()) co_return;
+  slice->is_opening = false;
+  --running_opening_count_;
+  for (const auto& miss : std::exchange(slice->opening_misses, {})) finish_request(*miss);
+  start_openings();
+}
+
+Task<absl::Status> SliceLoader::build_open_slice(Slice& slice) {
+  const SliceImage image = slice.capture_image();
+  const auto tail = std::make_shared<ByteBuffer>();
+  slice.add_tail(tail);
+  CO_ASSIGN_OR_RETURN(auto base,
+                      co_await run_job(core_.directory.get_read_executor(), core_.reactor, [&] {
+                        return BaseFile::open(core_.directory, image.page_table);
+                      }));
+  if (slice.is_retired()) co_return absl::OkStatus();
+  auto open =
+      std::make_shared<OpenSlice>(std::move(base), std::make_unique<CachedPages>(core_.cache, 0));
+  const auto add_delta = [&](const Delta& delta) { open->add_delta(delta); };
+  CO_RETURN_IF_ERROR(co_await visit_deltas(core_, image, std::nullopt, add_delta));
+  co_await drain_tail(core_, *tail, add_delta);
+  if (slice.is_retired() || slice.shard->is_damaged()) co_return absl::OkStatus();
+  ++core_.metrics.opened_slice_count;
+  ++core_.usage.open_slice_count;
+  core_.record_growth(open->get_memory_bytes());
+  if (core_.usage.open_slice_count > core_.options.max_open_slice_count) {
+    core_.schedule_usage_update();
+  }
+  slice.last_read_number = ++core_.read_count;
+  slice.attach_open_slice(std::move(open));
+  co_return absl::OkStatus();
+}
+
+void SliceLoader::request_page(const std::shared_ptr<OpenSlice>& open, uint32_t page,
+                               bool should_cache) {
+  const LoadKey key{open.get(), open->base.get(), page};
+  std::unique_ptr<PageLoad>& load = loads_[key];
+  if (!load) {
+    load = std::make_unique<PageLoad>(PageLoad{key, {}, open->base, page});
+    queued_loads_.push_back(load.get());
+  }
+  load->open = open;
+  load->should_cache |= should_cache;
+  load->misses.push_back(last_miss_);
+  if (should_cache) last_miss_->requested_bytes += load->get_size_bytes();
+  ++last_miss_->pending_load_count;
+  start_loads();
+}
+
+void SliceLoader::start_loads() {
+  while (!queued_loads_.empty() && running_load_bytes_ < core_.limits.get_load_limit_bytes()) {
+    PageLoad& load = *queued_loads_.front();
+    queued_loads_.pop_front();
+    running_load_bytes_ += load.get_size_bytes();
+    ++core_.metrics.loaded_page_count;
+    AsyncReader* const reader = core_.reactor.get_async_reader();
+    if (reader == nullptr || load.base->get_descriptor() < 0) {
+      read_on_executor(load);
+      continue;
+    }
+    reader->read_at(load.base->get_descriptor(), load.base->get_table().get_offset(load.page),
+                    load.get_size_bytes(), [this, &load](std::string_view bytes) {
+                      // Only the blocking read tells damage from a failed or a refused read.
+                      load.base->is_page_intact(load.page, bytes) ? finish_load(load, bytes)
+                                                                  : read_on_executor(load);
+                    });
+  }
+}
+
+void SliceLoader::read_on_executor(PageLoad& load) {
+  core_.directory.get_read_executor().submit(
+      [&load]() -> absl::StatusOr<FileWindow> {
+        FileWindow window;
+        RETURN_IF_ERROR(load.base->read_pages(load.page, load.page + 1, window));
+        return window;
+      },
+      core_.reactor,
+      [this, &load,
+       request_wait = std::make_unique<DiskOperation>(DiskOperation::Kind::RequestWait)](
+          const absl::StatusOr<FileWindow>& window) {
+        window.ok() ? finish_load(load, load.base->find_page(*window, load.page))
+                    : finish_load(load, window.status());
+      });
+}
+
+void SliceLoader::finish_load(PageLoad& load, const absl::StatusOr<std::string_view>& bytes) {
+  const std::unique_ptr<PageLoad> owner = std::move(loads_.extract(load.key).mapped());
+  running_load_bytes_ -= load.get_size_bytes();
+  core_.directory.stop_if_fatal(bytes.status());
+  if (core_.directory.has_failed()) return;
+  if (const std::shared_ptr<OpenSlice> open = load.open.lock()) {
+    if (bytes.ok()) {
+      open->receive_page(
+          load.page, *bytes,
+          load.should_cache ? std::optional(CachedPages::Origin::Miss) : std::nullopt);
+    } else if (is_page_in_range(*open->slice, open->table, load.page)) {
+      core_.report_error(bytes.status(), open->slice);
+    }
+  }
+  start_loads();
+  for (const std::shared_ptr<Miss>& miss : load.misses) finish_request(*miss);
+}
+
+}  // namespace hivegraph::slices

@@ -1,0 +1,152 @@
+#include "slices/slice_scanner.h"
+
+namespace hivegraph::slices {
+namespace {
+
+// Each takes about 200 us.
+constexpr size_t max_step_delta_count = 2048;
+constexpr size_t max_step_bytes = 256 * kibibyte;
+// Merging a delta takes about as long as copying this many bytes of a page.
+constexpr size_t delta_cost_bytes = 64;
+// A tail that grows faster than steps can drain it is finished in one long step.
+constexpr size_t max_tail_round_count = 8;
+
+// Consumes one step's deltas from the start of `bytes`.
+void visit_first_deltas(std::string_view& bytes, DeltaVisitor visit) {
+  const char* position = bytes.data();
+  const char* const end = position + std::min(bytes.size(), max_step_bytes);
+  for (size_t count = 0; count < max_step_delta_count && position < end; ++count) {
+    visit(read_delta(position));
+  }
+  bytes.remove_prefix(position - bytes.data());
+}
+
+// Consumes chunks from the start of `chunks`, and returns their deltas. Blocks.
+absl::StatusOr<std::string> read_first_chunks(SliceDirectory& directory,
+                                              std::span<const DeltaChunk>& chunks,
+                                              size_t batch_bytes) {
+  std::string deltas;
+  for (; !chunks.empty() && !chunks[0].unsaved_bytes && deltas.size() < batch_bytes;
+       chunks = chunks.subspan(1)) {
+    ASSIGN_OR_RETURN(const std::string bytes, directory.read_extent(chunks[0].extent));
+    deltas += bytes;
+  }
+  return deltas;
+}
+
+}  // namespace
+
+Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
+                                std::optional<WorkClass> work_class, DeltaVisitor visit) {
+  Executor& executor =
+      work_class ? core.directory.get_background_executor() : core.directory.get_read_executor();
+  const KeyBounds bounds = image.get_bounds();
+  const auto visit_in_range = [&](const Delta& delta) {
+    if (bounds.contains(delta.key)) visit(delta);
+  };
+  const size_t batch_bytes = core.limits.batch_bytes;
+  for (std::span chunks = image.chunks; !chunks.empty();) {
+    std::string saved_bytes;
+    std::string_view bytes;
+    if (chunks[0].unsaved_bytes) {
+      bytes = *chunks[0].unsaved_bytes;
+      chunks = chunks.subspan(1);
+    } else {
+      CO_ASSIGN_OR_RETURN(saved_bytes, co_await run_job(executor, core.reactor, [&] {
+                            return read_first_chunks(core.directory, chunks, batch_bytes);
+                          }));
+      bytes = saved_bytes;
+    }
+    while (!bytes.empty()) {
+      co_await core.run_step(work_class, [&] { visit_first_deltas(bytes, visit_in_range); });
+    }
+  }
+  co_return absl::OkStatus();
+}
+
+Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit) {
+  for (size_t round = 1; !tail.empty(); ++round) {
+    const ByteBuffer deltas = std::move(tail);
+    tail = {};
+    std::string_view bytes = deltas.view();
+    visit_first_deltas(bytes, visit);
+    while (!bytes.empty()) {
+      if (round < max_tail_round_count) co_await switch_to(core.reactor);
+      visit_first_deltas(bytes, visit);
+    }
+  }
+}
+
+SliceScanner::SliceScanner(StoreCore& core, std::vector<SliceImage> slices, KeyRange range,
+                           WorkClass work_class, Callback<size_t, uint32_t> on_page)
+    : core_(core),
+      slices_(std::move(slices)),
+      range_(std::move(range)),
+      work_class_(work_class),
+      on_page_(std::move(on_page)) {}
+
+KeyBounds SliceScanner::get_bounds() const {
+  return slices_[slice_index_].get_bounds().intersect_with({range_.start, range_.end});
+}
+
+Task<absl::Status> SliceScanner::scan_step(RowSink& sink) {
+  while (!is_done() && get_bounds().is_empty()) ++slice_index_;
+  if (is_done()) co_return absl::OkStatus();
+  if (!base_) CO_RETURN_IF_ERROR(co_await open_slice());
+  if (page_ == window_end_page_) {
+    const uint32_t end_page = base_->find_batch_end(page_, end_page_, core_.limits.batch_bytes);
+    CO_RETURN_IF_ERROR(
+        co_await run_job(core_.directory.get_background_executor(), core_.reactor,
+                         [&] { return base_->read_pages(page_, end_page, window_); }));
+    window_end_page_ = end_page;
+  }
+  co_await core_.run_step(work_class_, [&] { scan_loaded_pages(sink); });
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> SliceScanner::open_slice() {
+  const SliceImage& image = slices_[slice_index_];
+  CO_ASSIGN_OR_RETURN(
+      auto base, co_await run_job(core_.directory.get_background_executor(), core_.reactor, [&] {
+        return BaseFile::open(core_.directory, image.page_table);
+      }));
+  const PageTable& table = base->get_table();
+  index_.emplace(table);
+  CO_RETURN_IF_ERROR(co_await visit_deltas(core_, image, work_class_, [&](const Delta& delta) {
+    index_->add_delta(table.find_page(delta.key), delta);
+  }));
+  const KeyBounds bounds = get_bounds();
+  page_ = window_end_page_ = table.find_page(bounds.start);
+  end_page_ = table.find_last_page(page_, bounds.end) + 1;
+  base_ = std::move(base);
+  co_return absl::OkStatus();
+}
+
+void SliceScanner::scan_loaded_pages(RowSink& sink) {
+  const KeyBounds bounds = get_bounds();
+  for (size_t cost_bytes = 0; page_ < window_end_page_ && cost_bytes < max_step_bytes;) {
+    const std::string_view bytes = base_->find_page(window_, page_);
+    if (leaf_ == 0) {
+      if (on_page_) on_page_(slice_index_, page_);
+      cost_bytes += bytes.size();
+    }
+    if (page_ + 1 < end_page_) index_->prefetch_deltas(page_ + 1);
+    const auto result = index_->scan_leaf(page_, leaf_, bytes.empty() ? nullptr : bytes.data(),
+                                          bounds, KeyOrder::Ascending, sink);
+    if (!result.is_complete) {
+      slice_index_ = slices_.size();
+      return;
+    }
+    cost_bytes += result.merged_delta_count * delta_cost_bytes;
+    if (++leaf_ == index_->get_leaf_count(page_)) {
+      leaf_ = 0;
+      index_->discard_deltas(page_++);
+    }
+  }
+  if (page_ < end_page_) return;
+  base_ = nullptr;
+  index_.reset();
+  ++slice_index_;
+}
+
+}  // namespace hivegraph::slices

@@ -1,0 +1,55 @@
+// Reads slice images in bounded steps of a reactor, without the cache.
+#pragma once
+
+#include <optional>
+
+#include "slices/store_core.h"
+
+namespace hivegraph::slices {
+
+using DeltaVisitor = absl::FunctionRef<void(const Delta&)>;
+
+// Visits the deltas of `image` that are in its range, oldest first.
+Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
+                                std::optional<WorkClass> work_class, DeltaVisitor visit);
+
+// Visits the deltas in `tail`, which can grow meanwhile. It is empty on return, and the reactor has
+// run nothing since the last visit, so the caller can publish a structure that includes every
+// delta.
+Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit);
+
+// Passes the rows of adjacent slices that are in a range to a sink, in ascending order.
+class SliceScanner {
+ public:
+  // `on_page` precedes the rows of each page.
+  SliceScanner(StoreCore& core, std::vector<SliceImage> slices, KeyRange range,
+               WorkClass work_class, Callback<size_t, uint32_t> on_page = nullptr);
+
+  bool is_done() const { return slice_index_ == slices_.size(); }
+  // The slice that the next step reads, or that the last one failed to read.
+  size_t get_slice_index() const { return slice_index_; }
+  // Passes about 256 KiB of stored rows. The scan is done if `sink` ends it.
+  Task<absl::Status> scan_step(RowSink& sink);
+
+ private:
+  Task<absl::Status> open_slice();
+  void scan_loaded_pages(RowSink& sink);
+  KeyBounds get_bounds() const;
+
+  StoreCore& core_;
+  const std::vector<SliceImage> slices_;
+  const KeyRange range_;
+  const WorkClass work_class_;
+  Callback<size_t, uint32_t> on_page_;
+
+  size_t slice_index_ = 0;
+  std::shared_ptr<const BaseFile> base_;  // Null until the slice is open.
+  std::optional<DeltaIndex> index_;
+  uint32_t page_ = 0;
+  size_t leaf_ = 0;
+  uint32_t end_page_ = 0;
+  FileWindow window_;
+  uint32_t window_end_page_ = 0;
+};
+
+}  // namespace hivegraph::slices

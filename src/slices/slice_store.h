@@ -1,0 +1,110 @@
+// The storage engine of one reactor. docs/slice-store.md explains its design and its files.
+//
+//   auto directory = SliceDirectory::open(runtime, {.path = path});  // Once for the node.
+//   SliceStore store(reactor, **directory, options);
+//   ShardRows& shard = store.create_shard(id, lane, range);
+//   shard.apply_batch(batch);
+//   co_await store.write_checkpoint([&] { return CheckpointState{log.get_end_position()}; });
+#pragma once
+
+#include <deque>
+#include <string>
+#include <vector>
+
+#include "slices/maintenance.h"
+#include "slices/prefetcher.h"
+#include "slices/shard_rows.h"
+#include "slices/slice_scanner.h"
+
+namespace hivegraph::slices {
+
+struct CheckpointState {
+  // The store reflects the reactor's log records before this position, and the owner may release
+  // them once the checkpoint has succeeded.
+  uint64_t log_position = 0;
+  std::string reactor_state;  // Opaque.
+};
+
+// Not thread-safe, and no call blocks. Construct it before the runtime runs or on its reactor, and
+// destroy it after the runtime has stopped and before the directory.
+//
+// Every change takes effect in memory at once, and becomes durable with the next checkpoint, which
+// saves all shards atomically. The store writes no log: after a crash, its owner replays the
+// changes from the recovered log position on. Changes that are not logged, such as
+// install_slices(), must not be acknowledged, or followed by log records of their shard, before a
+// checkpoint has saved them.
+class SliceStore {
+ public:
+  // Starts with the shards that `directory` has recovered for this reactor, as followers.
+  SliceStore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options);
+  SliceStore(const SliceStore&) = delete;
+
+  const CheckpointState& get_recovered_state() const { return recovered_state_; }
+  std::vector<ShardId> list_shards() const;
+  // Returns null if there is none. The object lives until its shard is removed or merged away.
+  ShardRows* find_shard(ShardId id) const;
+
+  // `id` must be new. With an empty `range`, the shard has only its state.
+  ShardRows& create_shard(ShardId id, Lane lane, const KeyRange& range);
+  void remove_shard(ShardId id);
+  // Replaces the range, rows and state of the shard `image.id`, which keeps its object and role, or
+  // creates it. The image must come from this node's directory.
+  ShardRows& install_slices(ShardImage image);
+
+  // Moves the keys from `key` on to a new shard, which inherits the lane and the role, and has an
+  // empty state. `key` must be inside the range, and not its start. Copies no row.
+  ShardRows& split_at(ShardId id, std::string_view key, ShardId right_id);
+  // Moves the keys of `absorbed_id` to the adjacent shard `id`, and removes it. Copies no row.
+  void merge_shards(ShardId id, ShardId absorbed_id);
+
+  // Returns a scanner of the rows that `snapshot` has in `range`, for bulk work on this reactor.
+  // It can read the intact slices of a damaged shard. Pass its errors to report_read_error().
+  SliceScanner scan_snapshot(const ShardImage& snapshot, RowFamily family, KeyRange range,
+                             WorkClass work_class);
+  // For an error in reading a snapshot of the shard. After DataLoss, a scrub finds out whether the
+  // shard still needs the damaged bytes. Any other error stops the node.
+  void report_read_error(ShardId id, const absl::Status& status);
+
+  // Waits for earlier checkpoints, and then calls `capture` and captures all shards in one step.
+  // `capture` may call ShardRows::set_state(). Returns ResourceExhausted if the disk is full; a
+  // restart then finds this checkpoint or an earlier one. Any other error has stopped the node.
+  Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture);
+  // Whether unsaved deltas or obsolete files call for a checkpoint.
+  bool is_checkpoint_due() const;
+  // Apply never blocks, so memory and deltas are bounded only if the owner writes due checkpoints,
+  // and neither proposes nor applies much while this is true.
+  bool is_overloaded() const;
+  // 0 while rewrites keep up, and 1 when they lag so far that the store is overloaded.
+  double get_backlog() const { return maintenance_.get_backlog(); }
+  // Whether rewrites have paused for lack of disk space.
+  bool is_waiting_for_space() const { return maintenance_.is_waiting_for_space(); }
+  // Whether no rewrite, scrub or prefetch was due at the last check.
+  bool is_idle() const { return maintenance_.is_idle() && prefetcher_.is_idle(); }
+
+  // `on_damage` runs in a callback of its own after a read has found damage. Shards that were
+  // recovered as damaged, or split from or merged with a damaged one, do not cause a call.
+  void set_damage_handler(Callback<ShardId, const absl::Status&> on_damage);
+
+  // `memory_bytes` must not exceed that of the options.
+  void set_memory_limit(size_t memory_bytes);
+  // As of the last update of the usage, with the buffers of background work always included.
+  size_t get_memory_bytes() const { return core_.get_memory_bytes(); }
+  const StoreMetrics& get_metrics() const { return core_.metrics; }
+  const StoreUsage& get_usage() const { return core_.usage; }
+  const PageCache& get_cache() const { return core_.cache; }
+
+ private:
+  ShardRows& get_shard(ShardId id) const;
+  ShardRows& add_shard(ShardImage image);
+  Task<absl::Status> save_checkpoint(CheckpointState state);
+
+  StoreCore core_;
+  SliceLoader loader_;
+  Maintenance maintenance_;
+  Prefetcher prefetcher_;
+  CheckpointState recovered_state_;
+  bool is_checkpoint_running_ = false;
+  std::deque<Callback<>> checkpoint_waiters_;
+};
+
+}  // namespace hivegraph::slices

@@ -1,0 +1,152 @@
+#include "slices/store_core.h"
+
+#include "base/logging.h"
+#include "slices/shard_rows.h"
+
+namespace hivegraph::slices {
+namespace {
+
+// Beyond those of the widest read, these stay open whatever they need.
+constexpr size_t spare_open_slice_count = 3;
+
+}  // namespace
+
+StoreCore::StoreCore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options)
+    : reactor(reactor),
+      directory(directory),
+      options(options),
+      limits(options),
+      cache(options.memory_bytes, options.prefault_executor) {}
+
+StoreCore::~StoreCore() = default;
+
+void StoreCore::visit_slices(absl::FunctionRef<void(const std::shared_ptr<Slice>&)> visit) const {
+  for (const auto& [id, shard] : shards) {
+    for (const SliceList& slices : shard->slices_) {
+      for (const std::shared_ptr<Slice>& slice : slices) visit(slice);
+    }
+  }
+}
+
+void StoreCore::schedule_usage_update() {
+  if (std::exchange(is_update_scheduled_, true)) return;
+  reactor.post([this] {
+    is_update_scheduled_ = false;
+    update_usage();
+  });
+}
+
+void StoreCore::update_usage() {
+  growth_bytes_ = 0;
+  usage = {};
+  for (const auto& [id, shard] : shards) {
+    usage.descriptor_bytes += sizeof(ShardRows) + shard->get_state().size();
+  }
+  visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    const SliceImage& image = slice->image;
+    usage.base_bytes += image.base_bytes;
+    // No rewrite can fold the deltas of a damaged shard, so they must not hold up other shards.
+    if (!slice->shard->is_damaged()) {
+      usage.delta_bytes += image.delta_bytes;
+      usage.max_slice_delta_bytes = std::max(usage.max_slice_delta_bytes, image.delta_bytes);
+    }
+    usage.unsaved_bytes += slice->get_unsaved_bytes();
+    usage.descriptor_bytes += sizeof(Slice) + image.range.start.size() + image.range.end.size() +
+                              image.chunks.capacity() * sizeof(DeltaChunk);
+    if (!slice->open) return;
+    usage.open_bytes += slice->open->get_memory_bytes();
+    usage.indexed_delta_bytes += slice->open->index.get_delta_memory_bytes();
+    ++usage.open_slice_count;
+  });
+  close_excess_slices();
+  const size_t min_capacity_bytes =
+      std::clamp(reserved_cache_bytes_, limits.memory_bytes / 8, limits.memory_bytes / 2);
+  cache.set_capacity(limits.memory_bytes -
+                     std::min(get_uncached_bytes(), limits.memory_bytes - min_capacity_bytes));
+  if (on_usage_updated) on_usage_updated();
+}
+
+void StoreCore::reserve_cache_bytes(size_t size_bytes) {
+  // Eviction only samples, so it needs other pages to choose.
+  reserved_cache_bytes_ =
+      std::max(reserved_cache_bytes_, std::min(2 * size_bytes, limits.memory_bytes / 2));
+  if (reserved_cache_bytes_ > cache.get_capacity_bytes()) cache.set_capacity(reserved_cache_bytes_);
+}
+
+void StoreCore::decay_reservations() {
+  reserved_cache_bytes_ /= 2;
+  max_missed_slice_count = (max_missed_slice_count + 1) / 2;
+}
+
+void StoreCore::close_excess_slices() {
+  const auto has_excess = [&] {
+    return usage.open_slice_count > max_missed_slice_count + spare_open_slice_count &&
+           (usage.open_slice_count > options.max_open_slice_count ||
+            usage.open_bytes > limits.get_open_limit_bytes());
+  };
+  if (!has_excess()) return;
+  std::vector<Slice*> open_slices;
+  visit_slices([&](const std::shared_ptr<Slice>& slice) {
+    if (slice->open) open_slices.push_back(slice.get());
+  });
+  std::ranges::sort(open_slices, {}, &Slice::last_read_number);
+  for (auto slice = open_slices.begin(); has_excess(); ++slice) {
+    const std::shared_ptr<OpenSlice> open = std::move((*slice)->open);
+    usage.open_bytes -= open->get_memory_bytes();
+    usage.indexed_delta_bytes -= open->index.get_delta_memory_bytes();
+    --usage.open_slice_count;
+    ++metrics.closed_slice_count;
+  }
+}
+
+size_t StoreCore::get_uncached_bytes() const {
+  return usage.unsaved_bytes + usage.descriptor_bytes + usage.open_bytes + limits.get_work_bytes() +
+         limits.get_load_limit_bytes();
+}
+
+size_t StoreCore::get_memory_bytes() const {
+  return get_uncached_bytes() + cache.get_resident_bytes();
+}
+
+uint64_t StoreCore::get_delta_budget_bytes() const {
+  const auto share_bytes =
+      static_cast<uint64_t>(static_cast<double>(usage.base_bytes) * options.delta_ratio);
+  // A follower's deltas need no memory, but it must be able to index them when it becomes leader.
+  return std::min<uint64_t>(std::max<uint64_t>(share_bytes, options.min_delta_budget_bytes),
+                            limits.memory_bytes / 2);
+}
+
+void StoreCore::report_error(const absl::Status& status, const Slice* slice) {
+  directory.stop_if_fatal(status);
+  if (!absl::IsDataLoss(status) || slice == nullptr || slice->is_retired()) return;
+  ShardRows& shard = *slice->shard;
+  if (shard.is_damaged()) return;
+  log_error("shard {} is damaged: {}", shard.get_id(), status.ToString());
+  shard.is_damaged_ = true;
+  shard.close_slices();
+  if (on_damage)
+    reactor.post([this, id = shard.get_id(), status] {
+      const auto entry = shards.find(id);
+      if (entry != shards.end() && entry->second->is_damaged()) on_damage(id, status);
+    });
+}
+
+void StoreCore::record_obsolete_bytes(uint64_t size_bytes) {
+  if (obsolete_bytes == 0) first_obsolete_time = reactor.get_time();
+  obsolete_bytes += size_bytes;
+}
+
+Task<> StoreCore::run_step(std::optional<WorkClass> work_class, absl::FunctionRef<void()> step) {
+  if (work_class) {
+    co_await reactor.get_scheduler().run_step(*work_class, step);
+  } else {
+    co_await switch_to(reactor);
+    step();
+  }
+}
+
+Task<> WorkSignal::wait_for_work() {
+  co_await await_callback([&](auto on_done) { waiter_ = std::move(on_done); });
+}
+
+}  // namespace hivegraph::slices

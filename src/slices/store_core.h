@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <memory>
+
+#include "runtime/core_scheduler.h"
+#include "slices/slice.h"
+#include "slices/store_options.h"
+
+namespace hivegraph::slices {
+
+// The state that the parts of one SliceStore share: its shards, its cache and its memory budget.
+class StoreCore {
+ public:
+  StoreCore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options);
+  StoreCore(const StoreCore&) = delete;
+  ~StoreCore();
+
+  // `visit` must not add or remove a slice.
+  void visit_slices(absl::FunctionRef<void(const std::shared_ptr<Slice>&)> visit) const;
+
+  // Schedules update_usage() once enough has accumulated. It frees nothing before it returns.
+  void record_growth(size_t memory_bytes) {
+    growth_bytes_ += memory_bytes;
+    if (growth_bytes_ >= limits.batch_bytes) schedule_usage_update();
+  }
+  void schedule_usage_update();
+  // Recomputes `usage`, closes slices if they need too much, and gives the rest to the cache.
+  void update_usage();
+  // Keeps room for an operation that needs `size_bytes` of pages at once, up to half of the memory.
+  void reserve_cache_bytes(size_t size_bytes);
+  // Lets the room for past operations shrink.
+  void decay_reservations();
+  size_t get_memory_bytes() const;
+  uint64_t get_delta_budget_bytes() const;
+
+  // Stops the node after a fatal error, or marks the shard of `slice` as damaged after DataLoss.
+  void report_error(const absl::Status& status, const Slice* slice);
+  // For files that only the committed manifest may still need.
+  void record_obsolete_bytes(uint64_t size_bytes);
+
+  // Runs `step` in a later callback. With a `work_class`, it also waits for that class's CPU share.
+  Task<> run_step(std::optional<WorkClass> work_class, absl::FunctionRef<void()> step);
+
+  Reactor& reactor;
+  SliceDirectory& directory;
+  const SliceStoreOptions options;
+  StoreLimits limits;
+  StoreMetrics metrics;
+  StoreUsage usage;
+  PageCache cache;
+  absl::btree_map<ShardId, std::unique_ptr<ShardRows>> shards;
+  uint64_t read_count = 0;
+  // The most slices that a recent read had reached when it missed. It needs all of them open again.
+  size_t max_missed_slice_count = 1;
+
+  uint64_t obsolete_bytes = 0;
+  MonotonicTime first_obsolete_time;
+
+  Callback<> on_usage_updated;
+  Callback<ShardId, const absl::Status&> on_damage;
+
+ private:
+  void close_excess_slices();
+  size_t get_uncached_bytes() const;
+
+  size_t reserved_cache_bytes_ = 0;
+  size_t growth_bytes_ = 0;
+  bool is_update_scheduled_ = false;
+};
+
+// Lets one coroutine sleep until there may be work for it.
+class WorkSignal {
+ public:
+  explicit WorkSignal(Reactor& reactor) : reactor_(reactor) {}
+
+  Task<> wait_for_work();
+  // The waiter continues in a later callback. Without one, this does nothing.
+  void wake_waiter() {
+    if (waiter_) reactor_.post(std::exchange(waiter_, nullptr));
+  }
+
+ private:
+  Reactor& reactor_;
+  Callback<> waiter_;
+};
+
+}  // namespace hivegraph::slices

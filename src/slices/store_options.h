@@ -1,0 +1,87 @@
+#pragma once
+
+#include <algorithm>
+
+#include "slices/base_file.h"
+
+namespace hivegraph::slices {
+
+struct SliceStoreOptions {
+  // For cached pages, deltas, page tables and buffers together, on one reactor.
+  size_t memory_bytes = 512 * mebibyte;
+  size_t max_slice_bytes = 16 * mebibyte;
+  // Rewrites keep all deltas below this share of all bases, or else below the minimum. Each slice
+  // is then rewritten at about twice the ratio. A higher ratio writes less and needs more memory.
+  double delta_ratio = 1.0 / 16;
+  size_t min_delta_budget_bytes = 4 * mebibyte;
+  // A slice with this many more chunks than its deltas need is saved again in fewer chunks.
+  size_t max_extra_chunk_count = 64;
+  // Each open slice holds a file descriptor.
+  size_t max_open_slice_count = 2048;
+  // Every stored byte is verified about this often, unless a rewrite has read it.
+  Duration scrub_interval = 24h;
+  // Whether a leader fills free cache memory without waiting for reads.
+  bool prefetches_pages = true;
+  // If set, the cache has huge pages, which this executor faults in.
+  Executor* prefault_executor = nullptr;
+};
+
+// The bounds that follow from the options and the current memory limit.
+struct StoreLimits {
+  explicit StoreLimits(const SliceStoreOptions& options)
+      : memory_bytes(options.memory_bytes),
+        slice{.max_base_bytes = std::min(options.max_slice_bytes, memory_bytes / 8),
+              .max_fence_bytes = std::min(memory_bytes / 32, SliceLimits().max_fence_bytes)},
+        max_slice_delta_bytes(std::min(slice.max_base_bytes / 4, memory_bytes / 32)),
+        batch_bytes(std::clamp(memory_bytes / 256, block_size_bytes, mebibyte)) {}
+
+  // A checkpoint is due at this many unsaved bytes, and the store is overloaded at four times that.
+  size_t get_unsaved_limit_bytes() const { return memory_bytes / 32; }
+  // Rewrites keep the indexed deltas below this.
+  size_t get_index_limit_bytes() const { return memory_bytes / 4; }
+  // Beyond this, the least recently read slices are closed.
+  size_t get_open_limit_bytes() const { return memory_bytes / 2; }
+  size_t get_load_limit_bytes() const { return std::min(memory_bytes / 64, 4 * mebibyte); }
+  // For the index and the page tables of one rewrite, and the buffers of a rewrite, a prefetch and
+  // a checkpoint.
+  size_t get_work_bytes() const {
+    return 2 * max_slice_delta_bytes + 2 * slice.max_fence_bytes + 6 * batch_bytes;
+  }
+
+  size_t memory_bytes;
+  SliceLimits slice;
+  size_t max_slice_delta_bytes;
+  size_t batch_bytes;  // Of one background read or write.
+};
+
+// Counters since the store was constructed.
+struct StoreMetrics {
+  uint64_t miss_count = 0;  // Reads that had to wait for pages.
+  uint64_t loaded_page_count = 0;
+  uint64_t prefetched_page_count = 0;
+  uint64_t opened_slice_count = 0;
+  uint64_t closed_slice_count = 0;  // For lack of memory.
+  uint64_t folded_page_count = 0;
+  uint64_t rewrite_count = 0;
+  uint64_t resave_count = 0;
+  uint64_t scrub_count = 0;
+  uint64_t checkpoint_count = 0;
+  uint64_t written_base_bytes = 0;
+  uint64_t written_delta_bytes = 0;
+  uint64_t written_manifest_bytes = 0;
+};
+
+// Sums over all slices. Between updates, only applied deltas are added.
+struct StoreUsage {
+  uint64_t base_bytes = 0;
+  uint64_t delta_bytes = 0;
+  uint64_t max_slice_delta_bytes = 0;
+  // These are memory.
+  size_t unsaved_bytes = 0;
+  size_t descriptor_bytes = 0;     // Slice images and shard states.
+  size_t open_bytes = 0;           // Page tables and delta indexes.
+  size_t indexed_delta_bytes = 0;  // A part of `open_bytes`.
+  size_t open_slice_count = 0;
+};
+
+}  // namespace hivegraph::slices
