@@ -36,6 +36,8 @@ class DeltaIndex {
   // Moves the pages after `boundary_page` to `target`, which must be new, and copies that page.
   void split_into(uint32_t boundary_page, DeltaIndex& target);
 
+  void prefetch_entry(uint32_t page) const { __builtin_prefetch(&pages_[page]); }
+  void prefetch_row_count(uint32_t page) const { __builtin_prefetch(&row_counts_[page]); }
   void prefetch_deltas(uint32_t page) const { pages_[page].deltas.prefetch_deltas(); }
   bool has_deltas(uint32_t page) const { return !pages_[page].deltas.empty() || has_leaves(page); }
   bool has_leaves(uint32_t page) const { return pages_[page].division != nullptr; }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/prefetch.h"
 #include "slices/binary_search.h"
 
 namespace hivegraph::slices {
@@ -91,6 +90,20 @@ inline uint32_t PageView::get_group_start(uint32_t group) const {
   return group == 0 ? 0 : load_value<uint16_t>(entry - sizeof(uint16_t));
 }
 
+inline uint32_t PageView::find_group(PackedPrefix prefix_difference) const {
+  return find_partition_index(0, group_count_, [&](uint32_t group) {
+    return load_prefix_difference(group) < prefix_difference;
+  });
+}
+
+void PageView::prefetch_group(std::string_view key) const {
+  if (!is_packed_ || key.size() < packed_prefix_size_bytes) return;
+  const PackedPrefix difference = load_packed_prefix(key.data()) - prefix_base_;
+  const uint32_t group = find_group(difference);
+  if (group == group_count_ || load_prefix_difference(group) != difference) return;
+  prefetch_rows(get_group_start(group), get_group_start(group + 1), KeyOrder::Ascending);
+}
+
 inline uint32_t PageView::find_group_of_row(uint32_t index) const {
   return find_partition_index(0, group_count_,
                               [&](uint32_t group) { return get_group_start(group + 1) <= index; });
@@ -106,8 +119,7 @@ RowPosition PageView::find_packed_row(std::string_view key) const {
   const PackedKey target = round_up_to_packed_key(key);
   if (target.prefix < prefix_base_) return {0, false};
   const PackedPrefix difference = target.prefix - prefix_base_;
-  const uint32_t group = find_partition_index(
-      0, group_count_, [&](uint32_t index) { return load_prefix_difference(index) < difference; });
+  const uint32_t group = find_group(difference);
   const uint32_t start_index = get_group_start(group);
   // The start of a group is found without touching its rows, which would be another cache miss.
   if (key.size() <= packed_prefix_size_bytes || group == group_count_ ||

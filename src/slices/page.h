@@ -5,6 +5,7 @@
 #include <string>
 #include <string_view>
 
+#include "base/prefetch.h"
 #include "base/types.h"
 #include "slices/row_sink.h"
 
@@ -67,6 +68,11 @@ class PageView {
   // A null `data` stands for a page without rows.
   explicit PageView(const char* data);
 
+  // Starts to load the header and a typical group directory into the processor's cache.
+  static void prefetch_directory(const char* data) {
+    prefetch_bytes(data, 8 * cache_line_size_bytes);
+  }
+
   uint32_t get_row_count() const { return row_count_; }
   // The number of distinct prefixes in a packed page, and otherwise of rows.
   uint32_t get_group_count() const { return group_count_; }
@@ -77,12 +83,15 @@ class PageView {
 
   // Starts to load the first rows that emit_rows() would read into the processor's cache.
   void prefetch_rows(uint32_t first_index, uint32_t end_index, KeyOrder order) const;
+  // Likewise for the first rows with the packed prefix of `key`.
+  void prefetch_group(std::string_view key) const;
   // Passes the rows in [first_index, end_index) to `sink`. Returns false if that ended the scan.
   bool emit_rows(uint32_t first_index, uint32_t end_index, KeyOrder order, RowSink& sink) const;
 
  private:
   PackedPrefix load_prefix_difference(uint32_t group) const;
   uint32_t get_group_start(uint32_t group) const;
+  uint32_t find_group(PackedPrefix prefix_difference) const;
   uint32_t find_group_of_row(uint32_t index) const;
   PackedSuffix load_suffix(uint32_t index) const;
   RowPosition find_packed_row(std::string_view key) const;

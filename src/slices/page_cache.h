@@ -5,7 +5,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/prefetch.h"
 #include "slices/page.h"
 #include "storage/memory_region.h"
 
@@ -37,6 +36,7 @@ class CachedPages {
   const char* find_page(uint32_t page);
   // Like find_page(), but does not count as an access.
   const char* peek_page(uint32_t page) const { return slots_[page].data; }
+  void prefetch_slot(uint32_t page) const { __builtin_prefetch(&slots_[page]); }
   PageUsage get_usage(uint32_t page) const { return slots_[page].usage; }
 
   enum class Origin : uint8_t { Miss, Prefetch };
@@ -172,8 +172,7 @@ class PageCache {
 inline const char* CachedPages::find_page(uint32_t page) {
   Slot& slot = slots_[page];
   if (slot.data == nullptr) return nullptr;
-  // The header and a typical group directory.
-  prefetch_bytes(slot.data, 8 * cache_line_size_bytes);
+  PageView::prefetch_directory(slot.data);
   cache_.record_access(slot.usage);
   cache_.accessed_bytes_ +=
       cache_.is_in_frame(slot) ? block_size_bytes : cache_.get_entry(slot).size_bytes;

@@ -8,6 +8,11 @@
 #include "slices/page_builder.h"
 
 namespace hivegraph::slices {
+namespace {
+
+constexpr uint32_t max_linear_page_count = 6;
+
+}  // namespace
 
 void PageTableEncoder::add_page(const PageEntry& entry) {
   const size_t shared_bytes = count_shared_bytes(last_fence_, entry.fence);
@@ -41,6 +46,7 @@ PageTable::PageTable(std::string_view bytes) {
   pages_.push_back({block_count, static_cast<uint32_t>(fences_.size())});
   pages_.shrink_to_fit();
   fences_.shrink_to_fit();
+  fence_words_.resize(pages_.size());
   if (get_page_count() > 1) build_radix_table();
 }
 
@@ -48,11 +54,10 @@ void PageTable::build_radix_table() {
   const uint32_t page_count = get_page_count();
   shared_prefix_ =
       get_fence(1).substr(0, count_shared_bytes(get_fence(1), get_fence(page_count - 1)));
-  fence_words_.resize(page_count);
   for (uint32_t page = 1; page < page_count; ++page)
     fence_words_[page] = load_word(get_fence(page));
   min_word_ = fence_words_[1];
-  const uint64_t word_range = fence_words_.back() - min_word_;
+  const uint64_t word_range = fence_words_[page_count - 1] - min_word_;
   radix_shift_ = std::max<int>(0, static_cast<int>(std::bit_width(word_range)) -
                                       static_cast<int>(std::bit_width(page_count / 2)));
   radix_table_.resize((word_range >> radix_shift_) + 2);
@@ -85,20 +90,41 @@ inline uint64_t PageTable::load_word(std::string_view key) const {
   return load_big_endian(padded.data());
 }
 
-uint32_t PageTable::find_page(std::string_view key) const {
-  if (radix_table_.empty()) return 0;
-  if (!has_shared_prefix(key)) return key < shared_prefix_ ? 0 : get_page_count() - 1;
+void PageTable::prefetch_candidates(std::string_view key) const {
+  if (key.size() < shared_prefix_.size()) return;
+  const uint64_t bucket = (load_word(key) - min_word_) >> radix_shift_;
+  if (bucket < radix_table_.size()) __builtin_prefetch(&radix_table_[bucket]);
+}
+
+PageTable::Candidates PageTable::find_candidates(std::string_view key) const {
+  const uint32_t last_page = get_page_count() - 1;
+  if (last_page == 0) return {0, 0};
+  if (!has_shared_prefix(key)) {
+    return key < shared_prefix_ ? Candidates{0, 0} : Candidates{last_page, last_page};
+  }
   const uint64_t word = load_word(key);
-  if (word < min_word_) return 0;
+  if (word < min_word_) return {0, 0};
   const uint64_t bucket = (word - min_word_) >> radix_shift_;
-  if (bucket >= radix_table_.size() - 1) return get_page_count() - 1;
-  return find_partition_index(radix_table_[bucket], radix_table_[bucket + 1],
-                              [&](uint32_t page) {
-                                if (fence_words_[page] == word) [[unlikely]]
-                                  return get_fence(page) <= key;
-                                return fence_words_[page] < word;
-                              }) -
-         1;
+  if (bucket >= radix_table_.size() - 1) return {last_page, last_page};
+  return {radix_table_[bucket] - 1, radix_table_[bucket + 1] - 1};
+}
+
+uint32_t PageTable::find_page(std::string_view key, Candidates candidates) const {
+  if (candidates.first_page == candidates.last_page) return candidates.first_page;
+  const uint64_t word = load_word(key);
+  const auto is_fence_before = [&](uint32_t page) {
+    if (fence_words_[page] == word) [[unlikely]]
+      return get_fence(page) <= key;
+    return fence_words_[page] < word;
+  };
+  uint32_t page = candidates.first_page + 1;
+  // The many pages of a long list have equal words, and most searches among them are for its start.
+  if (candidates.last_page - page > max_linear_page_count) {
+    for (const uint32_t end_page = page + max_linear_page_count; page < end_page; ++page) {
+      if (!is_fence_before(page)) return page - 1;
+    }
+  }
+  return find_partition_index(page, candidates.last_page + 1, is_fence_before) - 1;
 }
 
 uint32_t PageTable::find_last_page(uint32_t first_page, std::string_view end_key) const {
@@ -106,7 +132,15 @@ uint32_t PageTable::find_last_page(uint32_t first_page, std::string_view end_key
       (has_shared_prefix(end_key) && load_word(end_key) < fence_words_[first_page + 1])) {
     return first_page;
   }
-  const uint32_t page = find_page(end_key);
+  const Candidates candidates = find_candidates(end_key);
+  // The end of a long list is among the last candidates.
+  uint32_t page = candidates.last_page;
+  if (page - candidates.first_page > max_linear_page_count &&
+      get_fence(page - max_linear_page_count) <= end_key) {
+    page = find_page(end_key, {page - max_linear_page_count, page});
+  } else {
+    page = find_page(end_key, candidates);
+  }
   return page > first_page && get_fence(page) == end_key ? page - 1 : page;
 }
 

@@ -54,7 +54,19 @@ class PageTable {
   PageEntry get_entry(uint32_t page) const;
 
   // Returns the page that covers `key`.
-  uint32_t find_page(std::string_view key) const;
+  uint32_t find_page(std::string_view key) const { return find_page(key, find_candidates(key)); }
+  // The same search in stages, each of which can miss the processor's cache once.
+  struct Candidates {
+    uint32_t first_page;
+    uint32_t last_page;
+  };
+  void prefetch_candidates(std::string_view key) const;
+  Candidates find_candidates(std::string_view key) const;
+  void prefetch_fences(Candidates candidates) const {
+    __builtin_prefetch(fence_words_.data() + candidates.first_page);
+    __builtin_prefetch(fence_words_.data() + candidates.last_page + 1);
+  }
+  uint32_t find_page(std::string_view key, Candidates candidates) const;
   // Returns the last page that covers a key less than `end_key`. `first_page` must cover one.
   uint32_t find_last_page(uint32_t first_page, std::string_view end_key) const;
 

@@ -9,6 +9,7 @@ namespace {
 
 using ScanEnd = ShardRows::ScanEnd;
 
+constexpr size_t max_overlapped_hint_count = 16;
 constexpr size_t max_read_ahead_page_count = 32;
 constexpr size_t max_count_load_page_count = 64;
 // One call of a count resolves this many cached pages, and then yields as if it had missed.
@@ -176,7 +177,7 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
         return record_miss();
       }
       OpenSlice& open = *slice.open;
-      const uint32_t first_page = open.table.find_page(span_bounds.start);
+      const uint32_t first_page = open.find_page(span_bounds.start);
       const uint32_t last_page = open.table.find_last_page(first_page, span_bounds.end);
       const ScanEnd end = visit(PageSpan{slice, open, span_bounds, first_page, last_page});
       if (end != ScanEnd::EndOfRange) return end == ScanEnd::Missed ? record_miss() : end;
@@ -188,6 +189,42 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
     }
   }
   return ScanEnd::EndOfRange;
+}
+
+void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
+  struct Search {
+    const KeyHint* hint;
+    const OpenSlice* open;
+    PageTable::Candidates candidates;
+    const char* base_page;
+  };
+  std::array<Search, max_overlapped_hint_count> storage;
+  while (!hints.empty()) {
+    size_t count = 0;
+    for (; !hints.empty() && count < storage.size(); hints = hints.subspan(1)) {
+      const SliceList& slices = hints[0].shard->slices_[hints[0].family];
+      if (slices.empty()) continue;
+      const OpenSlice* open = slices[find_slice(slices, hints[0].key)]->open.get();
+      if (open == nullptr) continue;
+      open->table.prefetch_candidates(hints[0].key);
+      storage[count++] = {hints.data(), open};
+    }
+    const std::span searches(storage.data(), count);
+    for (Search& search : searches)
+      search.candidates = search.open->prefetch_entries(search.hint->key);
+    for (Search& search : searches) {
+      const uint32_t page = search.open->table.find_page(search.hint->key, search.candidates);
+      search.open->index.prefetch_deltas(page);
+      if (!search.hint->is_read) {
+        search.open->index.prefetch_row_count(page);
+      } else if ((search.base_page = search.open->pages->peek_page(page))) {
+        PageView::prefetch_directory(search.base_page);
+      }
+    }
+    for (const Search& search : searches) {
+      if (search.base_page != nullptr) PageView(search.base_page).prefetch_group(search.hint->key);
+    }
+  }
 }
 
 std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
@@ -205,7 +242,7 @@ std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
     return std::nullopt;
   }
   OpenSlice& open = *slice->open;
-  const uint32_t page = open.table.find_page(key);
+  const uint32_t page = open.find_page(key);
   if (const auto delta = open.index.find_delta(page, key)) return delta->value;
   if (open.index.is_known_empty(page)) return std::string_view();
   const std::optional<const char*> base_page = find_base_page(open, page);

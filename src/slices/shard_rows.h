@@ -88,6 +88,17 @@ class ShardRows final : public storage::RowReader {
   std::optional<std::vector<KeySample>> sample_keys(RowFamily family, const KeyBounds& bounds,
                                                     size_t max_count);
 
+  // A key that a read is about to start at, or that a batch is about to change.
+  struct KeyHint {
+    const ShardRows* shard;
+    RowFamily family;
+    bool is_read;
+    std::string_view key;  // For a range of packed rows, its prefix suffices.
+  };
+  // Loads what those operations need into the processor's cache. One operation makes five dependent
+  // cache misses, and this overlaps those of several. It changes nothing and starts no disk read.
+  static void prefetch_keys(std::span<const KeyHint> hints);
+
   // Runs `on_loaded` in a later callback, once the loads of the store's last miss have ended. It
   // runs even if this shard has been damaged, replaced or destroyed by then.
   void wait_for_load(Callback<> on_loaded);

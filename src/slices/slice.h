@@ -13,13 +13,6 @@ namespace hivegraph::slices {
 class ShardRows;
 struct Slice;
 
-// What one read is waiting for.
-struct Miss {
-  size_t pending_load_count = 0;
-  size_t requested_bytes = 0;  // Of the pages that it needs in the cache.
-  std::vector<Callback<>> callbacks;
-};
-
 // What reading a slice needs. All of it is derived from the slice's image.
 struct OpenSlice {
   OpenSlice(std::shared_ptr<const BaseFile> base_file, std::unique_ptr<CachedPages> cached_pages)
@@ -30,6 +23,19 @@ struct OpenSlice {
     pages->grow_to(table.get_page_count());
   }
 
+  // Overlaps the processor's cache misses on the fences with those on the page's entries.
+  PageTable::Candidates prefetch_entries(std::string_view key) const {
+    const PageTable::Candidates candidates = table.find_candidates(key);
+    table.prefetch_fences(candidates);
+    for (const uint32_t page : {candidates.first_page, candidates.last_page}) {
+      pages->prefetch_slot(page);
+      index.prefetch_entry(page);
+    }
+    return candidates;
+  }
+  uint32_t find_page(std::string_view key) const {
+    return table.find_page(key, prefetch_entries(key));
+  }
   void add_delta(const Delta& delta) { index.add_delta(table.find_page(delta.key), delta); }
   // Resolves the page's row count, and caches it if `origin` is set.
   void receive_page(uint32_t page, std::string_view bytes,
@@ -81,7 +87,6 @@ struct Slice {
   ShardRows* shard = nullptr;
 
   bool is_opening = false;
-  std::vector<std::shared_ptr<Miss>> opening_misses;
 
   // Inputs of the background work.
   uint64_t skipped_work = 0;  // Of reads that passed deleted rows, in units of an empty page.

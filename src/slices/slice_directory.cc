@@ -16,7 +16,8 @@ namespace {
 
 constexpr std::string_view layout_name = "layout";
 constexpr std::string_view manifest_prefix = "manifest-";
-constexpr size_t write_buffer_bytes = 256 * kibibyte;
+constexpr size_t min_write_bytes = 256 * kibibyte;
+constexpr size_t max_write_bytes = mebibyte;
 constexpr size_t read_threads_per_reactor = 4;
 
 // Names the current manifests. Replacing it switches all of them atomically.
@@ -334,7 +335,9 @@ absl::StatusOr<FileExtent> FileWriter::append_extent(std::string_view bytes) {
 }
 
 absl::Status FileWriter::append_bytes(std::string_view bytes) {
-  if (buffer_.empty()) buffer_ = window_.prepare_read(0, write_buffer_bytes);
+  if (buffer_.empty()) {
+    buffer_ = window_.prepare_read(0, std::clamp(bytes.size(), min_write_bytes, max_write_bytes));
+  }
   while (!bytes.empty()) {
     const size_t copied_bytes =
         bytes.copy(buffer_.data() + buffered_bytes_, buffer_.size() - buffered_bytes_);

@@ -44,7 +44,7 @@ void SliceLoader::finish_request(Miss& miss) {
 
 void SliceLoader::request_opening(const std::shared_ptr<Slice>& slice) {
   ++last_miss_->pending_load_count;
-  slice->opening_misses.push_back(last_miss_);
+  opening_misses_[slice.get()].push_back(last_miss_);
   if (std::exchange(slice->is_opening, true)) return;
   queued_openings_.push_back(slice);
   start_openings();
@@ -66,7 +66,8 @@ Task<> SliceLoader::open_slice(std::shared_ptr<Slice> slice) {
   if (core_.directory.has_failed()) co_return;
   slice->is_opening = false;
   --running_opening_count_;
-  for (const auto& miss : std::exchange(slice->opening_misses, {})) finish_request(*miss);
+  const auto misses = opening_misses_.extract(slice.get());
+  for (const std::shared_ptr<Miss>& miss : misses.mapped()) finish_request(*miss);
   start_openings();
 }
 

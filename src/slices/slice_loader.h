@@ -26,6 +26,12 @@ class SliceLoader {
   void wait_for_last_miss(Callback<> on_loaded);
 
  private:
+  // What one read is waiting for.
+  struct Miss {
+    size_t pending_load_count = 0;
+    size_t requested_bytes = 0;  // Of the pages that it needs in the cache.
+    std::vector<Callback<>> callbacks;
+  };
   // The base is a part of the key because a load keeps it alive. The OpenSlice's address can be
   // reused, but then for the same stored page.
   using LoadKey = std::tuple<const OpenSlice*, const BaseFile*, uint32_t>;
@@ -54,6 +60,7 @@ class SliceLoader {
   std::shared_ptr<Miss> last_miss_;
   std::optional<uint64_t> retry_start_bytes_;  // Set while a callback of a miss runs.
   std::deque<std::shared_ptr<Slice>> queued_openings_;
+  absl::flat_hash_map<const Slice*, std::vector<std::shared_ptr<Miss>>> opening_misses_;
   size_t running_opening_count_ = 0;
   absl::flat_hash_map<LoadKey, std::unique_ptr<PageLoad>> loads_;
   std::deque<PageLoad*> queued_loads_;

@@ -31,6 +31,7 @@ struct Options {
   size_t memory_mib = 618;
   bench::IdScheme id_scheme = bench::IdScheme::Random;
   bool has_stable_skew = false;
+  bool omits_hints = false;
   double delta_ratio = 1.0 / 16;
   double warmup_millions = 10;
   double operation_millions = 10;
@@ -63,7 +64,7 @@ class Benchmark {
     uint64_t mutation_count = 0;
     uint64_t peak_disk_bytes = 0;
     uint64_t peak_memory_bytes = 0;
-    std::vector<float> pauses_us;  // What the reactor does between two batches of steps.
+    std::vector<float> pauses_us;  // The CPU time between two batches of steps.
   };
 
   Task<> save_if_due(bool is_forced = false);
@@ -71,6 +72,7 @@ class Benchmark {
   Task<> lead_shards(uint64_t first_index, uint64_t end_index);
   Task<Totals> run_operations(StepGenerator& generator, double million_count);
   void run_steps(std::span<const Step> steps, Totals& totals);
+  void prefetch_steps(std::span<const Step> steps);
   void run_read(const Step& step);
   bool try_read(const Step& step);
   void print_mix(Totals totals, const StoreMetrics& before, uint64_t link_count);
@@ -170,9 +172,21 @@ void Benchmark::run_read(const Step& step) {
   });
 }
 
+void Benchmark::prefetch_steps(std::span<const Step> steps) {
+  absl::InlinedVector<ShardRows::KeyHint, steps_per_iteration> hints;
+  for (const Step& step : steps) {
+    if (step.shard_index >= shards_per_reactor) continue;
+    const bool is_read = step.kind != Step::Kind::Put && step.kind != Step::Kind::Deletion;
+    hints.push_back({shards_[step.shard_index], RowFamily::Packed, is_read,
+                     is_read ? step.row.get_prefix() : step.row.get_key()});
+  }
+  ShardRows::prefetch_keys(hints);
+}
+
 // Leaders apply once in each iteration, and followers once in about 50 ms of the real benchmark.
 void Benchmark::run_steps(std::span<const Step> steps, Totals& totals) {
   absl::InlinedVector<uint8_t, steps_per_iteration> changed_shards;
+  if (!options_.omits_hints) prefetch_steps(steps);
   for (const Step& step : steps) {
     if (step.kind == Step::Kind::Put || step.kind == Step::Kind::Deletion) {
       storage::MutationBatch& batch = batches_[step.shard_index];
@@ -208,14 +222,14 @@ Task<Benchmark::Totals> Benchmark::run_operations(StepGenerator& generator, doub
     const double round_start_us = get_cpu_us();
     for (std::span remaining = steps; !remaining.empty();) {
       const size_t count = std::min(remaining.size(), steps_per_iteration);
-      const double start_us = get_elapsed_us();
+      const double start_us = get_cpu_us();
       run_steps(remaining.first(count), totals);
       remaining = remaining.subspan(count);
-      const double end_us = get_elapsed_us();
+      const double end_us = get_cpu_us();
       totals.step_cpu_us += end_us - start_us;
       if (store_.is_checkpoint_due()) spawn_task(save_if_due());
       co_await switch_to(reactor_);
-      totals.pauses_us.push_back(static_cast<float>(get_elapsed_us() - end_us));
+      totals.pauses_us.push_back(static_cast<float>(get_cpu_us() - end_us));
       // The deployment benchmark runs ten times slower, so its background work does not lag.
       while (waiting_read_count_ > max_waiting_read_count || store_.get_backlog() > 0.05 ||
              store_.is_overloaded()) {
@@ -428,6 +442,7 @@ int main(int argument_count, char** arguments) {
                                           {"dense", IdScheme::Dense},
                                           {"time", IdScheme::TimeOrdered}}));
   application.add_flag("--stable-skew", options.has_stable_skew, "The hot keys do not rotate");
+  application.add_flag("--no-hints", options.omits_hints, "Does not call prefetch_keys()");
   application.add_option("--delta-ratio", options.delta_ratio)->check(CLI::Range(0.001, 1.0));
   application.add_option("--warmup", options.warmup_millions, "Millions of operations");
   application.add_option("--operations", options.operation_millions, "Millions of operations")

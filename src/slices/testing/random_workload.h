@@ -198,6 +198,10 @@ class RandomWorkload {
     const storage::PackedRange range{prefix, first, last};
     const RowMap& map = shard.rows[RowFamily::Packed];
     const std::string end_key = prefix + last + '\0';
+    const std::string hinted_key = draw_bound(shard);
+    ShardRows::prefetch_keys(
+        {{{&rows, RowFamily::Packed, true, prefix},
+          {&rows, row_families[draw_below(2)], draw_below(2) == 0, hinted_key}}});
     // Repeated reads make the store fold pages.
     for (uint64_t count = 1 + draw_below(6); count > 0; --count) {
       const auto order = static_cast<KeyOrder>(draw_below(2));
