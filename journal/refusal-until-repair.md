@@ -4,8 +4,8 @@
 
 A shard that lost writes went on accepting them, so `verify --repair` had to tell a stale link from the last copy of an add.
 [Tombstones](writes-before-repair.md), [add records and repair versions](repair-deleted-adds.md) and
-[notices to every shard](repair-after-losses-in-turn.md) each fixed one sequence of restores and broke another. Five expected failures
-remained. The repair also trusted any index entry, so it undid every removal that only the source's shard had lost, and it recorded nothing.
+[notices to every shard](repair-after-losses-in-turn.md) each fixed one sequence of restores and broke another. Four expected failures
+remained in its unit tests. The repair also trusted any index entry, so it undid every removal that only the source's shard had lost, and it recorded nothing.
 
 ## Decision
 
@@ -39,7 +39,23 @@ from later commands. Five of that inference's tests were expected failures, and 
 the first entry that needs a missing key or an unavailable half of a merge. The later writes are then an ordinary loss, which the repair restores
 from the other direction. A `KV` command depends only on its own key, so those shards still replay everything.
 
+The step limit stays. It lets a replica supply a damaged block at exactly another's position inside a bulk command, which is no inference.
+
+## Naming the lost nodes
+
+`shard recover` ran 4 s after a clean stop of the majority, and 300 acknowledged edges read as absent. A waiting period would only move that
+case, and the survivor may itself have just started, so it cannot measure one. The operator names every silent voter instead.
+
+The first version recognized a successor only by the address at which it answered. That missed the coordinator's own new identity, and a
+second recovery before the identities of the first were registered. Each node now sends its own record, with its predecessor, in the survey.
+
+## Health
+
+Leaders report a due repair with their status, so `status` needs no query of its own, and no notices. A superseded history also makes the cluster
+not healthy, although some are false alarms. `--wait-replicated` exists so that neither blocks a rolling restart.
+
 ## Tests
 
 `src/graph/loss_test.cc`, `LostListReplayTest`, `test_writes_before_repair.py` and `test_verify.py`. The simulator checks that a refused
-removal changes no link, and that no shard records a loss unless a majority was lost or copied. No times were measured.
+removal changes no link, and that no shard records a loss unless a majority was lost or copied. A killed cluster of store version 6 with an
+unrepaired loss was also upgraded in place once: its 600 edges kept their copies, its replicas agreed, and it refused no write. No times were measured.

@@ -114,6 +114,16 @@ def test_write_is_refused_without_effect_if_either_end_has_a_loss(
     }
 
 
+def test_import_fails_until_the_repair(two_nodes: Cluster, tmp_path: Path) -> None:
+    cluster = two_nodes
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: None)
+    with pytest.raises(AssertionError, match="verify --repair"):
+        import_edges(cluster, "follow", EDGES)
+    assert cluster.run_json("verify", "--repair")["findings"] == []
+    import_edges(cluster, "follow", EDGES)
+    assert export_edges(cluster, "follow") == EDGES
+
+
 def test_repair_restores_every_add_that_an_intact_shard_has(
     two_nodes: Cluster, tmp_path: Path
 ) -> None:
