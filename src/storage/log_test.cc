@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "simulated_runtime/simulation.h"
+#include "storage/log/frame.h"
 
 namespace hivegraph::storage {
 namespace {
@@ -33,7 +34,7 @@ class LogTest : public testing::Test {
       replayed_records_.emplace_back(record);
       return absl::OkStatus();
     };
-    ASSIGN_OR_RETURN(log_, open_log(*runtime_, {"/log", segment_size_bytes}, replay));
+    ASSIGN_OR_RETURN(log_, open_log(*runtime_, log_options_, replay));
     return absl::OkStatus();
   }
 
@@ -64,6 +65,7 @@ class LogTest : public testing::Test {
   simulation::Simulation simulation_;
   simulation::Machine& machine_ = simulation_.add_machine("node");
   std::optional<simulation::SimulatedRuntime> runtime_;
+  LogOptions log_options_{"/log", segment_size_bytes};
   std::unique_ptr<Log> log_;
   std::vector<std::string> replayed_records_;
 };
@@ -197,6 +199,53 @@ TEST_F(LogTest, RefusesUnknownFormatVersion) {
             absl::FailedPreconditionError("log /log has format version 99, expected 1"));
 }
 
+TEST_F(LogTest, DropsFrameThatOverlappedSyncOfMissingFrame) {
+  append_blocks(0, 1);
+  const DiskImage original = machine_.disk.copy_image();
+  const auto add_frame = [&](uint32_t block_index, size_t unsynced_block_count) {
+    ByteBuffer batch;
+    batch.append_string("overlapping");
+    const FrameHeader header{.end_position = (block_index + 1) * File::alignment_bytes,
+                             .batch_size_bytes = batch.size(),
+                             .first_segment_number = 1,
+                             .payload_size_bytes = static_cast<uint32_t>(batch.size())};
+    const auto offset = static_cast<uint32_t>(block_index * File::alignment_bytes);
+    DiskImage image = original;
+    encode_frame({1, offset}, header, batch.view(),
+                 std::span(image["/log/0000000001.segment"].content).subspan(offset),
+                 unsynced_block_count * File::alignment_bytes);
+    return image;
+  };
+
+  EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(add_frame(2, 0))));
+  EXPECT_TRUE(absl::IsDataLoss(reopen_log_from(add_frame(3, 1))));
+  ASSERT_EQ(reopen_log_from(add_frame(2, 1)), absl::OkStatus());
+  EXPECT_THAT(replayed_records_, testing::ElementsAre("record"));
+
+  append_blocks(0, 1);
+  ASSERT_EQ(reopen_log(), absl::OkStatus());
+  EXPECT_THAT(replayed_records_, testing::ElementsAre("record", "record"));
+}
+
+TEST_F(LogTest, OverlapsSlowSyncsAndCompletesThemInOrder) {
+  log_options_ = {"/large_log"};
+  ASSERT_EQ(reopen_log(), absl::OkStatus());
+  machine_.disk.set_latency({2ms, 18ms});
+  constexpr int record_count = 20'000;
+  int durable_count = 0;
+  for (int index = 0; index < record_count; ++index) {
+    const LogPosition position = log_->get_end_position();
+    log_->append(runtime_->get_reactor(0), "record", [&, index, position] {
+      EXPECT_EQ(durable_count++, index);
+      EXPECT_GT(log_->get_durable_position(), position);
+    });
+    simulation_.run_for(100us);
+  }
+  ASSERT_TRUE(simulation_.run_until([&] { return durable_count == record_count; }));
+  // One writer would complete 200 syncs in these 2 s.
+  EXPECT_GT(log_->get_durable_position() / File::alignment_bytes, 280);
+}
+
 class LogCrashTest : public testing::WithParamInterface<int>, public LogTest {
  protected:
   LogCrashTest() : LogTest(GetParam()) {}
@@ -207,7 +256,8 @@ class LogCrashTest : public testing::WithParamInterface<int>, public LogTest {
   }
 
   void append_random_record(size_t reactor_index) {
-    const size_t max_size_bytes = simulation_.draw_boolean(0.1) ? 3 * segment_size_bytes : 2000;
+    const bool is_large = simulation_.draw_boolean(large_record_probability_);
+    const size_t max_size_bytes = is_large ? 3 * log_options_.segment_size_bytes : 2000;
     const std::string& record =
         records_.emplace_back(std::to_string(simulation_.generate_random()) +
                               std::string(simulation_.draw_below(max_size_bytes), 'r'));
@@ -248,30 +298,48 @@ class LogCrashTest : public testing::WithParamInterface<int>, public LogTest {
     ASSERT_GE(log_->get_durable_position(), durable_position_);
   }
 
+  void check_crash_rounds() {
+    for (int round = 0; round < 40; ++round) {
+      run_until_crash();
+      restart_runtime();
+      schedule_crash(10);
+      const absl::Status status = recover_log();
+      ASSERT_TRUE(status.ok() || absl::IsCancelled(status)) << status;
+      runtime_->crash();
+
+      ASSERT_EQ(reopen_log(), absl::OkStatus());
+      ASSERT_NO_FATAL_FAILURE(check_replayed_records());
+      records_ = replayed_records_;
+      durable_counts_.fill(records_.size());
+      first_needed_indexes_.fill(0);
+    }
+  }
+
+  double large_record_probability_ = 0.1;
   std::vector<std::string> records_;
   std::array<size_t, reactor_count> durable_counts_{};
-  std::array<size_t, reactor_count> first_needed_indexes_{};
+  // In a new log, a reactor needs no record until it appends one.
+  std::array<size_t, reactor_count> first_needed_indexes_{SIZE_MAX, SIZE_MAX, SIZE_MAX};
   LogPosition durable_position_ = 0;
 };
 
-TEST_P(LogCrashTest, KeepsDurableRecords) {
-  for (int round = 0; round < 40; ++round) {
-    run_until_crash();
-    restart_runtime();
-    schedule_crash(10);
-    const absl::Status status = recover_log();
-    ASSERT_TRUE(status.ok() || absl::IsCancelled(status)) << status;
-    runtime_->crash();
+TEST_P(LogCrashTest, KeepsDurableRecords) { check_crash_rounds(); }
 
-    ASSERT_EQ(reopen_log(), absl::OkStatus());
-    ASSERT_NO_FATAL_FAILURE(check_replayed_records());
-    records_ = replayed_records_;
-    durable_counts_.fill(records_.size());
-    first_needed_indexes_.fill(0);
+INSTANTIATE_TEST_SUITE_P(Seeds, LogCrashTest, testing::Range(0, 100));
+
+// Small records, large segments and a slow disk, so that most syncs overlap another.
+class OverlappingLogCrashTest : public LogCrashTest {
+ protected:
+  OverlappingLogCrashTest() {
+    log_options_.segment_size_bytes = 256 * kibibyte;
+    large_record_probability_ = 0.002;
+    machine_.disk.set_latency({1ms, 30ms});
   }
-}
+};
 
-INSTANTIATE_TEST_SUITE_P(Seeds, LogCrashTest, testing::Range(0, 20));
+TEST_P(OverlappingLogCrashTest, KeepsDurableRecords) { check_crash_rounds(); }
+
+INSTANTIATE_TEST_SUITE_P(Seeds, OverlappingLogCrashTest, testing::Range(0, 20));
 
 }  // namespace
 }  // namespace hivegraph::storage

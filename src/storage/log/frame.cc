@@ -10,7 +10,8 @@ namespace {
 
 struct SectorHeader {
   uint32_t checksum = 0;  // Of the rest of the sector.
-  uint16_t sector_index = 0;
+  uint16_t sector_index : 11 = 0;
+  uint16_t unsynced_block_count : 5 = 0;  // Zero up to store version 6.
   uint16_t sector_count = 0;
   FrameLocation location;
 };
@@ -18,6 +19,7 @@ struct SectorHeader {
 constexpr size_t sector_size_bytes = 512;
 constexpr size_t sector_body_bytes = sector_size_bytes - sizeof(SectorHeader);
 constexpr size_t sectors_per_block = File::alignment_bytes / sector_size_bytes;
+static_assert(max_frame_size_bytes / sector_size_bytes <= 1 << 11);
 
 uint32_t compute_checksum(const char* sector) {
   return XXH3_64bits(sector + sizeof(uint32_t), sector_size_bytes - sizeof(uint32_t));
@@ -37,16 +39,24 @@ size_t get_payload_capacity(size_t frame_size_bytes) {
   return (frame_size_bytes / sector_size_bytes * sector_body_bytes) - sizeof(FrameHeader);
 }
 
-std::string_view encode_frame(FrameLocation location, const FrameHeader& header,
-                              std::string_view payload, std::span<char> output) {
+size_t get_frame_size(size_t payload_size_bytes) {
   constexpr size_t block_body_bytes = sectors_per_block * sector_body_bytes;
-  const size_t block_count =
-      (sizeof(header) + payload.size() + block_body_bytes - 1) / block_body_bytes;
-  const auto sector_count = static_cast<uint16_t>(block_count * sectors_per_block);
+  return (sizeof(FrameHeader) + payload_size_bytes + block_body_bytes - 1) / block_body_bytes *
+         File::alignment_bytes;
+}
+
+std::string_view encode_frame(FrameLocation location, const FrameHeader& header,
+                              std::string_view payload, std::span<char> output,
+                              size_t unsynced_size_bytes) {
+  const auto sector_count =
+      static_cast<uint16_t>(get_frame_size(payload.size()) / sector_size_bytes);
+  const auto unsynced_block_count =
+      static_cast<uint16_t>(unsynced_size_bytes / File::alignment_bytes);
   for (uint16_t index = 0; index < sector_count; ++index) {
     char* sector = &output[index * sector_size_bytes];
     char* sector_end = sector + sector_size_bytes;
-    char* body = store_value(sector, SectorHeader{0, index, sector_count, location});
+    char* body =
+        store_value(sector, SectorHeader{0, index, unsynced_block_count, sector_count, location});
     if (index == 0) body = store_value(body, header);
     const std::string_view fragment = payload.substr(0, sector_end - body);
     payload.remove_prefix(fragment.size());
@@ -83,8 +93,10 @@ DecodedFrame decode_frame(FrameLocation location, std::string_view segment, Byte
 
 bool contains_frame_from(FrameLocation location, std::string_view sectors) {
   for (size_t offset = 0; offset < sectors.size(); offset += sector_size_bytes) {
-    const FrameLocation stated = load_value<SectorHeader>(&sectors[offset]).location;
-    if (stated.segment_number == location.segment_number && stated.offset >= location.offset &&
+    const auto header = load_value<SectorHeader>(&sectors[offset]);
+    const size_t unsynced_size_bytes = header.unsynced_block_count * File::alignment_bytes;
+    if (header.location.segment_number == location.segment_number &&
+        header.location.offset >= location.offset + unsynced_size_bytes &&
         verify_sector(&sectors[offset])) {
       return true;
     }

@@ -3,7 +3,8 @@
 // A segment is a series of frames, each written and synced once. Frames are padded to whole blocks,
 // so no write touches a durable one. Every 512-byte sector has a checksum and names its frame.
 // A device writes a sector atomically, so a torn frame has an intact sector from the file's earlier
-// use, whereas a damaged frame has a sector with a wrong checksum.
+// use, whereas a damaged frame has a sector with a wrong checksum. Each sector also states how many
+// blocks before its frame were not yet durable, so it proves that the earlier frames were.
 #pragma once
 
 #include <boost/align/aligned_allocator.hpp>
@@ -23,6 +24,8 @@ using AlignedBytes =
     std::vector<char, boost::alignment::aligned_allocator<char, File::alignment_bytes>>;
 
 inline constexpr size_t max_frame_size_bytes = mebibyte;
+// The most that may precede a frame, in its segment, without being durable when it is written.
+inline constexpr size_t max_unsynced_size_bytes = 31 * File::alignment_bytes;
 
 struct FrameLocation {
   uint32_t segment_number = 0;  // Counts from one.
@@ -44,9 +47,12 @@ struct FrameHeader {
 // The payload that fits into `frame_size_bytes`, a positive multiple of the block size.
 size_t get_payload_capacity(size_t frame_size_bytes);
 
-// Returns the frame, a prefix of `output`.
+size_t get_frame_size(size_t payload_size_bytes);
+
+// Returns the frame, a prefix of `output`. The `unsynced_size_bytes` before it may not be durable.
 std::string_view encode_frame(FrameLocation location, const FrameHeader& header,
-                              std::string_view payload, std::span<char> output);
+                              std::string_view payload, std::span<char> output,
+                              size_t unsynced_size_bytes = 0);
 
 enum class FrameState : uint8_t { Complete, Incomplete, Damaged };
 
@@ -60,7 +66,8 @@ struct DecodedFrame {
 // `segment` is the whole file. The payload is stored in `buffer`.
 DecodedFrame decode_frame(FrameLocation location, std::string_view segment, ByteBuffer& buffer);
 
-// Returns true if `sectors` includes part of a frame at or after `location` in the same segment.
+// Returns true if `sectors` includes part of a frame that was written to the segment of `location`
+// when everything before `location` was durable.
 bool contains_frame_from(FrameLocation location, std::string_view sectors);
 
 }  // namespace hivegraph::storage

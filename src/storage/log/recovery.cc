@@ -30,7 +30,9 @@ class LogReader {
     }
     RETURN_IF_ERROR(verify_no_later_frame());
 
-    // Otherwise sectors of the torn frame could later combine with those of its replacement.
+    // Otherwise sectors of the torn frame could later combine with those of its replacement, or a
+    // frame that overlapped its sync could follow that replacement.
+    static_assert(2 * max_unsynced_size_bytes <= max_frame_size_bytes);
     ASSIGN_OR_RETURN(const auto file, directory_.open_segment(location.segment_number));
     RETURN_IF_ERROR(clear_file_range(
         *file, location.offset, std::min(location.offset + max_frame_size_bytes, segment_.size())));
@@ -159,7 +161,8 @@ class LogReader {
     return absl::OkStatus();
   }
 
-  // A frame is written only after its predecessor is durable, so a later one proves damage.
+  // A later frame proves damage, unless it was written during the sync of the incomplete one. The
+  // first frame of a segment never is.
   absl::Status verify_no_later_frame() {
     const auto [end_number, end_offset] = log_.end_location;
     if (contains_frame_from({end_number, end_offset + 1}, {segment_.data(), segment_.size()})) {

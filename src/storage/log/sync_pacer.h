@@ -18,6 +18,12 @@ class SyncPacer {
     interval_ += (interval - interval_) / burst_count;
   }
 
+  void record_duration(Duration duration) { mean_duration_ += (duration - mean_duration_) / 8; }
+
+  // Returns how long a sync must have lasted before another one starts beside it. Two syncs that
+  // start together would be no better than one.
+  Duration get_overlap_delay() const { return std::max(interval_, mean_duration_ / 2); }
+
   // Returns the pause between the sync of a batch and the start of the next one.
   Duration record_sync(MonotonicTime last_append_time, size_t record_count) {
     // A pause that gathered no further record only delayed a sequential writer.
@@ -40,6 +46,7 @@ class SyncPacer {
   int core_count_;
   Duration interval_{};        // The mean time between syncs under sustained, concurrent appends.
   MonotonicTime refill_time_;  // When the bucket is full again.
+  Duration mean_duration_{};
   bool has_paused_ = false;
 };
 
