@@ -25,9 +25,9 @@ reactor slept for 1 ms between polls, also while its siblings handed it work.
 - Each link has a token bucket of three batches. A link that sends less than once per interval never waits.
 - The interval is the link's minimum round trip, at most 1 ms. Raft messages wait a quarter of it.
 - Frames echo a timestamp. If the round trip persistently exceeds its minimum by more than the
-  interval, that queueing delay becomes the interval. The estimate falls by half of each difference and
-  rises by a sixteenth, so one stall does not slow the link.
-- Only while a batch waits, iterations last 0.2 ms.
+  interval, that queueing delay becomes the interval. The estimate falls by an eighth of each difference
+  and rises by a sixteenth of a bounded one, so one stall does not slow the link.
+- Only while a batch waits, iterations last an eighth of the interval, from 0.2 to 0.5 ms.
 - With aggregation, a peer's reactor is the sum of the two nodes' ranks, which gives 2 or 3 links each.
 
 ## Emulated cluster
@@ -53,3 +53,35 @@ in every iteration and gained nothing, because a connection's replies wait for i
 A link now uses at least half of its reactor's longest round trip.
 
 Never sleeping at all cost a quarter more CPU time, and shorter iterations did not lower the latency.
+
+## Separate machines
+
+The question, written before the run: where packets are expensive, do per-link intervals send so many
+more of them that latency rises, and does the feedback from queueing prevent that? Removing the old pacer
+was slower there, and one machine has no such cost for each packet. Twelve servers of four cores are the
+smallest cluster with aggregation and three links for each reactor, as 24 of eight have.
+
+Twelve tunneled virtual machines, six clients and 10M cached edges. Both versions ran side by side, and the
+load alternated between them and the variants in runs of 3.5 s. Only `36f6e7a` had the compiler profile.
+**One server lost 2.3 to 2.9 of its four cores to other guests throughout, also after one machine was
+replaced, and clients had up to 53% steal time.** The slowest machine sets these latencies, so only large
+differences mean anything. No answer was wrong.
+
+| 480,000 operations/s; each cell lists all runs | Add p50, ms | p99, ms | TCP segments/s of the median server |
+|---|---|---|--:|
+| `36f6e7a` (a third run missed its start) | 108, 91 | 315, 352 | 66,000 to 70,000 |
+| Per link; the estimate falls by half | 114, 117, 88 | 373, 418, 389 | 67,000 to 76,000 |
+| No feedback from queueing | 143, 139, 120 | 549, 541, 406 | 76,000 to 87,000 |
+| The estimate falls by an eighth | 109, 87, 58 | 332, 340, 549 | 66,000 to 71,000 |
+| **That, and iterations of 0.5 ms** | 88, 63, 60 | 344, 377, 934 | 67,000 to 72,000 |
+
+At 900,000 operations/s, in one run each, `36f6e7a` had 532 / 1,704 ms and 28,904 failures, the first
+per-link variant 109 / 901 ms and 18,432, and the chosen one 123 / 365 ms and none.
+
+In an earlier round of single runs, `36f6e7a` had a p50 of 111 and 63 ms, and the first variant 72. Twice
+the queueing delay as the interval gave 135, and no priority for Raft 76. At 60,000 operations/s the
+versions had equal latencies (p50 38, 37 and, with the slower fall and 0.7 ms iterations, 39 ms), at 36,000,
+47,000 and 34,000 segments a second.
+
+So the feedback is necessary there, and with it the packets stay at the old level. The median probably
+improves. A gain in p99 is not established.

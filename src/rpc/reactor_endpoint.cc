@@ -10,9 +10,6 @@ namespace {
 // of local messages cannot starve the sockets.
 constexpr size_t max_early_delivery_count = 4;
 constexpr size_t prefetch_distance_bytes = 1536;
-// While a batch waits for its pacer, the reactor handles its events in groups at this interval. A
-// wake-up for each one would cost more CPU time than the event, and give no shorter latency.
-constexpr Duration paced_iteration_duration = 200us;
 constexpr Duration reconnect_demand_interval = 1s;
 // A message sent this long before an idle session was closed cannot have been lost.
 constexpr Duration max_unconfirmed_send_age = 20s;
@@ -236,9 +233,11 @@ void ReactorEndpoint::flush_due_peers() {
   const MonotonicTime now = reactor_.get_time();
   const SenderStamp stamp = local_.create_stamp(reactor_);
   MonotonicTime next_send_time = MonotonicTime::max();
+  Duration poll_interval = Duration::max();
   std::erase_if(peers_to_flush_, [&](Peer* peer) {
     if (const MonotonicTime time = peer->pacer.get_next_send_time(peer->urgency); time > now) {
       next_send_time = std::min(next_send_time, time);
+      poll_interval = std::min(poll_interval, peer->pacer.get_poll_interval());
       return false;
     }
     peer->is_flush_pending = false;
@@ -249,7 +248,7 @@ void ReactorEndpoint::flush_due_peers() {
   });
   if (peers_to_flush_.empty()) return pacing_timer_->cancel();
   pacing_timer_->schedule_at(next_send_time);
-  reactor_.extend_iteration(std::min(next_send_time - now, paced_iteration_duration));
+  reactor_.extend_iteration(std::min(next_send_time - now, poll_interval));
 }
 
 void ReactorEndpoint::flush_outbox(Peer& peer, size_t channel_index, const SenderStamp& stamp) {

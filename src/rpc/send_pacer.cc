@@ -31,6 +31,10 @@ void SendPacer::record_batch(MonotonicTime now, Duration min_round_trip_time,
   refill_time_ = std::min(std::max(refill_time_, now) + interval_, now + burst_count * interval_);
 }
 
+Duration SendPacer::get_poll_interval() const {
+  return std::clamp<Duration>(interval_ / 8, 200us, 500us);
+}
+
 LinkTimestamps SendPacer::create_timestamps(MonotonicTime now) {
   LinkTimestamps timestamps{.send_time_us = truncate_to_us(now.time_since_epoch())};
   if (const uint32_t time_us = std::exchange(received_time_us_, 0); time_us != 0) {
@@ -50,7 +54,7 @@ void SendPacer::record_received_timestamps(MonotonicTime now, LinkTimestamps tim
       static_cast<int32_t>(truncate_to_us(now.time_since_epoch()) - timestamps.echo_time_us);
   const Duration sample = std::max(sample_us, 0) * 1us;
   if (sample < round_trip_time_) {
-    round_trip_time_ -= (round_trip_time_ - sample) / 2;
+    round_trip_time_ -= (round_trip_time_ - sample) / 8;
   } else {
     round_trip_time_ += std::min(sample - round_trip_time_, round_trip_time_ + 1ms) / 16;
   }

@@ -25,6 +25,9 @@ class SendPacer {
 
   MonotonicTime get_next_send_time(Urgency urgency) const;
   void record_batch(MonotonicTime now, Duration min_round_trip_time, Duration min_interval = {});
+  // While a batch waits, the reactor should handle its events in groups at this interval. A wake-up
+  // for each one would cost more CPU time than the event, and give no shorter latency.
+  Duration get_poll_interval() const;
 
   // Returns the timestamps of a frame that is sent at `now`.
   LinkTimestamps create_timestamps(MonotonicTime now);
@@ -35,7 +38,7 @@ class SendPacer {
   MonotonicTime last_send_time_;
   MonotonicTime refill_time_;  // When the link may send a whole burst again.
 
-  // Falls faster than it rises, so it follows the shorter samples and ignores a single stall.
+  // Falls faster than it rises, and limits the effect of one sample, so it ignores a single stall.
   Duration round_trip_time_{};
   MonotonicTime last_receive_time_;
   uint32_t received_time_us_ = 0;  // Of the peer's last frame. Zero once it has been echoed.

@@ -57,8 +57,10 @@ TEST_F(SendPacerTest, IntervalFollowsQueueingDelayUpToLimit) {
   EXPECT_NEAR(measure_interval(Urgency::Normal) / 1us, 5000, 10);
   exchange_frames(50ms, 200);
   EXPECT_EQ(measure_interval(Urgency::Normal), SendPacer::max_interval);
-  exchange_frames(min_round_trip_time, 8);
+  EXPECT_EQ(pacer_.get_poll_interval(), 500us);
+  exchange_frames(min_round_trip_time, 32);
   EXPECT_EQ(measure_interval(Urgency::Normal), min_round_trip_time);
+  EXPECT_EQ(pacer_.get_poll_interval(), 200us);
 }
 
 TEST_F(SendPacerTest, IgnoresSingleStallAndOldSamples) {
