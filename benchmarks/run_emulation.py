@@ -134,16 +134,16 @@ def start_cluster(testbed: Testbed) -> Deployment:
     configure_tcp()
     for zone in zones:
         zone.executor.submit(configure_tcp, zone).result()
+    # A node whose threads wait for a real CPU must not miss its heartbeats.
+    load_slowdown = min(math.ceil(options.nodes / len(options.cpus) / 4), options.slowdown)
+    clock.slow_down(load_slowdown)
     deployment = start_zoned_cluster(options, layout, directory, zones, server_prefix)
-    # A node whose threads wait for a real CPU must not miss its heartbeats during the load.
-    load_slowdown = math.ceil(options.nodes / len(options.cpus) / 2)
-    clock.slow_down(min(load_slowdown, options.slowdown))
     load_graph(
         options, layout, replace(deployment, driver_command=[*prefix, options.server_binary])
     )
 
     deployment = replace(deployment, driver_command=[*prefix, options.binary])
-    warmup_slowdown = min(max(load_slowdown, options.slowdown // WARMUP_DIVISOR), options.slowdown)
+    warmup_slowdown = max(load_slowdown, options.slowdown // WARMUP_DIVISOR)
     clock.slow_down(warmup_slowdown)
     rate = options.rate * warmup_slowdown / options.slowdown
     duration = min(WARMUP_OPERATION_COUNT / rate, 2 * options.duration)
