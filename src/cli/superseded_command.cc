@@ -6,10 +6,12 @@
 #include "cluster/data_directory.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
-#include "graph/layout/block_list.h"
-#include "graph/write_messages.h"
+#include "graph/shard/commands.h"
 #include "kv/key_value_service.h"
 #include "kv/persistence/shard_scanner.h"
+#include "legacy/block_list.h"
+#include "legacy/graph_commands.h"
+#include "legacy/key_value_commands.h"
 #include "runtime/system_runtime.h"
 
 namespace hivegraph::cli {
@@ -38,7 +40,8 @@ class ReplicaPrinter {
     }
     if (section.get_kind() == graph::SectionKind::Index) return;
     const bool is_header = key.size() == graph::section_key_size_bytes || key == range_.start;
-    const std::string_view links = is_header ? graph::BlockList::get_header_links(value) : value;
+    const std::string_view links =
+        is_header ? graph::legacy::BlockList::get_header_links(value) : value;
     for (size_t offset = 0; offset < links.size(); offset += graph::link_size_bytes) {
       const graph::Link link = graph::load_link(&links[offset]);
       if (section.get_kind() == graph::SectionKind::Forward) {
@@ -52,14 +55,15 @@ class ReplicaPrinter {
   void print_entry(const raft::Entry& entry) const {
     if (entry.kind != raft::EntryKind::Command || kv::is_control_entry(entry)) return;
     std::vector<std::string_view> commands;
-    kv::parse_commands(kv::parse_entry_payload(*entry.payload).body, commands);
+    const kv::EntryPayload payload = kv::parse_entry_payload(*entry.payload);
+    kv::parse_commands(payload.body, commands);
+    const bool is_legacy = payload.kind == kv::PayloadKind::LegacyCommands;
     for (const std::string_view command : commands) {
-      if (range_.start.front() == graph::key_space_prefix) print_edge_command(command);
-      if (range_.start.front() != kv::user_key_prefix) continue;
-      constexpr std::array names = {"put", "put-if-absent", "compare-and-swap", "delete"};
-      const kv::KeyValueWrite write = decode_trusted<kv::KeyValueCommand>(command).write;
-      if (write.operation == kv::KeyValueOperation::RecordLoss) continue;
-      print_key(names.at(static_cast<size_t>(write.operation)), write.key, write.value);
+      if (range_.start.front() == graph::key_space_prefix) {
+        is_legacy ? print_legacy_edge_command(command) : print_edge_command(command);
+      } else if (range_.start.front() == kv::user_key_prefix) {
+        is_legacy ? print_legacy_key_command(command) : print_key_command(command);
+      }
     }
   }
 
@@ -77,15 +81,59 @@ class ReplicaPrinter {
                edge.source, edge.target, time_ms, absl::CEscape(std::string(properties)));
   }
 
+  static void print_key_command(std::string_view bytes) {
+    const auto [header, key, value] = kv::KeyValueCommand::parse_command(bytes);
+    if (header.action == kv::KeyValueAction::Delete) print_key("delete", key, "");
+    if (header.action == kv::KeyValueAction::Put) {
+      print_key("put", key, value.substr(kv::value_marker_size_bytes));
+    }
+  }
+
+  static void print_legacy_key_command(std::string_view bytes) {
+    constexpr std::array names = {"put", "put-if-absent", "compare-and-swap", "delete"};
+    const auto [expiry, nonce, write] = decode_trusted<kv::legacy::StoredCommand>(bytes);
+    if (expiry == ClusterTime()) return;
+    print_key(names.at(static_cast<size_t>(write.operation)), write.key, write.value);
+  }
+
+  void print_write(bool is_add, graph::EdgeType type, const graph::EdgeRecord& record,
+                   std::string_view properties) const {
+    print_edge(is_add ? "add" : "remove", record.get_edge(type), record.time_ms, properties);
+  }
+
   void print_edge_command(std::string_view bytes) const {
-    const auto step = static_cast<graph::WriteStep>(bytes.front());
-    if (step != graph::WriteStep::Begin && step != graph::WriteStep::Commit) return;
-    const graph::WriteCommand command(bytes);
-    const graph::WriteHeader& header = command.get_header();
-    for (size_t index = 0; index < header.edge_count && !header.is_repair; ++index) {
-      const graph::EdgeRecord record = command.get_record(index);
-      print_edge(header.is_add ? "add" : "remove", record.get_edge(header.type), record.time_ms,
-                 command.get_properties());
+    using enum graph::EdgeOperation;
+    const graph::CommandKind kind = graph::get_command_kind(bytes);
+    if (kind == graph::CommandKind::Begin) {
+      const graph::BeginCommand command(bytes);
+      const graph::BeginHeader& header = command.get_header();
+      if (header.operation == Restore || header.operation == FollowIndex) return;
+      for (size_t index = 0; index < header.edge_count; ++index) {
+        print_write(header.operation == Add || header.operation == RepairAdd, header.type,
+                    command.get_edge(index).record,
+                    kv::parse_fields(command.get_fields()).value_or(""));
+      }
+    } else if (kind == graph::CommandKind::Commit) {
+      const graph::CommitCommand command(bytes);
+      const graph::CommitHeader& header = command.get_header();
+      if (header.mode != graph::CommitMode::Commit || header.flags.is_repair != 0) return;
+      for (size_t index = 0; index < header.edge_count; ++index) {
+        print_write(header.flags.is_add != 0, header.type, command.get_edge(index).get_record(),
+                    "");
+      }
+    }
+  }
+
+  void print_legacy_edge_command(std::string_view bytes) const {
+    using graph::legacy::Step;
+    const auto step = load_value<Step>(bytes.data());
+    if (step != Step::Begin && step != Step::Commit) return;
+    ByteReader input(bytes);
+    const auto header = input.read_value<graph::legacy::CommandHeader>();
+    ByteReader records(input.read_bytes(header.edge_count * sizeof(graph::EdgeRecord)));
+    while (!records.empty() && header.is_repair == 0) {
+      print_write(header.is_add != 0, header.type, records.read_value<graph::EdgeRecord>(),
+                  input.get_remaining());
     }
   }
 

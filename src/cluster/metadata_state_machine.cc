@@ -49,24 +49,22 @@ class MetadataStateMachine final : public kv::StateMachine {
         load_timer_(
             shard.get_reactor().create_timer([this] { load_changes(loaded_changes_per_step); })) {}
 
-  void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
-
-  kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override {
+  void apply_command(std::string_view command, const kv::Responder* responder,
+                     storage::MutationBatch& /*batch*/) override {
     // Versions follow the shard time, so that none is reused after `shard recover` lost entries.
     const MetadataVersion min_version = shard_.get_shard_time().time_since_epoch().count();
     if (load_ && !responder) {
       load_->later_commands.emplace_back(command, min_version);
-      return kv::Progress::Done;
+      return;
     }
     load_changes();
     const absl::Status status = apply_update(command, min_version);
-    if (!responder) return kv::Progress::Done;
+    if (!responder) return;
     if (status.ok()) {
       shard_.send_reply(*responder, {});
     } else {
       shard_.send_error(*responder, status);
     }
-    return kv::Progress::Done;
   }
 
   absl::Cord save_state() override {
@@ -104,11 +102,11 @@ class MetadataStateMachine final : public kv::StateMachine {
 
   std::string choose_split_key(std::string_view /*key*/) override { return {}; }
 
-  kv::Progress split(std::string_view /*key*/, kv::StateMachine& /*right*/) override {
+  void split(std::string_view /*key*/, kv::StateMachine& /*right*/) override {
     fail_check(__FILE__, __LINE__, "the metadata shard has no permitted split key");
   }
 
-  kv::Progress merge(kv::StateMachine& /*right*/) override {
+  void merge(kv::StateMachine& /*right*/) override {
     fail_check(__FILE__, __LINE__, "the metadata key space has only one shard");
   }
 

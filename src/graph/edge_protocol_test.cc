@@ -330,17 +330,19 @@ TEST_P(EdgeProtocolTest, RepairRestoresLostLinksAndRemovesStaleOnes) {
   const Section reverse(edge.get_reverse_list());
   const Section forward(edge.get_forward_list());
   EXPECT_TRUE(add_edge(edge, 5).value());
-  const std::string stale_list(data.find(reverse.get_start_key()).value());
+  const Rows stale_list = erase_section(reverse);
+  packed_rows.insert(stale_list.begin(), stale_list.end());
   EXPECT_TRUE(remove_edge(edge).value());
   EXPECT_TRUE(add_edge(edge, time_ms).value());
 
-  data.put(reverse.get_start_key(), stale_list);
+  erase_section(reverse);
+  packed_rows.insert(stale_list.begin(), stale_list.end());
   repair_edge(5);
   repair_edge(time_ms);
   expect_edge_time(edge, time_ms);
 
-  data.put(forward.get_start_key(), {});
-  data.put(forward.get_sibling(SectionKind::Index).get_start_key(), {});
+  erase_section(forward);
+  erase_section(forward.get_sibling(SectionKind::Index));
   repair_edge(time_ms);
   expect_edge_time(edge, time_ms);
 }
@@ -389,8 +391,8 @@ TEST_P(EdgeProtocolTest, RepairSucceedsOnlyAfterForwardLinkIsRestored) {
   EXPECT_TRUE(add_edge(edge, time_ms).value());
   for (const bool is_index_lost : {false, true}) {
     simulation.run_for(2s);
-    data.put(forward.get_start_key(), {});
-    if (is_index_lost) data.put(forward.get_sibling(SectionKind::Index).get_start_key(), {});
+    erase_section(forward);
+    if (is_index_lost) erase_section(forward.get_sibling(SectionKind::Index));
     drop_requests(WriteStep::Prepare);
     simulation.schedule_after(100ms, [this] {
       network.cluster_time_offset += 1min;
@@ -440,8 +442,12 @@ class WriteMemoryTest : public GraphFixture {
 TEST_F(WriteMemoryTest, DelaysWritesUntilOutcomesExpireAndRefusesThemNearTheirDeadline) {
   simulation.run_for(10ms);
   std::vector<BulkEdge> edges(1000);
-  for (uint64_t id = 0; id < edges.size(); ++id) edges[id].source = VertexId{id};
-  EXPECT_EQ(call_service<uint64_t>(&GraphService::add_edges, test_type, edges).value(), 1000);
+  // Every shard gets requests and fences, so the memory fills wherever the shards are placed.
+  for (uint64_t id = 0; id < edges.size(); ++id) edges[id] = {VertexId{id}, VertexId{id + 10}};
+  // This router knows all routes, so no part of the batch arrives after the memory has filled.
+  PendingResult<uint64_t> added_count;
+  get_service(0).add_edges(test_type, edges, get_deadline(), store_result(added_count));
+  EXPECT_EQ(wait_for_result(added_count).value(), 1000);
   PendingResult<bool> urgent_result;
   draw_service().add_edge(edge, time_ms, {}, get_deadline() - 4600ms, store_result(urgent_result));
   EXPECT_TRUE(absl::IsResourceExhausted(wait_for_result(urgent_result).status()));

@@ -15,9 +15,9 @@ struct GraphNode::ReactorState {
 
 GraphNode::GraphNode(size_t reactor_count, const GraphOptions& options)
     : options_(options), reactors_(reactor_count) {
-  HIVEGRAPH_CHECK(options.max_block_link_count >= 4 && options.max_block_link_count <= 32768,
-                  "max_block_link_count must be in [4, 32768], got {}",
-                  options.max_block_link_count);
+  HIVEGRAPH_CHECK(options.min_indexed_link_count >= 4 && options.min_indexed_link_count <= 32768,
+                  "min_indexed_link_count must be in [4, 32768], got {}",
+                  options.min_indexed_link_count);
   HIVEGRAPH_CHECK(options.read_sampling_period > 0 && options.fetches_per_second_per_relay > 0,
                   "read_sampling_period and fetches_per_second_per_relay must be positive");
 }

@@ -19,6 +19,8 @@ class GraphNode {
   GraphNode(size_t reactor_count, const GraphOptions& options);
   ~GraphNode();
 
+  const GraphOptions& get_options() const { return options_; }
+
   // For the key space `key_space_prefix`.
   kv::StateMachineFactory get_state_machine_factory();
 

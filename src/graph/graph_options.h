@@ -8,10 +8,9 @@
 namespace hivegraph::graph {
 
 struct GraphOptions {
-  // A block splits when it exceeds this many links, and a forward list of several blocks has an
-  // edge index. In [4, 32768]. It determines the replicated state, so it must be equal on every
-  // node.
-  uint32_t max_block_link_count = 256;
+  // A forward list gets an edge index at this many links. In [4, 32768]. It is also the size of the
+  // stored blocks of legacy::create_block_format(), so it must be equal on every node.
+  uint32_t min_indexed_link_count = 256;
 
   // A write request expires after this time, or at its deadline if that is earlier. Replicas keep
   // its outcome and its fences until then.

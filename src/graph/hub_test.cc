@@ -92,19 +92,19 @@ TEST_P(HubTest, PagesAcrossSubPartitionsWithAnyLimit) {
   EXPECT_EQ(scan_list(hub, 7, LinkRange::from_times(3, 11)), links);
 }
 
-TEST_P(HubTest, ContinuedPageOfSeveralBlocksLoadsNextPage) {
-  constexpr uint32_t block_link_count = small_options.max_block_link_count;
+TEST_P(HubTest, ContinuedLongPageLoadsNextPage) {
+  constexpr uint32_t short_link_count = small_options.min_indexed_link_count;
   const auto count_loads_of_page = [&](size_t first_index, uint32_t limit) {
-    const uint64_t initial_count = cache.get_statistics().load_count;
+    const uint64_t initial_count = TestStorage::load_count;
     visit_result([&](const absl::StatusOr<Page>& page) { EXPECT_EQ(page.value().size(), limit); },
                  &GraphService::read_page,
                  PageRequest{.list = hub, .range = {.newest = links[first_index]}, .limit = limit});
     simulation.run_for(100ms);
-    return cache.get_statistics().load_count - initial_count;
+    return TestStorage::load_count - initial_count;
   };
   evict_keys();
-  EXPECT_GT(count_loads_of_page(0, block_link_count + 1), 0);
-  EXPECT_EQ(count_loads_of_page(block_link_count + 1, block_link_count), 0);
+  EXPECT_GT(count_loads_of_page(0, short_link_count + 1), 0);
+  EXPECT_EQ(count_loads_of_page(short_link_count + 1, short_link_count), 0);
 }
 
 TEST_P(HubTest, AscendingScanIsReverseOfDescendingScan) {
@@ -129,7 +129,7 @@ TEST_P(HubTest, CountsDividesAndScansTimeWindows) {
     std::vector<Link> scanned;
     for (const LinkRange& range : ranges.value()) {
       const std::vector<Link> part = scan_list(hub, 7, range, ScanOrder::Ascending);
-      EXPECT_LE(part.size(), expected.size() / 5 + small_options.max_block_link_count);
+      EXPECT_LE(part.size(), expected.size() / 5 + small_options.min_indexed_link_count);
       scanned.insert(scanned.begin(), part.begin(), part.end());
     }
     EXPECT_EQ(scanned, expected);
@@ -161,7 +161,7 @@ TEST_P(HubTest, ScanRangesTileListWithSimilarSizes) {
     std::vector<Link> scanned;
     for (const LinkRange& range : ranges) {
       const std::vector<Link> part = scan_list(hub, 100, range);
-      EXPECT_LE(part.size(), link_count / range_count + small_options.max_block_link_count);
+      EXPECT_LE(part.size(), link_count / range_count + small_options.min_indexed_link_count);
       scanned.insert(scanned.end(), part.begin(), part.end());
     }
     EXPECT_EQ(scanned, links);

@@ -184,7 +184,8 @@ TEST_F(LossTest, WriteThatHasCommittedIsNotRefusedByItsForwardLink) {
 TEST_F(LossTest, RepairFollowsTheIndexOrRestoresIt) {
   const auto lose_forward_list = [this] {
     simulation.run_for(1s);
-    for (const SectionKind kind : {Index, Forward}) data.put(get_section_key(kind), {});
+    for (const SectionKind kind : {Index, Forward})
+      erase_section(Section::from_key(get_section_key(kind)));
   };
   add_settled_edge();
   report_loss(Index);
@@ -212,83 +213,6 @@ TEST_F(LossTest, PresumedLossAcceptsWritesAndIsNoEvidence) {
   end_loss(Index);
   report_loss(Index, &TestShard::was_copied);
   EXPECT_EQ(read_integrity().front(), Integrity::Intact);
-}
-
-// The index has applied the commands of store version 6, and then gets a leader of this version.
-class LegacyLossTest : public LossTest {
- protected:
-  static constexpr uint64_t loss_id = 77;
-
-  void apply_legacy_update(LossPhase phase, bool is_remote = false,
-                           std::vector<std::string> tombstone_keys = {}) {
-    TestShard& shard = find_owner(Index);
-    const LossUpdate update{{shard.route.descriptor.range, loss_id, phase, is_remote, is_remote},
-                            std::move(tombstone_keys)};
-    apply_command(std::string(view_bytes(WriteHeader{.step = WriteStep::UpdateLoss})) +
-                  encode(update));
-  }
-
-  void apply_legacy_write(WriteHeader header) {
-    header.legacy_uses_add_records = 1;
-    header.type = edge.type;
-    header.edge_count = 1;
-    header.version = ++request_count_;
-    header.expiry = find_owner(Index).shard_time + 5s;
-    apply_command(fmt::format("{}{}", view_bytes(header),
-                              view_bytes(EdgeRecord{edge.source, edge.target, time_ms})));
-  }
-
-  void upgrade_index() {
-    replace_leader(find_owner(Index));
-    simulation.run_for(10ms);
-  }
-
- private:
-  void apply_command(const std::string& command) {
-    find_owner(Index).propose_command(command, nullptr);
-    simulation.run_for(100ms);
-  }
-
-  uint64_t request_count_ = 0;
-};
-
-TEST_F(LegacyLossTest, LoggedRepairStillHonorsALoggedRemoval) {
-  add_settled_edge();
-  for (const SectionKind kind : {Index, Forward}) data.put(get_section_key(kind), {});
-  apply_legacy_update(LossPhase::LegacyUnrepaired);
-  apply_legacy_write({.is_add = 0});
-  apply_legacy_write({.is_add = 1, .is_repair = 1});
-  expect_edge_time(edge, std::nullopt);
-
-  const std::string tombstone_key(get_tombstone_key(edge).view());
-  EXPECT_NE(data.find(tombstone_key).value(), "");
-  apply_legacy_update(LossPhase::LegacyCleaning);
-  apply_legacy_update(LossPhase::Repaired, /*is_remote=*/false, {tombstone_key});
-  EXPECT_EQ(data.find(tombstone_key).value(), "");
-}
-
-TEST_F(LegacyLossTest, UnrepairedLossAcceptsWritesAndIsNoEvidenceUntilItsRepair) {
-  apply_legacy_update(LossPhase::LegacyUnrepaired);
-  upgrade_index();
-  EXPECT_TRUE(add_edge(edge, time_ms).value());
-  EXPECT_TRUE(remove_edge(edge).value());
-  EXPECT_EQ(count_rows(), 0);
-  EXPECT_THAT(read_integrity(),
-              ElementsAre(Integrity::Unknown, Integrity::Intact, Integrity::Intact));
-
-  report_loss(Index);
-  expect_refusal(add_edge(edge, time_ms));
-  EXPECT_EQ(read_integrity().front(), Integrity::Unknown);
-  end_loss(Index);
-  report_loss(Index);
-  EXPECT_EQ(read_integrity().front(), Integrity::Lost);
-}
-
-TEST_F(LegacyLossTest, RemoteLossNeedsNoRepair) {
-  apply_legacy_update(LossPhase::LegacyUnrepaired, /*is_remote=*/true);
-  upgrade_index();
-  EXPECT_EQ(read_integrity(), EdgeIntegrity{});
-  EXPECT_TRUE(add_edge(edge, time_ms).value());
 }
 
 }  // namespace

@@ -1,5 +1,5 @@
-// The commands of the edge protocol. A write request is logged as it was received, so a change of
-// these formats needs new log and peer protocol versions.
+// The write requests of the edge protocol, and their replies. A change needs a new peer protocol
+// version. The leader logs each request as a command of shard/commands.h.
 #pragma once
 
 #include <absl/container/btree_map.h>
@@ -23,19 +23,13 @@ enum class WriteStep : uint8_t {
   Query,    // At the reverse link: reports the outcome of an expired write.
   Confirm,  // Finalizes the intents of a version as committed.
   Abort,    // Finalizes the intent of a version as not committed, and undoes its change.
-  // Like Confirm, for a leader's own intents. This byte is followed by 64-bit intent IDs only.
-  ConfirmById,
-  Seal,    // Adds to the SealSet. The header has no edges, and is followed by the holder's key.
-  Unseal,  // Clears the SealSet.
   // Finalizes the intent of a restore that was Refused, and undoes its change. The repair succeeds.
   CancelRestore,
   // Finalizes the intent of an expired repair whose forward link may be unprepared. Its change
   // stays, because an earlier leader can have acknowledged it, but a waiting sender must repeat the
   // repair.
   ExpireRepair,
-  UpdateLoss,  // Changes the LossSet. The header has no edges, and is followed by a LossUpdate.
-  // Not logged: asks for the UpdateLoss that ends the loss whose ID is `version`. The reply is
-  // empty.
+  // Ends the loss whose ID is `version`. The reply is empty.
   EndRepair,
   // Compares the name that the shard has for `type` with the one whose hash is `version`. With
   // `is_add`, also records it if there is none. The reply is an encoded TypeClaimReply.
@@ -62,7 +56,7 @@ constexpr SectionKind get_step_section(WriteStep step) {
   return is_reverse ? SectionKind::Reverse : SectionKind::Forward;
 }
 
-// The reply to a write is WriteHeader::is_retry, as one byte, and an outcome for each edge.
+// The reply to a write is kv::Request::is_retry, as one byte, and an outcome for each edge.
 enum class Outcome : uint8_t {
   Pending,     // Not in replies: the write has an intent.
   Applied,     // By this request or by a duplicate of it.
@@ -82,13 +76,10 @@ struct WriteHeader {
   uint8_t is_add : 1 = 0;
   uint8_t is_repair : 1 = 0;  // For Begin, `is_add` then says whether the reverse link was seen.
   uint8_t has_properties : 1 = 0;
-  uint8_t is_retry : 1 = 0;                      // Set by the leader from kv::Request.
-  uint8_t is_restore : 1 = 0;                    // See IntentRecord.
-  uint8_t legacy_is_reverse_unrepaired : 1 = 0;  // See legacy_losses.h.
+  uint8_t is_restore : 1 = 0;  // See IntentRecord.
   // The add or removal of a repair. Such a removal applies only to an edge with its record's time.
-  // Store versions 5 and 6 set this bit in the Begin of a repair that must not restore.
   uint8_t overrides_loss : 1 = 0;
-  uint8_t legacy_uses_add_records : 1 = 0;
+  uint8_t reserved : 3 = 0;
   EdgeType type{};
   uint32_t edge_count = 0;
   // For Begin, `sender` and `version` + EdgeRecord::ordinal are the request ID of an edge.
@@ -119,7 +110,6 @@ class WriteCommand {
  public:
   explicit WriteCommand(std::string_view bytes)
       : header_(load_value<WriteHeader>(bytes.data())), body_(bytes.substr(sizeof(WriteHeader))) {
-    // A replica that skipped or guessed a command of a later release would diverge.
     HIVEGRAPH_CHECK(header_.step <= last_write_step, "unknown write step {}",
                     static_cast<int>(header_.step));
   }

@@ -68,12 +68,12 @@ void KeyValueService::write_value(const KeyValueWrite& write, WriteDeadline dead
   const MonotonicTime now = reactor_.get_time();
   const RequestOptions options{.kind = RequestKind::Write,
                                .deadline = deadline.get_time(now, endpoint_)};
-  KeyValueCommand command{.expiry = deadline.get_expiry(now, endpoint_),
+  KeyValueRequest request{.expiry = deadline.get_expiry(now, endpoint_),
                           .nonce = reactor_.generate_random(),
                           .write = write};
-  command.write.key = key;
+  request.write.key = key;
   router_.send_request(
-      key, encode(command), options,
+      key, encode(request), options,
       [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
         on_done(reply.ok() ? decode<bool>(*reply) : reply.status());
       });

@@ -1,8 +1,10 @@
 #include "kv/key_value_state_machine.h"
 
 #include <absl/container/btree_map.h>
+#include <xxhash.h>
 
 #include "base/codec.h"
+#include "kv/unapplied_keys.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -11,19 +13,20 @@ constexpr Duration idle_check_interval = 500ms;
 // This many outcomes take too little memory to justify a log entry.
 constexpr size_t max_idle_outcome_count = 64;
 
-bool is_condition_met(const KeyValueWrite& write, std::string_view stored_value) {
+KeyValueAction choose_action(const KeyValueWrite& write, std::string_view stored_value) {
+  using enum KeyValueAction;
   switch (write.operation) {
     case KeyValueOperation::Put:
-      return true;
+      return Put;
     case KeyValueOperation::PutIfAbsent:
-      return stored_value.empty();
+      return stored_value.empty() ? Put : Reject;
     case KeyValueOperation::CompareAndSwap:
       return !stored_value.empty() &&
-             stored_value.substr(value_marker_size_bytes) == write.expected_value;
+                     stored_value.substr(value_marker_size_bytes) == write.expected_value
+                 ? Put
+                 : Reject;
     case KeyValueOperation::Delete:
-      return !stored_value.empty();
-    case KeyValueOperation::RecordLoss:
-      break;
+      return stored_value.empty() ? Reject : Delete;
   }
   fail_check(__FILE__, __LINE__, "unknown key-value operation {}",
              static_cast<int>(write.operation));
@@ -33,68 +36,57 @@ class KeyValueStateMachine final : public StateMachine {
  public:
   explicit KeyValueStateMachine(Shard& shard) : shard_(shard) {}
 
-  void prefetch_commands(std::span<const std::string_view> commands) override {
-    for (const std::string_view bytes : commands) {
-      const auto command = decode_trusted<KeyValueCommand>(bytes);
-      if (command.expiry != ClusterTime()) shard_.get_data().find(command.write.key);
-    }
-  }
-
-  Progress apply_command(std::string_view bytes, const Responder* responder) override {
-    const auto command = decode_trusted<KeyValueCommand>(bytes);
-    if (command.write.operation == KeyValueOperation::RecordLoss) {
-      outcomes_.erase(find_first_loss(), outcomes_.end());
-      outcomes_[{loss_expiry, command.nonce}] = true;
-      if (proposed_loss_id_ == command.nonce) proposed_loss_id_.reset();
-      shard_.record_loss();
-      return Progress::Done;
-    }
+  void apply_command(std::string_view bytes, const Responder* responder,
+                     storage::MutationBatch& batch) override {
+    const auto [header, key, stored_value] = KeyValueCommand::parse_command(bytes);
+    if (changed_keys_) changed_keys_->release_memory();
+    if (header.action == KeyValueAction::RecordLoss) return record_loss(header.nonce);
     const ClusterTime shard_time = shard_.get_shard_time();
-    const bool is_expired = command.expiry < shard_time;
-    const std::optional<std::string_view> stored_value =
-        is_expired ? "" : shard_.get_data().find(command.write.key);
-    if (!stored_value) return Progress::Blocked;
-
     outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound({shard_time, 0}));
     was_pruned_ = true;
-    if (is_expired) {
+    if (header.action == KeyValueAction::ExpireOutcomes) return;
+    if (header.expiry < shard_time) {
       if (responder) shard_.send_error(*responder, absl::UnavailableError("the deadline passed"));
-      return Progress::Done;
+      return;
     }
-    const auto [outcome, is_new] = outcomes_.try_emplace(
-        {command.expiry, command.nonce}, is_condition_met(command.write, *stored_value));
-    if (is_new && outcome->second) store_write(command.write);
+    const auto [outcome, is_new] = outcomes_.try_emplace({header.expiry, header.nonce},
+                                                         header.action != KeyValueAction::Reject);
+    if (is_new && outcome->second) {
+      const bool is_deletion = header.action == KeyValueAction::Delete;
+      batch.add_mutation({storage::RowFamily::General, is_deletion, key, stored_value});
+    }
     if (responder) shard_.send_reply(*responder, encode(outcome->second));
     schedule_idle_check();
-    return Progress::Done;
   }
 
   absl::Cord save_state() override { return absl::Cord(encode(outcomes_)); }
   void load_state(std::string_view state) override { outcomes_ = decode_trusted<Outcomes>(state); }
 
   // Outcomes do not record their keys, so both halves keep all of them until they expire.
-  Progress split(std::string_view /*key*/, StateMachine& right) override {
+  void split(std::string_view /*key*/, StateMachine& right) override {
     static_cast<KeyValueStateMachine&>(right).outcomes_ = outcomes_;
-    return Progress::Done;
   }
 
-  Progress merge(StateMachine& right) override {
+  void merge(StateMachine& right) override {
     outcomes_.merge(static_cast<KeyValueStateMachine&>(right).outcomes_);
-    return Progress::Done;
   }
 
   void start_serving() override {
+    changed_keys_.emplace(shard_);
     idle_timer_ = shard_.get_reactor().create_timer([this] { expire_idle_outcomes(); });
     schedule_idle_check();
     proposed_loss_id_.reset();
     if (!shard_.has_unrecorded_loss()) return;
-    const KeyValueCommand command{
-        .nonce = proposed_loss_id_.emplace(shard_.get_reactor().generate_random()),
-        .write = {KeyValueOperation::RecordLoss, shard_.get_descriptor().range.start}};
-    shard_.propose_command(encode(command), nullptr);
+    const uint64_t id = proposed_loss_id_.emplace(shard_.get_reactor().generate_random());
+    shard_.propose_command(
+        KeyValueCommand::format_command({.action = KeyValueAction::RecordLoss, .nonce = id}),
+        nullptr);
   }
 
-  void stop_serving() override { idle_timer_.reset(); }
+  void stop_serving() override {
+    idle_timer_.reset();
+    changed_keys_.reset();
+  }
 
   Progress execute_read(const Request& request) override {
     const auto read =
@@ -104,7 +96,7 @@ class KeyValueStateMachine final : public StateMachine {
       start_scan(request, read);
       return Progress::Done;
     }
-    const std::optional<std::string_view> value = shard_.get_data().find(request.key);
+    const std::optional<std::string_view> value = shard_.get_rows().find_row(request.key);
     if (!value) return Progress::Blocked;
     if (!value->empty() && value->size() - value_marker_size_bytes > read.credit_bytes) {
       shard_.send_error(request.responder, create_credit_error());
@@ -115,24 +107,66 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   void receive_write(const Request& request) override {
-    shard_.propose_command(request.payload, &request.responder);
+    if (const auto wait_stage = propose_write(request.payload, request.responder)) {
+      defer_write(std::string(request.payload), request.responder, *wait_stage);
+    }
   }
 
   bool has_independent_keys() const override { return true; }
 
   ClusterTime get_expiry(std::string_view bytes) const override {
-    const auto command = decode_trusted<KeyValueCommand>(bytes);
-    return command.write.operation == KeyValueOperation::RecordLoss ? loss_expiry : command.expiry;
+    const auto header = load_value<KeyValueHeader>(bytes.data());
+    return header.action <= KeyValueAction::Reject ? header.expiry : ClusterTime::max();
   }
 
  private:
   using Outcomes = absl::btree_map<std::pair<ClusterTime, uint64_t>, bool>;
 
-  // A loss is kept as an outcome that never expires, which earlier releases also save, split and
-  // merge.
+  struct ChangedKey {
+    bool has_waiter = false;  // A conditional write waits for the change.
+  };
+
+  // A loss is kept as an outcome that never expires.
   static constexpr ClusterTime loss_expiry = ClusterTime::max();
 
   Outcomes::iterator find_first_loss() { return outcomes_.lower_bound({loss_expiry, 0}); }
+
+  void record_loss(uint64_t id) {
+    outcomes_.erase(find_first_loss(), outcomes_.end());
+    outcomes_[{loss_expiry, id}] = true;
+    if (proposed_loss_id_ == id) proposed_loss_id_.reset();
+    shard_.record_loss();
+  }
+
+  // Returns what the write must wait for, if anything. A condition is evaluated only once the
+  // earlier changes of its key have applied: any of them can still turn out to be a duplicate, or
+  // to have expired.
+  std::optional<trace::Stage> propose_write(std::string_view payload, const Responder& responder) {
+    const auto request = decode_trusted<KeyValueRequest>(payload);
+    const uint64_t key_hash = XXH3_64bits(request.write.key.data(), request.write.key.size());
+    if (ChangedKey* changed = changed_keys_->find_value(key_hash)) {
+      // Later puts queue behind a waiter, which they would otherwise starve.
+      changed->has_waiter |= request.write.operation != KeyValueOperation::Put;
+      if (changed->has_waiter) return trace::Stage::Conflict;
+    }
+    const std::optional<std::string> command = observe_write(request, shard_.get_rows());
+    if (!command) return trace::Stage::Load;
+    const ProposalNumber proposal = shard_.propose_command(*command, &responder);
+    if (load_value<KeyValueAction>(command->data()) != KeyValueAction::Reject) {
+      changed_keys_->add_proposal(key_hash, proposal);
+    }
+    return std::nullopt;
+  }
+
+  void defer_write(std::string payload, const Responder& responder, trace::Stage wait_stage) {
+    const size_t size_bytes = payload.size();
+    shard_.defer_write(
+        size_bytes, [this, payload = std::move(payload), sender = responder, wait_stage]() mutable {
+          sender.trace.end_stage(wait_stage, shard_.get_reactor().get_time());
+          if (const auto stage = propose_write(payload, sender))
+            defer_write(std::move(payload), sender, *stage);
+        });
+  }
 
   void schedule_idle_check() {
     if (idle_timer_ && outcomes_.size() > max_idle_outcome_count && !idle_timer_->is_scheduled()) {
@@ -140,13 +174,11 @@ class KeyValueStateMachine final : public StateMachine {
     }
   }
 
-  // Only a command removes outcomes, so an idle shard needs one. In every release, a command whose
-  // expiry is zero has no other effect.
+  // Only a command removes outcomes, so an idle shard needs one.
   void expire_idle_outcomes() {
     if (!std::exchange(was_pruned_, false) && outcomes_.size() > max_idle_outcome_count) {
-      const KeyValueCommand command{
-          .write = {KeyValueOperation::Delete, shard_.get_descriptor().range.start}};
-      shard_.propose_command(encode(command), nullptr);
+      shard_.propose_command(
+          KeyValueCommand::format_command({.action = KeyValueAction::ExpireOutcomes}), nullptr);
     }
     schedule_idle_check();
   }
@@ -159,14 +191,6 @@ class KeyValueStateMachine final : public StateMachine {
     }
     shard_.send_reply(request.responder, encode(page));
     return Progress::Done;
-  }
-
-  void store_write(const KeyValueWrite& write) {
-    std::string value;
-    if (write.operation != KeyValueOperation::Delete) {
-      value.append(value_marker_size_bytes, '\0').append(write.value);
-    }
-    shard_.get_data().put(write.key, value);
   }
 
   void start_scan(const Request& request, const KeyValueRead& read) {
@@ -190,10 +214,23 @@ class KeyValueStateMachine final : public StateMachine {
   Outcomes outcomes_;
   std::optional<uint64_t> proposed_loss_id_;  // Until its command has applied.
   std::unique_ptr<Timer> idle_timer_;         // Only while serving.
-  bool was_pruned_ = false;                   // Since the last idle check.
+  // Likewise. By the hash of the key, because a collision only delays a write.
+  std::optional<UnappliedKeys<uint64_t, ChangedKey>> changed_keys_;
+  bool was_pruned_ = false;  // Since the last idle check.
 };
 
 }  // namespace
+
+std::optional<std::string> observe_write(const KeyValueRequest& request, storage::RowReader& rows) {
+  const KeyValueWrite& write = request.write;
+  const std::optional<std::string_view> stored_value =
+      write.operation == KeyValueOperation::Put ? "" : rows.find_row(write.key);
+  if (!stored_value) return std::nullopt;
+  const KeyValueHeader header{.action = choose_action(write, *stored_value),
+                              .expiry = request.expiry,
+                              .nonce = request.nonce};
+  return KeyValueCommand::format_command(header, write.key, write.value);
+}
 
 std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard) {
   return std::make_unique<KeyValueStateMachine>(shard);

@@ -7,6 +7,7 @@
 #include <memory>
 #include <string_view>
 
+#include "kv/key_value_commands.h"
 #include "kv/reply_credit.h"
 #include "kv/state_machine.h"
 
@@ -17,9 +18,6 @@ enum class KeyValueOperation : uint8_t {
   PutIfAbsent,
   CompareAndSwap,  // Condition: the key holds `expected_value`.
   Delete,          // Condition: the key exists.
-  // Proposed by the leader after a recovery or restore. The nonce is the ID of the loss. The expiry
-  // is zero, so a release without this operation ignores the command.
-  RecordLoss,
 };
 
 struct KeyValueWrite {
@@ -29,7 +27,8 @@ struct KeyValueWrite {
   std::string_view expected_value;
 };
 
-struct KeyValueCommand {
+// The payload of a write.
+struct KeyValueRequest {
   // Together these identify the request, whose outcome is kept until its expiry.
   ClusterTime expiry;
   uint64_t nonce = 0;
@@ -52,8 +51,8 @@ struct KeyValueLossPage {
   std::string next_key;  // The end of the shard.
 };
 
-// Stored values and replies start with this many bytes, because an empty one means an absent key.
-inline constexpr size_t value_marker_size_bytes = 1;
+// Returns the command for `request`, or nullopt if its condition needs a row that is not cached.
+std::optional<std::string> observe_write(const KeyValueRequest& request, storage::RowReader& rows);
 
 std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard);
 

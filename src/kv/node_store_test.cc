@@ -16,7 +16,7 @@ TEST_F(NodeStoreTest, RefusesInteractiveWritesOnlyForInteractiveBacklogAndNearTh
       const ClusterTime expiry = client.transport->get_endpoint(0).get_cluster_time() + 5s;
       for (int count = 0; count < 12; ++count) {
         client.get_store().get_router().send_request(
-            "ka", encode(KeyValueCommand{expiry, ++nonce, {.key = "ka", .value = value}}),
+            "ka", encode(KeyValueRequest{expiry, ++nonce, {.key = "ka", .value = value}}),
             {RequestKind::Write, priority, deadline}, [](const auto&) {});
       }
       client.service->write_value({.key = "b", .value = "1"},

@@ -9,18 +9,15 @@
 
 namespace hivegraph::kv {
 
-// What applying one entry read from the shard's keys and wrote to them. With it, another replica
-// applies the entry without loading a key. See journal/follower-effects.md.
-struct EntryEffects {
-  ByteBuffer observations;
-  storage::ChangeListWriter changes;
-};
+// The changes of the stored values that applying one entry made. With them, another replica applies
+// the entry without loading a key. See journal/follower-effects.md.
+using EntryEffects = storage::ChangeListWriter;
 
 // Keys and values that belong to no cache.
 using DetachedRows = std::map<std::string, std::string, std::less<>>;
 
 // A replica's keys, through its reactor's cache; storage::Cache documents the calls. An empty value
-// stands for an absent key. Only apply_command, split and merge may write.
+// stands for an absent key. State machines reach them only through a RowAdapter.
 class ShardData {
  public:
   // `on_miss` receives each key for which find() returns nullopt.
@@ -60,33 +57,8 @@ class ShardData {
     cache_->put(key, value);
   }
 
-  // In apply_command, a state machine that supports effects uses keys only within these two calls.
-  // They do not run their argument while the entry's effects are replayed.
-
-  // `read` returns a fixed-width value, or nullopt if a key is not cached.
-  template <typename Read, typename Result = std::invoke_result_t<Read>>
-  Result read_keys(Read read) {
-    if (replayed_observations_) [[unlikely]]
-      return replayed_observations_->read_value<typename Result::value_type>();
-    const Result result = read();
-    if (recorded_effects_ && result) recorded_effects_->observations.append_value(*result);
-    return result;
-  }
-  // `write` returns false, having changed nothing, if a key is not cached.
-  bool write_keys(auto write) { return is_replaying_effects() || write(); }
-  // Runs `step`. If its result is false it will be repeated, so its observations are discarded.
-  auto attempt_step(auto step) {
-    const size_t previous_size_bytes =
-        recorded_effects_ ? recorded_effects_->observations.size() : 0;
-    auto result = step();
-    if (recorded_effects_ && !result) recorded_effects_->observations.resize(previous_size_bytes);
-    return result;
-  }
-  bool is_replaying_effects() const { return replayed_observations_ != nullptr; }
-
-  // The remaining calls are for the replica. A null argument ends the recording or the replay.
+  // A null argument ends the recording.
   void record_effects(EntryEffects* effects) { recorded_effects_ = effects; }
-  void replay_observations(ByteReader* observations) { replayed_observations_ = observations; }
   void apply_changes(std::string_view change_list) {
     cache_->apply_changes(change_list, generation_);
   }
@@ -102,13 +74,12 @@ class ShardData {
   }
   void record_change(std::string_view key, const storage::Splice& change) {
     if (recorded_effects_) [[unlikely]]
-      recorded_effects_->changes.add_change(key, change);
+      recorded_effects_->add_change(key, change);
   }
 
   storage::Cache* cache_ = nullptr;
   storage::CacheGeneration generation_ = 0;
   EntryEffects* recorded_effects_ = nullptr;
-  ByteReader* replayed_observations_ = nullptr;
   Callback<std::string_view> on_miss_;
   DetachedRows* detached_rows_ = nullptr;
 };

@@ -15,7 +15,8 @@
 #include "base/prefetch.h"
 #include "kv/descriptor.h"
 #include "kv/request.h"
-#include "kv/shard_data.h"
+#include "runtime/reactor.h"
+#include "storage/rows.h"
 
 namespace hivegraph::kv {
 
@@ -23,7 +24,9 @@ struct ScanOptions {
   KeyRange range;  // Clipped to the shard.
   size_t max_row_count = 1000;
   size_t max_size_bytes = mebibyte;
-  // If set, rows have no values and only the accepted keys are returned. Runs on any thread.
+  // If set, rows have no values and only the accepted keys are returned. It receives the prefix of
+  // packed rows in the shard that holds that prefix as a key, and must accept no key of a packed
+  // row. Without it, the range must have only general rows. Runs on any thread.
   bool (*key_filter)(std::string_view key) = nullptr;
   // Those of the request. It gets ResourceExhausted if the reactor cannot start the scan in time.
   Responder responder;
@@ -35,6 +38,9 @@ struct ScanResult {
   std::string next_key;  // The scan covered [range.start, next_key).
 };
 
+// Counts the commands that a replica has proposed since it started serving, from one.
+enum class ProposalNumber : uint64_t {};
+
 // What a replica offers to its state machine, which it outlives.
 class Shard {
  public:
@@ -42,7 +48,8 @@ class Shard {
 
   virtual Reactor& get_reactor() = 0;
   virtual const ShardDescriptor& get_descriptor() const = 0;
-  virtual ShardData& get_data() = 0;
+  // For a leader. It must not be called during apply_command, split or merge.
+  virtual storage::RowReader& get_rows() = 0;
   // The greatest stamp of the entries applied, the current one included. Deterministic.
   virtual ClusterTime get_shard_time() const = 0;
   // During apply_command, the index of the command's entry.
@@ -60,7 +67,14 @@ class Shard {
 
   // Adds a command to the next entry, which is stamped with the cluster time.
   // Commands apply in this order unless serving stops. apply_command receives `responder`.
-  virtual void propose_command(std::string_view command, const Responder* responder) = 0;
+  virtual ProposalNumber propose_command(std::string_view command, const Responder* responder) = 0;
+  // If true, get_rows() shows the command's mutations. It can stay false for a short time after
+  // apply_command.
+  virtual bool has_applied(ProposalNumber proposal) const = 0;
+  // Calls `retry` once the load of the preceding missed read has ended or, without such a read,
+  // after the next entry has applied; possibly earlier, and never during apply_command. Until then
+  // `size_bytes` counts toward the shard's queue of writes. It is dropped if serving stops.
+  virtual void defer_write(size_t size_bytes, Callback<> retry) = 0;
 
   // Queues a reply and returns its payload, which the caller fills before it sends anything else.
   virtual char* allocate_reply(const Responder& responder, size_t size_bytes) = 0;
@@ -81,39 +95,32 @@ class Shard {
   virtual void request_split(std::string_view key) = 0;
 };
 
-// Blocked means that the call changed nothing and must be repeated later. Other than for a read,
-// the only valid reason is that ShardData::find returned nullopt. A blocked apply_command may have
-// applied a prefix of its command if save_state() records how much.
+// Blocked means that the call must be repeated later.
 enum class [[nodiscard]] Progress : uint8_t { Done, Blocked };
 
-// The logic of one replica. Its replicated state is the shard's keys plus whatever save_state()
+// The logic of one replica. Its replicated state is the shard's rows plus whatever save_state()
 // returns, and must be a deterministic function of the applied commands. Runs on one reactor.
+//
+// Apply never reads a row and never blocks. A leader reads what a write depends on before it
+// proposes the write, and logs that observation in the command. See docs/architecture.md.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;
 
-  // Starts the loads that `commands` will need. Can be called when their entry is appended.
-  virtual void prefetch_commands(std::span<const std::string_view> commands) = 0;
-  // Hints that overlap the CPU cache misses of several shards' small entries, which are about to be
-  // applied. The first appends the keys that `commands` will use to `keys`, each with its length.
-  // The second can read the memory that the first has requested. Neither starts a load.
-  virtual void begin_memory_prefetch(std::span<const std::string_view> /*commands*/,
-                                     ByteBuffer& /*keys*/) {}
-  virtual void finish_memory_prefetch(std::span<const std::string_view> /*commands*/) {}
-  // apply_command follows for each of `commands` in order, until one blocks. The span is valid
-  // until then.
-  virtual void begin_commands(std::span<const std::string_view> commands) {
-    prefetch_commands(commands);
-  }
+  // A hint that `commands` will be applied soon. It starts their accesses to the state in memory.
+  // Unless `row_keys` is null, it appends the keys of the first packed rows that they can change,
+  // each with its length.
+  virtual void prefetch_commands(std::span<const std::string_view> /*commands*/,
+                                 ByteBuffer* /*row_keys*/) {}
 
-  // `responder` is the proposer's if this replica has served ever since the proposal, or else null.
-  virtual Progress apply_command(std::string_view command, const Responder* responder) = 0;
+  // Appends the command's changes of rows to `batch`. `responder` is the proposer's if this replica
+  // has served ever since the proposal, or else null.
+  virtual void apply_command(std::string_view command, const Responder* responder,
+                             storage::MutationBatch& batch) = 0;
 
-  // How many steps of the blocked command have been applied.
+  // How many steps of a command of store versions 1 to 6 have been applied. See stored_format.h.
   virtual uint32_t get_applied_step_count() const { return 0; }
-  // For a recovery: from now on, a command blocks once that count is `step_count`.
-  virtual void set_step_limit(uint32_t /*step_count*/) {}
-  // For a recovery whose log ends in the blocked command: its applied steps stay, and the next
+  // For a recovery whose log ends in such a command: its applied steps stay, and the next
   // command starts at its first step.
   virtual void abandon_command() {}
   // Whether the effect of a command on one key never depends on another key. A recovery can then
@@ -122,23 +129,26 @@ class StateMachine {
   // Whether the shard can have lost writes that an operator must reconcile with other shards.
   virtual bool needs_repair() const { return false; }
 
-  // Whether apply_command follows the rules of ShardData::read_keys().
-  virtual bool supports_effects() const { return false; }
-
   // The replicated state that is held in memory, for checkpoints and snapshots. save_state() runs
   // on the reactor, so large states should share immutable chunks with the result.
   virtual absl::Cord save_state() = 0;
   // Called at most once, on a new state machine.
   virtual void load_state(std::string_view state) = 0;
 
-  // Moves the state of the keys from `key` on to `right`, a new state machine of the same type.
-  // Keys of both halves are accessible through this shard, whose range shrinks afterwards.
-  virtual Progress split(std::string_view key, StateMachine& right) = 0;
-  // Absorbs the following shard. Keys of both are accessible through this shard, whose range grows
-  // afterwards.
-  virtual Progress merge(StateMachine& right) = 0;
+  // Returns the command that must directly precede a split at `key`, after all commands proposed so
+  // far. It is empty if there is none, and nullopt until a load has ended or an entry has applied.
+  // A split that no serving leader proposed calls it on each replica instead.
+  virtual std::optional<std::string> prepare_split(std::string_view /*key*/,
+                                                   storage::RowReader& /*rows*/) {
+    return "";
+  }
+  // Moves the state of the keys from `key` on to `right`, a new state machine of the same type. The
+  // range of this shard shrinks afterwards.
+  virtual void split(std::string_view key, StateMachine& right) = 0;
+  // Absorbs the following shard. The range of this shard grows afterwards.
+  virtual void merge(StateMachine& right) = 0;
 
-  // A replica serves while it leads and has applied all entries of earlier leaders. Serving also
+  // A replica serves while it leads and has applied all earlier proposals, of any leader. It also
   // stops before a split, a merge or a leader transfer is proposed, so the range is constant while
   // serving and each command applies to the range that it was proposed for. When serving stops, the
   // routers resend every unanswered request: drop all responders and other leader-only state.
@@ -147,6 +157,9 @@ class StateMachine {
 
   // Replies now or later. The state includes every write committed before the read was sent.
   virtual Progress execute_read(const Request& request) = 0;
+  // A hint that receive_write() follows soon. It can append the prefix of the packed rows that the
+  // write will read first, with its length.
+  virtual void prefetch_write(const Request& /*request*/, ByteBuffer& /*prefixes*/) {}
   // Replies now or later. Leadership is unconfirmed, so the state may be stale.
   virtual void receive_write(const Request& request) = 0;
   // Returns the time after which `command` must not take effect. From then on, reads wait for it.

@@ -5,12 +5,16 @@
 
 #include "kv/routing/split_multiple.h"
 #include "kv/state_machine.h"
+#include "kv/stored_format.h"
 
 namespace hivegraph::kv {
 
 // Memory sizes and rates are those of the whole node; its reactors get equal shares.
 struct StoreOptions {
   std::map<char, StateMachineFactory> key_spaces;  // By the first byte of their keys.
+  // Likewise, for those that have packed rows, and those whose commands changed in store version 7.
+  std::map<char, std::shared_ptr<const PackedRowFormat>> packed_row_formats;
+  std::map<char, LegacyCommandApplier> legacy_command_appliers;
 
   // Optional hints for a cache that the data exceeds. Given a key that is not worth warming, the
   // second returns a greater one up to which none is. It runs on any thread.

@@ -1,5 +1,5 @@
 add_layer(server
-  DEPENDS hivegraph_graph hivegraph_cluster hivegraph_storage hivegraph_runtime external_openssl
+  DEPENDS hivegraph_legacy hivegraph_cluster hivegraph_storage hivegraph_runtime external_openssl
   TEST_DEPENDS hivegraph_simulated_runtime)
 
 # Embeds the dashboard as a raw string literal.

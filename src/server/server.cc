@@ -6,8 +6,8 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
-#include "graph/layout/cache_hints.h"
 #include "kv/replica/records.h"
+#include "legacy/store_formats.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
@@ -154,8 +154,7 @@ class Server {
     // Only a process with more memory leaves a longer log.
     node.store.max_recovered_log_bytes = budget_.cache_bytes + budget_.raft_log_bytes;
     node.store.run_temporary_runtime = run_temporary_runtime;
-    node.store.get_key_group = graph::get_key_group;
-    node.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
+    legacy::add_store_formats(graph_.get_options(), node.store);
     node.store.cache_size_bytes = budget_.cache_bytes;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
     // Exceeding it resets the connection, so it must hold the largest message.

@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -64,6 +65,10 @@ class RowReader {
   // Returns up to `max_count` ascending positions inside `range` that divide its rows about evenly.
   virtual std::optional<std::vector<RowSample>> sample_rows(const PackedRange& range,
                                                             size_t max_count) = 0;
+
+  // A hint that overlaps the CPU cache misses of the following reads. Each of `keys` is the key of
+  // a general row or the prefix of packed rows. It starts no load.
+  virtual void prefetch_rows(std::span<const std::string_view> /*keys*/) {}
 };
 
 struct Mutation {

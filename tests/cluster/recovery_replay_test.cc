@@ -1,5 +1,6 @@
 // Recoveries that combine the logs and the rows of several stores.
 #include "cluster/recovery_fixture.h"
+#include "kv/testing/appending_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -69,6 +70,9 @@ TEST_F(RecoveryReplayTest, DamagedReplicasSupplyTheWritesAfterSplitsAndMerges) {
     crash_node(index);
     const std::string key = "k" + keys_[index];
     get_disk(index).corrupt_rows("/data", {key.substr(0, 2), key + "z"}, /*is_known=*/true);
+    // KV commands read nothing, so this makes the damage stop the replay at the first split.
+    nodes_[index].options.store.packed_row_formats[kv::user_key_prefix] =
+        std::make_shared<kv::AppendingFormat>(/*is_blocked=*/false, key.substr(0, 2));
   }
   restart_and_recover({0, 1, 2});
   EXPECT_TRUE(wait_until_healthy(30s));

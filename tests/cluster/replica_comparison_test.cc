@@ -1,27 +1,8 @@
 #include "cluster/cluster_fixture.h"
+#include "kv/testing/appending_state_machine.h"
 
 namespace hivegraph::cluster {
 namespace {
-
-// Its replica acknowledges entries, but applies none from the first command on.
-class BlockedStateMachine final : public kv::StateMachine {
- public:
-  void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
-  kv::Progress apply_command(std::string_view /*command*/,
-                             const kv::Responder* /*responder*/) override {
-    return kv::Progress::Blocked;
-  }
-  absl::Cord save_state() override { return {}; }
-  void load_state(std::string_view /*state*/) override {}
-  kv::Progress split(std::string_view /*key*/, StateMachine& /*right*/) override {
-    return kv::Progress::Blocked;
-  }
-  kv::Progress merge(StateMachine& /*right*/) override { return kv::Progress::Blocked; }
-  kv::Progress execute_read(const kv::Request& /*request*/) override {
-    return kv::Progress::Blocked;
-  }
-  void receive_write(const kv::Request& /*request*/) override {}
-};
 
 class ReplicaComparisonTest : public ClusterFixture {
  protected:
@@ -42,9 +23,8 @@ class ReplicaComparisonTest : public ClusterFixture {
   void restart_with_blocked_state_machine(size_t index) {
     crash_node(index);
     simulation_.run_for(5s);
-    nodes_[index].options.store.key_spaces[kv::user_key_prefix] = [](kv::Shard& /*shard*/) {
-      return std::make_unique<BlockedStateMachine>();
-    };
+    // Its replica acknowledges entries, but applies none from the first command on.
+    kv::use_appending_state_machine(nodes_[index].options.store, /*is_blocked=*/true);
     start_node(index);
   }
 };

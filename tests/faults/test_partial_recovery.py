@@ -148,7 +148,7 @@ def test_list_survives_if_each_replay_stops_at_another_block(
     for node in cluster.nodes:
         node.kill()
     for node, target in zip(cluster.nodes, removed_targets, strict=True):
-        for path in node.data_directory.glob("store/engine/*.sst"):
+        for path in list_data_tables(node.data_directory / "store/engine"):
             path.write_bytes(path.read_bytes().replace(target.to_bytes(8, "little"), b"?" * 8))
     cluster.start()
     wait_until(

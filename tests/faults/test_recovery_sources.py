@@ -14,7 +14,7 @@ from test_partial_recovery import (
 )
 
 
-def test_replay_stops_at_the_first_write_of_a_lost_list(
+def test_overlapping_writes_keep_their_order_beside_a_lost_list(
     create_cluster: ClusterFactory,
 ) -> None:
     cluster = start_cluster(create_cluster, 1, "--checkpoint-interval-ms=200")
@@ -63,7 +63,7 @@ def test_replay_stops_at_the_first_write_of_a_lost_list(
     assert recover_shards(cluster) == 1
     client = node.connect()
     assert client.execute_command("EDGE.GET", "follow", *earlier_edge) == [5, b"earlier"]
-    assert execute_pipeline(client, reads) == [None] * len(edges)
+    assert execute_pipeline(client, reads) == expected_edges
     with pytest.raises(redis.ResponseError, match="verify --repair"):
         client.execute_command("EDGE.REMOVE", "follow", *earlier_edge)
 
@@ -80,10 +80,6 @@ def test_replay_stops_at_the_first_write_of_a_lost_list(
         assert times == (expected[:1] if expected else [])
         if expected:
             assert (target, expected[1]) in logged_properties
-            assert client.execute_command("EDGE.REPAIR", "follow", source, target, expected[0])
-    assert [entry and entry[0] for entry in execute_pipeline(client, reads)] == [
-        entry and entry[0] for entry in expected_edges
-    ]
 
 
 def test_recovery_skips_a_wiped_first_address(create_cluster: ClusterFactory) -> None:

@@ -20,7 +20,7 @@ kv::StoreOptions draw_store_options(Scheduler& scheduler) {
 
 graph::GraphOptions draw_graph_options(Scheduler& scheduler) {
   graph::GraphOptions options;
-  options.max_block_link_count = draw_choice(scheduler, {4U, 8U, 16U});
+  options.min_indexed_link_count = draw_choice(scheduler, {4U, 8U, 16U});
   options.split_link_count = draw_choice(scheduler, {32U, 64U, 1024U});
   options.max_split_multiple = 1;
   options.merge_link_count = options.split_link_count / 4;

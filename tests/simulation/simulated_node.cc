@@ -1,8 +1,8 @@
 #include "simulation/simulated_node.h"
 
 #include "base/logging.h"
-#include "graph/layout/cache_hints.h"
 #include "kv/replica/records.h"
+#include "legacy/store_formats.h"
 #include "server/commands/commands.h"
 #include "simulated_runtime/simulation.h"
 #include "storage/page_engine.h"
@@ -49,8 +49,7 @@ cluster::NodeOptions SimulatedNode::make_options() {
   options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
   if (machine_.scheduler.draw_boolean(0.3)) options.store.max_recovered_log_bytes = 2 * kibibyte;
   options.store.run_temporary_runtime = run_temporary_runtime;
-  options.store.get_key_group = graph::get_key_group;
-  options.store.skip_rarely_read_keys = graph::skip_rarely_read_keys;
+  legacy::add_store_formats(scenario_.graph_options, options.store);
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                          graph::get_spread_group};
   options.initial_names = {"follow", "like"};

@@ -42,7 +42,7 @@ absl::StatusOr<Metadata> replay_replica(const kv::StoredReplica& replica,
     if (!is_committed && metadata.get_version() != 0) break;
     const kv::EntryPayload payload = kv::parse_entry_payload(*entry.payload);
     shard_time = std::max(shard_time, payload.stamp);
-    if (payload.kind != kv::PayloadKind::Commands) continue;
+    if (payload.kind == kv::PayloadKind::Control) continue;
     kv::parse_commands(payload.body, commands);
     for (const std::string_view command : commands) {
       ASSIGN_OR_RETURN(const auto update, decode<MetadataUpdate>(command));

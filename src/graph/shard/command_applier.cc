@@ -1,32 +1,16 @@
 #include "graph/shard/command_applier.h"
 
 #include "base/codec.h"
+#include "graph/shard/coordinator.h"
+#include "graph/shard/forward_list.h"
 #include "graph/shard/legacy_losses.h"
 
 namespace hivegraph::graph {
 namespace {
 
-uint64_t get_version_after(ClusterTime time) {
-  return static_cast<uint64_t>(time.time_since_epoch().count()) + 1;
-}
-
-struct IndexEntry {
-  uint64_t time_ms : 62;
-  uint64_t exists : 1;
-  uint64_t may_have_properties : 1;
-};
-
-std::optional<IndexEntry> read_index_entry(ForwardList& list, VertexId target) {
-  std::optional<uint64_t> time_ms;
-  if (!list.load_headers() || !list.find_time(target, time_ms)) return std::nullopt;
-  return IndexEntry{time_ms.value_or(0), static_cast<uint64_t>(time_ms.has_value()),
-                    static_cast<uint64_t>(list.may_have_properties())};
-}
-
-std::optional<bool> contains_link(BlockList& list, Link link) {
-  const auto position = list.load_header() ? list.find_link(link) : std::nullopt;
-  return position ? std::optional(position->is_found) : std::nullopt;
-}
+// The number of edges or intents whose memory accesses overlap.
+constexpr size_t prefetch_distance = 16;
+constexpr size_t max_prefetched_row_count = 256;
 
 Outcome get_fence_reply(Outcome recorded) {
   return recorded == Outcome::Aborted ? Outcome::Refused : Outcome::Applied;
@@ -34,204 +18,157 @@ Outcome get_fence_reply(Outcome recorded) {
 
 }  // namespace
 
-CommandApplier::CommandApplier(ShardState& state, CommandLoader& loader, SplitPolicy& split_policy,
-                               Coordinator* coordinator)
+CommandApplier::CommandApplier(ShardState& state, ClusterTime expiry_watermark,
+                               storage::MutationBatch& batch, Coordinator* coordinator)
     : state_(state),
-      progress_(state.command_progress),
-      loader_(loader),
-      split_policy_(split_policy),
-      coordinator_(coordinator),
-      storage_(state.get_storage()) {}
+      range_(state.shard.get_descriptor().range),
+      expiry_watermark_(expiry_watermark),
+      batch_(batch),
+      coordinator_(coordinator) {}
 
-kv::Progress CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
+void CommandApplier::apply_command(std::string_view bytes, const kv::Responder* responder) {
+  const auto apply_edges = [this](const auto& command, auto apply_edge) {
+    for (size_t index = 0; index < command.get_edge_count(); ++index) {
+      outcomes_.push_back((this->*apply_edge)(command.get_header(), command.get_edge(index)));
+    }
+  };
+  const auto apply_fenced_edges = [&](const auto& command, auto apply_edge) {
+    const auto& header = command.get_header();
+    state_.outcomes.begin_command(OutcomeBatch::Id::for_fences(header.expiry, header.version),
+                                  header.edge_count);
+    apply_edges(command, apply_edge);
+  };
   if (coordinator_ != nullptr) state_.undecided_links.clear();
-  if (progress_.edge_index == 0) progress_.expiry_watermark = state_.get_expiry_watermark();
-  if (const auto step = load_value<WriteStep>(bytes.data()); step == WriteStep::ConfirmById) {
-    confirm_intents(bytes.substr(1));
-  } else if (step == WriteStep::Seal) {
-    state_.seals.holder_keys.emplace(bytes.substr(sizeof(WriteHeader)));
-  } else if (step == WriteStep::Unseal) {
-    state_.seals.holder_keys.clear();
-  } else if (step == WriteStep::ClaimType) {
-    claim_type(WriteCommand(bytes).get_header(), responder);
-  } else if (step == WriteStep::UpdateLoss) {
-    update_loss(decode_trusted<LossUpdate>(bytes.substr(sizeof(WriteHeader))));
-    if (responder != nullptr) state_.shard.send_reply(*responder, "");
-  } else {
-    const WriteCommand command(bytes);
-    if (!apply_records(command)) return kv::Progress::Blocked;
-    if (coordinator_ != nullptr) {
-      coordinator_->handle_applied(bytes, responder, state_.command_outcomes,
-                                   state_.command_intents);
+  const CommandKind kind = get_command_kind(bytes);
+  switch (kind) {
+    case CommandKind::Begin:
+      apply_begin(BeginCommand(bytes));
+      break;
+    case CommandKind::Prepare:
+      apply_fenced_edges(PrepareCommand(bytes), &CommandApplier::prepare_link);
+      break;
+    case CommandKind::Commit:
+      apply_fenced_edges(CommitCommand(bytes), &CommandApplier::commit_link);
+      break;
+    case CommandKind::Finalize:
+      apply_edges(FinalizeCommand(bytes), &CommandApplier::finalize_version);
+      break;
+    case CommandKind::ConfirmIntents:
+      confirm_intents(bytes.substr(sizeof(kind)));
+      break;
+    case CommandKind::BuildIndex:
+      build_index(bytes);
+      break;
+    case CommandKind::Seal:
+      state_.seals.holder_keys.emplace(bytes.substr(sizeof(kind)));
+      break;
+    case CommandKind::Unseal:
+      state_.seals.holder_keys.clear();
+      break;
+    case CommandKind::ClaimType:
+      claim_type(load_value<ClaimTypeHeader>(bytes.data()), responder);
+      break;
+    case CommandKind::UpdateLoss:
+      update_loss(decode_trusted<LossUpdate>(bytes.substr(sizeof(kind))));
+      if (responder != nullptr) state_.shard.send_reply(*responder, "");
+      break;
+  }
+  if (coordinator_ != nullptr && kind <= CommandKind::Finalize) {
+    coordinator_->handle_applied(bytes, responder, outcomes_, new_intents_);
+  }
+  state_.outcomes.remove_expired(expiry_watermark_);
+}
+
+void CommandApplier::apply_begin(const BeginCommand& command) {
+  const BeginHeader& header = command.get_header();
+  const std::optional<std::string_view> properties = kv::parse_fields(command.get_fields());
+  state_.outcomes.begin_command({header.expiry, header.first_sequence, header.sender},
+                                header.edge_count);
+  for (size_t index = 0; index < header.edge_count; ++index) {
+    if (const size_t later_index = index + prefetch_distance; later_index < header.edge_count) {
+      state_.intents.prefetch_buckets(command.get_edge(later_index).record.get_edge(header.type));
     }
-    progress_.edge_index = 0;
-    state_.command_outcomes.clear();
-    state_.command_intents.clear();
-  }
-  loader_.finish_command();
-  state_.outcomes.remove_expired(progress_.expiry_watermark);
-  return kv::Progress::Done;
-}
-
-void CommandApplier::confirm_intents(std::string_view id_bytes) {
-  constexpr size_t batch_size_bytes = CommandLoader::batch_size * sizeof(IntentId);
-  for (size_t offset = 0; offset < id_bytes.size(); offset += batch_size_bytes) {
-    const std::string_view batch = id_bytes.substr(offset, batch_size_bytes);
-    for (ByteReader ids(batch); !ids.empty();)
-      state_.intents.prefetch_intent(ids.read_value<IntentId>());
-    for (ByteReader ids(batch); !ids.empty();) {
-      Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
-      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
-    }
+    outcomes_.push_back(begin_write(header, command.get_edge(index), properties));
   }
 }
 
-void CommandApplier::claim_type(const WriteHeader& header, const kv::Responder* responder) {
-  TypeClaims& claims = state_.type_claims;
-  if (header.is_add != 0) claims.try_emplace(header.type, header.version);
-  if (responder == nullptr) return;
-  const auto claim = claims.find(header.type);
-  const bool has_other_name = claim != claims.end() && claim->second != header.version;
-  state_.shard.send_reply(*responder, encode(TypeClaimReply{has_other_name, storage_.range.end}));
-}
-
-void CommandApplier::update_loss(const LossUpdate& update) {
-  LossSet& loss_set = state_.loss_set;
-  if (update.is_legacy_repair_version) return;
-  if (update.converts_legacy_losses) return legacy::convert_losses(loss_set);
-  if (update.loss.needs_repair() || update.loss.phase == LossPhase::LegacyUnrepaired) {
-    // A recovery can apply the command to a part of the range that it was proposed for.
-    loss_set = LossSet{{update.loss}}.select_losses(storage_.range);
-    state_.shard.record_loss();
-  } else if (legacy::has_losses(loss_set)) {
-    legacy::advance_repair(state_, update);
-  } else {
-    loss_set.advance_phase(LossPhase::Inherited, update.loss);
-    loss_set.advance_phase(LossPhase::Unrepaired, update.loss);
+// The observation of an edge without an intent is current. The leader observed it only after it had
+// proposed the end of every earlier intent. A Begin that applied in between either changed nothing,
+// or has an intent still: the end of that is proposed after it applies, and so follows this
+// command.
+Outcome CommandApplier::begin_write(const BeginHeader& header, const BeginEdge& edge,
+                                    std::optional<std::string_view> properties) {
+  const EdgeId id = edge.record.get_edge(header.type);
+  const Section section(id.get_forward_list());
+  if (!get_local_records(range_, section, edge.record.get_forward_link()).index_entry) {
+    return Outcome::WrongShard;
   }
-}
-
-bool CommandApplier::is_refused(const WriteHeader& header, const EdgeRecord& record,
-                                SectionKind kind) const {
-  return state_.loss_set.refuses_write(record.get_edge(header.type), record.time_ms, kind) &&
-         header.is_client_write();
-}
-
-bool CommandApplier::apply_records(const WriteCommand& command) {
-  const size_t edge_count = command.get_header().edge_count;
-  if (progress_.edge_index == 0) state_.outcomes.begin_command(command.get_header());
-  for (uint32_t& index = progress_.edge_index; index < edge_count; ++index) {
-    if (index == state_.edge_index_limit) return false;
-    if (!storage_.data.is_replaying_effects()) loader_.prepare_edge(command, index);
-    const std::optional<Outcome> outcome = storage_.data.attempt_step(
-        [&] { return apply_record(command, command.get_record(index)); });
-    if (!outcome) {
-      loader_.handle_blocked_edge(command, index);
-      return false;
-    }
-    state_.command_outcomes.push_back(*outcome);
-  }
-  return true;
-}
-
-std::optional<Outcome> CommandApplier::apply_record(const WriteCommand& command,
-                                                    const EdgeRecord& record) {
-  switch (const WriteHeader& header = command.get_header(); header.step) {
-    case WriteStep::Begin:
-      return begin_write(command, record);
-    case WriteStep::Prepare:
-      return prepare_link(header, record);
-    case WriteStep::Commit:
-    case WriteStep::Query:
-    case WriteStep::Veto:
-      return commit_link(header, record);
-    default:
-      return finalize_version(header, record);
-  }
-}
-
-std::optional<Outcome> CommandApplier::begin_write(const WriteCommand& command,
-                                                   const EdgeRecord& record) {
-  const WriteHeader& header = command.get_header();
-  const EdgeId edge = record.get_edge(header.type);
-  ForwardList list(storage_, Section(edge.get_forward_list()));
-  if (!list.get_local_records(record.get_forward_link()).index_entry) return Outcome::WrongShard;
   // This check comes first because the recorded outcome of a write with an intent is provisional.
-  const auto is_on_index = [](const Intent& intent) { return intent.records.index_entry; };
-  if (state_.intents.find_intent(edge, is_on_index) != nullptr) return Outcome::Busy;
-  const OutcomeKey request = get_outcome_key(header, record);
-  if (const auto recorded = state_.outcomes.find_outcome(request)) return recorded;
-  if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
-  if (is_refused(header, record, SectionKind::Index)) return Outcome::Refused;
-
-  const IntentRecord intent{.edge = edge,
-                            .version = get_version_after(progress_.expiry_watermark),
-                            .time_ms = record.time_ms,
-                            .request = request,
-                            .is_add = header.is_add != 0,
-                            .is_repair = header.is_repair != 0,
-                            .overrides_loss = header.overrides_loss != 0};
-  const std::optional<Outcome> outcome = decide_write(command, intent, list);
-  if (!outcome || *outcome == Outcome::Refused) return outcome;
-  state_.outcomes.record_command_outcome(
-      header, request, *outcome == Outcome::Pending ? Outcome::Applied : *outcome);
-  if (!intent.is_add && !intent.is_repair)
-    legacy::store_tombstone(state_, header, edge, intent.version);
+  if (edge.observation.is_skipped != 0 || state_.intents.find_index_intent(id) != nullptr) {
+    return Outcome::Busy;
+  }
+  const OutcomeKey request = get_request_key(header, edge.record);
+  if (const auto recorded = state_.outcomes.find_outcome(request)) return *recorded;
+  if (header.expiry < expiry_watermark_) return Outcome::Expired;
+  if (header.operation <= EdgeOperation::Remove &&
+      state_.loss_set.refuses_write(id, edge.record.time_ms, SectionKind::Index)) {
+    return Outcome::Refused;
+  }
+  const Outcome outcome = decide_write(header.operation, edge.observation, properties,
+                                       {.edge = id,
+                                        .version = get_version_after(expiry_watermark_),
+                                        .time_ms = edge.record.time_ms,
+                                        .request = request});
+  if (outcome != Outcome::Refused) {
+    state_.outcomes.record_command_outcome(
+        request, outcome == Outcome::Pending ? Outcome::Applied : outcome);
+  }
   return outcome;
 }
 
-std::optional<Outcome> CommandApplier::decide_write(const WriteCommand& command,
-                                                    IntentRecord intent, ForwardList& list) {
-  const std::optional<IndexEntry> stored =
-      storage_.data.read_keys([&] { return read_index_entry(list, intent.edge.target); });
-  if (!stored) return std::nullopt;
-  const bool exists = stored->exists != 0;
-  const std::string_view properties = intent.is_repair ? "" : command.get_properties();
-  if (intent.is_repair && exists) {
-    intent.is_add = stored->time_ms == intent.time_ms;
-  } else if (intent.is_repair) {
-    const auto is_removed =
-        intent.is_add ? legacy::is_known_removed(state_, command, intent.edge) : true;
-    if (!is_removed) return std::nullopt;
-    intent.is_add = !*is_removed;
-    if (intent.is_add && intent.overrides_loss) return Outcome::Unchanged;
+Outcome CommandApplier::decide_write(EdgeOperation operation, const EdgeObservation& observation,
+                                     std::optional<std::string_view> properties,
+                                     IntentRecord intent) {
+  using enum EdgeOperation;
+  const bool is_present = observation.is_present != 0;
+  const bool has_same_time = is_present && observation.stored_time_ms == intent.time_ms;
+  intent.overrides_loss = operation == RepairAdd || operation == RepairRemove;
+  if (operation == Restore && !is_present) {
     // A client can have removed the edge since its reverse link was seen.
-    intent.is_restore = intent.is_add;
-    intent.is_repair = !intent.is_add;
-  } else if (intent.is_add == exists) {
-    if (command.get_header().has_properties != 0) store_properties(intent.edge, properties, list);
-    return Outcome::Unchanged;
-  } else if (intent.overrides_loss && exists && stored->time_ms != intent.time_ms) {
-    return Outcome::Unchanged;
+    intent.is_add = intent.is_restore = true;
+  } else if (operation == Restore || operation == FollowIndex) {
+    intent.is_repair = true;
+    intent.is_add = has_same_time;
+  } else if (operation == Add || operation == RepairAdd) {
+    if (is_present) {
+      if (properties) store_properties(intent.edge, *properties);
+      return Outcome::Unchanged;
+    }
+    intent.is_add = true;
+    intent.has_properties = !properties.value_or("").empty();
   } else {
-    if (exists) intent.time_ms = stored->time_ms;
-    intent.has_properties = intent.is_add ? !properties.empty() : stored->may_have_properties != 0;
-    if (!legacy::observe_tombstone(state_, command.get_header(), intent.edge)) return std::nullopt;
+    if (operation == Remove ? !is_present : !has_same_time) return Outcome::Unchanged;
+    intent.time_ms = observation.stored_time_ms;
+    intent.has_properties = state_.property_types.contains(intent.edge.type);
   }
-  intent.records = list.get_local_records(intent.get_link());
-  const EdgeRecord record{intent.edge.source, intent.edge.target, intent.time_ms};
-  if (intent.records.link && is_refused(command.get_header(), record, SectionKind::Forward)) {
+  intent.records =
+      get_local_records(range_, Section(intent.edge.get_forward_list()), intent.get_link());
+  if (intent.records.link && operation <= Remove &&
+      state_.loss_set.refuses_write(intent.edge, intent.time_ms, SectionKind::Forward)) {
     return Outcome::Refused;
   }
   intent.is_prepared = intent.records.link;
-  Intent* logged = log_intent(intent, list);
-  if (logged == nullptr) return std::nullopt;
-  if (!properties.empty()) store_properties(intent.edge, properties, list);
-  state_.command_intents.push_back(logged);
+  new_intents_.push_back(&log_intent(intent, observation.is_indexed != 0));
+  if (intent.is_add && intent.has_properties)
+    store_properties(intent.edge, properties.value_or(""));
   return Outcome::Pending;
 }
 
-Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list) {
+Intent& CommandApplier::log_intent(const IntentRecord& record, bool is_indexed) {
   ForwardRecords changed = record.records;
   // A repair removes only links that the index entry does not refer to.
   if (record.is_repair && !record.is_add) changed.index_entry = false;
-  const auto change_list = [&] {
-    if (!list.set_presence(record.get_link(), changed, record.is_add)) return false;
-    split_policy_.observe_list(list.get_links());
-    split_policy_.observe_list(list.get_index());
-    return true;
-  };
-  if (!storage_.data.write_keys(change_list)) return nullptr;
+  write_records(record, changed, is_indexed, record.is_add);
 
   // An older intent of the link has been finalized at the index entry, and no longer matters.
   const auto is_superseded = [&](const Intent& intent) {
@@ -241,142 +178,221 @@ Intent* CommandApplier::log_intent(const IntentRecord& record, ForwardList& list
     state_.intents.erase_intent(*older);
   }
   state_.last_version = std::max(state_.last_version, record.version);
-  return &state_.intents.add_intent(record, state_.shard.get_applying_index());
+  return state_.intents.add_intent(record, state_.shard.get_applying_index());
 }
 
-void CommandApplier::store_properties(const EdgeId& edge, std::string_view properties,
-                                      ForwardList& list) const {
-  storage_.data.write_keys([&] {
-    if (!properties.empty()) list.mark_properties();
-    if (list.may_have_properties()) storage_.data.put(get_properties_key(edge).view(), properties);
-    return true;
+void CommandApplier::write_records(const IntentRecord& intent, ForwardRecords records,
+                                   bool is_indexed, bool is_present) {
+  const Section section(intent.edge.get_forward_list());
+  if (records.link) write_link_row(batch_, section, intent.get_link(), is_present);
+  // A recovery can apply the command to a part of the range that it was observed in.
+  if (records.index_entry && (is_indexed || !is_list_undivided(range_, section))) {
+    write_link_row(batch_, section.get_sibling(SectionKind::Index), intent.get_link(), is_present);
+  }
+}
+
+void CommandApplier::store_properties(const EdgeId& edge, std::string_view properties) {
+  if (!properties.empty()) state_.property_types.types.insert(edge.type);
+  if (!state_.property_types.contains(edge.type)) return;
+  batch_.add_mutation({storage::RowFamily::General, /*is_deletion=*/properties.empty(),
+                       get_properties_key(edge).view(), properties});
+}
+
+// The command lacks the changes of the writes that were unapplied when the leader read the links.
+// Each of those still has its intent, for the reason given at begin_write().
+void CommandApplier::build_index(std::string_view bytes) {
+  const auto header = load_value<BuildIndexHeader>(bytes.data());
+  absl::btree_map<VertexId, uint64_t> times_ms;
+  for (size_t index = 0; index < header.link_count; ++index) {
+    const Link link = load_suffix(&bytes[sizeof(header) + (index * link_size_bytes)]);
+    times_ms[link.neighbor] = link.time_ms;
+  }
+  // An edge has at most one such intent, so their order does not matter.
+  state_.intents.visit_list_intents(header.type, header.source, [&](const Intent& intent) {
+    if (!intent.records.index_entry) return;
+    if (intent.is_add) {
+      times_ms[intent.edge.target] = intent.time_ms;
+    } else if (const auto entry = times_ms.find(intent.edge.target);
+               entry != times_ms.end() && entry->second == intent.time_ms) {
+      times_ms.erase(entry);
+    }
   });
+  const Section section(hash_vertex(header.source), header.type, SectionKind::Index);
+  for (const auto& [target, time_ms] : times_ms) {
+    if (section.is_position_inside({time_ms, target}, range_)) {
+      write_link_row(batch_, section, {time_ms, target}, /*is_present=*/true);
+    }
+  }
 }
 
-void CommandApplier::put_value(std::string_view key, std::string_view value) const {
-  storage_.data.write_keys([&] {
-    storage_.data.put(key, value);
-    return true;
-  });
-}
-
-std::optional<Outcome> CommandApplier::prepare_link(const WriteHeader& header,
-                                                    const EdgeRecord& record) {
-  const EdgeId edge = record.get_edge(header.type);
-  ForwardList list(storage_, Section(edge.get_forward_list()));
-  if (!list.get_local_records(record.get_forward_link()).link) return Outcome::WrongShard;
-  const OutcomeKey fence = get_outcome_key(header, record);
+Outcome CommandApplier::prepare_link(const PrepareHeader& header, const StepEdge& edge) {
+  const EdgeRecord record = edge.get_record();
+  const EdgeId id = record.get_edge(header.type);
+  const Section section(id.get_forward_list());
+  if (!section.is_position_inside(record.get_forward_link(), range_)) return Outcome::WrongShard;
+  const OutcomeKey fence = get_fence_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
-  if (header.expiry < progress_.expiry_watermark) return Outcome::Expired;
-  if (is_refused(header, record, SectionKind::Forward)) return refuse_step(header, fence);
-  if (state_.seals.is_sealed(Section(edge.get_forward_list()))) return Outcome::Busy;
-
-  const IntentRecord intent{.edge = edge,
-                            .version = header.version,
-                            .time_ms = record.time_ms,
-                            .request = {.expiry = header.expiry},
-                            .records = {.link = true},
-                            .is_add = header.is_add != 0,
-                            .is_repair = header.is_repair != 0,
-                            .is_restore = header.is_restore != 0,
-                            .is_prepared = true,
-                            .overrides_loss = header.overrides_loss != 0};
-  if (!storage_.data.write_keys([&] { return list.load_headers(); }) ||
-      log_intent(intent, list) == nullptr)
-    return std::nullopt;
-  state_.outcomes.record_command_outcome(header, fence, Outcome::Applied);
+  if (header.expiry < expiry_watermark_) return Outcome::Expired;
+  if (header.flags.is_client_write() &&
+      state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Forward)) {
+    return refuse_step(fence);
+  }
+  if (state_.seals.is_sealed(section)) return Outcome::Busy;
+  log_intent({.edge = id,
+              .version = header.version,
+              .time_ms = record.time_ms,
+              .request = {.expiry = header.expiry},
+              .records = {.link = true},
+              .is_add = header.flags.is_add != 0,
+              .is_repair = header.flags.is_repair != 0,
+              .is_restore = header.flags.is_restore != 0,
+              .is_prepared = true,
+              .overrides_loss = header.flags.overrides_loss != 0},
+             /*is_indexed=*/true);
+  state_.outcomes.record_command_outcome(fence, Outcome::Applied);
   return Outcome::Applied;
 }
 
-std::optional<Outcome> CommandApplier::commit_link(const WriteHeader& header,
-                                                   const EdgeRecord& record) {
-  const Section section(record.get_edge(header.type).get_reverse_list());
-  const Link link = record.get_reverse_link();
-  if (!section.is_position_inside(link, storage_.range)) return Outcome::WrongShard;
-  const OutcomeKey fence = get_outcome_key(header, record);
+// Expired means that the fence is gone, and that only the presence of the link shows the outcome.
+// The leader reads that afterwards.
+Outcome CommandApplier::commit_link(const CommitHeader& header, const StepEdge& edge) {
+  const EdgeRecord record = edge.get_record();
+  const EdgeId id = record.get_edge(header.type);
+  const Section section(id.get_reverse_list());
+  if (!section.is_position_inside(record.get_reverse_link(), range_)) return Outcome::WrongShard;
+  const OutcomeKey fence = get_fence_key(header, record);
   if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
-
-  BlockList list(storage_, section);
-  const bool is_add = header.is_add != 0;
-  const bool has_expired = header.expiry < progress_.expiry_watermark;
-  if (has_expired || header.is_restore != 0) {
-    const std::optional<bool> is_found =
-        storage_.data.read_keys([&] { return contains_link(list, link); });
-    if (!is_found) return std::nullopt;
-    if (has_expired) return *is_found == is_add ? Outcome::Unchanged : Outcome::Aborted;
-    if (!*is_found && header.step == WriteStep::Commit) return refuse_step(header, fence);
-  }
-  if (header.step == WriteStep::Query) return Outcome::Busy;
-  if (header.step == WriteStep::Veto || is_refused(header, record, SectionKind::Reverse)) {
-    return refuse_step(header, fence);
+  if (header.expiry < expiry_watermark_) return Outcome::Expired;
+  if (header.mode == CommitMode::Query) return Outcome::Busy;
+  const bool is_restore = header.flags.is_restore != 0;
+  if (header.mode == CommitMode::Veto || (is_restore && edge.is_present == 0) ||
+      (header.flags.is_client_write() &&
+       state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Reverse))) {
+    return refuse_step(fence);
   }
   if (state_.seals.is_sealed(section)) return Outcome::Busy;
-  const auto change_list = [&] {
-    if (!list.load_header() || !list.set_presence(link, is_add)) return false;
-    split_policy_.observe_list(list);
-    legacy::store_add_record(storage_.data, header, record);
-    return true;
-  };
-  if (!storage_.data.write_keys(change_list)) return std::nullopt;
-  state_.outcomes.record_command_outcome(header, fence, Outcome::Applied);
+  // A restore changes no link, so it takes effect at its observation even if that is stale now.
+  if (!is_restore) {
+    write_link_row(batch_, section, record.get_reverse_link(), header.flags.is_add != 0);
+  }
+  state_.outcomes.record_command_outcome(fence, Outcome::Applied);
   return Outcome::Applied;
 }
 
 // The fence also refuses the duplicates that arrive after the repair.
-Outcome CommandApplier::refuse_step(const WriteHeader& header, const OutcomeKey& fence) {
-  state_.outcomes.record_command_outcome(header, fence, Outcome::Aborted);
+Outcome CommandApplier::refuse_step(const OutcomeKey& fence) {
+  state_.outcomes.record_command_outcome(fence, Outcome::Aborted);
   return Outcome::Refused;
 }
 
-std::optional<Outcome> CommandApplier::finalize_version(const WriteHeader& header,
-                                                        const EdgeRecord& record) {
+Outcome CommandApplier::finalize_version(const FinalizeHeader& header, const StepEdge& edge) {
   const auto has_version = [&](const Intent& intent) { return intent.version == header.version; };
-  Intent* intent = state_.intents.find_intent(record.get_edge(header.type), has_version);
+  Intent* intent = state_.intents.find_intent(edge.get_record().get_edge(header.type), has_version);
   if (intent == nullptr) return Outcome::Unchanged;
-  if (header.step == WriteStep::Confirm) {
-    finalize_intent(*intent, Outcome::Applied);
-    return Outcome::Applied;
+  if (can_undo_change(header.decision) && !intent->is_repair) {
+    write_records(*intent, intent->records, edge.is_indexed != 0, !intent->is_add);
+    if (!intent->is_add) ++state_.undone_removal_count;
   }
-  const bool keeps_change = intent->is_repair || header.step == WriteStep::ExpireRepair;
-  if (!keeps_change && !undo_change(*intent)) return std::nullopt;
-  if (header.step == WriteStep::CancelRestore) {
-    // Both links have a fence for this version, so later versions need not exceed its expiry.
-    finalize_intent(*intent, Outcome::Unchanged);
-    return Outcome::Applied;
-  }
-  if (intent->records.index_entry)
+  // After these three decisions both links have a fence for this version, so later versions need
+  // not exceed its expiry.
+  Outcome outcome = Outcome::Aborted;
+  if (header.decision == Decision::Confirm) outcome = Outcome::Applied;
+  if (header.decision == Decision::CancelRestore) outcome = Outcome::Unchanged;
+  if (header.decision == Decision::Refuse) outcome = Outcome::Refused;
+  if ((outcome == Outcome::Aborted || outcome == Outcome::Refused) && intent->records.index_entry) {
     state_.outcomes.record_outcome(intent->request, Outcome::Aborted);
-  if (header.step == WriteStep::Refuse) {
-    finalize_intent(*intent, Outcome::Refused);  // As above, both links have a fence.
-    return Outcome::Applied;
   }
-  // The write has expired at the reverse shard. See get_outcome_key() for why later versions must
+  // The write has expired at the reverse shard. See get_fence_key() for why later versions must
   // show that, whatever the time of this shard.
-  state_.last_version = std::max(state_.last_version, get_version_after(header.expiry));
-  finalize_intent(*intent, Outcome::Aborted);
+  if (outcome == Outcome::Aborted) {
+    state_.last_version = std::max(state_.last_version, get_version_after(header.expiry));
+  }
+  finalize_intent(*intent, outcome);
   return Outcome::Applied;
 }
 
-bool CommandApplier::undo_change(const Intent& intent) {
-  ForwardList list(storage_, Section(intent.edge.get_forward_list()));
-  const auto restore_list = [&] {
-    if (!list.load_headers() ||
-        !list.set_presence(intent.get_link(), intent.records, !intent.is_add)) {
-      return false;
+void CommandApplier::confirm_intents(std::string_view id_bytes) {
+  constexpr size_t group_size_bytes = prefetch_distance * sizeof(IntentId);
+  for (size_t offset = 0; offset < id_bytes.size(); offset += group_size_bytes) {
+    const std::string_view group = id_bytes.substr(offset, group_size_bytes);
+    for (ByteReader ids(group); !ids.empty();) {
+      state_.intents.prefetch_intent(ids.read_value<IntentId>());
     }
-    if (!intent.is_add && intent.has_properties) list.mark_properties();
-    return true;
-  };
-  if (!storage_.data.write_keys(restore_list)) return false;
-  if (!intent.is_add) ++state_.undone_removal_count;
-  return true;
+    for (ByteReader ids(group); !ids.empty();) {
+      Intent* intent = state_.intents.find_intent(ids.read_value<IntentId>());
+      if (intent != nullptr) finalize_intent(*intent, Outcome::Applied);
+    }
+  }
 }
 
 void CommandApplier::finalize_intent(Intent& intent, Outcome outcome) {
   const bool is_present = intent.is_add == (outcome == Outcome::Applied);
-  if (intent.has_properties && !is_present) put_value(get_properties_key(intent.edge).view(), {});
+  if (intent.has_properties && !is_present) {
+    batch_.delete_row(storage::RowFamily::General, get_properties_key(intent.edge).view());
+  }
   if (coordinator_ != nullptr) coordinator_->report_outcome(intent, outcome);
   state_.intents.erase_intent(intent);
+}
+
+void CommandApplier::claim_type(const ClaimTypeHeader& header, const kv::Responder* responder) {
+  TypeClaims& claims = state_.type_claims;
+  if (header.records_claim != 0) claims.try_emplace(header.type, header.name_hash);
+  if (responder == nullptr) return;
+  const auto claim = claims.find(header.type);
+  const bool has_other_name = claim != claims.end() && claim->second != header.name_hash;
+  state_.shard.send_reply(*responder, encode(TypeClaimReply{has_other_name, range_.end}));
+}
+
+void CommandApplier::update_loss(const LossUpdate& update) {
+  LossSet& loss_set = state_.loss_set;
+  if (update.converts_legacy_losses) return legacy::convert_losses(loss_set);
+  if (update.loss.phase != LossPhase::Repaired) {
+    // A recovery can apply the command to a part of the range that it was proposed for.
+    loss_set = LossSet{{update.loss}}.select_losses(range_);
+    state_.shard.record_loss();
+  } else {
+    loss_set.advance_phase(LossPhase::Inherited, update.loss);
+    loss_set.advance_phase(LossPhase::Unrepaired, update.loss);
+  }
+}
+
+void prefetch_command_state(const ShardState& state, std::span<const std::string_view> commands,
+                            ByteBuffer* row_keys) {
+  size_t remaining_count = row_keys != nullptr ? max_prefetched_row_count : 0;
+  const auto add_row = [&](const ListId& list, Link link) {
+    row_keys->append_string(get_row_key(Section(list), link).view());
+    --remaining_count;
+  };
+  for (const std::string_view bytes : commands) {
+    const auto kind = load_value<CommandKind>(bytes.data());
+    if (kind == CommandKind::ConfirmIntents) {
+      for (ByteReader ids(bytes.substr(sizeof(kind), prefetch_distance * sizeof(IntentId)));
+           !ids.empty();) {
+        state.intents.prefetch_bucket(ids.read_value<IntentId>());
+      }
+    } else if (kind == CommandKind::Begin) {
+      const BeginCommand command(bytes);
+      const BeginHeader& header = command.get_header();
+      const EdgeRecord first = command.get_edge(0).record;
+      state.outcomes.prefetch_outcome(get_request_key(header, first));
+      state.intents.prefetch_buckets(first.get_edge(header.type));
+      for (size_t index = 0; index < header.edge_count && remaining_count > 0; ++index) {
+        const auto [record, observation] = command.get_edge(index);
+        const bool is_add = header.operation == EdgeOperation::Add;
+        if (observation.is_skipped != 0 || is_add == (observation.is_present != 0)) continue;
+        add_row(record.get_edge(header.type).get_forward_list(),
+                {is_add ? record.time_ms : observation.stored_time_ms, record.target});
+      }
+    } else if (kind == CommandKind::Commit) {
+      const CommitCommand command(bytes);
+      const CommitHeader& header = command.get_header();
+      state.outcomes.prefetch_outcome(get_fence_key(header, command.get_edge(0).get_record()));
+      for (size_t index = 0; index < header.edge_count && remaining_count > 0; ++index) {
+        const EdgeRecord record = command.get_edge(index).get_record();
+        add_row(record.get_edge(header.type).get_reverse_list(), record.get_reverse_link());
+      }
+    }
+  }
 }
 
 }  // namespace hivegraph::graph

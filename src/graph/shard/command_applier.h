@@ -3,58 +3,68 @@
 #include <optional>
 #include <string_view>
 
-#include "graph/shard/command_loader.h"
-#include "graph/shard/coordinator.h"
+#include "graph/shard/commands.h"
 #include "graph/shard/shard_state.h"
-#include "graph/shard/split_policy.h"
 
 namespace hivegraph::graph {
 
+class Coordinator;
+
 // The replicated side of the edge protocol: applies one command, in the same way on every replica.
+// It decides from the command's observations and the state in memory, and reads no row.
 //
 // A write changes the index entry and the forward link when it logs its intent, and undoes that if
 // it aborts. Finalizing a committed write therefore touches no list.
 class CommandApplier {
  public:
-  // `coordinator` is null unless the replica serves.
-  CommandApplier(ShardState& state, CommandLoader& loader, SplitPolicy& split_policy,
+  // `expiry_watermark` is that of `state` before the command. `coordinator` is null unless the
+  // replica serves.
+  CommandApplier(ShardState& state, ClusterTime expiry_watermark, storage::MutationBatch& batch,
                  Coordinator* coordinator);
 
-  kv::Progress apply_command(std::string_view bytes, const kv::Responder* responder);
+  void apply_command(std::string_view bytes, const kv::Responder* responder);
+
+  // One for each edge of the command.
+  const Outcomes& get_outcomes() const { return outcomes_; }
 
  private:
+  void apply_begin(const BeginCommand& command);
+  Outcome begin_write(const BeginHeader& header, const BeginEdge& edge,
+                      std::optional<std::string_view> properties);
+  Outcome decide_write(EdgeOperation operation, const EdgeObservation& observation,
+                       std::optional<std::string_view> properties, IntentRecord intent);
+  Outcome prepare_link(const PrepareHeader& header, const StepEdge& edge);
+  Outcome commit_link(const CommitHeader& header, const StepEdge& edge);
+  Outcome finalize_version(const FinalizeHeader& header, const StepEdge& edge);
   void confirm_intents(std::string_view id_bytes);
-  void claim_type(const WriteHeader& header, const kv::Responder* responder);
+  void build_index(std::string_view bytes);
+  void claim_type(const ClaimTypeHeader& header, const kv::Responder* responder);
   void update_loss(const LossUpdate& update);
-  // Whether a loss refuses the change of the copy of `record` in the section of `kind`.
-  bool is_refused(const WriteHeader& header, const EdgeRecord& record, SectionKind kind) const;
-  // Returns false if an edge must wait for a load. The next call resumes at that edge.
-  [[nodiscard]] bool apply_records(const WriteCommand& command);
 
-  // These return nullopt, having changed nothing, if a key is not cached.
-  std::optional<Outcome> apply_record(const WriteCommand& command, const EdgeRecord& record);
-  std::optional<Outcome> begin_write(const WriteCommand& command, const EdgeRecord& record);
-  std::optional<Outcome> decide_write(const WriteCommand& command, IntentRecord intent,
-                                      ForwardList& list);
-  std::optional<Outcome> prepare_link(const WriteHeader& header, const EdgeRecord& record);
-  std::optional<Outcome> commit_link(const WriteHeader& header, const EdgeRecord& record);
-  std::optional<Outcome> finalize_version(const WriteHeader& header, const EdgeRecord& record);
-
-  Outcome refuse_step(const WriteHeader& header, const OutcomeKey& fence);
-
-  // Makes the change of `record` and stores it. Returns null if a key is not cached.
-  Intent* log_intent(const IntentRecord& record, ForwardList& list);
-  void store_properties(const EdgeId& edge, std::string_view properties, ForwardList& list) const;
-  void put_value(std::string_view key, std::string_view value) const;
-  [[nodiscard]] bool undo_change(const Intent& intent);
+  // Makes the change of `record` and stores it.
+  Intent& log_intent(const IntentRecord& record, bool is_indexed);
+  void write_records(const IntentRecord& intent, ForwardRecords records, bool is_indexed,
+                     bool is_present);
+  void store_properties(const EdgeId& edge, std::string_view properties);
+  Outcome refuse_step(const OutcomeKey& fence);
   void finalize_intent(Intent& intent, Outcome outcome);
 
   ShardState& state_;
-  CommandProgress& progress_;
-  CommandLoader& loader_;
-  SplitPolicy& split_policy_;
+  const KeyRange& range_;
+  const ClusterTime expiry_watermark_;
+  storage::MutationBatch& batch_;
   Coordinator* coordinator_;
-  ListStorage storage_;
+  Outcomes outcomes_;
+  IntentList new_intents_;  // One for each Pending outcome of a Begin.
 };
+
+// Returns the version of the writes that begin at `expiry_watermark`.
+inline uint64_t get_version_after(ClusterTime expiry_watermark) {
+  return static_cast<uint64_t>(expiry_watermark.time_since_epoch().count()) + 1;
+}
+
+// See kv::StateMachine::prefetch_commands().
+void prefetch_command_state(const ShardState& state, std::span<const std::string_view> commands,
+                            ByteBuffer* row_keys);
 
 }  // namespace hivegraph::graph

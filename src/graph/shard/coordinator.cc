@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "base/containers.h"
 #include "trace/forwarded_trace.h"
 
 namespace hivegraph::graph {
@@ -15,6 +16,10 @@ constexpr Duration unreachable_timeout = 5s;
 // the sender's deadline, or a certain failure would become an unknown outcome.
 constexpr Duration min_queued_write_lifetime = 5 * retry_interval;
 constexpr size_t write_state_to_queue_size_ratio = 8;
+// A Begin whose rows load slowly is proposed in parts of at least this many edges. After this many
+// attempts any part will do, because a small cache may never hold more at once.
+constexpr size_t min_part_edge_count = 1024;
+constexpr size_t max_failed_attempt_count = 8;
 constexpr size_t single_commit_size_bytes = sizeof(WriteHeader) + sizeof(EdgeRecord);
 
 WriteHeader make_step_header(WriteStep step, const Intent& intent, size_t edge_count) {
@@ -86,6 +91,7 @@ size_t count_limited_outcome_bytes(LeaderContext& context, size_t limit_bytes) {
 Coordinator::Coordinator(ShardState& state, LeaderContext& context)
     : state_(state),
       context_(context),
+      observer_(state),
       queued_writes_(context.queued_write_bytes),
       retry_timer_(context.common.reactor.create_timer([this] { retry_intents(); })),
       expiry_timer_(context.common.reactor.create_timer([this] { expire_outcomes(); })) {}
@@ -116,26 +122,81 @@ void Coordinator::receive_write(const kv::Request& request) {
       (refuse_if_stalled(request) || refuse_if_memory_is_full(request))) {
     return;
   }
-  // An acknowledged write must be finalized before the next write of its edge applies.
+  if (step == WriteStep::Commit) record_direct_reply(request);
+  ByteBuffer& buffer = context_.command_buffer;
+  buffer.clear();
+  append_command(WriteCommand(request.payload), request.is_retry, buffer);
+  const std::span command(buffer.data(), buffer.size());
+  if (step == WriteStep::Begin) return propose_begin(command, request.responder, {});
   propose_confirmations();
-  const std::string_view payload =
-      step == WriteStep::Commit ? extract_direct_reply(request) : request.payload;
-  if (!request.is_retry) {
-    state_.shard.propose_command(payload, &request.responder);
-    return;
-  }
-  std::string command(payload);
-  auto header = load_value<WriteHeader>(command.data());
-  header.is_retry = 1;
-  store_value(command.data(), header);
-  state_.shard.propose_command(command, &request.responder);
+  propose_step(command, &request.responder);
 }
 
-std::string_view Coordinator::extract_direct_reply(const kv::Request& request) {
+void Coordinator::propose_begin(std::span<char> command, const kv::Responder& responder,
+                                BeginProgress progress) {
+  // An acknowledged write must be finalized before the next write of its edge applies.
+  propose_confirmations();
+  const size_t observed_count = observer_.observe_begin(command);
+  const std::string_view bytes(command.data(), command.size());
+  const BeginCommand begin(bytes);
+  const bool is_complete = observed_count == begin.get_edge_count();
+  if (is_complete && !progress.part.reply) [[likely]] {
+    const auto [record, observation] = begin.get_edge(0);
+    if (observed_count == 1 && observation.is_skipped != 0 &&
+        state_.intents.find_index_intent(record.get_edge(begin.get_header().type)) != nullptr) {
+      return queue_write(bytes, responder);
+    }
+    return observer_.propose_begin(bytes, responder);
+  }
+  const bool is_stuck = ++progress.failed_attempt_count > max_failed_attempt_count;
+  if (is_complete || observed_count >= (is_stuck ? 1 : min_part_edge_count)) {
+    command = propose_begin_part(command, observed_count, responder, progress.part);
+    if (is_complete) return;
+    if (observed_count >= min_part_edge_count) progress.failed_attempt_count = 0;
+  }
+  state_.shard.defer_write(
+      command.size(), [this, copy = std::string(command.data(), command.size()), sender = responder,
+                       progress = std::move(progress)]() mutable {
+        sender.trace.end_stage(trace::Stage::Load, context_.common.reactor.get_time());
+        propose_begin(copy, sender, std::move(progress));
+      });
+}
+
+std::span<char> Coordinator::propose_begin_part(std::span<char> command, size_t edge_count,
+                                                const kv::Responder& responder, ReplyPart& part) {
+  const BeginCommand begin({command.data(), command.size()});
+  const size_t total_count = begin.get_edge_count();
+  if (!part.reply) part.reply = std::make_shared<DividedReply>(Outcomes(total_count), total_count);
+  BeginHeader header = begin.get_header();
+  header.is_partial = 1;
+  header.edge_count = edge_count;
+  std::string first_part(view_bytes(header));
+  first_part.append(&command[sizeof(header)], edge_count * sizeof(BeginEdge));
+  observer_.propose_begin(first_part.append(begin.get_fields()), responder);
+  reply_parts_.push_back(part);
+  part.first_index += edge_count;
+
+  header.edge_count = total_count - edge_count;
+  command = command.subspan(edge_count * sizeof(BeginEdge));
+  store_value(command.data(), header);
+  return command;
+}
+
+void Coordinator::propose_step(std::span<char> command, const kv::Responder* responder) {
+  if (observer_.propose_step(command, responder)) [[likely]]
+    return;
+  state_.shard.defer_write(
+      command.size(), [this, copy = std::string(command.data(), command.size()),
+                       sender = responder ? std::optional(*responder) : std::nullopt]() mutable {
+        propose_step(copy, sender ? &*sender : nullptr);
+      });
+}
+
+void Coordinator::record_direct_reply(const kv::Request& request) {
   const std::string_view payload = request.payload;
   if (payload.size() == single_commit_size_bytes ||
       WriteCommand(payload).get_header().edge_count != 1) {
-    return payload;
+    return;
   }
   ByteReader suffix(payload.substr(single_commit_size_bytes));
   const ReactorContext& common = context_.common;
@@ -145,7 +206,6 @@ std::string_view Coordinator::extract_direct_reply(const kv::Request& request) {
                               suffix.read_value<uint64_t>(),
                               trace::read_forwarded_trace(suffix, common.reactor.get_time(),
                                                           common.endpoint.get_cluster_time())}});
-  return payload.substr(0, single_commit_size_bytes);
 }
 
 // Only Applied is final here. The index shard must interpret every other outcome.
@@ -167,29 +227,28 @@ void Coordinator::send_direct_reply(const kv::Responder& commit_responder,
 
 const kv::Responder* Coordinator::find_direct_responder(const Intent& intent) const {
   const PendingReply* reply = intent.reply;
-  if (reply == nullptr || reply->outcomes.size() != 1 || intent.is_repair || intent.is_restore ||
+  if (reply == nullptr || reply->outcomes.size() != 1 || reply->part.reply || intent.is_repair ||
+      intent.is_restore ||
       reply->responder.address.node == context_.common.endpoint.get_local_address().node) {
     return nullptr;
   }
   return &reply->responder;
 }
 
-bool Coordinator::queue_write(std::string_view command, const kv::Responder& responder) {
-  const WriteCommand write(command);
-  const WriteHeader& header = write.get_header();
+void Coordinator::queue_write(std::string_view command, const kv::Responder& responder) {
+  const BeginCommand write(command);
+  const BeginHeader& header = write.get_header();
   const ReactorContext& common = context_.common;
   if (header.expiry < common.endpoint.get_cluster_time() + min_queued_write_lifetime ||
       *context_.queued_write_bytes * common.reactor_count >
           common.options.write_state_bytes / write_state_to_queue_size_ratio) {
-    return false;
+    return send_reply(responder, header.is_retry != 0, {Outcome::Busy});
   }
-  const Intent& intent = *state_.intents.find_intent(
-      write.get_record(0).get_edge(header.type),
-      [](const Intent& candidate) { return candidate.records.index_entry; });
+  const Intent& intent =
+      *state_.intents.find_index_intent(write.get_edge(0).record.get_edge(header.type));
   queued_writes_.add_write(intent.id, {std::string(command), responder}, common.reactor.get_time());
   if (intent.phase == IntentPhase::Committed) release_writes(intent, Outcome::Applied);
   schedule_retry_timer();
-  return true;
 }
 
 // The proposals are deferred because this can run while an entry applies.
@@ -207,10 +266,9 @@ void Coordinator::release_writes(const Intent& intent, Outcome outcome) {
 
 void Coordinator::propose_released_writes() {
   if (released_writes_.empty()) return;
-  propose_confirmations();
   for (WriteQueue::Write& write : std::exchange(released_writes_, {})) {
     write.responder.trace.end_stage(trace::Stage::Conflict, context_.common.reactor.get_time());
-    state_.shard.propose_command(write.command, &write.responder);
+    propose_begin(write.command, write.responder, {});
   }
 }
 
@@ -259,10 +317,10 @@ std::optional<Duration> Coordinator::find_stall_duration(const WriteHeader& head
                                                          EdgeRecord record) const {
   if (header.is_add == 0) {
     // The time selects the sub-partitions of split lists. If it is not cached, assumes the newest.
-    ForwardList list(state_.get_storage(),
-                     Section(record.get_edge(header.type).get_forward_list()));
+    ForwardList list(state_.shard.get_rows(), state_.shard.get_descriptor().range, state_.intents,
+                     record.get_edge(header.type).get_forward_list());
     std::optional<uint64_t> time_ms;
-    if (list.load_headers() && list.find_time(record.target, time_ms) && !time_ms) return {};
+    if (list.load_list() && list.find_time(record.target, time_ms) && !time_ms) return {};
     record.time_ms = time_ms.value_or(max_time_ms);
   }
   const StallTracker& stalls = context_.stalls;
@@ -271,7 +329,13 @@ std::optional<Duration> Coordinator::find_stall_duration(const WriteHeader& head
 }
 
 void Coordinator::send_reply(const kv::Responder& responder, bool is_retry,
-                             const Outcomes& outcomes) {
+                             const Outcomes& outcomes, const ReplyPart& part) {
+  if (DividedReply* whole = part.reply.get()) [[unlikely]] {
+    std::ranges::copy(outcomes, &whole->outcomes[part.first_index]);
+    whole->missing_count -= outcomes.size();
+    if (whole->missing_count == 0) send_reply(responder, is_retry, whole->outcomes);
+    return;
+  }
   char* output = state_.shard.allocate_reply(responder, 1 + outcomes.size());
   output = store_value(output, static_cast<uint8_t>(is_retry));
   for (const Outcome outcome : outcomes) output = store_value(output, outcome);
@@ -279,24 +343,65 @@ void Coordinator::send_reply(const kv::Responder& responder, bool is_retry,
 
 void Coordinator::handle_applied(std::string_view command, const kv::Responder* responder,
                                  const Outcomes& outcomes, const IntentList& intents) {
-  const auto header = load_value<WriteHeader>(command.data());
   schedule_expiry();
-  if (header.step == WriteStep::Prepare) {
+  const CommandKind kind = get_command_kind(command);
+  if (kind == CommandKind::Begin) return finish_begin(command, responder, outcomes, intents);
+  if (kind == CommandKind::Prepare) {
     schedule_retry();
-    confirm_earlier_removals(WriteCommand(command));
+    confirm_earlier_removals(PrepareCommand(command));
+  }
+  if (responder == nullptr) return;
+  if (kind == CommandKind::Commit) {
+    send_direct_reply(*responder, outcomes);
+    if (contains(outcomes, Outcome::Expired)) {
+      return defer_expired_commit(std::string(command), *responder, outcomes);
+    }
+  }
+  send_reply(*responder, /*is_retry=*/false, outcomes);
+}
+
+// From its expiry on, no duplicate can change the link, so any later read shows the outcome.
+void Coordinator::defer_expired_commit(std::string command, const kv::Responder& responder,
+                                       Outcomes outcomes) {
+  const size_t size_bytes = command.size();
+  state_.shard.defer_write(size_bytes, [this, command = std::move(command), responder,
+                                        outcomes = std::move(outcomes)]() mutable {
+    const CommitCommand commit(command);
+    const CommitHeader& header = commit.get_header();
+    for (size_t index = 0; index < outcomes.size(); ++index) {
+      if (outcomes[index] != Outcome::Expired) continue;
+      const std::optional<bool> is_present =
+          observer_.has_reverse_link(header.type, commit.get_edge(index).get_record());
+      if (!is_present) continue;
+      const bool has_committed = *is_present == (header.flags.is_add != 0);
+      outcomes[index] = has_committed ? Outcome::Unchanged : Outcome::Aborted;
+    }
+    if (contains(outcomes, Outcome::Expired)) {
+      return defer_expired_commit(std::move(command), responder, std::move(outcomes));
+    }
+    send_reply(responder, /*is_retry=*/false, outcomes);
+  });
+}
+
+void Coordinator::finish_begin(std::string_view command, const kv::Responder* responder,
+                               const Outcomes& outcomes, const IntentList& intents) {
+  const auto header = load_value<BeginHeader>(command.data());
+  ReplyPart part;
+  if (header.is_partial != 0 && responder != nullptr) [[unlikely]] {
+    part = std::move(reply_parts_.front());
+    reply_parts_.erase(reply_parts_.begin());
   }
   if (intents.empty()) {
     if (responder == nullptr) return;
-    if (header.step == WriteStep::Commit) send_direct_reply(*responder, outcomes);
-    const bool is_queued = header.step == WriteStep::Begin && header.edge_count == 1 &&
-                           outcomes.front() == Outcome::Busy && queue_write(command, *responder);
-    if (!is_queued) send_reply(*responder, header.is_retry != 0, outcomes);
-    return;
+    if (outcomes.size() == 1 && outcomes.front() == Outcome::Busy && !part.reply) {
+      return queue_write(command, *responder);
+    }
+    return send_reply(*responder, header.is_retry != 0, outcomes, part);
   }
   PendingReply* reply = nullptr;
   if (responder != nullptr) {
     reply = context_.replies.acquire();
-    *reply = {*responder, header.is_retry != 0, intents.size(), outcomes};
+    *reply = {*responder, header.is_retry != 0, intents.size(), outcomes, std::move(part)};
   }
   IntentList prepared;
   IntentList unprepared;
@@ -320,12 +425,12 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
   if (--reply->pending_count > 0) return;
   reply->responder.trace.append_response(context_.common.reactor.get_time(),
                                          trace::Stage::SecondHop);
-  send_reply(reply->responder, reply->is_retry, reply->outcomes);
+  send_reply(reply->responder, reply->is_retry, reply->outcomes, reply->part);
   context_.replies.release(reply);
 }
 
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
-  ByteBuffer& buffer = context_.command_buffer;
+  ByteBuffer& buffer = context_.request_buffer;
   buffer.clear();
   buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
   for (const Intent* intent : intents) {
@@ -521,11 +626,11 @@ void Coordinator::confirm_intents(IntentSpan intents) {
 
 // An add begins only while its edge is absent. Its Confirm can overtake that of the preceding
 // removal, and a read that still reverted the removal would then see both links.
-void Coordinator::confirm_earlier_removals(const WriteCommand& prepare) {
-  const WriteHeader& header = prepare.get_header();
-  if (header.is_add == 0 || header.is_repair != 0) return;
+void Coordinator::confirm_earlier_removals(const PrepareCommand& prepare) {
+  const PrepareHeader& header = prepare.get_header();
+  if (header.flags.is_add == 0 || header.flags.is_repair != 0) return;
   for (size_t index = 0; index < header.edge_count; ++index) {
-    const EdgeId edge = prepare.get_record(index).get_edge(header.type);
+    const EdgeId edge = prepare.get_edge(index).get_record().get_edge(header.type);
     const auto is_earlier_removal = [&](const Intent& intent) {
       return !intent.is_add && !intent.records.index_entry && intent.version < header.version &&
              is_undecided(intent);
@@ -538,7 +643,7 @@ void Coordinator::confirm_earlier_removals(const WriteCommand& prepare) {
 
 void Coordinator::record_commit(Intent& intent) {
   if (confirmations_.empty()) {
-    confirmations_.append_value(WriteStep::ConfirmById);
+    confirmations_.append_value(CommandKind::ConfirmIntents);
     confirmation_deadline_ = context_.common.reactor.get_time() + retry_interval / 2;
     schedule_retry_timer();
   }
@@ -552,7 +657,9 @@ void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
   intent.phase = IntentPhase::Finalizing;
   const std::array intents{&intent};
   if (!intent.records.link) send_step(step, intents);
-  state_.shard.propose_command(encode_step(step, intents), nullptr);
+  ByteBuffer command;
+  append_command(WriteCommand(encode_step(step, intents)), /*is_retry=*/false, command);
+  propose_step({command.data(), command.size()}, nullptr);
 }
 
 void Coordinator::propose_confirmations() {
@@ -578,7 +685,7 @@ void Coordinator::retry_intents() {
   if (now >= confirmation_deadline_) propose_confirmations();
   if (now >= stall_check_time_) detect_stalls();
   for (const WriteQueue::Write& write : queued_writes_.take_overdue_writes(now - retry_interval)) {
-    send_reply(write.responder, WriteCommand(write.command).get_header().is_retry != 0,
+    send_reply(write.responder, BeginCommand(write.command).get_header().is_retry != 0,
                {Outcome::Busy});
   }
   if (!confirmations_.empty() || !queued_writes_.empty() ||
@@ -601,7 +708,7 @@ void Coordinator::expire_outcomes() {
   is_expiry_scheduled_ = false;
   const std::optional<ClusterTime> expiry = state_.outcomes.get_next_expiry();
   if (expiry && *expiry <= context_.common.endpoint.get_cluster_time()) {
-    state_.shard.propose_command(view_bytes(WriteStep::ConfirmById), nullptr);
+    state_.shard.propose_command(view_bytes(CommandKind::ConfirmIntents), nullptr);
   }
   schedule_expiry();
 }

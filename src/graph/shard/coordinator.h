@@ -8,6 +8,7 @@
 #include "base/inlined_queue.h"
 #include "graph/shard/leader_context.h"
 #include "graph/shard/shard_state.h"
+#include "graph/shard/write_observer.h"
 #include "graph/shard/write_queue.h"
 
 namespace hivegraph::graph {
@@ -29,8 +30,10 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   void receive_write(const kv::Request& request);
 
-  // Continues after a command has applied. For Begin, `intents` has an element for each Pending one
-  // of `outcomes`.
+  WriteObserver& get_observer() { return observer_; }
+
+  // Continues after a command with edges has applied. For Begin, `intents` has an element for each
+  // Pending one of `outcomes`.
   void handle_applied(std::string_view command, const kv::Responder* responder,
                       const Outcomes& outcomes, const IntentList& intents);
   // Reports the outcome of `intent` to its client, if that is still waiting.
@@ -45,13 +48,31 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
     kv::Responder begin_responder;
   };
 
-  // Returns the command of a Commit request.
-  std::string_view extract_direct_reply(const kv::Request& request);
+  // What remains of a Begin request between the attempts to observe it.
+  struct BeginProgress {
+    ReplyPart part;  // Of the remaining edges.
+    size_t failed_attempt_count = 0;
+  };
+
+  // These observe `command` in place and propose it, or defer a copy until its rows have loaded.
+  void propose_begin(std::span<char> command, const kv::Responder& responder,
+                     BeginProgress progress);
+  void propose_step(std::span<char> command, const kv::Responder* responder);
+  // Proposes the first `edge_count` edges of `command`, and returns the command of the others.
+  std::span<char> propose_begin_part(std::span<char> command, size_t edge_count,
+                                     const kv::Responder& responder, ReplyPart& part);
+
+  void finish_begin(std::string_view command, const kv::Responder* responder,
+                    const Outcomes& outcomes, const IntentList& intents);
+  // Replies once the presence of each link has replaced its Expired outcome.
+  void defer_expired_commit(std::string command, const kv::Responder& responder, Outcomes outcomes);
+
+  void record_direct_reply(const kv::Request& request);
   void send_direct_reply(const kv::Responder& commit_responder, const Outcomes& outcomes);
   const kv::Responder* find_direct_responder(const Intent& intent) const;
 
-  // For a Begin that applied as Busy. Returns false if its sender must retry instead.
-  bool queue_write(std::string_view command, const kv::Responder& responder);
+  // For the Begin of one edge that has an intent. Answers Busy if its sender must retry instead.
+  void queue_write(std::string_view command, const kv::Responder& responder);
   void release_writes(const Intent& intent, Outcome outcome);
   void propose_released_writes();
 
@@ -59,7 +80,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void send_stalled_reply(const kv::Request& request);
   bool refuse_if_stalled(const kv::Request& request);
   std::optional<Duration> find_stall_duration(const WriteHeader& header, EdgeRecord record) const;
-  void send_reply(const kv::Responder& responder, bool is_retry, const Outcomes& outcomes);
+  void send_reply(const kv::Responder& responder, bool is_retry, const Outcomes& outcomes,
+                  const ReplyPart& part = {});
 
   // `intents` must be of one command.
   std::string_view encode_step(WriteStep step, IntentSpan intents);
@@ -71,7 +93,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void handle_step_failure(const StepRequest& request);
 
   void confirm_intents(IntentSpan intents);
-  void confirm_earlier_removals(const WriteCommand& prepare);
+  void confirm_earlier_removals(const PrepareCommand& prepare);
   void record_commit(Intent& intent);
   void propose_outcome(Intent& intent, WriteStep step);
   void propose_confirmations();
@@ -84,12 +106,14 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
 
   ShardState& state_;
   LeaderContext& context_;
-  ByteBuffer confirmations_;  // A ConfirmById command that waits for the next entry, or empty.
+  ByteBuffer confirmations_;  // A ConfirmIntents command that waits for the next entry, or empty.
   MonotonicTime confirmation_deadline_;
   MonotonicTime stall_check_time_ = MonotonicTime::max();
   bool has_intents_to_retry_ = false;
   bool is_retry_scheduled_ = false;
   bool is_expiry_scheduled_ = false;
+  WriteObserver observer_;
+  std::vector<ReplyPart> reply_parts_;  // Of the proposed partial commands, in their order.
   WriteQueue queued_writes_;
   WriteQueue::Writes released_writes_;
   InlinedQueue<DirectReply, 2> direct_replies_;  // Of proposed commits, in their order.

@@ -1,7 +1,6 @@
 #include "graph/shard/graph_state_machine.h"
 
 #include "base/codec.h"
-#include "graph/layout/boundaries.h"
 #include "graph/shard/command_applier.h"
 #include "graph/shard/legacy_losses.h"
 #include "graph/shard/read_executor.h"
@@ -13,10 +12,11 @@ namespace {
 struct SavedState {
   uint64_t last_version = 0;
   IntentTable::Snapshot intents;
-  CommandProgress command_progress;
+  LegacyCommandProgress legacy_progress;
   SealSet seals;
   LossSet loss_set;
   TypeClaims type_claims;
+  PropertyTypes property_types{.includes_all = true};  // Store versions 1 to 6 lack this field.
 };
 
 // Restricts `intent` to its records in `range`. Returns false if it has none there.
@@ -36,38 +36,29 @@ GraphStateMachine::GraphStateMachine(kv::Shard& shard, const GraphOptions& optio
              .options = options,
              .intents = IntentTable({memory, &memory->intents}),
              .outcomes = OutcomeTable({memory, &memory->outcomes})},
-      loader_(state_),
       split_policy_(state_),
       context_(context) {}
 
-void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands) {
-  loader_.load_commands(commands);
+void GraphStateMachine::prefetch_commands(std::span<const std::string_view> commands,
+                                          ByteBuffer* row_keys) {
+  if (coordinator_) prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
+  prefetch_command_state(state_, commands, row_keys);
 }
 
-void GraphStateMachine::begin_memory_prefetch(std::span<const std::string_view> commands,
-                                              ByteBuffer& keys) {
-  if (coordinator_) hivegraph::prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
-  loader_.begin_memory_prefetch(commands, keys);
-}
-
-void GraphStateMachine::finish_memory_prefetch(std::span<const std::string_view> commands) {
-  loader_.finish_memory_prefetch(commands);
-}
-
-void GraphStateMachine::begin_commands(std::span<const std::string_view> commands) {
-  loader_.begin_commands(commands);
-}
-
-kv::Progress GraphStateMachine::apply_command(std::string_view command,
-                                              const kv::Responder* responder) {
-  return CommandApplier(state_, loader_, split_policy_, coordinator_.get())
+void GraphStateMachine::apply_command(std::string_view command, const kv::Responder* responder,
+                                      storage::MutationBatch& batch) {
+  const size_t old_size_bytes = batch.get_bytes().size();
+  CommandApplier(state_, state_.get_expiry_watermark(), batch, coordinator_.get())
       .apply_command(command, responder);
+  if (!coordinator_) return;
+  coordinator_->get_observer().release_memory();
+  split_policy_.sample_insertions(batch.get_bytes().substr(old_size_bytes));
 }
 
 absl::Cord GraphStateMachine::save_state() {
-  const std::string record = encode(SavedState{state_.last_version, state_.intents.save_snapshot(),
-                                               state_.command_progress, state_.seals,
-                                               state_.loss_set, state_.type_claims});
+  const std::string record =
+      encode(SavedState{state_.last_version, state_.intents.save_snapshot(), state_.legacy_progress,
+                        state_.seals, state_.loss_set, state_.type_claims, state_.property_types});
   absl::Cord output(record);
   state_.outcomes.save_to(output);
   return output;
@@ -79,21 +70,37 @@ void GraphStateMachine::load_state(std::string_view state) {
   SavedState saved;
   read_encoded(input, saved);
   state_.last_version = saved.last_version;
-  state_.command_progress = saved.command_progress;
+  state_.legacy_progress = saved.legacy_progress;
   state_.seals = std::move(saved.seals);
   state_.loss_set = std::move(saved.loss_set);
   state_.type_claims = std::move(saved.type_claims);
+  state_.property_types = std::move(saved.property_types);
   state_.intents.load_snapshot(saved.intents);
   state_.outcomes.load_from(input);
   HIVEGRAPH_CHECK(input.ok(), "malformed graph state of {} bytes", state.size());
 }
 
-kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
-  const ListStorage storage = state_.get_storage();
-  if (!add_boundary(storage, key)) return kv::Progress::Blocked;
+// The halves of a divided list cannot search each other's links, so it needs an index.
+std::optional<std::string> GraphStateMachine::prepare_split(std::string_view key,
+                                                            storage::RowReader& rows) {
+  const Section section = Section::from_key(key);
+  HIVEGRAPH_CHECK(section.parse_position_key(key) || key.size() <= section_key_size_bytes,
+                  "a split key of {} bytes is not a permitted boundary", key.size());
+  if (!divides_forward_list(key)) return "";
+  ForwardList list(
+      rows, state_.shard.get_descriptor().range, state_.intents,
+      {section.get_type(), Direction::Out, invert_vertex_hash(section.get_vertex_hash())});
+  if (!list.load_list()) return std::nullopt;
+  if (list.is_indexed()) return "";
+  if (coordinator_ && coordinator_->get_observer().has_unapplied_undo()) return std::nullopt;
+  return format_index_command(list.get_id(), list.get_link_suffixes());
+}
+
+void GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {
   auto& other = dynamic_cast<GraphStateMachine&>(right);
-  const KeyRange left_range{storage.range.start, std::string(key)};
-  const KeyRange right_range{std::string(key), storage.range.end};
+  const KeyRange& range = state_.shard.get_descriptor().range;
+  const KeyRange left_range{range.start, std::string(key)};
+  const KeyRange right_range{std::string(key), range.end};
   for (Intent* intent : state_.intents.list_intents()) {
     IntentRecord moved = static_cast<const IntentRecord&>(*intent);
     if (restrict_intent(moved, right_range))
@@ -108,14 +115,13 @@ kv::Progress GraphStateMachine::split(std::string_view key, kv::StateMachine& ri
   other.state_.loss_set = state_.loss_set.select_losses(right_range);
   state_.loss_set = state_.loss_set.select_losses(left_range);
   other.state_.type_claims = state_.type_claims;
+  other.state_.property_types = state_.property_types;
   other.split_policy_.add_candidates(split_policy_, right_range);
-  return kv::Progress::Done;
 }
 
-kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
+void GraphStateMachine::merge(kv::StateMachine& right) {
   auto& other = dynamic_cast<GraphStateMachine&>(right);
   const KeyRange& right_range = other.state_.shard.get_descriptor().range;
-  if (!remove_boundary(state_.get_storage(), right_range)) return kv::Progress::Blocked;
   for (const Intent* intent : other.state_.intents.list_intents()) {
     state_.intents.add_intent(*intent, /*log_index=*/0);
   }
@@ -125,10 +131,10 @@ kv::Progress GraphStateMachine::merge(kv::StateMachine& right) {
   state_.seals.holder_keys.insert(holder_keys.begin(), holder_keys.end());
   for (const Loss& loss : other.state_.loss_set.losses) state_.loss_set.append_loss(loss);
   state_.type_claims.insert(other.state_.type_claims.begin(), other.state_.type_claims.end());
+  state_.property_types.add_types(other.state_.property_types);
   // One half can still hold a provisional outcome whose abort has expired in the other.
   state_.outcomes.remove_expired(state_.get_expiry_watermark());
   split_policy_.add_candidates(other.split_policy_, right_range);
-  return kv::Progress::Done;
 }
 
 void GraphStateMachine::start_serving() {
@@ -177,6 +183,15 @@ uint8_t GraphStateMachine::update_relay_count(const ReadRequest& request) {
   return load >= 1 ? static_cast<uint8_t>(std::min(load + 1, double{UINT8_MAX})) : 0;
 }
 
+void GraphStateMachine::prefetch_write(const kv::Request& request, ByteBuffer& prefixes) {
+  prefetch_bytes(coordinator_.get(), sizeof(Coordinator));
+  const WriteCommand write(request.payload);
+  if (write.get_header().step != WriteStep::Begin) return;
+  const EdgeId edge = write.get_record(0).get_edge(write.get_header().type);
+  state_.intents.prefetch_buckets(edge);
+  prefixes.append_string(Section(edge.get_forward_list()).get_start_key());
+}
+
 void GraphStateMachine::receive_write(const kv::Request& request) {
   if (load_value<WriteStep>(request.payload.data()) == WriteStep::EndRepair) {
     return loss_recorder_->end_repair(request);
@@ -186,9 +201,13 @@ void GraphStateMachine::receive_write(const kv::Request& request) {
 }
 
 ClusterTime GraphStateMachine::get_expiry(std::string_view command) const {
-  // The later steps only report or finalize an outcome.
-  if (load_value<WriteStep>(command.data()) > WriteStep::Commit) return ClusterTime::max();
-  return load_value<WriteHeader>(command.data()).expiry;
+  const CommandKind kind = get_command_kind(command);
+  if (kind == CommandKind::Begin) return BeginCommand(command).get_header().expiry;
+  if (kind == CommandKind::Prepare) return PrepareCommand(command).get_header().expiry;
+  // The other commands only report or finalize an outcome.
+  if (kind != CommandKind::Commit) return ClusterTime::max();
+  const CommitHeader header = CommitCommand(command).get_header();
+  return header.mode == CommitMode::Commit ? header.expiry : ClusterTime::max();
 }
 
 bool GraphStateMachine::needs_repair() const {

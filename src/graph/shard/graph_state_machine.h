@@ -3,7 +3,6 @@
 #include <memory>
 #include <optional>
 
-#include "graph/shard/command_loader.h"
 #include "graph/shard/coordinator.h"
 #include "graph/shard/gap_tracker.h"
 #include "graph/shard/loss_recorder.h"
@@ -23,24 +22,25 @@ class GraphStateMachine final : public kv::StateMachine {
                     const std::unique_ptr<LeaderContext>& context,
                     const std::shared_ptr<ReactorMemory>& memory);
 
-  void prefetch_commands(std::span<const std::string_view> commands) override;
-  void begin_memory_prefetch(std::span<const std::string_view> commands, ByteBuffer& keys) override;
-  void finish_memory_prefetch(std::span<const std::string_view> commands) override;
-  void begin_commands(std::span<const std::string_view> commands) override;
-  kv::Progress apply_command(std::string_view command, const kv::Responder* responder) override;
-  uint32_t get_applied_step_count() const override { return state_.command_progress.edge_index; }
-  void set_step_limit(uint32_t step_count) override { state_.edge_index_limit = step_count; }
-  void abandon_command() override { state_.command_progress = {}; }
-  bool supports_effects() const override { return true; }
+  // For the commands of store versions 1 to 6.
+  ShardState& get_state() { return state_; }
+
+  void prefetch_commands(std::span<const std::string_view> commands, ByteBuffer* row_keys) override;
+  void apply_command(std::string_view command, const kv::Responder* responder,
+                     storage::MutationBatch& batch) override;
+  uint32_t get_applied_step_count() const override { return state_.legacy_progress.edge_index; }
+  void abandon_command() override { state_.legacy_progress = {}; }
 
   absl::Cord save_state() override;
   void load_state(std::string_view state) override;
-  kv::Progress split(std::string_view key, kv::StateMachine& right) override;
-  kv::Progress merge(kv::StateMachine& right) override;
+  std::optional<std::string> prepare_split(std::string_view key, storage::RowReader& rows) override;
+  void split(std::string_view key, kv::StateMachine& right) override;
+  void merge(kv::StateMachine& right) override;
 
   void start_serving() override;
   void stop_serving() override;
   kv::Progress execute_read(const kv::Request& request) override;
+  void prefetch_write(const kv::Request& request, ByteBuffer& prefixes) override;
   void receive_write(const kv::Request& request) override;
   ClusterTime get_expiry(std::string_view command) const override;
 
@@ -55,7 +55,6 @@ class GraphStateMachine final : public kv::StateMachine {
   uint8_t update_relay_count(const ReadRequest& request);
 
   ShardState state_;
-  CommandLoader loader_;
   SplitPolicy split_policy_;
   const std::unique_ptr<LeaderContext>& context_;
   // Set while the replica serves.

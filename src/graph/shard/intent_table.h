@@ -3,14 +3,21 @@
 #include <array>
 #include <vector>
 
-#include "graph/layout/forward_list.h"
+#include "base/prefetch.h"
 #include "graph/object_pool.h"
 #include "graph/shard/outcome_table.h"
+#include "raft/types.h"
 
 namespace hivegraph::graph {
 
 // Unique within a shard and never reused.
 enum class IntentId : uint64_t {};
+
+// The two records of an edge that are stored under its source.
+struct ForwardRecords {
+  bool index_entry = false;
+  bool link = false;
+};
 
 // A write whose change has been made to `records`, but whose outcome has not been logged.
 struct IntentRecord {
@@ -92,7 +99,7 @@ class IntentTable {
   void prefetch_intent(IntentId id) const {
     const Intent* intent =
         search_chain(ById, static_cast<uint64_t>(id), [](const Intent&) { return true; });
-    if (intent != nullptr) prefetch_bytes({reinterpret_cast<const char*>(intent), sizeof(Intent)});
+    if (intent != nullptr) prefetch_bytes(intent, sizeof(Intent));
   }
 
   bool empty() const { return intent_count_ == 0; }
@@ -112,6 +119,10 @@ class IntentTable {
     return search_chain(ByEdge, hash_edge(edge), [&](const Intent& intent) {
       return intent.edge == edge && predicate(intent);
     });
+  }
+
+  Intent* find_index_intent(const EdgeId& edge) const {
+    return find_intent(edge, [](const Intent& intent) { return intent.records.index_entry; });
   }
 
   // Visits the intents of a forward list in any order. Returns the number of intents that it

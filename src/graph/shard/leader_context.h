@@ -15,12 +15,25 @@ namespace hivegraph::graph {
 
 class Coordinator;
 
+// The reply to a Begin request whose edges are proposed in several commands.
+struct DividedReply {
+  Outcomes outcomes;
+  size_t missing_count = 0;
+};
+
+// Where the outcomes of one of those commands belong.
+struct ReplyPart {
+  std::shared_ptr<DividedReply> reply;  // Null if the request has only one command.
+  size_t first_index = 0;
+};
+
 // The reply to a write, which waits for the outcomes of its intents.
 struct PendingReply {
   kv::Responder responder;
   bool is_retry = false;
   size_t pending_count = 0;
   Outcomes outcomes;
+  ReplyPart part;
 };
 
 // A prepare, commit or query in flight. It can outlive its coordinator.
@@ -43,6 +56,7 @@ struct LeaderContext {
   RateMeter fetch_rates;  // Of hot lists.
   ObjectPool<StepRequest> step_requests;
   ObjectPool<PendingReply> replies;
+  ByteBuffer request_buffer;
   ByteBuffer command_buffer;
   std::shared_ptr<size_t> queued_write_bytes = std::make_shared<size_t>();  // See WriteQueue.
 };

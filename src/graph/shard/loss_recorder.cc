@@ -64,7 +64,7 @@ void LossRecorder::end_repair(const kv::Request& request) {
 }
 
 void LossRecorder::propose_update(const LossUpdate& update, const kv::Responder* responder) {
-  const std::string header(view_bytes(WriteHeader{.step = WriteStep::UpdateLoss}));
+  const std::string header(view_bytes(CommandKind::UpdateLoss));
   state_.shard.propose_command(header + encode(update), responder);
 }
 

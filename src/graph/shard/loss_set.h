@@ -28,14 +28,12 @@ struct LossSet {
   void advance_phase(LossPhase previous_phase, const Loss& next);
 };
 
-// Follows the header of WriteStep::UpdateLoss.
+// The body of CommandKind::UpdateLoss.
 struct LossUpdate {
   // If it needs a repair, it covers the shard and replaces all others. If it is Repaired, it ends
   // the losses with its ID.
   Loss loss;
-  std::vector<std::string> legacy_tombstone_keys;
-  bool is_legacy_repair_version = false;  // The update changes nothing.
-  bool converts_legacy_losses = false;    // The other fields are then unused.
+  bool converts_legacy_losses = false;  // `loss` is then unused.
 };
 
 }  // namespace hivegraph::graph

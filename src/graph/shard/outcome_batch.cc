@@ -2,11 +2,6 @@
 
 namespace hivegraph::graph {
 
-OutcomeBatch::Id OutcomeBatch::Id::from_header(const WriteHeader& header) {
-  if (header.step == WriteStep::Begin) return {header.expiry, header.version, header.sender};
-  return {.expiry = header.expiry, .version = header.version, .has_fences = 1};
-}
-
 // The second sizeof() stands for the allocations' headers and the entry of the owner's map.
 OutcomeBatch::OutcomeBatch(const Id& id, size_t capacity_bytes,
                            std::shared_ptr<OutcomeMemory> memory)

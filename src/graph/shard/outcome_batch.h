@@ -27,7 +27,9 @@ class OutcomeBatch {
     uint64_t sender = 0;
     uint64_t has_fences = 0;
 
-    static Id from_header(const WriteHeader& header);
+    static Id for_fences(ClusterTime expiry, uint64_t version) {
+      return {.expiry = expiry, .version = version, .has_fences = 1};
+    }
     size_t get_element_size_bytes() const {
       return has_fences != 0 ? sizeof(uint64_t) : sizeof(uint32_t);
     }

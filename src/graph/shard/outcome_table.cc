@@ -29,18 +29,20 @@ size_t get_parity(ClusterTime end) {
   return static_cast<size_t>(end.time_since_epoch() / generation_duration) % 2;
 }
 
+// Saved states hold these hashes.
+uint64_t hash_link(EdgeType type, SectionKind kind, const EdgeRecord& record) {
+  const uint64_t seed = static_cast<uint64_t>(type) << 8 | static_cast<uint64_t>(kind);
+  return XXH3_64bits_withSeed(&record, sizeof(record), seed);
+}
+
 }  // namespace
 
-// A fence records that a link has admitted a version, until that write expires. It need not refuse
-// lower versions: a write begins only after the previous write of its edge has been admitted, which
-// left a fence of its own, or has expired at the reverse shard. In the second case the new version
-// exceeds that expiry, and preparing it raises the expiry watermark of the forward link's shard.
-OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record) {
-  if (header.step == WriteStep::Begin)
-    return {header.expiry, header.version + record.ordinal, header.sender};
-  const uint64_t seed = static_cast<uint64_t>(header.type) << 8 |
-                        static_cast<uint64_t>(get_step_section(header.step));
-  return {header.expiry, header.version, XXH3_64bits_withSeed(&record, sizeof(record), seed)};
+OutcomeKey get_fence_key(const PrepareHeader& header, const EdgeRecord& record) {
+  return {header.expiry, header.version, hash_link(header.type, SectionKind::Forward, record)};
+}
+
+OutcomeKey get_fence_key(const CommitHeader& header, const EdgeRecord& record) {
+  return {header.expiry, header.version, hash_link(header.type, SectionKind::Reverse, record)};
 }
 
 size_t OutcomeTable::get_home_index(Slots slots, const Slot& slot) {
@@ -170,12 +172,11 @@ void OutcomeTable::record_outcome(const OutcomeKey& key, Outcome outcome) {
   insert_slot(*generation, make_slot(key, outcome));
 }
 
-void OutcomeTable::record_command_outcome(const WriteHeader& header, const OutcomeKey& key,
-                                          Outcome outcome) {
-  if (header.edge_count < min_batch_edge_count) return record_outcome(key, outcome);
+void OutcomeTable::record_command_outcome(const OutcomeKey& key, Outcome outcome) {
+  if (command_edge_count_ < min_batch_edge_count) return record_outcome(key, outcome);
   if (open_batch_ == nullptr) {
-    const auto id = OutcomeBatch::Id::from_header(header);
-    open_batch_ = &open_batch(id, header.edge_count * id.get_element_size_bytes());
+    open_batch_ =
+        &open_batch(command_id_, command_edge_count_ * command_id_.get_element_size_bytes());
   }
   open_batch_->add_outcome(key, outcome);
 }
@@ -192,8 +193,8 @@ void OutcomeTable::index_batch(const OutcomeBatch& batch) {
       [this](const OutcomeKey& key, Outcome outcome) { record_outcome(key, outcome); });
 }
 
-void OutcomeTable::index_repeated_batch(const WriteHeader& header) {
-  const auto entry = batches_.extract(OutcomeBatch::Id::from_header(header));
+void OutcomeTable::index_repeated_batch() {
+  const auto entry = batches_.extract(command_id_);
   if (entry) index_batch(*entry.mapped());
 }
 

@@ -10,12 +10,21 @@
 #include <span>
 #include <vector>
 
+#include "graph/shard/commands.h"
 #include "graph/shard/outcome_batch.h"
 
 namespace hivegraph::graph {
 
-// Returns the request ID of a Begin, or the fence of a later step.
-OutcomeKey get_outcome_key(const WriteHeader& header, const EdgeRecord& record);
+inline OutcomeKey get_request_key(const BeginHeader& header, const EdgeRecord& record) {
+  return {header.expiry, header.first_sequence + record.ordinal, header.sender};
+}
+
+// A fence records that a link has admitted a version, until that write expires. It need not refuse
+// lower versions: a write begins only after the previous write of its edge has been admitted, which
+// left a fence of its own, or has expired at the reverse shard. In the second case the new version
+// exceeds that expiry, and preparing it raises the expiry watermark of the forward link's shard.
+OutcomeKey get_fence_key(const PrepareHeader& header, const EdgeRecord& record);
+OutcomeKey get_fence_key(const CommitHeader& header, const EdgeRecord& record);
 
 // The outcomes of the requests that a shard has applied, kept at least until they expire.
 //
@@ -31,11 +40,13 @@ class OutcomeTable {
   explicit OutcomeTable(std::shared_ptr<OutcomeMemory> memory) : memory_(std::move(memory)) {}
   OutcomeTable(const OutcomeTable&) = delete;
 
-  // Call it once before the first edge of a command, and not again when the command resumes.
-  void begin_command(const WriteHeader& header) {
+  // Call it before the first edge of a command that finds or records outcomes.
+  void begin_command(const OutcomeBatch::Id& id, size_t edge_count) {
     open_batch_ = nullptr;
+    command_id_ = id;
+    command_edge_count_ = edge_count;
     if (!batches_.empty()) [[unlikely]]
-      index_repeated_batch(header);
+      index_repeated_batch();
   }
 
   void prefetch_outcome(const OutcomeKey& key) const;
@@ -44,7 +55,7 @@ class OutcomeTable {
   // `outcome` is Applied, Unchanged or Aborted. Aborted supersedes Applied.
   void record_outcome(const OutcomeKey& key, Outcome outcome);
   // Like record_outcome(), for a key of the current command.
-  void record_command_outcome(const WriteHeader& header, const OutcomeKey& key, Outcome outcome);
+  void record_command_outcome(const OutcomeKey& key, Outcome outcome);
 
   // Returns the time from which remove_expired() has an effect, or nullopt if the table is empty.
   std::optional<ClusterTime> get_next_expiry() const { return next_expiry_; }
@@ -107,13 +118,15 @@ class OutcomeTable {
 
   OutcomeBatch& open_batch(const OutcomeBatch::Id& id, size_t capacity_bytes);
   void index_batch(const OutcomeBatch& batch);
-  void index_repeated_batch(const WriteHeader& header);
+  void index_repeated_batch();
 
   // The newest generations with an even and an odd number. Requests nearly always use one of them,
   // and a search would miss the cache.
   std::array<std::optional<Generation>, 2> recent_generations_;
   std::optional<ClusterTime> next_expiry_;
   OutcomeBatch* open_batch_ = nullptr;  // That of the current command, once it has been looked up.
+  OutcomeBatch::Id command_id_;
+  size_t command_edge_count_ = 0;
   // A batch expires with its generation, which can lack slots. The halves of a split share batches.
   absl::btree_map<OutcomeBatch::Id, std::shared_ptr<OutcomeBatch>> batches_;
   std::deque<Generation> older_generations_;  // Oldest first.

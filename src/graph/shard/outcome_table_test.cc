@@ -60,29 +60,32 @@ class OutcomeBatchTest : public testing::TestWithParam<WriteStep> {
   static Outcome get_outcome(uint64_t index) {
     return index % 3 == 0 ? Outcome::Unchanged : Outcome::Applied;
   }
-  static WriteHeader make_header(uint32_t count) {
-    return {.step = GetParam(),
-            .edge_count = count,
-            .sender = UINT64_MAX,
-            .version = 77,
-            .expiry = ClusterTime(1s)};
+  static constexpr ClusterTime expiry{1s};
+  static constexpr uint64_t version = 77;
+
+  static OutcomeBatch::Id make_id() {
+    return GetParam() == WriteStep::Begin ? OutcomeBatch::Id{expiry, version, UINT64_MAX}
+                                          : OutcomeBatch::Id::for_fences(expiry, version);
   }
   static OutcomeKey make_key(uint64_t index) {
-    return get_outcome_key(make_header(1), {VertexId{index}, VertexId{1}, 5, index});
+    const EdgeRecord record{VertexId{index}, VertexId{1}, 5, index};
+    return GetParam() == WriteStep::Begin
+               ? get_request_key(
+                     {.sender = UINT64_MAX, .first_sequence = version, .expiry = expiry}, record)
+               : get_fence_key(CommitHeader{.version = version, .expiry = expiry}, record);
   }
 
   static void record_command(OutcomeTable& table, uint32_t begin, uint32_t end) {
-    const WriteHeader header = make_header(end - begin);
-    table.begin_command(header);
+    table.begin_command(make_id(), end - begin);
     for (uint64_t index = begin; index < end; ++index) {
-      table.record_command_outcome(header, make_key(index), get_outcome(index));
+      table.record_command_outcome(make_key(index), get_outcome(index));
     }
   }
 
   // Repeats each edge in a command of its own.
   static void expect_all_outcomes(OutcomeTable& table) {
     for (uint64_t index = 0; index < edge_count; ++index) {
-      table.begin_command(make_header(1));
+      table.begin_command(make_id(), /*edge_count=*/1);
       ASSERT_EQ(table.find_outcome(make_key(index)), get_outcome(index)) << "index=" << index;
     }
     EXPECT_EQ(table.find_outcome(make_key(edge_count)), std::nullopt);
@@ -125,7 +128,7 @@ TEST_P(OutcomeBatchTest, SavesBatchesBesideSlots) {
 TEST_P(OutcomeBatchTest, AbortSupersedesOutcomeInBatch) {
   record_command(left, 0, edge_count);
   left.record_outcome(make_key(1), Outcome::Aborted);
-  left.begin_command(make_header(edge_count));
+  left.begin_command(make_id(), edge_count);
   EXPECT_EQ(left.find_outcome(make_key(1)), Outcome::Aborted);
 }
 

@@ -12,6 +12,9 @@ namespace {
 constexpr size_t default_max_properties_bytes = 256 * kibibyte;
 constexpr size_t prefetch_group_size = 16;
 
+// Stays in the CPU cache.
+thread_local ByteBuffer page_rows;
+
 // Appends an element of the reply to GetEdges, and deducts its properties from `remaining_bytes`.
 void append_edge_value(const EdgeValue& value, uint64_t& remaining_bytes, ByteBuffer& body) {
   if (value.properties.size() > remaining_bytes) {
@@ -32,7 +35,8 @@ ReadExecutor::ReadExecutor(ShardState& state, Sealer& sealer, GapTracker& gap_tr
     : state_(state),
       sealer_(sealer),
       gap_tracker_(gap_tracker),
-      storage_(state.get_storage()),
+      rows_(state.shard.get_rows()),
+      range_(state.shard.get_descriptor().range),
       request_(load_value<ReadRequest>(request.payload.data())),
       request_suffix_(request.payload.substr(sizeof(ReadRequest))),
       responder_(request.responder),
@@ -50,8 +54,7 @@ ReadResult ReadExecutor::execute_read() {
   if (request_.kind == ReadKind::Index) return read_index();
   if (request_.kind == ReadKind::RevokeSeal) return revoke_seal();
   if (request_.kind == ReadKind::MergePage) return merge_pages();
-  BlockList list(storage_, Section(request_.get_list()));
-  if (!list.load_header()) return ReadResult::NeedsLoad;
+  const SectionRows list(rows_, Section(request_.get_list()));
   if (request_.kind == ReadKind::Page) return read_page(list);
   if (request_.kind == ReadKind::AscendingPage) return send_copied_page(list);
   if (request_.kind == ReadKind::Seal) return seal_part(list);
@@ -66,27 +69,27 @@ const UndecidedLinks& ReadExecutor::find_undecided_links() const {
   return state_.undecided_links.find_links(state_.intents, request_.get_list());
 }
 
-std::optional<Link> ReadExecutor::find_next_part(const BlockList& list) const {
-  const std::optional<Link> start = list.get_section().parse_position_key(storage_.range.end);
+std::optional<Link> ReadExecutor::find_next_part(const SectionRows& list) const {
+  const std::optional<Link> start = list.get_section().parse_position_key(range_.end);
   return start && *start >= request_.range.oldest ? start : std::nullopt;
 }
 
-std::optional<Link> ReadExecutor::find_part_after_gap(const BlockList& list) const {
+std::optional<Link> ReadExecutor::find_part_after_gap(const SectionRows& list) const {
   const std::optional<Link> gap_start = find_next_part(list);
   if (!gap_start) return std::nullopt;
   // A sealable sub-partition leaves that to the earlier one whose gap it can join.
-  if (!sealer_.is_sealable(list)) gap_tracker_.extend_gap(request_.get_list(), *gap_start);
+  if (sealer_.is_sealable(list) != true) gap_tracker_.extend_gap(request_.get_list(), *gap_start);
   const Link gap_end = gap_tracker_.get_gap_end(*gap_start);
   return gap_end >= request_.range.oldest ? std::optional(gap_end) : std::nullopt;
 }
 
-std::optional<Link> ReadExecutor::find_newer_part(const BlockList& list) const {
-  const std::optional<Link> start = list.get_section().parse_position_key(storage_.range.start);
+std::optional<Link> ReadExecutor::find_newer_part(const SectionRows& list) const {
+  const std::optional<Link> start = list.get_section().parse_position_key(range_.start);
   if (!start || *start >= request_.range.newest) return std::nullopt;
   return get_successor(*start);
 }
 
-ReadResult ReadExecutor::seal_part(const BlockList& list) {
+ReadResult ReadExecutor::seal_part(const SectionRows& list) {
   const Sealer::SealStatus status = sealer_.request_seal(list, request_suffix_);
   if (status == Sealer::SealStatus::Pending) return ReadResult::NeedsSeal;
   allocate_reply(status == Sealer::SealStatus::Granted ? find_next_part(list) : std::nullopt, 0);
@@ -95,7 +98,7 @@ ReadResult ReadExecutor::seal_part(const BlockList& list) {
 
 // After a merge, the shard can end in another list than the seal's. Truncating that gap is safe.
 ReadResult ReadExecutor::revoke_seal() {
-  const std::string& end_key = storage_.range.end;
+  const std::string& end_key = range_.end;
   if (const auto gap_start = Section::from_key(end_key).parse_position_key(end_key)) {
     gap_tracker_.truncate_gap(*gap_start, request_.range.newest);
   }
@@ -115,36 +118,34 @@ ReadResult ReadExecutor::send_empty_reply() {
 }
 
 char* ReadExecutor::StoredPage::store_links(char* output) const {
-  for (size_t index = spans.size(); index > 0; --index) {
-    output = store_bytes(output, spans[index - 1].get_bytes());
+  for (size_t end = suffixes.size(); end > 0; end -= link_size_bytes) {
+    output = store_link(output, load_suffix(suffixes.data() + end - link_size_bytes));
   }
   return output;
 }
 
-bool ReadExecutor::find_page(const BlockList& list, StoredPage& page) const {
+bool ReadExecutor::find_page(const SectionRows& list, StoredPage& page) const {
   // One more link than the limit shows whether the scan continues.
-  BlockList::Spans& spans = page.spans;
   const size_t limit = request_.limit;
-  const std::optional<size_t> link_count = list.read_links(request_.range, limit + 1, spans);
+  page_rows.clear();
+  const std::optional<size_t> link_count =
+      list.read_rows(request_.range, ScanOrder::Descending, limit + 1, page_rows);
   if (!link_count) return false;
-  if (*link_count > limit) {
-    spans.back() = spans.back().slice(1, spans.back().size());
-    if (spans.back().empty()) spans.pop_back();
-    page.next = get_predecessor(spans.back()[0]);
-  } else {
-    page.next = find_part_after_gap(list);
-  }
-  page.size_bytes = std::min(*link_count, limit) * link_size_bytes;
+  page.suffixes = page_rows.view().substr(0, limit * link_size_bytes);
+  page.next = *link_count > limit
+                  ? get_predecessor(load_suffix(&page.suffixes[(limit - 1) * link_size_bytes]))
+                  : find_part_after_gap(list);
   return true;
 }
 
-ReadResult ReadExecutor::read_page(const BlockList& list) {
+ReadResult ReadExecutor::read_page(const SectionRows& list) {
   if (has_undecided_intents()) return send_copied_page(list);
   StoredPage page;
   if (!find_page(list, page)) return ReadResult::NeedsLoad;
-  page.store_links(allocate_reply(page.next, page.size_bytes));
-  // A request that continues a list in pages of several blocks is most likely part of a scan.
-  if (request_.limit > storage_.max_block_link_count && page.next &&
+  page.store_links(allocate_reply(page.next, page.suffixes.size()));
+  // A request that continues a list in pages longer than a short list is most likely part of a
+  // scan.
+  if (request_.limit > state_.options.min_indexed_link_count && page.next &&
       request_.range.newest != LinkRange().newest) [[unlikely]] {
     load_next_page(list, *page.next);
   }
@@ -152,55 +153,58 @@ ReadResult ReadExecutor::read_page(const BlockList& list) {
 }
 
 // Overlaps the disk reads of the next page with the client's round trip.
-void ReadExecutor::load_next_page(const BlockList& list, Link start) const {
-  if (!list.get_section().is_position_inside(start, storage_.range)) return;
+void ReadExecutor::load_next_page(const SectionRows& list, Link start) const {
+  if (!list.get_section().is_position_inside(start, range_)) return;
   LinkRange range = request_.range;
   range.newest = start;
-  BlockList::Spans spans;
-  list.read_links(range, request_.limit + 1, spans);
+  page_rows.clear();
+  list.read_rows(range, ScanOrder::Descending, request_.limit + 1, page_rows);
 }
 
 // Waiting for uncached properties could starve, because a small cache may never hold them all.
-bool ReadExecutor::find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const {
+bool ReadExecutor::find_properties(const StoredPage& page, ByteBuffer& properties) const {
   uint64_t remaining_bytes = request_suffix_.empty() ? default_max_properties_bytes
                                                      : load_value<uint64_t>(request_suffix_.data());
   std::array<Key, prefetch_group_size> keys;
   std::array<std::string_view, prefetch_group_size> key_views;
-  for (const LinkSpan& span : spans) {
-    for (size_t end = span.size(); end > 0;) {
-      const std::span group = std::span(key_views).first(std::min(end, prefetch_group_size));
-      for (size_t index = 0; index < group.size(); ++index) {
-        keys[index] = get_properties_key({request_.type, request_.vertex, span[--end].neighbor});
-        group[index] = keys[index].view();
-      }
-      storage_.data.prefetch(group);
-      for (const std::string_view key : group) {
-        const auto value = storage_.data.find(key);
-        if (!value || value->size() > remaining_bytes) return false;
-        remaining_bytes -= value->size();
-        properties.append_string(*value);
-      }
+  for (ByteReader suffixes(page.suffixes); !suffixes.empty();) {
+    size_t count = 0;
+    for (; count < prefetch_group_size && !suffixes.empty(); ++count) {
+      const Link link = load_suffix(suffixes.read_bytes(link_size_bytes).data());
+      keys[count] = get_properties_key({request_.type, request_.vertex, link.neighbor});
+      key_views[count] = keys[count].view();
+    }
+    const std::span group = std::span(key_views).first(count);
+    rows_.prefetch_rows(group);
+    for (const std::string_view key : group) {
+      const auto value = rows_.find_row(key);
+      if (!value || value->size() > remaining_bytes) return false;
+      remaining_bytes -= value->size();
+      properties.append_string(*value);
     }
   }
   return true;
 }
 
 ReadResult ReadExecutor::read_property_page() {
-  ForwardList list(storage_, Section(request_.get_list()));
-  if (!list.is_undivided() || has_undecided_intents()) return send_empty_reply();
-  StoredPage page;
-  if (!list.load_headers() || !find_page(list.get_links(), page)) return ReadResult::NeedsLoad;
-  ByteBuffer properties;
-  if (list.may_have_properties() && !find_properties(page.spans, properties)) {
+  const SectionRows list(rows_, Section(request_.get_list()));
+  if (!is_list_undivided(range_, list.get_section()) || has_undecided_intents()) {
     return send_empty_reply();
   }
-  char* output = allocate_reply(page.next, sizeof(uint32_t) + page.size_bytes + properties.size());
-  output = store_value(output, static_cast<uint32_t>(page.size_bytes));
+  StoredPage page;
+  if (!find_page(list, page)) return ReadResult::NeedsLoad;
+  ByteBuffer properties;
+  if (state_.property_types.contains(request_.type) && !find_properties(page, properties)) {
+    return send_empty_reply();
+  }
+  char* output =
+      allocate_reply(page.next, sizeof(uint32_t) + page.suffixes.size() + properties.size());
+  output = store_value(output, static_cast<uint32_t>(page.suffixes.size()));
   store_bytes(page.store_links(output), properties.view());
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) const {
+ReadResult ReadExecutor::copy_page(const SectionRows& list, CopiedPage& page) const {
   const ScanOrder order = request_.get_order();
   std::optional<RevertedPage> reverted =
       find_undecided_links().revert_page(list, request_.range, request_.limit, order, read_index_);
@@ -215,7 +219,7 @@ ReadResult ReadExecutor::copy_page(const BlockList& list, CopiedPage& page) cons
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::send_copied_page(const BlockList& list) {
+ReadResult ReadExecutor::send_copied_page(const SectionRows& list) {
   CopiedPage page;
   const ReadResult result = copy_page(list, page);
   return result == ReadResult::Replied ? send_links(page.next, std::move(page.links)) : result;
@@ -231,10 +235,10 @@ ReadResult ReadExecutor::merge_pages() {
     request_.vertex = start.vertex;
     keys.push_back(Section(request_.get_list()).get_position_key(start.link));
   }
-  std::vector<std::string_view> header_keys;
-  header_keys.reserve(keys.size());
-  for (const Key& key : keys) header_keys.push_back(key.view().substr(0, section_key_size_bytes));
-  storage_.data.prefetch(header_keys);
+  std::vector<std::string_view> prefixes;
+  prefixes.reserve(keys.size());
+  for (const Key& key : keys) prefixes.push_back(key.view().substr(0, section_key_size_bytes));
+  rows_.prefetch_rows(prefixes);
 
   const size_t limit = request_.limit;
   NewestLinks newest(limit, request_.range.oldest);
@@ -247,15 +251,15 @@ ReadResult ReadExecutor::merge_pages() {
     request_.limit = static_cast<uint16_t>(std::min(limit, remaining_link_count));
     if (request_.range.empty()) continue;
     CopiedPage page{.next = request_.range.newest};
-    BlockList list(storage_, Section(request_.get_list()));
-    if (request_.limit > 0 && storage_.range.contains(keys[index].view()) && list.load_header()) {
+    const SectionRows list(rows_, Section(request_.get_list()));
+    if (request_.limit > 0 && range_.contains(keys[index].view())) {
       const ReadResult list_result = copy_page(list, page);
       if (result != ReadResult::Replied) result = list_result;
       if (list_result == ReadResult::Replied) {
         for (const Link link : page.links) newest.add_link({link, request_.vertex});
         remaining_link_count -= page.links.size();
       } else {
-        remaining_link_count -= request_.limit;  // Bounds the blocks that load at once.
+        remaining_link_count -= request_.limit;  // Bounds the rows that load at once.
       }
     }
     if (page.next) unread_starts.append_value(VertexLink{*page.next, request_.vertex});
@@ -270,62 +274,42 @@ ReadResult ReadExecutor::merge_pages() {
   return ReadResult::Replied;
 }
 
-// The range also starts inside the sub-partition if that has merged with one already counted.
-std::optional<ReadExecutor::LinkInterval> ReadExecutor::find_link_interval(
-    const BlockList& list) const {
-  const auto [newest, oldest] = request_.range;
-  const std::optional<size_t> end = list.count_links_up_to(newest);
-  const std::optional<size_t> begin = oldest == min_link || find_next_part(list)
-                                          ? 0
-                                          : list.count_links_up_to(get_predecessor(oldest));
-  if (!begin || !end) return std::nullopt;
-  return LinkInterval{*begin, *end};
-}
-
-ReadResult ReadExecutor::count_links(const BlockList& list) {
-  const std::optional<LinkInterval> interval = find_link_interval(list);
-  if (!interval) return ReadResult::NeedsLoad;
+ReadResult ReadExecutor::count_links(const SectionRows& list) {
+  const std::optional<uint64_t> stored_count = list.count_links(request_.range);
+  if (!stored_count) return ReadResult::NeedsLoad;
   const UndecidedLinks::Summary undecided = find_undecided_links().summarize_range(request_.range);
   if (undecided.min_log_index <= read_index_) return ReadResult::NeedsOutcome;
-  const uint64_t link_count =
-      interval->end - interval->begin - undecided.add_count + undecided.removal_count;
+  const uint64_t link_count = *stored_count - undecided.add_count + undecided.removal_count;
   store_value(allocate_reply(find_next_part(list), sizeof(uint64_t)), link_count);
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::describe_part(const BlockList& list) {
-  const std::optional<LinkInterval> interval = find_link_interval(list);
-  if (!interval) return ReadResult::NeedsLoad;
-  const auto [begin, end] = *interval;
+ReadResult ReadExecutor::describe_part(const SectionRows& list) {
+  const std::optional<uint64_t> link_count = list.count_links(request_.range);
+  const auto samples = list.sample_links(request_.range, request_.limit);
+  if (!link_count || !samples) return ReadResult::NeedsLoad;
   const kv::ShardDescriptor& descriptor = state_.shard.get_descriptor();
-  PartDescription description{{descriptor.id, end - begin, local_node_}};
+  PartDescription description{{descriptor.id, *link_count, local_node_}};
   for (const raft::Member& member : descriptor.configuration.members) {
     if (member.role == raft::MemberRole::Learner) continue;
     description.sub_partition.replicas.push_back(member.peer.node);
   }
-  const size_t min_sample_distance = (end - begin) / (request_.limit + 1) + 1;
-  size_t next_sample_index = begin + min_sample_distance;
-  size_t older_link_count = 0;
-  for (size_t index = 0; index < list.get_directory_size(); ++index) {
-    older_link_count += list.get_block_link_count(index);
-    if (older_link_count >= end) break;
-    if (older_link_count < next_sample_index) continue;
-    next_sample_index = older_link_count + min_sample_distance;
-    description.samples.push_back({list.get_block_bound(index), end - older_link_count});
-  }
   description.samples.push_back({request_.range.newest, 0});
-  std::reverse(description.samples.begin(), description.samples.end());
+  for (const auto& [bound, newer_link_count] : *samples) {
+    if (newer_link_count < *link_count) description.samples.push_back({bound, newer_link_count});
+  }
   const std::string body = encode(description);
   store_bytes(allocate_reply(find_next_part(list), body.size()), body);
   return ReadResult::Replied;
 }
 
 ReadResult ReadExecutor::read_index() {
-  ForwardList list(storage_, Section(request_.get_list()));
-  if (!list.load_headers()) return ReadResult::NeedsLoad;
+  ForwardList list = open_list(request_.get_edge().get_forward_list());
+  if (!list.load_list()) return ReadResult::NeedsLoad;
   auto entries = list.read_index_entries(request_.get_edge().target, request_.limit + 1);
   if (!entries) return ReadResult::NeedsLoad;
-  std::optional<Link> next = find_next_part(list.get_index());
+  std::optional<Link> next =
+      find_next_part({rows_, Section(request_.get_list()).get_sibling(SectionKind::Index)});
   if (entries->size() > request_.limit) {
     next = entries->back();
     entries->pop_back();
@@ -340,16 +324,16 @@ ReadResult ReadExecutor::send_links(std::optional<Link> next, std::vector<Link> 
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::find_index_entry(const EdgeId& edge, IndexEntry& entry) const {
-  const Intent* intent = state_.intents.find_intent(edge, [](const Intent& candidate) {
-    return candidate.records.index_entry && is_undecided(candidate);
-  });
-  if (intent == nullptr) {
-    ForwardList list(storage_, Section(edge.get_forward_list()));
-    if (!list.load_headers() || !list.find_time(edge.target, entry.time_ms)) {
+ReadResult ReadExecutor::find_index_entry(const EdgeId& edge, IndexEntry& entry) {
+  const Intent* intent = state_.intents.find_index_intent(edge);
+  if (intent == nullptr || !is_undecided(*intent)) {
+    if ((!loaded_list_ || loaded_list_->get_id() != edge.get_forward_list()) &&
+        !loaded_list_.emplace(open_list(edge.get_forward_list())).load_list()) {
+      loaded_list_.reset();
       return ReadResult::NeedsLoad;
     }
-    entry.may_have_properties = list.may_have_properties();
+    if (!loaded_list_->find_time(edge.target, entry.time_ms)) return ReadResult::NeedsLoad;
+    entry.may_have_properties = state_.property_types.contains(edge.type);
   } else if (must_wait_for(*intent)) {
     return ReadResult::NeedsOutcome;
   } else if (!intent->is_add) {
@@ -358,14 +342,14 @@ ReadResult ReadExecutor::find_index_entry(const EdgeId& edge, IndexEntry& entry)
   return ReadResult::Replied;
 }
 
-ReadResult ReadExecutor::find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) const {
+ReadResult ReadExecutor::find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) {
   IndexEntry entry;
   const ReadResult result = find_index_entry(edge, entry);
   if (result != ReadResult::Replied || !entry.time_ms) return result;
   std::optional<std::string_view> properties = std::string_view();
   if ((request_.kind == ReadKind::GetEdge || request_.kind == ReadKind::GetEdges) &&
       entry.may_have_properties) {
-    properties = storage_.data.find(get_properties_key(edge).view());
+    properties = rows_.find_row(get_properties_key(edge).view());
   }
   if (!properties) return ReadResult::NeedsLoad;
   value = {*entry.time_ms, *properties};
@@ -390,20 +374,13 @@ ReadResult ReadExecutor::read_edges() {
   const bool with_properties = request_.kind == ReadKind::GetEdges;
   ByteReader neighbors(request_suffix_);
   uint64_t remaining_bytes = with_properties ? neighbors.read_value<uint64_t>() : 0;
-  ForwardList list(storage_, Section(request_.get_list()));
-  const bool is_one_list = request_.get_list().direction == Direction::Out && list.load_headers();
   ByteBuffer body;
-  size_t neighbor_count = 0;
   std::optional<ReadResult> first_result;
   while (!neighbors.empty()) {
-    if (is_one_list && neighbor_count++ % prefetch_group_size == 0) {
-      list.prefetch_index_entries(
-          neighbors.get_remaining().substr(0, prefetch_group_size * sizeof(VertexId)));
-    }
     const EdgeId edge = get_list_edge(request_.get_list(), neighbors.read_value<VertexId>());
     const Section index(hash_vertex(edge.source), edge.type, SectionKind::Index);
     std::optional<EdgeValue> value;
-    const ReadResult result = index.is_position_inside({.neighbor = edge.target}, storage_.range)
+    const ReadResult result = index.is_position_inside({.neighbor = edge.target}, range_)
                                   ? find_edge(edge, value)
                                   : ReadResult::NeedsLoad;
     if (!first_result) first_result = result;

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <optional>
 #include <vector>
 
 #include "graph/read_messages.h"
+#include "graph/shard/forward_list.h"
 #include "graph/shard/gap_tracker.h"
 #include "graph/shard/sealer.h"
 #include "graph/shard/shard_state.h"
@@ -34,11 +33,10 @@ class ReadExecutor {
   };
 
   struct StoredPage {
-    BlockList::Spans spans;
-    size_t size_bytes = 0;
+    std::string_view suffixes;  // Of the links, newest first. Valid until the next find_page().
     std::optional<Link> next;
 
-    // Returns the address that follows the links.
+    // Stores them oldest first, and returns the address that follows them.
     char* store_links(char* output) const;
   };
 
@@ -47,64 +45,59 @@ class ReadExecutor {
     std::optional<Link> next;
   };
 
-  // The indexes of the stored links that are in the requested range, counted from the oldest link.
-  struct LinkInterval {
-    size_t begin = 0;
-    size_t end = 0;
-  };
-
-  // Returns false while blocks load.
-  bool find_page(const BlockList& list, StoredPage& page) const;
-  ReadResult read_page(const BlockList& list);
-  void load_next_page(const BlockList& list, Link start) const;
+  // Returns false while rows load.
+  bool find_page(const SectionRows& list, StoredPage& page) const;
+  ReadResult read_page(const SectionRows& list);
+  void load_next_page(const SectionRows& list, Link start) const;
   // Slower than find_page(), but supports intents and both orders. Fills `page` if it returns
   // Replied.
-  ReadResult copy_page(const BlockList& list, CopiedPage& page) const;
-  ReadResult send_copied_page(const BlockList& list);
+  ReadResult copy_page(const SectionRows& list, CopiedPage& page) const;
+  ReadResult send_copied_page(const SectionRows& list);
   ReadResult merge_pages();
-  // Returns nullopt while blocks load.
-  std::optional<LinkInterval> find_link_interval(const BlockList& list) const;
-  ReadResult count_links(const BlockList& list);
-  ReadResult describe_part(const BlockList& list);
+  ReadResult count_links(const SectionRows& list);
+  ReadResult describe_part(const SectionRows& list);
   ReadResult read_edge();
   ReadResult read_property_page();
   ReadResult read_edges();
   // Leaves `value` unset if the edge is absent.
-  ReadResult find_edge(const EdgeId& edge, std::optional<EdgeValue>& value) const;
+  ReadResult find_edge(const EdgeId& edge, std::optional<EdgeValue>& value);
   ReadResult read_index();
-  ReadResult seal_part(const BlockList& list);
+  ReadResult seal_part(const SectionRows& list);
   ReadResult revoke_seal();
   // `links` are in the order of the request.
   ReadResult send_links(std::optional<Link> next, std::vector<Link> links);
   ReadResult send_empty_reply();
 
   // Fills `entry` if it returns Replied.
-  ReadResult find_index_entry(const EdgeId& edge, IndexEntry& entry) const;
-  // Returns false if the properties of `spans` are too large for one reply, or not cached.
-  bool find_properties(const BlockList::Spans& spans, ByteBuffer& properties) const;
+  ReadResult find_index_entry(const EdgeId& edge, IndexEntry& entry);
+  // Returns false if the properties of `page` are too large for one reply, or not cached.
+  bool find_properties(const StoredPage& page, ByteBuffer& properties) const;
 
+  ForwardList open_list(const ListId& list) const { return {rows_, range_, state_.intents, list}; }
   bool has_undecided_intents() const;
   const UndecidedLinks& find_undecided_links() const;
   bool must_wait_for(const Intent& intent) const { return intent.log_index <= read_index_; }
   // Returns the start of the following sub-partition if the requested range reaches into it.
-  std::optional<Link> find_next_part(const BlockList& list) const;
+  std::optional<Link> find_next_part(const SectionRows& list) const;
   // Like find_next_part(), but skips the gap, and starts to extend it.
-  std::optional<Link> find_part_after_gap(const BlockList& list) const;
+  std::optional<Link> find_part_after_gap(const SectionRows& list) const;
   // Returns the least position of the preceding sub-partition if the range reaches into it.
-  std::optional<Link> find_newer_part(const BlockList& list) const;
+  std::optional<Link> find_newer_part(const SectionRows& list) const;
   // Returns the body of the reply.
   char* allocate_reply(std::optional<Link> next, size_t body_size_bytes);
 
   ShardState& state_;
   Sealer& sealer_;
   GapTracker& gap_tracker_;
-  ListStorage storage_;
+  storage::RowReader& rows_;
+  const KeyRange& range_;
   ReadRequest request_;
   std::string_view request_suffix_;  // The bytes that follow `request_`.
   const kv::Responder& responder_;
   raft::Index read_index_;
   uint8_t relay_count_;
   NodeId local_node_;
+  std::optional<ForwardList> loaded_list_;  // Of the last edge that was looked up.
 };
 
 }  // namespace hivegraph::graph

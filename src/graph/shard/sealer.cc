@@ -23,20 +23,25 @@ Sealer::Phase Sealer::get_phase() const {
   return phase_ == Phase::Unsealing && state_.seals.holder_keys.empty() ? Phase::Idle : phase_;
 }
 
-bool Sealer::is_sealable(const BlockList& list) const {
+std::optional<bool> Sealer::is_sealable(const SectionRows& list) const {
   const KeyRange& range = state_.shard.get_descriptor().range;
   // The abort of a removal restores its link in spite of a seal, so no intent may remain.
-  return list.get_link_count() == 0 && state_.intents.empty() &&
-         list.get_section().parse_position_key(range.start) &&
-         list.get_section().parse_position_key(range.end) && get_phase() == Phase::Idle &&
-         context_.reactor.get_time() >= next_seal_time_;
+  if (!state_.intents.empty() || !list.get_section().parse_position_key(range.start) ||
+      !list.get_section().parse_position_key(range.end) || get_phase() != Phase::Idle ||
+      context_.reactor.get_time() < next_seal_time_) {
+    return false;
+  }
+  const std::optional<bool> has_links = list.has_links();
+  return has_links ? std::optional(!*has_links) : std::nullopt;
 }
 
-Sealer::SealStatus Sealer::request_seal(const BlockList& list, std::string_view holder_key) {
-  if (!is_sealable(list)) return SealStatus::Refused;
+Sealer::SealStatus Sealer::request_seal(const SectionRows& list, std::string_view holder_key) {
+  const std::optional<bool> can_seal = is_sealable(list);
+  if (can_seal != true) return can_seal ? SealStatus::Refused : SealStatus::Pending;
   phase_ = Phase::Idle;
   if (state_.seals.holder_keys.contains(std::string(holder_key))) return SealStatus::Granted;
-  if (proposed_holder_keys_.emplace(holder_key).second) propose_step(WriteStep::Seal, holder_key);
+  if (proposed_holder_keys_.emplace(holder_key).second)
+    propose_command(CommandKind::Seal, holder_key);
   return SealStatus::Pending;
 }
 
@@ -90,7 +95,7 @@ void Sealer::finish_revocation() {
   phase_ = has_failed_revocation_ ? Phase::Idle : Phase::Unsealing;
   if (phase_ == Phase::Unsealing) {
     proposed_holder_keys_.clear();
-    propose_step(WriteStep::Unseal, {});
+    propose_command(CommandKind::Unseal, {});
   }
   release_writes();
 }
@@ -102,8 +107,8 @@ void Sealer::release_writes() {
   }
 }
 
-void Sealer::propose_step(WriteStep step, std::string_view holder_key) {
-  std::string command(view_bytes(WriteHeader{.step = step}));
+void Sealer::propose_command(CommandKind kind, std::string_view holder_key) {
+  std::string command(view_bytes(kind));
   command += holder_key;
   state_.shard.propose_command(command, nullptr);
 }

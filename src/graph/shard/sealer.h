@@ -16,11 +16,11 @@ class Sealer {
 
   Sealer(ShardState& state, ReactorContext& context, Coordinator& coordinator);
 
-  // Whether `list`, whose header is loaded, can be part of an earlier sub-partition's gap.
-  bool is_sealable(const BlockList& list) const;
+  // Whether `list` can be part of an earlier sub-partition's gap. Nullopt while it loads.
+  std::optional<bool> is_sealable(const SectionRows& list) const;
 
-  // Call again after the next applied entry while the result is Pending.
-  SealStatus request_seal(const BlockList& list, std::string_view holder_key);
+  // Call again after the next load or applied entry while the result is Pending.
+  SealStatus request_seal(const SectionRows& list, std::string_view holder_key);
 
   // If `request` writes to a sealed list, returns true and passes it to the coordinator once the
   // seals are revoked, or earlier if that is slow.
@@ -39,7 +39,7 @@ class Sealer {
   void revoke_seals();
   void finish_revocation();
   void release_writes();
-  void propose_step(WriteStep step, std::string_view holder_key);
+  void propose_command(CommandKind kind, std::string_view holder_key);
 
   ShardState& state_;
   ReactorContext& context_;

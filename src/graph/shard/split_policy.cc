@@ -1,10 +1,14 @@
 #include "graph/shard/split_policy.h"
 
+#include <bit>
+
 namespace hivegraph::graph {
 namespace {
 
 constexpr Duration split_delay = 10ms;
 constexpr Duration split_retry_interval = 200ms;
+// About this many insertions are sampled while a list grows to GraphOptions::split_link_count.
+constexpr uint32_t samples_per_sub_partition = 4096;
 constexpr size_t max_unspread_split_multiple = 8;
 
 }  // namespace
@@ -14,6 +18,19 @@ size_t compute_max_link_count(const GraphOptions& options, size_t split_multiple
   const bool is_spread = sub_partition_count >= min_spread_sub_partition_count;
   return options.split_link_count *
          (is_spread ? split_multiple : std::min(split_multiple, max_unspread_split_multiple));
+}
+
+void SplitPolicy::sample_insertions(std::string_view mutation_bytes) {
+  const uint64_t mask =
+      std::bit_floor((state_.options.split_link_count / samples_per_sub_partition) | 1) - 1;
+  for (ByteReader input(mutation_bytes); !input.empty();) {
+    const storage::Mutation mutation = storage::MutationBatch::read_mutation(input);
+    if (mutation.family != storage::RowFamily::Packed || mutation.is_deletion) continue;
+    const Link link = load_suffix(&mutation.key[section_key_size_bytes]);
+    if ((mix_bits(link.time_ms + hash_vertex(link.neighbor)) & mask) == 0) {
+      add_candidate(Section::from_key(mutation.key));
+    }
+  }
 }
 
 void SplitPolicy::add_candidate(const Section& section) {
@@ -30,6 +47,12 @@ void SplitPolicy::add_candidates(const SplitPolicy& other, const KeyRange& range
 void SplitPolicy::start_serving(const kv::Router& router) {
   router_ = &router;
   timer_ = state_.shard.get_reactor().create_timer([this] { request_split(); });
+  // An earlier leader can have left a list half cut.
+  const KeyRange& range = state_.shard.get_descriptor().range;
+  for (const std::string_view boundary :
+       {std::string_view(range.start), std::string_view(range.end)}) {
+    if (boundary.size() == position_key_size_bytes) candidates_.insert(Section::from_key(boundary));
+  }
   if (!candidates_.empty()) timer_->schedule_after(split_delay);
 }
 
@@ -38,24 +61,22 @@ void SplitPolicy::request_split() {
   const size_t multiple =
       kv::compute_split_multiple(router_->get_routes().get_interval_count(),
                                  router_->get_router_count(), options.max_split_multiple);
-  max_link_count_ = compute_max_link_count(options, multiple, /*sub_partition_count=*/1);
-  const ListStorage storage = state_.get_storage();
+  const size_t unspread_limit =
+      compute_max_link_count(options, multiple, /*sub_partition_count=*/1);
   for (; !candidates_.empty(); candidates_.erase(candidates_.begin())) {
     const Section section = *candidates_.begin();
-    if (!section.overlaps(storage.range)) continue;
-    BlockList list(storage, section);
-    if (!list.load_header()) {
-      timer_->schedule_after(split_delay);
-      return;
-    }
-    if (list.get_link_count() <= max_link_count_) continue;
+    const std::optional<size_t> link_count = find_link_count(section);
+    if (!link_count) return timer_->schedule_after(split_delay);
+    if (*link_count <= unspread_limit) continue;
     timer_->schedule_after(split_retry_interval);
-    const size_t limit = compute_max_link_count(options, multiple, count_sub_partitions(section));
-    if (list.get_link_count() > limit && list.get_directory_size() > 0) {
-      const Link bound = list.get_block_bound((list.get_directory_size() - 1) / 2);
-      state_.shard.request_split(section.get_position_key(bound).view());
-      return;
+    if (*link_count <= compute_max_link_count(options, multiple, count_sub_partitions(section))) {
+      continue;
     }
+    const auto median =
+        SectionRows(state_.shard.get_rows(), section).sample_links({}, /*max_count=*/1);
+    if (!median) return;
+    if (median->empty()) continue;
+    return state_.shard.request_split(section.get_position_key(median->front().bound).view());
   }
 }
 
@@ -71,10 +92,7 @@ size_t SplitPolicy::count_sub_partitions(const Section& section) const {
 }
 
 std::optional<size_t> SplitPolicy::find_link_count(const Section& section) const {
-  const ListStorage storage = state_.get_storage();
-  if (!section.overlaps(storage.range)) return 0;
-  BlockList list(storage, section);
-  return list.load_header() ? std::optional(list.get_link_count()) : std::nullopt;
+  return SectionRows(state_.shard.get_rows(), section).estimate_link_count();
 }
 
 std::string SplitPolicy::choose_split_key(std::string_view key) const {

@@ -26,10 +26,9 @@ class SplitPolicy {
  public:
   explicit SplitPolicy(ShardState& state) : state_(state) {}
 
-  // Every replica calls this after an insertion, so that a new leader knows the oversized lists.
-  void observe_list(const BlockList& list) {
-    if (list.get_link_count() > max_link_count_) add_candidate(list.get_section());
-  }
+  // A serving leader passes it the mutations of each command. It checks the size of a list after a
+  // sample of its insertions.
+  void sample_insertions(std::string_view mutation_bytes);
   // Adopts those oversized lists of `other` that overlap `range`.
   void add_candidates(const SplitPolicy& other, const KeyRange& range);
 
@@ -46,12 +45,11 @@ class SplitPolicy {
   void request_split();
   // Counts up to `min_spread_sub_partition_count`.
   size_t count_sub_partitions(const Section& section) const;
-  // Returns nullopt while the header loads.
+  // Returns nullopt while the estimate loads.
   std::optional<size_t> find_link_count(const Section& section) const;
 
   ShardState& state_;
   const kv::Router* router_ = nullptr;
-  size_t max_link_count_ = state_.options.split_link_count;  // Of a list that is not spread.
   absl::btree_set<Section> candidates_;
   std::unique_ptr<Timer> timer_;  // Null unless the replica serves.
 };

@@ -57,7 +57,7 @@ UndecidedLinks::Summary UndecidedLinks::summarize_entries(std::span<const Entry>
   return summary;
 }
 
-Link UndecidedLinks::skip_added_links(const BlockList& list, Link start, const LinkRange& range,
+Link UndecidedLinks::skip_added_links(const SectionRows& list, Link start, const LinkRange& range,
                                       ScanOrder order) const {
   const bool is_ascending = order == ScanOrder::Ascending;
   const std::span<const Entry> entries = select_entries(get_range_after(range, start, order));
@@ -67,15 +67,14 @@ Link UndecidedLinks::skip_added_links(const BlockList& list, Link start, const L
         is_ascending ? entries.first(count) : entries.last(count);
     if (summarize_entries(skipped).removal_count != 0) break;
     const Link link = (is_ascending ? skipped.back() : skipped.front()).link;
-    const std::optional<size_t> begin = list.count_links_up_to(std::min(start, link));
-    const std::optional<size_t> end = list.count_links_up_to(std::max(start, link));
-    if (!begin || !end || *end - *begin != count) break;
+    if (list.count_links({std::max(start, link), get_successor(std::min(start, link))}) != count)
+      break;
     last = link;
   }
   return last;
 }
 
-std::optional<RevertedPage> UndecidedLinks::revert_page(const BlockList& list,
+std::optional<RevertedPage> UndecidedLinks::revert_page(const SectionRows& list,
                                                         const LinkRange& range, size_t limit,
                                                         ScanOrder order,
                                                         raft::Index read_index) const {
@@ -87,15 +86,8 @@ std::optional<RevertedPage> UndecidedLinks::revert_page(const BlockList& list,
   LinkRange remaining = range;
   // One more link than the limit shows whether the scan continues.
   for (size_t step_count = limit + 1; !remaining.empty(); step_count *= 2) {
-    BlockList::Spans spans;
-    if (!(is_ascending
-              ? list.read_links(list.narrow_to_oldest(remaining, step_count), SIZE_MAX, spans)
-              : list.read_links(remaining, step_count, spans))) {
-      return std::nullopt;
-    }
     std::vector<Link> stored;
-    for (const LinkSpan& span : spans) span.append_reversed(stored);
-    if (is_ascending) std::ranges::reverse(stored);
+    if (!list.read_links(remaining, order, step_count, stored)) return std::nullopt;
     const bool is_last_step = stored.size() < step_count;
     const Link range_end = is_ascending ? range.newest : range.oldest;
     const Link last = is_last_step ? range_end : stored.back();

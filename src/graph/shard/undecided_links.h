@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "graph/layout/link_rows.h"
 #include "graph/shard/intent_table.h"
 
 namespace hivegraph::graph {
@@ -49,8 +50,8 @@ class UndecidedLinks {
     return summarize_entries(select_entries(range));
   }
 
-  // Awaits the intents up to `read_index`. Returns nullopt while blocks load.
-  std::optional<RevertedPage> revert_page(const BlockList& list, const LinkRange& range,
+  // Awaits the intents up to `read_index`. Returns nullopt while rows load.
+  std::optional<RevertedPage> revert_page(const SectionRows& list, const LinkRange& range,
                                           size_t limit, ScanOrder order,
                                           raft::Index read_index) const;
 
@@ -59,7 +60,7 @@ class UndecidedLinks {
   Summary summarize_entries(std::span<const Entry> entries) const;
   // Returns the last of the consecutive stored links after `start`, which must be stored, that are
   // all undecided adds in `range`. Returns `start` if there is none. It may stop early.
-  Link skip_added_links(const BlockList& list, Link start, const LinkRange& range,
+  Link skip_added_links(const SectionRows& list, Link start, const LinkRange& range,
                         ScanOrder order) const;
 
   std::vector<Entry> entries_;  // Ascending.

@@ -29,10 +29,9 @@ class UndecidedLinksTest : public testing::TestWithParam<uint64_t>, public TestS
   }
 
   void store_link(Link link) {
-    wait_until([&] {
-      BlockList list(storage, section);
-      return list.load_header() && list.set_presence(link, true);
-    });
+    storage::MutationBatch batch;
+    write_link_row(batch, section, link, /*is_present=*/true);
+    apply_batch(batch);
   }
 
   RevertedPage compute_expected_page(const LinkRange& range, size_t limit, ScanOrder order,
@@ -54,7 +53,7 @@ class UndecidedLinksTest : public testing::TestWithParam<uint64_t>, public TestS
   }
 
   const KeyRange key_range = kv::get_key_space_range(key_space_prefix);
-  const ListStorage storage{data, key_range, /*max_block_link_count=*/16};
+  TestRowReader rows{*this, key_range};
   const Section section{/*vertex_hash=*/42, EdgeType{1}, SectionKind::Forward};
   std::vector<Link> reverted_links;
   std::vector<UndecidedLinks::Entry> entries;
@@ -70,8 +69,7 @@ TEST_P(UndecidedLinksTest, RevertsPagesLikeAScanOfAllIntents) {
     const raft::Index read_index = simulation.draw_below(max_log_index / 4);
     std::optional<RevertedPage> page;
     wait_until([&] {
-      BlockList list(storage, section);
-      if (list.load_header()) page = undecided.revert_page(list, range, limit, order, read_index);
+      page = undecided.revert_page({rows, section}, range, limit, order, read_index);
       return page.has_value();
     });
     const RevertedPage expected = compute_expected_page(range, limit, order, read_index);

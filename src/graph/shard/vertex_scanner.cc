@@ -36,12 +36,12 @@ Section find_next_section(const VertexScanRequest& request, std::string_view key
 }  // namespace
 
 void VertexScanner::start_scan(const kv::Request& request) {
-  scan_headers(load_value<VertexScanRequest>(request.payload.data()), request.responder,
-               request.deadline);
+  scan_prefixes(load_value<VertexScanRequest>(request.payload.data()), request.responder,
+                request.deadline);
 }
 
-void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
-                                 MonotonicTime deadline) {
+void VertexScanner::scan_prefixes(const VertexScanRequest& request, const kv::Responder& responder,
+                                  MonotonicTime deadline) {
   const uint64_t undone_removal_count = state_.undone_removal_count;
   kv::ScanOptions options{
       .range = {std::string(request.get_first_section().get_start_key()),
@@ -54,7 +54,7 @@ void VertexScanner::scan_headers(const VertexScanRequest& request, const kv::Res
   state_.shard.scan_keys(std::move(options), [=, this](const kv::ScanResult& result) {
     // The scan can have missed a list whose only link had a removal that has aborted since.
     if (state_.undone_removal_count != undone_removal_count)
-      return scan_headers(request, responder, deadline);
+      return scan_prefixes(request, responder, deadline);
     state_.shard.send_reply(responder, encode(build_page(request, result)));
   });
 }
@@ -70,7 +70,7 @@ VertexPage VertexScanner::build_page(const VertexScanRequest& request,
     }
   };
   for (const auto& [key, value] : result.rows) add_if_covered(Section::from_key(key));
-  // The header does not tell whether a list is empty if it is split, or if a write is undecided.
+  // The prefix does not tell whether a list is empty if it is split, or if a write is undecided.
   absl::btree_set<std::string> unconfirmed_keys;
   const auto add_unconfirmed = [&](const Section& section) {
     add_if_covered(section);

@@ -5,8 +5,8 @@
 
 namespace hivegraph::graph {
 
-// Enumerates the lists that start in a shard, by scanning their header keys. It exists while its
-// replica serves.
+// Enumerates the lists that start in a shard, by scanning the prefixes of their rows. It exists
+// while its replica serves.
 class VertexScanner {
  public:
   explicit VertexScanner(ShardState& state) : state_(state) {}
@@ -15,8 +15,8 @@ class VertexScanner {
   void start_scan(const kv::Request& request);
 
  private:
-  void scan_headers(const VertexScanRequest& request, const kv::Responder& responder,
-                    MonotonicTime deadline);
+  void scan_prefixes(const VertexScanRequest& request, const kv::Responder& responder,
+                     MonotonicTime deadline);
   VertexPage build_page(const VertexScanRequest& request, const kv::ScanResult& result) const;
 
   ShardState& state_;

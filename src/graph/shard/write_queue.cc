@@ -20,7 +20,7 @@ WriteQueue::Writes WriteQueue::take_writes(IntentId intent, bool is_present) {
   Writes writes;
   if (auto entry = waiters_.extract(intent)) move_writes(entry.mapped(), writes);
   std::ranges::partition(writes, [&](const Write& write) {
-    return (WriteCommand(write.command).get_header().is_add != 0) == is_present;
+    return (BeginCommand(write.command).get_header().operation == EdgeOperation::Add) == is_present;
   });
   return writes;
 }

@@ -10,7 +10,7 @@
 
 namespace hivegraph::graph {
 
-// A leader's single-edge writes that applied as Busy, until the intent of their edge is decided.
+// A leader's single-edge writes of edges that have an intent, until that is decided.
 class WriteQueue {
  public:
   struct Write {

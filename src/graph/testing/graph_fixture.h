@@ -10,7 +10,7 @@
 namespace hivegraph::graph {
 
 inline constexpr EdgeType test_type{7};
-inline constexpr GraphOptions small_options{.max_block_link_count = 4,
+inline constexpr GraphOptions small_options{.min_indexed_link_count = 4,
                                             .split_link_count = 20,
                                             .max_split_multiple = 1,
                                             .merge_link_count = 8};
@@ -95,6 +95,16 @@ class GraphFixture : public testing::Test, public TestCluster {
                    PageRequest{.list = list, .range = *range, .limit = limit, .order = order});
     }
     return links;
+  }
+
+  // Deletes the rows of `section`, as a lost write does, and returns them.
+  Rows erase_section(const Section& section) {
+    Rows erased;
+    for (auto row = packed_rows.lower_bound(section.get_start_key());
+         row != packed_rows.end() && row->first.starts_with(section.get_start_key());) {
+      erased.insert(packed_rows.extract(row++));
+    }
+    return erased;
   }
 
   // Checks the index entry and both lists of `edge`, which must hold no other edge.

@@ -47,12 +47,22 @@ class TestCluster : public TestStorage {
   void split_shard(std::string_view key) {
     if (shards_.contains(key)) return;
     TestShard& left = find_shard(key);
+    std::optional<std::string> preparation;
+    wait_until([&] {
+      preparation = left.machine->prepare_split(key, left.get_rows());
+      if (!preparation) left.apply_log();
+      return preparation.has_value();
+    });
+    if (!preparation.value_or("").empty()) {
+      left.propose_command(preparation.value_or(""), nullptr);
+      left.apply_log();
+    }
     stop_shard(left);
     KeyRange& range = left.route.descriptor.range;
     TestShard& right =
         create_shard({.id = ShardId{++epoch_}, .range = {std::string(key), range.end}});
     right.shard_time = left.shard_time;
-    wait_until([&] { return left.machine->split(key, *right.machine) == kv::Progress::Done; });
+    left.machine->split(key, *right.machine);
     range.end = key;
     start_shard(left);
     start_shard(right);
@@ -66,7 +76,7 @@ class TestCluster : public TestStorage {
     stop_shard(left);
     stop_shard(right);
     left.shard_time = std::max(left.shard_time, right.shard_time);
-    wait_until([&] { return left.machine->merge(*right.machine) == kv::Progress::Done; });
+    left.machine->merge(*right.machine);
     left.route.descriptor.range.end = right.route.descriptor.range.end;
     shards_.erase(next);
     start_shard(left);

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "graph/layout/keys.h"
 #include "graph/testing/test_storage.h"
 #include "kv/routing/protocol.h"
 
@@ -34,20 +35,48 @@ class TestShard final : public kv::Shard {
     requests_.clear();
     log_.clear();
     scans_.clear();
+    deferred_writes_.clear();
+    proposed_count_ = applied_count_ = 0;
+  }
+
+  // Applies the proposed commands now, even if the shard is paused.
+  void apply_log(size_t max_command_count = SIZE_MAX) {
+    for (; !log_.empty() && max_command_count-- > 0;
+         log_.pop_front(), ++applied_index_, ++applied_count_) {
+      const auto& [command, stamp, responder] = log_.front();
+      shard_time = std::max(shard_time, stamp);
+      storage::MutationBatch batch;
+      is_applying_ = true;
+      machine->apply_command(command, responder ? &*responder : nullptr, batch);
+      is_applying_ = false;
+      storage_.apply_batch(batch);
+    }
   }
 
   Reactor& get_reactor() override { return reactor_; }
   const kv::ShardDescriptor& get_descriptor() const override { return route.descriptor; }
-  kv::ShardData& get_data() override { return storage_.data; }
+  storage::RowReader& get_rows() override {
+    HIVEGRAPH_CHECK(!is_applying_, "a state machine reads rows during apply");
+    return rows_;
+  }
   ClusterTime get_shard_time() const override { return shard_time; }
   raft::Index get_applying_index() const override { return applied_index_ + 1; }
   bool has_unrecorded_loss() const override { return has_lost_writes; }
   bool has_presumed_loss() const override { return was_copied; }
   void record_loss() override { has_lost_writes = false; }
 
-  void propose_command(std::string_view command, const kv::Responder* responder) override {
+  kv::ProposalNumber propose_command(std::string_view command,
+                                     const kv::Responder* responder) override {
     log_.push_back({std::string(command), endpoint_.get_cluster_time()});
     if (responder != nullptr) log_.back().responder = *responder;
+    wake_reads();
+    return kv::ProposalNumber{++proposed_count_};
+  }
+  bool has_applied(kv::ProposalNumber proposal) const override {
+    return static_cast<uint64_t>(proposal) <= applied_count_;
+  }
+  void defer_write(size_t /*size_bytes*/, Callback<> retry) override {
+    deferred_writes_.push_back(std::move(retry));
     wake_reads();
   }
   char* allocate_reply(const kv::Responder& responder, size_t size_bytes) override {
@@ -69,6 +98,7 @@ class TestShard final : public kv::Shard {
   ClusterTime shard_time;
   std::unique_ptr<kv::StateMachine> machine;
   bool is_paused = false;        // Call wake_reads() after clearing it.
+  bool is_log_paused = false;    // Requests are served, but their commands do not apply.
   bool has_lost_writes = false;  // Takes effect when serving starts.
   bool was_copied = false;       // Likewise.
   std::string requested_split_key;
@@ -87,12 +117,8 @@ class TestShard final : public kv::Shard {
 
   void process_queues() {
     if (is_paused) return;
-    for (; !log_.empty(); log_.pop_front(), ++applied_index_) {
-      const auto& [command, stamp, responder] = log_.front();
-      shard_time = std::max(shard_time, stamp);
-      if (machine->apply_command(command, responder ? &*responder : nullptr) != kv::Progress::Done)
-        break;
-    }
+    if (!is_log_paused) apply_log();
+    for (Callback<>& retry : std::exchange(deferred_writes_, {})) retry();
     for (auto& [options, on_scanned] : std::exchange(scans_, {})) on_scanned(run_scan(options));
     requests_.remove_if([this](QueuedRequest& request) { return execute_request(request); });
     if (!log_.empty() || !requests_.empty()) wake_reads();
@@ -111,8 +137,13 @@ class TestShard final : public kv::Shard {
 
   kv::ScanResult run_scan(const kv::ScanOptions& options) {
     kv::ScanResult result{.next_key = std::min(options.range.end, route.descriptor.range.end)};
-    for (const auto& [key, value] : storage_.read_rows(route.descriptor.range)) {
-      if (!options.range.contains(key)) continue;
+    std::set<std::string> keys;
+    for (const auto& [key, value] : storage_.general_rows) keys.insert(key);
+    for (const auto& [key, value] : storage_.packed_rows) {
+      if (route.descriptor.range.contains(key)) keys.insert(key.substr(0, section_key_size_bytes));
+    }
+    for (const std::string& key : keys) {
+      if (!options.range.contains(key) || !route.descriptor.range.contains(key)) continue;
       if (result.rows.size() == options.max_row_count) {
         result.next_key = key;
         break;
@@ -127,6 +158,11 @@ class TestShard final : public kv::Shard {
   rpc::Endpoint& endpoint_;
   std::unique_ptr<Timer> timer_;
   raft::Index applied_index_ = 1;
+  TestRowReader rows_{storage_, route.descriptor.range};
+  bool is_applying_ = false;
+  uint64_t proposed_count_ = 0;
+  uint64_t applied_count_ = 0;
+  std::vector<Callback<>> deferred_writes_;
   std::deque<Entry> log_;
   std::list<QueuedRequest> requests_;
   std::vector<std::pair<kv::ScanOptions, Callback<kv::ScanResult>>> scans_;

@@ -1,5 +1,6 @@
 // Detection and replacement of damaged replicas.
 #include "kv/replica/records.h"
+#include "kv/testing/appending_state_machine.h"
 #include "kv/testing/node_store_fixture.h"
 
 namespace hivegraph::kv {
@@ -18,6 +19,13 @@ class DamagedReplicaTest : public NodeStoreTest {
   void wait_for_checkpoints() { simulation_.run_for(2 * options_.checkpoint_interval); }
   void corrupt_rows(size_t index, const KeyRange& range = {"kb", "kc"}, bool is_known = false) {
     machines_[index]->disk.corrupt_rows("/engine", range, is_known);
+  }
+
+  // KV commands read nothing, so this makes the damage stop the node's replay at the next split.
+  void corrupt_input_of_split(size_t index) {
+    options_.packed_row_formats[user_key_prefix] =
+        std::make_shared<AppendingFormat>(/*is_blocked=*/false, "kb-absent");
+    corrupt_rows(index);
   }
 
   void expect_repair(size_t index, uint64_t expected_snapshot_count) {
@@ -100,7 +108,7 @@ TEST_F(DamagedReplicaTest, ReplacesBothHalvesIfDamageStopsReplayBeforeSplit) {
   split_shard();
   put_rows(52);
   nodes_[2].reset();
-  corrupt_rows(2);
+  corrupt_input_of_split(2);
   start_node(2);
   expect_repair(2, /*expected_snapshot_count=*/2);
 }
@@ -115,7 +123,7 @@ TEST_F(DamagedReplicaTest, RightHalfWithoutItsSplitElectsNoLaggingReplica) {
   ASSERT_TRUE(write_value({.key = "z", .value = "acknowledged"}).ok());
   nodes_[0].reset();
   nodes_[2].reset();
-  corrupt_rows(2);
+  corrupt_input_of_split(2);
   start_node(1);
   start_node(2);
   simulation_.run_for(5s);

@@ -5,8 +5,7 @@
 
 namespace hivegraph::kv {
 
-Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan,
-                                            AppliedPosition target_position) {
+Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan, const ReplayOrigin* target) {
   missing_ranges_ = engine_damaged_ranges_ = source_.engine->get_damaged_ranges();
   for (const KeyRange& range : rows_.replaced_ranges) {
     storage::subtract_range(missing_ranges_, range);
@@ -15,17 +14,31 @@ Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan,
   loaded_keys_.clear();
   shards_.clear();
   for (const RetiredReplica& replica : source_.replicas) {
-    shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
+    auto& shard = shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
         reactor_, options_, replica.record.state.value_or(ShardState{}), replica.machine_state);
+    if (target != nullptr && replica.descriptor.id == target->descriptor.id &&
+        std::tuple(replica.record.raft.base, shard->get_state().applied_command_count,
+                   shard->get_machine().get_applied_step_count()) ==
+            std::tuple(target->applied.entry, target->applied.command_count,
+                       target->applied.step_count)) {
+      for (const std::string& key :
+           shard->omit_pending_mutations(target->applied.pending_mutations)) {
+        missing_ranges_.push_back(shard->get_machine().get_dependent_range({key, key + '\0'}));
+      }
+    }
+  }
+  for (const auto& entry : shards_) {
+    DetachedShard& shard = *entry.second;
+    CO_RETURN_IF_ERROR(co_await repeat_until_done(shard, /*entry=*/std::nullopt,
+                                                  [&] { return shard.store_pending_mutations(); }));
   }
   for (const ReplayStep& step : plan.steps) {
-    CO_RETURN_IF_ERROR(co_await run_step(step, target_position));
+    CO_RETURN_IF_ERROR(co_await run_step(step, target));
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
-                                            AppliedPosition target_position) {
+Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step, const ReplayOrigin* target) {
   using enum ReplayStep::Kind;
   constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
   DetachedShard& shard = get_shard(step.part_start);
@@ -35,12 +48,16 @@ Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step,
     co_return co_await repeat_until_done(shard, EntryId{step.shard, step.index},
                                          [&] { return shard.merge_shard(*right.mapped()); });
   }
-  const auto limit = step.kind == ApplyToTarget ? std::optional(target_position) : std::nullopt;
+  const auto limit = step.kind == ApplyToTarget ? std::optional(target->applied) : std::nullopt;
   size_t applied_size_bytes = 0;
   for (const raft::Entry* entry : step.entries) {
+    const bool reads_rows =
+        entry->kind == raft::EntryKind::Command &&
+        parse_entry_payload(*entry->payload).kind == PayloadKind::LegacyCommands;
+    const auto id =
+        reads_rows ? std::optional(EntryId{step.shard, entry->position.index}) : std::nullopt;
     CO_RETURN_IF_ERROR(
-        co_await repeat_until_done(shard, EntryId{step.shard, entry->position.index},
-                                   [&] { return shard.apply_entry(*entry, limit); }));
+        co_await repeat_until_done(shard, id, [&] { return shard.apply_entry(*entry, limit); }));
     applied_size_bytes += entry->payload ? entry->payload->size() : 0;
     if (applied_size_bytes < max_applied_bytes_per_iteration) continue;
     applied_size_bytes = 0;

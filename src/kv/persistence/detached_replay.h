@@ -14,10 +14,10 @@ namespace hivegraph::kv {
 
 // Carries out a ReplayPlan in memory. It runs on `reactor`, and reads on `executor`.
 //
-// A damaged key costs nothing until an entry needs it. The replay must then end before that entry,
-// because the outcomes of later commands can depend on this one. Only where the state machine's
-// keys are independent, and in split_at(), do the key and its dependent keys read as absent
-// instead.
+// A damaged key costs nothing until an entry needs it. It and its dependent keys then read as
+// absent, which changes no outcome, because commands hold their observations. The replay must end
+// before a split, a merge or an entry of store versions 1 to 6 instead, unless the state machine's
+// keys are independent: the outcomes of later commands can depend on what those read.
 //
 // A call returns Aborted if it has found such a limit or new damage, or has already read a key that
 // must read as absent. Plan again with get_limits() then, and start again with run_plan().
@@ -28,8 +28,8 @@ class DetachedReplay {
                  const RetiredStore& source, const StoredRows& rows)
       : reactor_(reactor), executor_(executor), options_(options), source_(source), rows_(rows) {}
 
-  // `target_position` is that of the plan's target.
-  Task<absl::Status> run_plan(const ReplayPlan& plan, AppliedPosition target_position = {});
+  // `target` is that of the plan, if it has one.
+  Task<absl::Status> run_plan(const ReplayPlan& plan, const ReplayOrigin* target = nullptr);
   // Makes `key` the start of a shard, unless it is outside all of them.
   Task<absl::Status> split_at(std::string key);
 
@@ -41,9 +41,9 @@ class DetachedReplay {
  private:
   using EntryId = std::pair<ShardId, raft::Index>;
 
-  Task<absl::Status> run_step(const ReplayStep& step, AppliedPosition target_position);
+  Task<absl::Status> run_step(const ReplayStep& step, const ReplayOrigin* target);
   Task<absl::Status> split_shard(std::string key, std::optional<EntryId> entry);
-  // `entry` is the one that `step` applies, if any.
+  // `entry` is the one that `step` applies, if the replay must end before it for a damaged key.
   Task<absl::Status> repeat_until_done(DetachedShard& shard, std::optional<EntryId> entry,
                                        absl::FunctionRef<Progress()> step);
   Task<absl::Status> load_keys(DetachedShard& shard, std::set<std::string> keys);

@@ -23,7 +23,8 @@ DetachedShard::DetachedShard(Reactor& reactor, const StoreOptions& options, Shar
       options_(options),
       state_(std::move(state)),
       accessible_range_(state_.descriptor.range),
-      data_(rows_, [this](std::string_view key) { handle_miss(key); }),
+      adapter_(ShardData(rows_, [this](std::string_view key) { handle_miss(key); }), options,
+               state_),
       machine_(options.key_spaces.at(accessible_range_.start.front())(*this)) {
   if (!machine_state.empty()) machine_->load_state(machine_state);
 }
@@ -42,32 +43,22 @@ Progress DetachedShard::apply_entry(const raft::Entry& entry,
   const EntryPayload payload = parse_entry_payload(*entry.payload);
   applying_index_ = entry.position.index;
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
-  if (payload.kind != PayloadKind::Commands) return Progress::Done;
-  std::vector<std::string_view> commands;
-  parse_commands(payload.body, commands);
-  uint32_t& index = state_.applied_command_count;
-  machine_->begin_commands(std::span(commands).subspan(index));
-  for (; index < commands.size(); ++index) {
-    const bool is_limited = limit && index == limit->command_count;
-    const auto is_at_limit = [&] {
-      return is_limited && machine_->get_applied_step_count() == limit->step_count;
-    };
-    if (is_at_limit()) return Progress::Done;
-    if (is_limited) machine_->set_step_limit(limit->step_count);
-    if (machine_->apply_command(commands[index], nullptr) == Progress::Blocked) {
-      return is_at_limit() ? Progress::Done : Progress::Blocked;
-    }
-  }
-  index = 0;
-  return Progress::Done;
+  if (payload.kind == PayloadKind::Control) return Progress::Done;
+  return adapter_.apply_entry(
+      *machine_, payload, /*responders=*/{},
+      limit ? RowAdapter::Limit{limit->command_count, limit->step_count, limit->pending_mutations}
+            : RowAdapter::Limit{});
 }
 
 Progress DetachedShard::split_at(const std::string& key, std::unique_ptr<DetachedShard>& right) {
+  if (adapter_.add_boundary(*machine_, key, /*is_prepared=*/false) == Progress::Blocked) {
+    return Progress::Blocked;
+  }
   ShardState right_state = state_;
   right_state.descriptor.range.start = key;
   right_state.size_bytes /= 2;
   right = std::make_unique<DetachedShard>(reactor_, options_, std::move(right_state));
-  if (machine_->split(key, *right->machine_) == Progress::Blocked) return Progress::Blocked;
+  machine_->split(key, *right->machine_);
   state_.size_bytes /= 2;
   accessible_range_.end = state_.descriptor.range.end = key;
   move_rows_from(key, rows_, right->rows_);
@@ -81,7 +72,10 @@ Progress DetachedShard::merge_shard(DetachedShard& right) {
   rows_.merge(right.rows_);
   accessible_range_.end = right.accessible_range_.end;
   state_.shard_time = std::max(state_.shard_time, right.state_.shard_time);
-  if (machine_->merge(*right.machine_) == Progress::Blocked) return Progress::Blocked;
+  if (adapter_.remove_boundary(right.get_descriptor().range) == Progress::Blocked) {
+    return Progress::Blocked;
+  }
+  machine_->merge(*right.machine_);
   state_.descriptor.range = accessible_range_;
   state_.size_bytes += right.state_.size_bytes;
   return Progress::Done;
@@ -97,7 +91,16 @@ DetachedRows DetachedShard::take_rows() {
   return std::exchange(rows_, {});
 }
 
-void DetachedShard::propose_command(std::string_view /*command*/, const Responder* /*responder*/) {
+storage::RowReader& DetachedShard::get_rows() { fail_serving_call(); }
+
+ProposalNumber DetachedShard::propose_command(std::string_view /*command*/,
+                                              const Responder* /*responder*/) {
+  fail_serving_call();
+}
+
+bool DetachedShard::has_applied(ProposalNumber /*proposal*/) const { fail_serving_call(); }
+
+void DetachedShard::defer_write(size_t /*size_bytes*/, Callback<> /*retry*/) {
   fail_serving_call();
 }
 

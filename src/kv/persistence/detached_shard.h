@@ -5,8 +5,7 @@
 #include <vector>
 
 #include "kv/persistence/replay_plan.h"
-#include "kv/replica/records.h"
-#include "kv/store_options.h"
+#include "kv/replica/row_adapter.h"
 
 namespace hivegraph::kv {
 
@@ -20,6 +19,13 @@ class DetachedShard final : public Shard {
   const ShardState& get_state() const { return state_; }
   StateMachine& get_machine() { return *machine_; }
 
+  // For a shard at the command and step of another replica, which has yet to store `mutations`.
+  // Returns a key of each unit that this one has changed further.
+  std::vector<std::string> omit_pending_mutations(std::string_view mutations) {
+    return remove_last_mutations(state_.pending_mutations, mutations);
+  }
+  // Completes the rows of the commands that the checkpoint has applied.
+  Progress store_pending_mutations() { return adapter_.store_pending_mutations(); }
   // Continues after the commands that an earlier call or the checkpoint has applied, and ends at
   // the command and step of `limit`.
   Progress apply_entry(const raft::Entry& entry, std::optional<AppliedPosition> limit);
@@ -37,10 +43,12 @@ class DetachedShard final : public Shard {
 
   Reactor& get_reactor() override { return reactor_; }
   const ShardDescriptor& get_descriptor() const override { return state_.descriptor; }
-  ShardData& get_data() override { return data_; }
+  storage::RowReader& get_rows() override;
   ClusterTime get_shard_time() const override { return state_.shard_time; }
   raft::Index get_applying_index() const override { return applying_index_; }
-  void propose_command(std::string_view command, const Responder* responder) override;
+  ProposalNumber propose_command(std::string_view command, const Responder* responder) override;
+  bool has_applied(ProposalNumber proposal) const override;
+  void defer_write(size_t size_bytes, Callback<> retry) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;
   void wake_reads() override;
@@ -59,7 +67,7 @@ class DetachedShard final : public Shard {
   raft::Index applying_index_ = 0;
   DetachedRows rows_;
   std::vector<std::string> missing_keys_;
-  ShardData data_;
+  RowAdapter adapter_;
   std::unique_ptr<StateMachine> machine_;
 };
 

@@ -68,7 +68,7 @@ TEST_F(NodeStoreTest, RestartedFollowerAppliesWithoutLoads) {
   start_node(2);
   simulation_.run_for(2s);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  EXPECT_GE(get_statistics(2).cache.hit_count, 150U);
+  EXPECT_EQ(get_statistics(2).cache.hit_count, 0U);
   EXPECT_EQ(get_statistics(2).cache.load_count, 0U);
   EXPECT_FALSE(nodes_[2]->get_store().list_replicas().front().is_recovering);
 }

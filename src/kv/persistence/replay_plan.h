@@ -14,8 +14,17 @@ struct AppliedPosition {
   raft::Position entry;
   uint32_t command_count = 0;  // Of the next entry.
   uint32_t step_count = 0;     // Of the next command. See StateMachine::get_applied_step_count().
+  std::string pending_mutations;  // Of those commands. See RowAdapter.
 
-  auto operator<=>(const AppliedPosition&) const = default;
+  bool operator==(const AppliedPosition&) const = default;
+  auto operator<=>(const AppliedPosition& other) const {
+    const auto get_rank = [](const AppliedPosition& position) {
+      return std::tuple(position.entry, position.command_count, position.step_count,
+                        -std::ssize(position.pending_mutations),
+                        std::string_view(position.pending_mutations));
+    };
+    return get_rank(*this) <=> get_rank(other);
+  }
 };
 
 // Where the replay of one replica starts.

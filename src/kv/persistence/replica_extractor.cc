@@ -97,7 +97,7 @@ std::vector<ReplayOrigin> ReplicaExtractor::list_origins() const {
     const ShardState& state = shard.get_state();
     origins.push_back({replica.descriptor,
                        {replica.record.raft.base, state.applied_command_count,
-                        shard.get_machine().get_applied_step_count()},
+                        shard.get_machine().get_applied_step_count(), state.pending_mutations},
                        replica.committed,
                        state.source_epoch,
                        state.source_position,
@@ -169,7 +169,7 @@ Task<absl::StatusOr<SuppliedRows>> ReplicaExtractor::reproduce_rows(
   do {
     plan = co_await create_plan(&target, replay.get_limits());
     if (std::ranges::none_of(plan.parts, &ReplayedPart::is_at_target)) co_return result;
-    status = co_await replay.run_plan(plan, target.applied);
+    status = co_await replay.run_plan(plan, &target);
   } while (absl::IsAborted(status));
   CO_RETURN_IF_ERROR(status);
   std::vector<KeyRange> exact_ranges;

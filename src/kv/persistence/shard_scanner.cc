@@ -304,8 +304,10 @@ Task<std::optional<uint64_t>> ShardScanner::compute_checksum(Replica& replica) {
   const auto add_row = [&](std::string_view key, uint64_t value_hash) {
     checksum = XXH3_64bits_withSeed(key.data(), key.size(), checksum ^ value_hash);
   };
+  const PackedRowFormat* format = replica.find_row_format();
+  const storage::ValueDigest digest = format ? format->get_value_hasher() : hash_value;
   const bool is_computed = co_await scan_digests(
-      replica, WorkClass::Bulk, reader_.create_snapshot(replica.get_descriptor().range, hash_value),
+      replica, WorkClass::Bulk, reader_.create_snapshot(replica.get_descriptor().range, digest),
       add_row);
   co_return is_computed ? std::optional(checksum) : std::nullopt;
 }

@@ -57,7 +57,8 @@ void Leader::update_serving() {
                             replica_.get_state().merge_phase != MergePhase::Frozen &&
                             !replica_.get_raft().is_transferring_leadership();
   if (!should_serve) stop_serving();
-  if (!should_serve || server_) return;
+  // A new server would not know the unapplied proposals, which its observations must allow for.
+  if (!should_serve || server_ || replica_.get_applied_index() < last_served_index_) return;
 
   stall_time_ = next_redirect_time_ = MonotonicTime::max();
   server_.emplace(context_, replica_);
@@ -117,6 +118,7 @@ void Leader::stop_serving() {
   replica_.get_state_machine().stop_serving();
   server_->announce_stop();
   server_.reset();
+  last_served_index_ = replica_.get_raft().get_last_index();
 }
 
 void Leader::process_events() {

@@ -71,6 +71,7 @@ class Leader {
   OperationRunner operations_;
   SplitController split_controller_;
   std::optional<ShardServer> server_;
+  raft::Index last_served_index_ = 0;  // The end of the log when serving last stopped.
   RequestQueue paused_requests_;
   AdminHandler admin_handler_;
   // Both are the maximum while the shard serves.

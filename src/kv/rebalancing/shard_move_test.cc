@@ -15,7 +15,7 @@ TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
                         .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
   put_rows(100);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  EXPECT_GE(get_statistics(3).cache.hit_count, 100U);
+  EXPECT_EQ(get_statistics(3).cache.hit_count, 0U);
   EXPECT_EQ(get_statistics(3).cache.load_count, 0U);
 }
 

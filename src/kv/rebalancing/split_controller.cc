@@ -102,10 +102,22 @@ Task<absl::Status> SplitController::split_at(std::string key) {
     co_return absl::FailedPreconditionError(
         fmt::format("shard {} has no permitted split key there", descriptor.id));
   }
+  // Nothing suspends from the observation until both entries have been proposed.
+  std::optional<std::string> preparation;
+  co_await runner_.wait_until([&] {
+    if (!replica_.is_serving() || replica_.get_raft().is_transferring_leadership()) return false;
+    preparation = replica_.get_state_machine().prepare_split(key, replica_.get_rows());
+    return preparation.has_value();
+  });
+  if (preparation && !preparation->empty()) {
+    replica_.propose_command(*preparation, nullptr);
+    replica_.flush_proposals();
+  }
   co_await runner_.commit_control(
       {.kind = ControlKind::Split,
        .split_key = std::move(key),
-       .right_shard = make_shard_id(replica_.get_reactor().generate_random())});
+       .right_shard = make_shard_id(replica_.get_reactor().generate_random()),
+       .is_split_prepared = true});
   requested_key_.clear();
   retry_size_bytes_ = 0;
   size_limit_bytes_ = compute_size_limit_bytes();

@@ -9,9 +9,7 @@ class FullCacheTest : public NodeStoreTest {
  protected:
   void SetUp() override {
     options_.cache_size_bytes = 32 * kibibyte;
-    options_.key_spaces[user_key_prefix] = [](Shard& shard) {
-      return std::make_unique<AppendingStateMachine>(shard);
-    };
+    use_appending_state_machine(options_);
     start_cluster();
   }
 

@@ -44,8 +44,7 @@ void EffectSender::begin_entry(MonotonicTime now) {
 void EffectSender::force_recording() {
   if (!effects_)
     effects_ = spare_effects ? std::move(spare_effects) : std::make_unique<EntryEffects>();
-  effects_->observations.clear();
-  effects_->changes.clear();
+  effects_->clear();
 }
 
 void EffectSender::finish_entry(rpc::Endpoint& endpoint, const ReplicaName& name,
@@ -53,21 +52,20 @@ void EffectSender::finish_entry(rpc::Endpoint& endpoint, const ReplicaName& name
   if (!effects_) [[likely]]
     return;
   std::unique_ptr<EntryEffects> effects = std::move(effects_);
-  const auto& [observations, changes] = *effects;
   std::array<char, sizeof(ShardId) + (3 * max_varint_size_bytes)> buffer;
   char* end = store_value(buffer.data(), name.shard);
-  for (const uint64_t value : {position.term, position.index, observations.size()}) {
+  for (const uint64_t value : {position.term, position.index, /*observations*/ uint64_t{0}}) {
     end = store_varint(end, value);
   }
   const std::string_view header(buffer.data(), end);
-  const size_t size_bytes = header.size() + observations.size() + changes.size();
+  const size_t size_bytes = header.size() + effects->size();
   if (size_bytes > rpc::max_message_size_bytes / 4) return;
   for (const Subscription& subscription : subscriptions_) {
     char* output = endpoint.allocate_message({subscription.node, name.lane}, message_types::effects,
                                              size_bytes);
-    store_bytes(store_bytes(store_bytes(output, header), observations.view()), changes.view());
+    store_bytes(store_bytes(output, header), effects->view());
   }
-  if (observations.capacity() + changes.capacity() <= max_spare_capacity_bytes) {
+  if (effects->capacity() <= max_spare_capacity_bytes) {
     spare_effects = std::move(effects);
   }
 }

@@ -9,12 +9,8 @@ namespace {
 // A replica that is catching up yields the reactor after this much.
 constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
 constexpr size_t min_applied_bytes_per_iteration = 4 * kibibyte;
-constexpr size_t max_prefetched_body_bytes = 2 * kibibyte;
 constexpr raft::Index max_prefetched_entry_count = 32;
 constexpr raft::Index prefetch_extension_entry_count = 3;
-
-// Shared by the replicas of a reactor, so that it stays in the CPU cache.
-thread_local std::vector<std::string_view> parsed_commands;
 
 size_t get_payload_size(const raft::Entry& entry) {
   return entry.payload ? entry.payload->size() : 0;
@@ -28,10 +24,11 @@ bool holds_only_commands(const raft::Entry& entry) {
 
 EntryApplier::EntryApplier(StoreContext& context, Owner& owner, const ReplicaName& name,
                            const raft::Raft& raft, ShardState state)
-    : data_(context.cache, [&waiters = context.load_waiters, shard = name.shard](
-                               std::string_view key) { waiters.add_waiter(key, shard); }),
-      applied_index_(raft.get_base_index()),
+    : applied_index_(raft.get_base_index()),
       state_(std::move(state)),
+      rows_(ShardData(context.cache, [&waiters = context.load_waiters, shard = name.shard](
+                                         std::string_view key) { waiters.add_waiter(key, shard); }),
+            context.options, state_),
       context_(context),
       owner_(owner),
       name_(name),
@@ -94,9 +91,8 @@ void EntryApplier::prefetch_entries() {
     const EntryPayload payload = parse_entry_payload(*entry.payload);
     // The commands after a control entry can be meant for another range.
     if (payload.kind == PayloadKind::Control) return;
-    parse_commands(payload.body, parsed_commands);
     const uint64_t old_load_count = context_.cache.get_statistics().load_count;
-    machine_->prefetch_commands(parsed_commands);
+    rows_.load_rows(*machine_, payload);
     if (context_.cache.get_statistics().load_count != old_load_count) {
       prefetch_end_index_ = prefetched_index_ + prefetch_extension_entry_count;
     }
@@ -129,6 +125,7 @@ void EntryApplier::apply_entries() {
     const raft::Entry& entry = raft_.get_entry(applied_index_ + 1);
     const size_t size_bytes = get_payload_size(entry);
     has_unsaved_changes_ = has_applied_entries_ = true;
+    const bool had_pending_mutations = rows_.has_pending_mutations();
     if (apply_entry(entry) == Progress::Blocked) {
       prefetch_end_index_ =
           std::max(prefetch_end_index_, applied_index_ + prefetch_extension_entry_count);
@@ -138,7 +135,13 @@ void EntryApplier::apply_entries() {
     applied_size_bytes += size_bytes;
     backlog_size_bytes_ -= size_bytes;
     if (applied_index_ <= replay_end_index_) replay_size_bytes_ -= size_bytes;
-    if (ShardServer* server = owner_.find_server()) server->on_entry_applied(applied_index_);
+    if (ShardServer* server = owner_.find_server()) {
+      server->on_entry_applied(applied_index_);
+      // The requests that those mutations blocked run first, or the next entry could starve them.
+      if (had_pending_mutations && server->wake_stalled_requests()) {
+        applied_size_bytes = limit_bytes;
+      }
+    }
   }
 }
 
@@ -150,7 +153,7 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
                   static_cast<int>(entry.kind));
   if (entry.kind != raft::EntryKind::Command) return Progress::Done;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
-  HIVEGRAPH_CHECK(payload.kind <= PayloadKind::Control, "unknown payload kind {}",
+  HIVEGRAPH_CHECK(payload.kind <= PayloadKind::Commands, "unknown payload kind {}",
                   static_cast<int>(payload.kind));
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
   if (payload.kind == PayloadKind::Control) {
@@ -161,22 +164,23 @@ Progress EntryApplier::apply_entry(const raft::Entry& entry) {
   }
   may_have_dirty_keys_ = true;
   const int64_t old_written_bytes = context_.cache.get_statistics().net_written_bytes;
-  const Progress progress = apply_command_entry(entry.position, payload.body);
+  const Progress progress = apply_command_entry(entry.position, payload);
   const int64_t growth_bytes =
       context_.cache.get_statistics().net_written_bytes - old_written_bytes;
   state_.size_bytes += growth_bytes;
   return progress;
 }
 
-Progress EntryApplier::apply_command_entry(raft::Position position, std::string_view body) {
-  if (started_index_ < position.index) {
+// Effects are neither used nor recorded for a legacy entry, whose state machine must read rows.
+Progress EntryApplier::apply_command_entry(raft::Position position, const EntryPayload& payload) {
+  if (started_index_ < position.index && payload.kind == PayloadKind::Commands) {
     const MonotonicTime now = context_.reactor.get_time();
     if (const auto effects = context_.effect_log.take_recovered_effects(name_.shard, position)) {
-      replay_effects(position, *effects, body);
+      replay_effects(position, *effects, payload);
       return Progress::Done;
     }
     if (const auto effects = effect_receiver_.take_effects(position)) {
-      replay_effects(position, *effects, body);
+      replay_effects(position, *effects, payload);
       log_effects(position, *effects);
       effect_receiver_.discard_taken_effects();
       return Progress::Done;
@@ -189,16 +193,16 @@ Progress EntryApplier::apply_command_entry(raft::Position position, std::string_
     started_index_ = position.index;
     if (raft_.is_leader()) effect_sender_.begin_entry(now);
     if ((context_.cache.is_full() || (retained_log_ && !retained_log_->is_abandoned())) &&
-        machine_->supports_effects()) {
+        rows_.find_format() != nullptr) {
       effect_sender_.force_recording();
     }
   }
-  data_.record_effects(effect_sender_.get_effects());
-  const Progress progress = apply_commands(body);
-  data_.record_effects(nullptr);
+  rows_.get_data().record_effects(effect_sender_.get_effects());
+  const Progress progress = rows_.apply_entry(*machine_, payload, prepare_responders(), {});
+  rows_.get_data().record_effects(nullptr);
   if (progress == Progress::Blocked) return progress;
   if (const EntryEffects* recorded = effect_sender_.get_effects()) {
-    const EffectsView effects{recorded->observations.view(), recorded->changes.view()};
+    const EffectsView effects{.changes = recorded->view()};
     if (retained_log_) retained_log_->append_entries(raft_, position.index, effects);
     log_effects(position, effects);
   }
@@ -213,42 +217,16 @@ void EntryApplier::log_effects(raft::Position position, EffectsView effects) {
 }
 
 void EntryApplier::replay_effects(raft::Position position, EffectsView effects,
-                                  std::string_view body) {
+                                  const EntryPayload& payload) {
   context_.cache.prefetch_changes(effects.changes);
-  ByteReader observations(effects.observations);
-  data_.replay_observations(&observations);
-  const Progress progress = apply_commands(body);
-  data_.replay_observations(nullptr);
-  HIVEGRAPH_CHECK(progress == Progress::Done && observations.ok() && observations.empty(),
-                  "the effects of entry {} of shard {} do not match it", position.index,
-                  name_.shard);
-  data_.apply_changes(effects.changes);
-  if (retained_log_) {
-    retained_log_->append_entries(raft_, position.index, effects);
-  }
+  rows_.replay_entry(*machine_, payload, prepare_responders(), effects.changes);
+  if (retained_log_) retained_log_->append_entries(raft_, position.index, effects);
 }
 
-Progress EntryApplier::apply_commands(std::string_view body) {
-  // Each length determines the address of the next one.
-  prefetch_bytes(body.data(), std::min(body.size(), max_prefetched_body_bytes));
-  parse_commands(body, parsed_commands);
-  uint32_t& index = state_.applied_command_count;
-  machine_->begin_commands(std::span(parsed_commands).subspan(index));
+std::span<const Responder> EntryApplier::prepare_responders() {
   ShardServer* server = owner_.find_server();
   if (server) server->trace_apply(applied_index_ + 1);
-  const auto responders =
-      server ? server->get_responders(applied_index_ + 1) : std::span<const Responder>();
-  for (; index < parsed_commands.size(); ++index) {
-    const bool has_responder = !responders.empty() && responders[index].attempt_id != 0;
-    if (machine_->apply_command(parsed_commands[index],
-                                has_responder ? &responders[index] : nullptr) ==
-        Progress::Blocked) {
-      break;
-    }
-  }
-  if (index < parsed_commands.size()) return Progress::Blocked;
-  index = 0;
-  return Progress::Done;
+  return server ? server->get_responders(applied_index_ + 1) : std::span<const Responder>();
 }
 
 }  // namespace hivegraph::kv

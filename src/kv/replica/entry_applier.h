@@ -6,6 +6,7 @@
 #include "kv/replica/effect_stream.h"
 #include "kv/replica/entry_format.h"
 #include "kv/replica/retained_log.h"
+#include "kv/replica/row_adapter.h"
 
 namespace hivegraph::kv {
 
@@ -34,7 +35,7 @@ class EntryApplier {
 
   ShardState& get_state() { return state_; }
   const ShardState& get_state() const { return state_; }
-  ShardData& get_data() { return data_; }
+  RowAdapter& get_rows() { return rows_; }
   StateMachine* find_state_machine() const { return machine_.get(); }  // Null if uninitialized.
   void set_state_machine(std::unique_ptr<StateMachine> machine) { machine_ = std::move(machine); }
   EffectSender& get_effect_sender() { return effect_sender_; }
@@ -72,22 +73,26 @@ class EntryApplier {
   bool take_unsaved_changes() { return std::exchange(has_unsaved_changes_, false); }
   bool has_unsaved_changes() const { return has_unsaved_changes_; }
 
-  void prefetch_read_state() const { prefetch_range(this, &state_.descriptor.epoch); }
+  void prefetch_read_state() const {
+    prefetch_range(this, &state_.descriptor.epoch);
+    prefetch_range(&state_.pending_mutations, &rows_ + 1);
+  }
 
  private:
   raft::Index find_last_control_index() const;
   size_t get_apply_limit_bytes() const;
   Progress apply_entry(const raft::Entry& entry);
-  Progress apply_command_entry(raft::Position position, std::string_view body);
-  void replay_effects(raft::Position position, EffectsView effects, std::string_view body);
+  Progress apply_command_entry(raft::Position position, const EntryPayload& payload);
+  void replay_effects(raft::Position position, EffectsView effects, const EntryPayload& payload);
   void log_effects(raft::Position position, EffectsView effects);
-  Progress apply_commands(std::string_view body);
+  // Returns those of the next entry, and extends their traces.
+  std::span<const Responder> prepare_responders();
 
-  // A read uses the members up to the descriptor's range.
-  ShardData data_;
+  // A read uses the members from here to the descriptor's range, and `rows_`.
   raft::Index applied_index_;
   std::unique_ptr<StateMachine> machine_;
   ShardState state_;
+  RowAdapter rows_;
 
   StoreContext& context_;
   Owner& owner_;

@@ -13,7 +13,11 @@
 
 namespace hivegraph::kv {
 
-enum class PayloadKind : uint8_t { Commands, Control };
+enum class PayloadKind : uint8_t {
+  LegacyCommands,  // Store versions 1 to 6 logged these, without observations.
+  Control,
+  Commands,
+};
 
 enum class ControlKind : uint8_t {
   Split,        // `split_key`, `right_shard`
@@ -34,7 +38,8 @@ struct ControlCommand {
   uint64_t right_epoch = 0;
   raft::Position freeze_position;
   NodeId report_node{};
-  uint64_t assigned_epoch = 0;  // Also that of the right shard of a forced recovery's Split.
+  uint64_t assigned_epoch = 0;     // Also that of the right shard of a forced recovery's Split.
+  bool is_split_prepared = false;  // The leader has logged StateMachine::prepare_split().
 };
 
 struct EntryPayload {
@@ -61,7 +66,7 @@ inline bool is_control_entry(const raft::Entry& entry) {
          parse_entry_payload(*entry.payload).kind == PayloadKind::Control;
 }
 
-// Replaces the elements of `commands` with those of a Commands payload.
+// Replaces the elements of `commands` with those of a payload of commands.
 inline void parse_commands(std::string_view body, std::vector<std::string_view>& commands) {
   commands.clear();
   for (ByteReader reader(body); !reader.empty();) commands.push_back(reader.read_string());

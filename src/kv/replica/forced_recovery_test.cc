@@ -7,9 +7,7 @@ namespace hivegraph::kv {
 namespace {
 
 TEST_F(NodeStoreTest, RecoveryOfAnotherShardResetsLeaderOnlyState) {
-  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
-    return std::make_unique<AppendingStateMachine>(shard);
-  };
+  use_appending_state_machine(options_);
   start_cluster();
   simulation_.run_for(1s);
   AppendingStateMachine::serving_start_count = 0;

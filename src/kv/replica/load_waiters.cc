@@ -29,6 +29,11 @@ void LoadWaiters::add_waiter(std::string_view key, ShardId shard) {
   if (!contains(shards, shard)) shards.push_back(shard);
 }
 
+bool LoadWaiters::has_waiter(LoadId load, ShardId shard) const {
+  const auto waiters = waiters_by_load_.find(load);
+  return waiters != waiters_by_load_.end() && contains(waiters->second.shards, shard);
+}
+
 void LoadWaiters::resume_key_waiters(std::string_view key) {
   const auto waiters = waiters_by_load_.extract(compute_load_id(key));
   if (waiters.empty()) return;

@@ -27,6 +27,8 @@ class LoadWaiters {
   void add_waiter(std::string_view key, ShardId shard);
   // Returns the load of the last add_waiter() since the previous call, if it has started.
   LoadId take_last_load() { return std::exchange(last_load_, no_load); }
+  // Whether the end of `load` will resume `shard`.
+  bool has_waiter(LoadId load, ShardId shard) const;
 
   // Call it after each batch of loads.
   void resume_refused_waiters();

@@ -1,44 +1,13 @@
 // Read indexes and their confirmation.
+#include "kv/testing/appending_state_machine.h"
 #include "kv/testing/node_store_fixture.h"
 #include "raft/timing.h"
 
 namespace hivegraph::kv {
 namespace {
 
-// Answers the first command of an entry with its index, and blocks at the second for good. Answers
-// a read with its read index.
-class BlockingStateMachine final : public StateMachine {
- public:
-  explicit BlockingStateMachine(Shard& shard) : shard_(shard) {}
-
-  void receive_write(const Request& request) override {
-    shard_.propose_command("answer", &request.responder);
-    shard_.propose_command("block", nullptr);
-  }
-  Progress apply_command(std::string_view command, const Responder* responder) override {
-    if (responder) shard_.send_reply(*responder, view_bytes(shard_.get_applying_index()));
-    return command == "block" ? Progress::Blocked : Progress::Done;
-  }
-  Progress execute_read(const Request& request) override {
-    shard_.send_reply(request.responder, view_bytes(request.read_index));
-    return Progress::Done;
-  }
-  void prefetch_commands(std::span<const std::string_view> /*commands*/) override {}
-  absl::Cord save_state() override { return {}; }
-  void load_state(std::string_view /*state*/) override {}
-  Progress split(std::string_view /*key*/, StateMachine& /*right*/) override {
-    return Progress::Blocked;
-  }
-  Progress merge(StateMachine& /*right*/) override { return Progress::Blocked; }
-
- private:
-  Shard& shard_;
-};
-
 TEST_F(NodeStoreTest, ReadIndexCoversAPartlyAppliedEntryWithoutWaitingForIt) {
-  options_.key_spaces[user_key_prefix] = [](Shard& shard) {
-    return std::make_unique<BlockingStateMachine>(shard);
-  };
+  use_appending_state_machine(options_, /*is_blocked=*/true);
   start_cluster();
   const auto request_index = [this](RequestKind kind) {
     return *wait_for_result<raft::Index>(

@@ -36,6 +36,11 @@ class ReadPipeline {
   bool resume_reads(LoadId load);
   // Returns whether there are other blocked reads for execute_reads() to repeat.
   bool wake_reads();
+  // The same for the reads that have been blocked for long.
+  bool wake_stalled_reads() {
+    if (!stalled_reads_.empty()) next_repeat_time_ = context_.reactor.get_time();
+    return !stalled_reads_.empty();
+  }
   // When execute_reads() must run even if nothing else happens.
   MonotonicTime get_deadline() const;
 

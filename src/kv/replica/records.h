@@ -49,6 +49,8 @@ struct ShardState {
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
   ShardId source_shard{};          // The shard of `source_position`. Zero if unknown.
   bool has_presumed_loss = false;  // See Shard. It can differ between the replicas.
+  // Of the applied commands of the next entry, as a storage::MutationBatch. See RowAdapter.
+  std::string pending_mutations;
 };
 
 struct ReplicaName {

@@ -221,9 +221,11 @@ void Replica::receive_retained_effects(raft::Position position, EffectsView effe
 }
 
 void Replica::resume_blocked_work(LoadId load) {
-  if (has_unapplied_commits()) schedule_processing();
-  if (load == no_load) return wake_reads();
-  if (ShardServer* server = find_server()) server->resume_reads(load);
+  if (has_unapplied_commits() || has_waiting_operation_) schedule_processing();
+  ShardServer* server = find_server();
+  if (server == nullptr) return;
+  if (load != no_load) return server->resume_requests(load);
+  if (server->wake_requests()) schedule_processing();
 }
 
 void Replica::prefetch_leader_state() const {
@@ -315,8 +317,8 @@ void Replica::flush_raft_output(bool force_log_record) {
     if (is_term_confirmation(envelope.message)) {
       envelope.vote_epoch = host_.get_read_confirmer().get_vote_epoch();
     }
-    envelope.requests_effects = !raft_.is_leader() && context_.cache.is_full() &&
-                                is_initialized() && get_state_machine().supports_effects();
+    envelope.requests_effects =
+        !raft_.is_leader() && context_.cache.is_full() && find_row_format() != nullptr;
     if (envelope.message.kind == raft::MessageKind::AppendAccepted)
       envelope.sync_us = last_sync_us_;
     host_.send_envelope(envelope);
@@ -425,10 +427,27 @@ void Replica::record_loss() {
   applier_.get_state().loss_record_term = raft_.get_entry(get_applying_index()).position.term;
 }
 
-void Replica::propose_command(std::string_view command, const Responder* responder) {
+storage::RowReader& Replica::get_rows() {
+  RowAdapter& rows = applier_.get_rows();
+  HIVEGRAPH_CHECK(!rows.is_applying(), "shard {} reads rows during apply", name_.shard);
+  return rows;
+}
+
+ProposalNumber Replica::propose_command(std::string_view command, const Responder* responder) {
   ShardServer& server = get_server();
-  server.propose_command(command, responder);
+  const ProposalNumber proposal = server.propose_command(command, responder);
   if (!server.is_awaiting_commit()) schedule_processing();
+  return proposal;
+}
+
+void Replica::flush_proposals() { get_server().propose_entry(); }
+
+bool Replica::has_applied(ProposalNumber proposal) const {
+  return leader_->get_server()->has_applied(proposal);
+}
+
+void Replica::defer_write(size_t size_bytes, Callback<> retry) {
+  get_server().defer_write(size_bytes, std::move(retry));
 }
 
 char* Replica::allocate_reply(const Responder& responder, size_t size_bytes) {
@@ -444,6 +463,14 @@ void Replica::wake_reads() {
 }
 
 void Replica::scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) {
+  if (applier_.get_rows().has_pending_mutations()) {
+    // A scan reads the stored values, which lack those mutations.
+    const size_t size_bytes = options.range.start.size() + options.range.end.size();
+    return defer_write(size_bytes, [this, options = std::move(options),
+                                    on_scanned = std::move(on_scanned)]() mutable {
+      scan_keys(std::move(options), std::move(on_scanned));
+    });
+  }
   options.range.start = std::max(options.range.start, get_descriptor().range.start);
   options.range.end = std::min(options.range.end, get_descriptor().range.end);
   host_.scan_keys(name_.shard, std::move(options),

@@ -121,6 +121,9 @@ class Replica final : public Shard, private EntryApplier::Owner {
 
   // For a leader. Stamps and proposes an entry.
   raft::Index propose_entry(PayloadKind kind, std::string_view body);
+  bool is_serving() { return find_server() != nullptr; }
+  // For a serving leader. Makes the proposed commands an entry now.
+  void flush_proposals();
 
   // Stops all activity for good, before the replica is destroyed or replaced.
   void suspend();
@@ -165,17 +168,22 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void prefetch_applier_state() const { prefetch_range(&applier_, &watched_nodes_); }
   void prefetch_leader_state() const;
   const EffectReceiver& get_effect_receiver() { return applier_.get_effect_receiver(); }
+  ShardData& get_data() { return applier_.get_rows().get_data(); }
+  // Null if the key space has no packed rows.
+  const PackedRowFormat* find_row_format() { return applier_.get_rows().find_format(); }
 
   // Shard
   Reactor& get_reactor() override { return context_.reactor; }
   const ShardDescriptor& get_descriptor() const override { return get_state().descriptor; }
-  ShardData& get_data() override { return applier_.get_data(); }
+  storage::RowReader& get_rows() override;
   ClusterTime get_shard_time() const override { return get_state().shard_time; }
   raft::Index get_applying_index() const override { return get_applied_index() + 1; }
   bool has_unrecorded_loss() const override;
   void record_loss() override;
   bool has_presumed_loss() const override { return get_state().has_presumed_loss; }
-  void propose_command(std::string_view command, const Responder* responder) override;
+  ProposalNumber propose_command(std::string_view command, const Responder* responder) override;
+  bool has_applied(ProposalNumber proposal) const override;
+  void defer_write(size_t size_bytes, Callback<> retry) override;
   char* allocate_reply(const Responder& responder, size_t size_bytes) override;
   void send_error(const Responder& responder, const absl::Status& error) override;
   void wake_reads() override;

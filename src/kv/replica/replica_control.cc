@@ -70,6 +70,10 @@ Progress Replica::apply_control(const ControlCommand& command) {
 }
 
 Progress Replica::apply_split(const ControlCommand& command) {
+  if (applier_.get_rows().add_boundary(get_state_machine(), command.split_key,
+                                       command.is_split_prepared) == Progress::Blocked) {
+    return Progress::Blocked;
+  }
   ShardState& state = applier_.get_state();
   ShardState left_state = state;
   const bool is_forced_recovery = state.descriptor.epoch == unassigned_epoch;
@@ -104,11 +108,7 @@ Progress Replica::apply_split(const ControlCommand& command) {
   auto right = std::make_unique<Replica>(context_, host_, std::move(record), "",
                                          get_data().get_generation());
   right->applier_.inherit_applied_entries();
-  if (get_state_machine().split(command.split_key, right->get_state_machine()) ==
-      Progress::Blocked) {
-    right->suspend();
-    return Progress::Blocked;
-  }
+  get_state_machine().split(command.split_key, right->get_state_machine());
   log_debug("shard {}: split off shard {}", name_.shard, command.right_shard);
   ++context_.statistics.split_count;
   state = std::move(left_state);
@@ -140,8 +140,10 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   get_data().set_generation(
       std::max(get_data().get_generation(), right->get_data().get_generation()));
   state.shard_time = std::max(state.shard_time, right->get_state().shard_time);
-  if (get_state_machine().merge(right->get_state_machine()) == Progress::Blocked)
+  if (applier_.get_rows().remove_boundary(right->get_descriptor().range) == Progress::Blocked) {
     return Progress::Blocked;
+  }
+  get_state_machine().merge(right->get_state_machine());
 
   log_debug("shard {}: merged shard {}", name_.shard, command.right_shard);
   ++context_.statistics.merge_count;

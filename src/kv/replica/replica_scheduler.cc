@@ -13,8 +13,6 @@ constexpr size_t max_small_entry_size_bytes = kibibyte;
 struct DueEntry {
   StateMachine* machine;
   std::string_view payload;
-  size_t first_command_index = 0;
-  size_t command_count = 0;
 };
 
 }  // namespace
@@ -76,24 +74,17 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
       cache_.prefetch_changes(replica->get_effect_receiver().get_next_changes());
   }
 
-  const auto get_commands = [this](const DueEntry& entry) {
-    return std::span(commands_).subspan(entry.first_command_index, entry.command_count);
-  };
-  commands_.clear();
   key_bytes_.clear();
-  for (DueEntry& entry : entries) {
+  for (const DueEntry& entry : entries) {
     const EntryPayload payload = parse_entry_payload(entry.payload);
     if (payload.kind != PayloadKind::Commands || payload.body.size() > max_small_entry_size_bytes)
       continue;
-    entry.first_command_index = commands_.size();
-    for (ByteReader body(payload.body); !body.empty(); ++entry.command_count) {
-      commands_.push_back(body.read_string());
-    }
-    entry.machine->begin_memory_prefetch(get_commands(entry), key_bytes_);
+    parse_commands(payload.body, commands_);
+    entry.machine->prefetch_commands(commands_, &key_bytes_);
   }
   parse_commands(key_bytes_.view(), keys_);
+  for (std::string_view& key : keys_) key = key.substr(0, PackedRowFormat::prefix_size_bytes);
   cache_.prefetch(keys_);
-  for (const DueEntry& entry : entries) entry.machine->finish_memory_prefetch(get_commands(entry));
 }
 
 }  // namespace hivegraph::kv

@@ -71,13 +71,15 @@ void RequestDispatcher::dispatch_queued_writes() {
       replica->get_leader()->prefetch_state();
       prefetch_state_machine(replica->get_state_machine());
     }
-    ByteBuffer no_keys;
     for (const ReceivedRequest& received : requests) {
       Replica* replica = replicas_.find_replica(received.shard);
       if (!replica || !replica->get_leader() || !replica->get_leader()->get_server()) continue;
       replica->get_leader()->get_server()->prefetch_command_buffer();
-      replica->get_state_machine().begin_memory_prefetch(/*commands=*/{}, no_keys);
+      replica->get_state_machine().prefetch_write(received.request, prefix_bytes_);
     }
+    parse_commands(prefix_bytes_.view(), prefixes_);
+    context_.cache.prefetch(prefixes_);
+    prefix_bytes_.clear();
     for (const ReceivedRequest& received : requests) dispatch_request(received);
   });
   queued_writes_.clear();

@@ -27,6 +27,8 @@ class RequestDispatcher {
   const ReplicaSet& replicas_;
   ReadConfirmer read_confirmer_;
   // Small writes of this iteration, so that the cache misses of their leaders overlap.
+  ByteBuffer prefix_bytes_;
+  std::vector<std::string_view> prefixes_;
   RequestQueue queued_writes_;
   SuspensionDetector suspension_detector_;
   RequestQueue deferred_requests_;  // Until `suspension_detector_` has decided.

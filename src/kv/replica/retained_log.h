@@ -10,7 +10,7 @@ namespace hivegraph::kv {
 
 // The contents of an EntryEffects.
 struct EffectsView {
-  std::string_view observations;
+  std::string_view observations;  // Only store versions 1 to 6 logged any, and nothing uses them.
   std::string_view changes;
 };
 

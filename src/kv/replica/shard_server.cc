@@ -40,7 +40,6 @@ ShardServer::ShardServer(StoreContext& context, Replica& replica)
     : context_(context),
       replica_(replica),
       queue_limit_bytes_(context.get_request_limit_bytes()),
-      min_read_index_(replica.get_raft().get_last_index()),
       reads_(context, replica.get_raft(), replica.get_state_machine()) {}
 
 void ShardServer::receive_request(const ReceivedRequest& received) {
@@ -54,7 +53,9 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
     write.request.push_request(received);
     bulk_size_bytes_ += write.request.get_size_bytes();
   } else if (priority != Priority::Critical &&
-             (is_read ? reads_.get_size_bytes() : interactive_size_bytes_) > queue_limit_bytes_) {
+             (is_read ? reads_.get_size_bytes()
+                      : interactive_size_bytes_ + deferred_writes_.get_size_bytes()) >
+                 queue_limit_bytes_) {
     refuse_request(received);
   } else if (is_read) {
     reads_.add_read(received);
@@ -74,8 +75,26 @@ bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
   return true;
 }
 
-void ShardServer::resume_reads(LoadId load) {
+bool ShardServer::wake_requests() {
+  const bool has_writes = deferred_writes_.wake_writes();
+  return reads_.wake_reads() || has_writes;
+}
+
+bool ShardServer::wake_stalled_requests() {
+  const bool has_reads = reads_.wake_stalled_reads();
+  return wake_requests() || has_reads;
+}
+
+void ShardServer::resume_requests(LoadId load) {
+  deferred_writes_.resume_writes(load);
   if (reads_.resume_reads(load)) replica_.schedule_timer(reads_.get_deadline());
+}
+
+void ShardServer::defer_write(size_t size_bytes, Callback<> retry) {
+  // The last load can be that of an earlier operation, or of another shard.
+  const LoadId load = context_.load_waiters.take_last_load();
+  const bool is_loading = context_.load_waiters.has_waiter(load, replica_.get_name().shard);
+  deferred_writes_.add_write(is_loading ? load : no_load, size_bytes, std::move(retry));
 }
 
 void ShardServer::refuse_request(const ReceivedRequest& received) {
@@ -85,7 +104,9 @@ void ShardServer::refuse_request(const ReceivedRequest& received) {
       absl::ResourceExhaustedError(fmt::format("shard {} has a full queue", received.shard)));
 }
 
-bool ShardServer::can_admit_bulk_write() const { return unapplied_size_bytes_ < bulk_window_bytes; }
+bool ShardServer::can_admit_bulk_write() const {
+  return unapplied_size_bytes_ + deferred_writes_.get_size_bytes() < bulk_window_bytes;
+}
 
 void ShardServer::admit_bulk_writes() {
   for (; !bulk_writes_.empty(); bulk_writes_.pop_front()) {
@@ -102,6 +123,7 @@ void ShardServer::admit_bulk_writes() {
 
 void ShardServer::process_requests() {
   reads_.execute_reads(replica_.get_applied_index(), replica_.get_quorum_tracer().get_node());
+  deferred_writes_.retry_woken_writes();
   admit_bulk_writes();
   if (context_.reactor.get_time() >= get_proposal_time()) propose_entry();
   if (reads_.has_new_reads()) reads_.start_round(get_read_index());
@@ -112,7 +134,7 @@ void ShardServer::process_requests() {
 // its expiry. A client that reads from then on takes the answer as final, so the read must include
 // it.
 raft::Index ShardServer::get_read_index() const {
-  raft::Index read_index = std::max(min_read_index_, replica_.get_applied_index());
+  raft::Index read_index = replica_.get_applied_index();
   if (min_expiry_ == ClusterTime::max()) return read_index;
   const ClusterTime now = context_.endpoint.get_cluster_time();
   for (size_t index = 0; min_expiry_ <= now && index < proposals_.size(); ++index) {
@@ -151,13 +173,14 @@ void ShardServer::announce_stop() {
   }
 }
 
-void ShardServer::propose_command(std::string_view command, const Responder* responder) {
+ProposalNumber ShardServer::propose_command(std::string_view command, const Responder* responder) {
   if (new_commands_.size() + command.size() > max_entry_size_bytes) propose_entry();
   new_commands_.append_string(command);
   new_responders_.push_back(responder ? *responder : Responder{});
   const ClusterTime expiry = replica_.get_state_machine().get_expiry(command);
   if (expiry < new_expiry_ && expiry >= context_.endpoint.get_cluster_time()) new_expiry_ = expiry;
   unapplied_size_bytes_ += sizeof(uint32_t) + command.size();
+  return ProposalNumber{++proposed_command_count_};
 }
 
 void ShardServer::propose_entry() {
@@ -200,8 +223,9 @@ void ShardServer::trace_apply(raft::Index index) {
 }
 
 void ShardServer::on_entry_applied(raft::Index index) {
-  reads_.wake_reads();
+  wake_requests();
   if (proposals_.empty() || proposals_.front().index != index) return;
+  applied_command_count_ += proposals_.front().responders.size();
   unapplied_size_bytes_ -= proposals_.front().size_bytes;
   interactive_size_bytes_ -= proposals_.front().interactive_size_bytes;
   proposals_.pop_front();

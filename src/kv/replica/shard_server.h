@@ -7,6 +7,7 @@
 
 #include "base/inlined_queue.h"
 #include "base/lifetime.h"
+#include "kv/replica/deferred_writes.h"
 #include "kv/replica/read_pipeline.h"
 #include "trace/quorum_tracer.h"
 
@@ -33,7 +34,14 @@ class ShardServer {
   // Tells the routers to resend their requests. The caller then destroys this object.
   void announce_stop();
 
-  void propose_command(std::string_view command, const Responder* responder);
+  // See Shard.
+  ProposalNumber propose_command(std::string_view command, const Responder* responder);
+  bool has_applied(ProposalNumber proposal) const {
+    return static_cast<uint64_t>(proposal) <= applied_command_count_;
+  }
+  void defer_write(size_t size_bytes, Callback<> retry);
+  // Makes the commands that have been proposed an entry now.
+  void propose_entry();
   // Whether the new commands become an entry only after the previous one has committed.
   bool is_awaiting_commit() const;
   void prefetch_command_buffer() const {
@@ -49,8 +57,11 @@ class ShardServer {
   void trace_commits(raft::Index old_commit_index, const trace::QuorumTracer& quorum);
   void trace_apply(raft::Index index);
 
+  // These three return whether process_requests() has requests to repeat.
   bool wake_reads() { return reads_.wake_reads(); }
-  void resume_reads(LoadId load);
+  bool wake_requests();
+  bool wake_stalled_requests();  // Also the reads that are otherwise only polled.
+  void resume_requests(LoadId load);
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:
@@ -73,13 +84,11 @@ class ShardServer {
   bool can_admit_bulk_write() const;
   void admit_bulk_writes();
   MonotonicTime get_proposal_time() const;  // When `new_commands_` become an entry.
-  void propose_entry();
   raft::Index get_read_index() const;
 
   StoreContext& context_;
   Replica& replica_;
   const size_t queue_limit_bytes_;
-  const raft::Index min_read_index_;  // The expiries of the entries up to it are unknown.
   ClusterTime min_expiry_ = ClusterTime::max();  // Of `proposals_`, or earlier.
   ReadPipeline reads_;
 
@@ -93,6 +102,10 @@ class ShardServer {
   // because the critical steps of bulk writes from many shards can exceed the limit by themselves.
   size_t interactive_size_bytes_ = 0;
   size_t new_interactive_size_bytes_ = 0;
+
+  uint64_t proposed_command_count_ = 0;
+  uint64_t applied_command_count_ = 0;
+  DeferredWrites deferred_writes_;
 
   std::deque<BulkWrite> bulk_writes_;
   size_t bulk_size_bytes_ = 0;

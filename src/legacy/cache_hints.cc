@@ -1,8 +1,8 @@
-#include "graph/layout/cache_hints.h"
+#include "legacy/cache_hints.h"
 
 #include "graph/layout/keys.h"
 
-namespace hivegraph::graph {
+namespace hivegraph::graph::legacy {
 
 storage::KeyGroup get_key_group(std::string_view key) {
   if (key.size() != section_key_size_bytes || key.front() != key_space_prefix) return 0;
@@ -19,4 +19,4 @@ std::optional<std::string> skip_rarely_read_keys(std::string_view key) {
   return section_end;
 }
 
-}  // namespace hivegraph::graph
+}  // namespace hivegraph::graph::legacy

@@ -5,18 +5,10 @@
 #include <optional>
 #include <string_view>
 
-#include "base/prefetch.h"
 #include "graph/layout/keys.h"
-#include "kv/state_machine.h"
+#include "kv/shard_data.h"
 
-namespace hivegraph::graph {
-
-// Requests all of `bytes` at once. A search would otherwise take its cache misses one after
-// another.
-inline void prefetch_bytes(std::string_view bytes) {
-  hivegraph::prefetch_bytes(bytes.data(), bytes.size());
-  if (!bytes.empty()) __builtin_prefetch(&bytes.back());
-}
+namespace hivegraph::graph::legacy {
 
 // The keys of one shard.
 struct ListStorage {
@@ -50,12 +42,18 @@ class BlockList {
     size_t get_end_index() const { return link_index + (is_found ? 1 : 0); }
   };
 
+  // The start of a header.
+  struct Summary {
+    uint32_t link_count = 0;
+    uint32_t directory_size : 24 = 0;
+    uint32_t flags : 8 = 0;
+  };
+
   BlockList(const ListStorage& storage, const Section& section);
 
-  // Must succeed before any other call. The section must overlap the shard.
+  // The list is empty until this has succeeded, and must not be changed. The section must overlap
+  // the shard.
   [[nodiscard]] bool load_header();
-  // Replaces load_header() for a list that is known to be empty.
-  void initialize_empty();
 
   const Section& get_section() const { return section_; }
   size_t get_link_count() const { return summary_.link_count; }
@@ -64,20 +62,14 @@ class BlockList {
   Link get_block_bound(size_t block_index) const;
   size_t get_block_link_count(size_t block_index) const;
   LinkSpan get_newest_block() const;
+  // Whether the sizes in `value` are those of a header.
+  static bool is_header(std::string_view value);
   // Returns the packed links of the newest block in a stored header.
   static std::string_view get_header_links(std::string_view header);
 
   // Flags are the caller's. Removing the last link clears them.
   uint8_t get_flags() const { return summary_.flags; }
   void set_flags(uint8_t flags);
-
-  // These three steps bring what a change of `link` touches into the processor's cache. Each reads
-  // what the previous one requested, so a caller runs each step for many lists before the next.
-  void prefetch_directory() const;
-  // Returns the key of the block, for ShardData::prefetch, unless the block is in the header.
-  std::optional<Key> prefetch_newest_block(Link link) const;
-  // Also starts to load the block if it is not cached.
-  void prefetch_block(Link link) const;
 
   std::optional<Position> find_link(Link link) const;
   // Like find_link(), and also loads everything that set_presence() will need.
@@ -98,12 +90,6 @@ class BlockList {
   void merge_with(const BlockList& older);
 
  private:
-  struct Summary {
-    uint32_t link_count = 0;
-    uint32_t directory_size : 24 = 0;
-    uint32_t flags : 8 = 0;
-  };
-
   static size_t get_entry_offset(size_t block_index);
   static std::string encode_header(uint8_t flags, std::string_view directory, LinkSpan block);
 
@@ -130,4 +116,4 @@ class BlockList {
   Summary summary_;
 };
 
-}  // namespace hivegraph::graph
+}  // namespace hivegraph::graph::legacy

@@ -4,20 +4,23 @@
 #include "graph/testing/graph_fixture.h"
 #include "kv/persistence/replica_extractor.h"
 #include "kv/replica/entry_format.h"
+#include "legacy/graph_commands.h"
+#include "legacy/store_formats.h"
 #include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/simulation.h"
 
-namespace hivegraph::graph {
+namespace hivegraph::graph::legacy {
 namespace {
 
-// Replays a log of writes to edge 1 -> 2, beside a list that no replica can read.
+// Replays a log of writes, by default of store version 6, to edge 1 -> 2, beside a list that no
+// replica can read.
 class LostListReplayTest : public testing::Test {
  protected:
   static constexpr uint64_t lost_source = 9;
   static constexpr ShardId right_shard{2};
   const KeyRange shard_range_ = kv::get_key_space_range(key_space_prefix);
 
-  void append_write(WriteHeader header, EdgeRecord record = {VertexId{1}, VertexId{2}, 5},
+  void append_write(CommandHeader header, EdgeRecord record = {VertexId{1}, VertexId{2}, 5},
                     std::string_view properties = "") {
     header.type = test_type;
     header.edge_count = 1;
@@ -34,7 +37,17 @@ class LostListReplayTest : public testing::Test {
   raft::Index get_last_index() const { return record_.raft.entries.back().position.index; }
   void append_removal(uint64_t request) { append_write({.version = request}); }
   void append_confirmation(uint64_t intent_id) {
-    append_command(fmt::format("{}{}", view_bytes(WriteStep::ConfirmById), view_bytes(intent_id)));
+    append_command(fmt::format("{}{}", view_bytes(Step::ConfirmById), view_bytes(intent_id)));
+  }
+
+  // Appends an add in the current format, whose leader has observed that the edge is absent.
+  void append_observed_add(EdgeRecord record, uint64_t request, std::string_view properties) {
+    ByteBuffer command;
+    command.append_value(BeginHeader{
+        .type = test_type, .edge_count = 1, .first_sequence = request, .expiry = log_time_ + 5s});
+    command.append_value(BeginEdge{record});
+    kv::append_field(command, kv::CommandField::Properties, properties);
+    append_command(command.view(), kv::PayloadKind::Commands);
   }
 
   // Moves both lists to the right shard, whose log receives the later commands.
@@ -53,6 +66,7 @@ class LostListReplayTest : public testing::Test {
     GraphNode graph(1, small_options);
     kv::StoreOptions options;
     options.key_spaces[key_space_prefix] = graph.get_state_machine_factory();
+    hivegraph::legacy::add_store_formats(small_options, options);
     const std::string lost_key(Section(make_edge(lost_source, 1).get_forward_list())
                                    .get_sibling(SectionKind::Index)
                                    .get_start_key());
@@ -100,10 +114,11 @@ class LostListReplayTest : public testing::Test {
     intent_count_ += prefix.intents.records.size();
   }
 
-  void append_command(std::string_view command) {
+  void append_command(std::string_view command,
+                      kv::PayloadKind kind = kv::PayloadKind::LegacyCommands) {
     ByteBuffer body;
     body.append_string(command);
-    append_entry(kv::PayloadKind::Commands, body.view());
+    append_entry(kind, body.view());
   }
 
   void append_entry(kv::PayloadKind kind, std::string_view body) {
@@ -129,6 +144,14 @@ TEST_F(LostListReplayTest, ReplayEndsBeforeTheFirstWriteOfTheLostList) {
   EXPECT_EQ(replay_log(), "kept");
   EXPECT_EQ(intent_count_, 0);
   EXPECT_EQ(replayed_index_, expected_index);
+}
+
+TEST_F(LostListReplayTest, CommandsWithObservationsReplayBeyondAWriteOfTheLostList) {
+  append_observed_add({VertexId{lost_source}, VertexId{100}}, 1, "lost");
+  append_observed_add({VertexId{1}, VertexId{2}, 5}, 2, "later");
+  EXPECT_EQ(replay_log(), "later");
+  EXPECT_EQ(intent_count_, 1);
+  EXPECT_EQ(replayed_index_, get_last_index());
 }
 
 TEST_F(LostListReplayTest, ReplayIsCompleteIfNoWriteNeedsTheLostList) {
@@ -167,4 +190,4 @@ TEST_F(LostListReplayTest, WriteOfTheLostListStopsOnlyItsHalfOfASplit) {
 }
 
 }  // namespace
-}  // namespace hivegraph::graph
+}  // namespace hivegraph::graph::legacy

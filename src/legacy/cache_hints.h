@@ -7,7 +7,7 @@
 
 #include "storage/cache/key_group.h"
 
-namespace hivegraph::graph {
+namespace hivegraph::graph::legacy {
 
 // Separates the headers of lists from all other keys, and by direction and edge type.
 storage::KeyGroup get_key_group(std::string_view key);
@@ -15,4 +15,4 @@ storage::KeyGroup get_key_group(std::string_view key);
 // Unless first pages read `key`, returns the next key that they can read.
 std::optional<std::string> skip_rarely_read_keys(std::string_view key);
 
-}  // namespace hivegraph::graph
+}  // namespace hivegraph::graph::legacy

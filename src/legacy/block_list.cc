@@ -1,11 +1,11 @@
-#include "graph/layout/block_list.h"
+#include "legacy/block_list.h"
 
 #include <absl/numeric/int128.h>
 
 #include <array>
 #include <string>
 
-namespace hivegraph::graph {
+namespace hivegraph::graph::legacy {
 namespace {
 
 struct DirectoryEntry {
@@ -61,10 +61,19 @@ bool BlockList::load_header() {
   return true;
 }
 
-void BlockList::initialize_empty() { replace_header({}); }
-
 size_t BlockList::get_entry_offset(size_t block_index) {
   return sizeof(Summary) + block_index * sizeof(DirectoryEntry);
+}
+
+bool BlockList::is_header(std::string_view value) {
+  ByteReader input(value);
+  const auto summary = input.read_value<Summary>();
+  size_t link_count = 0;
+  for (size_t index = 0; index < summary.directory_size && input.ok(); ++index) {
+    link_count += input.read_value<DirectoryEntry>().link_count;
+  }
+  return input.ok() && link_count <= summary.link_count &&
+         input.get_remaining().size() == (summary.link_count - link_count) * link_size_bytes;
 }
 
 std::string_view BlockList::get_header_links(std::string_view header) {
@@ -114,28 +123,6 @@ LinkSpan BlockList::get_loaded_block(size_t block_index) const {
   const std::optional<LinkSpan> block = load_block(block_index);
   HIVEGRAPH_CHECK(block.has_value(), "block {} is not cached", block_index);
   return *block;
-}
-
-void BlockList::prefetch_directory() const {
-  constexpr size_t max_entry_count = 64;
-  const size_t end = get_directory_size();
-  prefetch_bytes(get_directory(end - std::min(end, max_entry_count), end));
-  prefetch_bytes(header_.substr(header_.size() - std::min(header_.size(), link_size_bytes)));
-}
-
-std::optional<Key> BlockList::prefetch_newest_block(Link link) const {
-  const LinkSpan block = get_newest_block();
-  const bool is_append = !block.empty() && section_.get_sort_key(block[block.size() - 1]) <
-                                               section_.get_sort_key(link);
-  if (is_append) return std::nullopt;
-  const size_t block_index = find_block(link);
-  if (block_index < get_directory_size()) return get_block_key(block_index);
-  prefetch_bytes(block.get_bytes());
-  return std::nullopt;
-}
-
-void BlockList::prefetch_block(Link link) const {
-  prefetch_bytes(load_block(find_block(link)).value_or(LinkSpan()).get_bytes());
 }
 
 BlockList::Position BlockList::search_block(size_t block_index, LinkSpan block, Link link) const {
@@ -348,4 +335,4 @@ void BlockList::merge_with(const BlockList& older) {
   storage_.data.put(older.header_key_.view(), block);
 }
 
-}  // namespace hivegraph::graph
+}  // namespace hivegraph::graph::legacy

@@ -1,0 +1,42 @@
+# Apply that reads nothing
+
+## Problem
+
+Apply read a list and spliced bytes into the cache. One miss blocked its shard, every replica needed the list or the
+leader's effects, and the log depended on the stored layout. An earlier engine tied with RocksDB because it kept that
+interface. So the interface changes first, over the old store, and the engine second.
+
+## Design
+
+The leader logs what it has read. Apply keeps every check that needs only memory, and writes rows blindly.
+`docs/architecture.md` says why each observation stays valid, and `docs/log-format.md` has the formats.
+
+| Question | Options | Choice |
+|---|---|---|
+| Is a forward list indexed? | Index every edge: half as many link rows again, and a write would read another page than the reads. A marker row: it needs a command to delete it, or leaks. Derive it from the index rows. | Derive it. The leader remembers the lists with unapplied indexed commands, because removals can empty a list under an unapplied add. |
+| Building the index | Drain the list's proposals first, which needs a table entry for every write and stalls the list. Or let apply correct the logged links. | Apply corrects them: every write that was unapplied at the observation still has its intent. Only an unapplied abort makes the leader wait. |
+| Does an abort touch the index? | A flag in the intent, which old saved states lack. Or an observation. | An observation. Old aborts then translate like old writes. |
+| Can an edge have properties? | Observe a flag of the list. Or a replicated set of edge types for each shard. | The set. An update creates no intent, so it can apply between a removal's observation and that removal, which would then leave the properties behind. |
+| The commit of a restore | Read after apply, which leaves a refusal without a fence. Or observe before. | Observe before. A restore changes no link, so a stale observation only orders it earlier. |
+| A split inside a short list | Put the index into the split entry. Or log it just before. | Just before: a forced recovery blanks control entries, and would keep the later indexed writes without their index. |
+| A conditional `KV` write | Evaluate it against the unapplied writes. Or wait for them. | Wait, because any of them can prove a duplicate or expired. Rejected writes are not waited for, so a contended key completes one change and any number of rejections in each round trip. |
+| The format of requests | Log them as received. Or convert them. | Convert. The peer protocol and the log now change independently. |
+
+A leader that stops serving and starts again in one term, as after a failed transfer, now first applies its own proposals.
+Otherwise it would observe without knowing them.
+
+## The adapter
+
+One row for each link does not fit the cache, which is a hash table. So the adapter keeps the blocks and makes each
+mutation to its block, which can need a load after the state machine has moved on. Those mutations are saved with the replica,
+and reads of their lists miss. Followers with a full cache still take the leader's changed bytes. All of this goes with the cache.
+
+## Old logs
+
+Rewriting a log's tail at startup would drop the entries below the checkpoint, and would need a second path for
+retired stores. Instead, an entry's kind says that it is old, and each replica translates it when it applies it. That
+must give the same stored bytes as the old code did on another replica, because effects are byte offsets. It does if the translation
+goes edge by edge and builds the index at exactly 256 links. One bit differs, the old flag for properties, so checksums skip it.
+
+A script ran the previous program on three nodes under bulk adds, removals, property updates and `KV` writes, with lists that crossed
+256 links and split. It killed the nodes up to a second apart, started this program, wrote again, and compared replies, sampled edges and replica checksums.

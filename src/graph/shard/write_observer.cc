@@ -1,0 +1,178 @@
+#include "graph/shard/write_observer.h"
+
+namespace hivegraph::graph {
+namespace {
+
+// After an edge has missed, this many later ones start their loads too.
+constexpr size_t lookahead_edge_count = 256;
+// The number of edges whose memory accesses overlap.
+constexpr size_t prefetch_group_size = 16;
+
+std::string_view view_command(std::span<char> command) { return {command.data(), command.size()}; }
+
+void prefetch_lists(storage::RowReader& rows, const BeginCommand& command, size_t first_index) {
+  std::array<Key, prefetch_group_size> keys;
+  std::array<std::string_view, prefetch_group_size> views;
+  const size_t count = std::min(prefetch_group_size, command.get_edge_count() - first_index);
+  for (size_t index = 0; index < count; ++index) {
+    const EdgeId edge =
+        command.get_edge(first_index + index).record.get_edge(command.get_header().type);
+    keys[index] = Key(Section(edge.get_forward_list()).get_start_key());
+    views[index] = keys[index].view();
+  }
+  rows.prefetch_rows(std::span(views).first(count));
+}
+
+}  // namespace
+
+ForwardList WriteObserver::open_list(const ListId& list) {
+  return {state_.shard.get_rows(), state_.shard.get_descriptor().range, state_.intents, list};
+}
+
+// The index rows can be absent only for now: BuildIndex is unapplied, or removals have emptied the
+// list while an add is unapplied.
+bool WriteObserver::must_write_index(const ForwardList& list) {
+  if (list.is_indexed()) return true;
+  const UnappliedList* unapplied = lists_.find_value(list.get_id());
+  return unapplied != nullptr && unapplied->is_indexed;
+}
+
+size_t WriteObserver::observe_begin(std::span<char> command) {
+  const BeginCommand begin(view_command(command));
+  const size_t edge_count = begin.get_edge_count();
+  runs_.clear();
+  std::optional<ForwardList> list;
+  size_t observed_count = edge_count;
+  for (size_t index = 0; index < std::min(edge_count, observed_count + lookahead_edge_count);
+       ++index) {
+    if (index % prefetch_group_size == 0 && edge_count > 1) {
+      prefetch_lists(state_.shard.get_rows(), begin, index);
+    }
+    BeginEdge edge{begin.get_edge(index).record};
+    if (!observe_edge(begin.get_header(), index, edge, list)) {
+      observed_count = std::min(observed_count, index);
+    }
+    store_value(&command[BeginCommand::get_edge_offset(index)], edge);
+  }
+  return observed_count;
+}
+
+bool WriteObserver::observe_edge(const BeginHeader& header, size_t index, BeginEdge& edge,
+                                 std::optional<ForwardList>& list) {
+  const EdgeId id = edge.record.get_edge(header.type);
+  const Intent* intent = state_.intents.find_index_intent(id);
+  if ((intent != nullptr && intent->phase != IntentPhase::Committed) ||
+      !get_local_records(state_.shard.get_descriptor().range, Section(id.get_forward_list()),
+                         edge.record.get_forward_link())
+           .index_entry) {
+    edge.observation.is_skipped = 1;
+    return true;
+  }
+  if (!list || list->get_id() != id.get_forward_list()) {
+    if (!list.emplace(open_list(id.get_forward_list())).load_list()) {
+      list.reset();
+      return false;
+    }
+    if (list->is_undivided()) {
+      const bool is_indexed = must_write_index(*list);
+      runs_.push_back({list->get_id(), index, is_indexed,
+                       is_indexed ? 0 : list->get_link_suffixes().size() / link_size_bytes});
+    }
+  }
+  std::optional<uint64_t> time_ms;
+  if (!list->find_time(id.target, time_ms)) return false;
+  const bool is_indexed = !list->is_undivided() || runs_.back().is_indexed;
+  edge.observation = {.stored_time_ms = time_ms.value_or(0),
+                      .is_present = static_cast<uint64_t>(time_ms.has_value()),
+                      .is_indexed = static_cast<uint64_t>(is_indexed)};
+  if (!is_indexed && !time_ms && header.operation != EdgeOperation::Remove)
+    ++runs_.back().add_count;
+  return true;
+}
+
+void WriteObserver::propose_begin(std::string_view command, const kv::Responder& responder) {
+  const kv::ProposalNumber proposal = state_.shard.propose_command(command, &responder);
+  const size_t edge_count = BeginCommand(command).get_edge_count();
+  absl::InlinedVector<ListId, 1> long_lists;
+  for (const ObservedRun& run : runs_) {
+    if (run.first_edge_index >= edge_count) break;
+    size_t add_count = run.add_count;
+    // Most single writes go to short lists, and are not worth an entry.
+    if (run.is_indexed || (edge_count > 1 && add_count > 0)) {
+      UnappliedList& unapplied = lists_.add_proposal(run.list, proposal);
+      unapplied.is_indexed |= run.is_indexed;
+      add_count = unapplied.add_count += add_count;
+    }
+    if (!run.is_indexed && run.link_count + add_count >= state_.options.min_indexed_link_count) {
+      long_lists.push_back(run.list);
+    }
+  }
+  // Otherwise the next write of the list does it.
+  if (!has_unapplied_undo()) {
+    for (const ListId& list : long_lists) propose_index(list);
+  }
+  constexpr size_t max_retained_run_count = 64;
+  if (runs_.capacity() > max_retained_run_count) runs_ = decltype(runs_)();
+}
+
+void WriteObserver::propose_index(const ListId& id) {
+  ForwardList list = open_list(id);
+  if (!list.load_list() || must_write_index(list)) return;
+  const kv::ProposalNumber proposal =
+      state_.shard.propose_command(format_index_command(id, list.get_link_suffixes()), nullptr);
+  lists_.add_proposal(id, proposal).is_indexed = true;
+}
+
+bool WriteObserver::propose_step(std::span<char> command, const kv::Responder* responder) {
+  const std::string_view bytes = view_command(command);
+  const CommandKind kind = get_command_kind(bytes);
+  if (kind == CommandKind::Finalize &&
+      can_undo_change(FinalizeCommand(bytes).get_header().decision)) {
+    return propose_undo(command, responder);
+  }
+  if (kind == CommandKind::Commit && CommitCommand(bytes).get_header().flags.is_restore != 0 &&
+      !observe_restore(command)) {
+    return false;
+  }
+  state_.shard.propose_command(bytes, responder);
+  return true;
+}
+
+std::optional<bool> WriteObserver::has_reverse_link(EdgeType type, const EdgeRecord& record) {
+  const Link link = record.get_reverse_link();
+  return SectionRows(state_.shard.get_rows(), Section(record.get_edge(type).get_reverse_list()))
+      .has_links({link, link});
+}
+
+bool WriteObserver::observe_restore(std::span<char> command) {
+  const CommitCommand commit(view_command(command));
+  bool is_complete = true;
+  for (size_t index = 0; index < commit.get_edge_count(); ++index) {
+    StepEdge edge = commit.get_edge(index);
+    const auto is_present = has_reverse_link(commit.get_header().type, edge.get_record());
+    is_complete &= is_present.has_value();
+    edge.is_present = static_cast<uint64_t>(is_present.value_or(false));
+    store_value(&command[CommitCommand::get_edge_offset(index)], edge);
+  }
+  return is_complete;
+}
+
+bool WriteObserver::propose_undo(std::span<char> command, const kv::Responder* responder) {
+  const FinalizeCommand finalize(view_command(command));
+  std::vector<ListId> indexed_lists;
+  bool is_complete = true;
+  for (size_t index = 0; index < finalize.get_edge_count(); ++index) {
+    StepEdge edge = finalize.get_edge(index);
+    ForwardList list = open_list({finalize.get_header().type, Direction::Out, edge.source});
+    is_complete &= list.load_list();
+    edge.is_indexed = static_cast<uint64_t>(must_write_index(list));
+    if (edge.is_indexed != 0 && list.is_undivided()) indexed_lists.push_back(list.get_id());
+    store_value(&command[FinalizeCommand::get_edge_offset(index)], edge);
+  }
+  if (!is_complete) return false;
+  last_undo_ = state_.shard.propose_command(view_command(command), responder);
+  for (const ListId& list : indexed_lists) lists_.add_proposal(list, last_undo_).is_indexed = true;
+  return true;
+}
+
+}  // namespace hivegraph::graph

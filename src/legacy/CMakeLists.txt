@@ -1,0 +1,1 @@
+add_layer(legacy DEPENDS hivegraph_graph TEST_DEPENDS hivegraph_simulated_runtime)
