@@ -252,7 +252,7 @@ def test_undo_keeps_later_writes_and_changes_nothing_for_a_bad_file(
     lose_writes_of_first_node(
         cluster, tmp_path / "snapshot", lambda: import_edges(cluster, "follow", EDGES)
     )
-    edge = list_reverse_only_edges(cluster)[0]
+    edge, updated_edge, *_ = list_reverse_only_edges(cluster)
     undo_path, bad_path = tmp_path / "undo.tsv", tmp_path / "bad.tsv"
     restored_count = cluster.run_json("verify", "--repair", "--undo-file", undo_path)[
         "restored_count"
@@ -271,9 +271,11 @@ def test_undo_keeps_later_writes_and_changes_nothing_for_a_bad_file(
 
     cluster.connect().execute_command("EDGE.REMOVE", "follow", *edge)
     cluster.connect().execute_command("EDGE.ADD", "follow", *edge, "TIME", 9)
+    cluster.connect().execute_command("EDGE.ADD", "follow", *updated_edge, "PROPS", "later")
     summary = cluster.run_json("verify", "--undo", undo_path)
-    assert (summary["removed_count"], summary["skipped_count"]) == (restored_count - 1, 1)
-    assert export_edges(cluster, "follow")[edge] == (9, b"")
+    assert (summary["removed_count"], summary["skipped_count"]) == (restored_count - 2, 2)
+    edges = export_edges(cluster, "follow")
+    assert (edges[edge], edges[updated_edge]) == ((9, b""), (5, b"later"))
 
 
 def interrupt_repair(cluster: Cluster, step_count: int) -> None:

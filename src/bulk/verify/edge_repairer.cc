@@ -85,7 +85,9 @@ void undo_records(client::Client& client, std::span<const RepairRecord> batch, b
   for (size_t index = 0; index < records.size(); ++index) {
     const auto& [source, target, time_ms] = records[index].edge;
     const std::string& edge_type = records[index].edge_type;
-    if (is_restored && has_time(entries[index], time_ms)) {
+    // Other properties are a client's later write, of which the file has no copy.
+    if (is_restored && has_time(entries[index], time_ms) &&
+        entries[index].get_element(1).get_string() == records[index].properties) {
       commands.push_back(build_command("EDGE.REPAIR", edge_type, records[index].edge));
       commands.back().emplace_back("REMOVE");
     } else if (!is_restored && entries[index].type == client::ReplyType::Null &&

@@ -80,7 +80,7 @@ struct UndoSummary {
   uint64_t skipped_count = 0;  // Already undone, or written by a client since the repair.
 };
 
-// Removes the edges that the repair of `path` restored, if they still have that time, and then adds
+// Removes the edges that the repair of `path` restored, if they are unchanged, and then adds
 // those that it removed, if they are absent. Changes nothing unless the whole file is valid.
 absl::StatusOr<UndoSummary> undo_repair(client::Client& client, const std::string& path);
 
