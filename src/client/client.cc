@@ -198,7 +198,7 @@ std::string Client::encode_commands(std::span<const Command> commands,
   std::string requests;
   Command deadline_option;
   for (const size_t index : indexes) {
-    const bool is_write = accepts_deadline(commands[index]);
+    const bool is_write = options_.sends_deadlines && accepts_deadline(commands[index]);
     if (is_write && deadline_option.empty()) {
       deadline_option = {"DEADLINE",
                          std::to_string((estimate_node_time() + settlement_timeout).count())};

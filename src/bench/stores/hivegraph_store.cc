@@ -300,7 +300,12 @@ std::string get_info_field(const std::string& info, std::string_view name) {
 class HivegraphStore final : public Store {
  public:
   HivegraphStore(client::ClientOptions options, AccessOptions access)
-      : options_(std::move(options)), access_(access), client_(options_) {}
+      : options_(std::move(options)), access_(access), client_([this] {
+          // The driver also measures earlier releases.
+          client::ClientOptions state_options = options_;
+          state_options.sends_deadlines = false;
+          return state_options;
+        }()) {}
 
   std::unique_ptr<StoreSession> open_session(SessionContext context) override {
     std::optional<client::RouteMap> routes;

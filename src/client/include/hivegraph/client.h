@@ -43,6 +43,9 @@ struct ClientOptions {
   // A node whose INFO has another `cluster_id` counts as unreachable. If it is empty, the client
   // sets it to the first ID that it sees.
   std::string cluster_id;
+  // Without a DEADLINE, a write that the client has given up can still be applied later. Turn it
+  // off only for a server that lacks the option, such as release 0.1.
+  bool sends_deadlines = true;
 };
 
 // A command's name and arguments.
