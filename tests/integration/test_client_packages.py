@@ -11,8 +11,16 @@ import time
 
 import hivegraph
 import pytest
+import redis
 from client_proxy import start_proxy
-from harness import HOST, REPOSITORY_ROOT, create_tls_options, run_program, wait_until
+from harness import (
+    HOST,
+    REPOSITORY_ROOT,
+    create_tls_options,
+    run_hivegraph,
+    run_program,
+    wait_until,
+)
 from hivegraph.commands import READ_KEY_INDEXES, WRITE_LAYOUTS
 from package_driver import (
     LANGUAGES,
@@ -187,6 +195,36 @@ def test_untrusted_certificate_and_closed_port_are_reported(start_cluster, tmp_p
         node.cluster.server_arguments = []
         node.start()
         wait_until(lambda: driver.execute("PING") == "PONG", "the client connects")
+
+
+def test_reader_discovers_a_secured_cluster(start_cluster, tmp_path):
+    users_path, secret_path = tmp_path / "users", tmp_path / "secret"
+    secret_path.write_text("the shared secret")
+    login = ("--password-file", secret_path)
+    for name, role in (("operator", "admin"), ("reader", "read")):
+        run_hivegraph("user", "add", name, "--role", role, "--users-file", users_path, *login)
+    options = create_tls_options(tmp_path)
+    options["server_arguments"] += ["--users-file", users_path, "--peer-secret-file", secret_path]
+    options["client_arguments"] += ["--user=operator", *login]
+    cluster = start_cluster(**options)
+    cluster.wait_until_healthy()
+    node, certificate = cluster.nodes[0], tmp_path / "node.crt"
+    reader = {"username": "reader", "password": secret_path.read_text()}
+    reads = [("EDGE.DEGREE", "follow", "OUT", vertex) for vertex in range(50)]
+    stock_client = redis.RedisCluster(HOST, node.port, **reader, **options["redis_options"])
+    assert len(stock_client.get_nodes()) == 3
+    assert [stock_client.execute_command(*command) for command in reads] == [0] * len(reads)
+    with (
+        start_driver(
+            "python", node.address, tls={"ssl_ca_certs": str(certificate)}, **reader
+        ) as first,
+        start_driver("node", node.address, tls={"ca": certificate.read_text()}, **reader) as second,
+    ):
+        for driver in (first, second):
+            assert get_error_code(driver.execute("EDGE.ADD", "follow", 1, 2)) == "NOPERM"
+        node.kill()
+        for driver in (first, second):
+            assert driver.execute_pipeline(reads) == [0] * len(reads)
 
 
 @pytest.mark.release_only
