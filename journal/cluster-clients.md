@@ -37,7 +37,8 @@ the client sends `PING` on a second connection, and gives up if that takes 1 s.
 - Python wraps the socket, so that a blocked send and half a reply are covered too.
 
 With four workers for each package that add edges and read degrees on three nodes, the longest request took 1.26 s in
-Python and 1.25 s in Node.js after SIGSTOP, and 27 ms after SIGKILL (one run each).
+Python and 1.25 s in Node.js after SIGSTOP, and 27 ms after SIGKILL (one run each). With 18 nodes and only reads, it took 1.25 s and 1.15 s
+after SIGSTOP, and every node had dropped the frozen one from its slots after 1.1 s.
 
 ## A rolling restart without resending
 
@@ -56,7 +57,7 @@ deadline. Holding later writes for those 5 s would break the 2 s, so the manual 
 
 ## Throughput
 
-The manual has the figures. On loopback with all nodes on one CPU, routing gave pipelines 12% to 39% more pages in two series of runs, which
+The manual has the figures. On loopback with all nodes on one CPU, routing changed the pages of pipelines by -17% to +39% in three series of runs, which
 is within the spread of single runs, and saved no CPU on the nodes: three small batches cost as much as the hop. Pipelining cut their
 CPU time for a page by a factor of 5 to 13. Routing on a real network is not measured here.
 
