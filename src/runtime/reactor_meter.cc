@@ -36,6 +36,11 @@ ReactorState ReactorMeter::switch_state(ReactorState state, MonotonicTime now) {
 
 void ReactorMeter::record_if_stall(Interval interval) {
   if (interval.end_time - interval.start_time < min_stall_duration) return;
+  if (Interval& last = stalls_[(stall_count_ - 1) % stalls_.size()];
+      last.end_time == interval.start_time) {
+    last.end_time = interval.end_time;
+    return;
+  }
   stalls_[stall_count_++ % stalls_.size()] = interval;
 }
 
@@ -45,7 +50,11 @@ Duration ReactorMeter::measure_stalls(MonotonicTime start_time, MonotonicTime no
     return std::max(std::min(stall.end_time, now) - std::max(stall.start_time, start_time), 0ns);
   };
   Duration total{};
-  for (const Interval& stall : stalls_) total += measure_overlap(stall);
+  for (size_t age = 1; age <= stalls_.size(); ++age) {
+    const Interval& stall = stalls_[(stall_count_ - age) % stalls_.size()];
+    if (stall.end_time <= start_time) break;
+    total += measure_overlap(stall);
+  }
   if (now - iteration_start_time_ >= min_stall_duration) {
     total += measure_overlap({iteration_start_time_, now});
   }

@@ -36,10 +36,8 @@ Trace AttemptTracer::take_trace(const Request& request) {
 
 Trace AttemptTracer::finish_with_reply(const Request& request, ByteReader& reply,
                                        MonotonicTime receive_time) {
-  Trace remote;
-  remote.decode(reply, request.receiver);
   Trace trace = take_trace(request);
-  trace.append_trace(remote, receive_time, Stage::Hop, request.receiver);
+  trace.append_reply(reply, receive_time, request.receiver);
   return trace;
 }
 

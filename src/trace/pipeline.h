@@ -10,6 +10,7 @@ class Blocker {
  public:
   // Call it with the trace of each request that has its result.
   void record_request(const Trace& trace) {
+    if (trace.get_longest_wait().duration_us < min_blocking_wait_us) return;
     const uint32_t age_us = trace.get_end_time().get_us_since(end_time_);
     if (trace.get_longest_wait().duration_us + age_us < wait_.duration_us) return;
     wait_ = trace.get_longest_wait();
@@ -29,6 +30,7 @@ class Blocker {
   }
 
  private:
+  static constexpr uint32_t min_blocking_wait_us = 2ms / 1us;
   static constexpr uint32_t min_slow_wait_us = 10ms / 1us;
 
   Wait wait_;

@@ -26,17 +26,46 @@ void Trace::add_long_wait(Wait wait, uint32_t window_us, MonotonicTime now) {
 void Trace::append_trace(const Trace& inner, MonotonicTime now, Stage stage, NodeId node) {
   const uint32_t window_us = Timestamp(now).get_us_since(end_time_);
   // Clocks run at different rates, and a shared read can have begun before this trace's end.
-  const auto fit_duration = [&](uint64_t duration_us) -> uint32_t {
-    return inner.total_us_ <= window_us ? duration_us : duration_us * window_us / inner.total_us_;
-  };
-  visit_stages(inner.stage_mask_, [&](size_t index) {
-    add_duration(index, fit_duration(inner.durations_us_[index]));
-  });
-  const uint32_t longest_us = fit_duration(inner.longest_wait_.duration_us);
-  if (longest_us > longest_wait_.duration_us) {
-    longest_wait_ = {inner.longest_wait_.node, longest_us, inner.longest_wait_.stage};
+  if (inner.total_us_ > window_us) [[unlikely]]
+    return append_trace(inner.scale_to(window_us), now, stage, node);
+  Durations sums = inner.durations_us_;  // The copy cannot alias, so the loop is vectorized.
+  for (size_t index = 0; index < stage_count; ++index) sums[index] += durations_us_[index];
+  durations_us_ = sums;
+  stage_mask_ |= inner.stage_mask_;
+  total_us_ += inner.total_us_;
+  end_time_.add_us(inner.total_us_);
+  if (inner.longest_wait_.duration_us > longest_wait_.duration_us) {
+    longest_wait_ = inner.longest_wait_;
   }
-  add_remainder({node, Timestamp(now).get_us_since(end_time_), stage}, window_us, now);
+  add_remainder({node, window_us - inner.total_us_, stage}, window_us, now);
+}
+
+Trace Trace::scale_to(uint32_t total_us) const {
+  const auto scale = [&](uint64_t duration_us) { return duration_us * total_us / total_us_; };
+  Trace scaled;
+  visit_stages(stage_mask_,
+               [&](size_t index) { scaled.add_duration(index, scale(durations_us_[index])); });
+  scaled.longest_wait_ = longest_wait_;
+  scaled.longest_wait_.duration_us = scale(longest_wait_.duration_us);
+  return scaled;
+}
+
+void Trace::append_reply(ByteReader& input, MonotonicTime now, NodeId sender) {
+  if (stage_mask_ != 0) {
+    Trace remote;
+    remote.decode(input, sender);
+    return append_trace(remote, now, Stage::Hop, sender);
+  }
+  // An empty trace needs no second one, unless the reply has to be scaled.
+  const Timestamp start_time = end_time_;
+  const uint32_t window_us = Timestamp(now).get_us_since(start_time);
+  decode(input, sender);
+  if (total_us_ > window_us) [[unlikely]] {
+    *this = scale_to(window_us);
+    end_time_ = start_time;
+    end_time_.add_us(total_us_);
+  }
+  add_remainder({sender, window_us - total_us_, Stage::Hop}, window_us, now);
 }
 
 void Trace::append_response(MonotonicTime now, Stage hop_stage) {
@@ -57,9 +86,7 @@ void Trace::rename_stage(Stage old_stage, Stage new_stage) {
   if (longest_wait_.stage == old_stage) longest_wait_.stage = new_stage;
 }
 
-char* Trace::encode(char* output) const {
-  output = store_value(output, stage_mask_);
-  if (stage_mask_ == 0) return output;
+char* Trace::encode_stages(char* output) const {
   visit_stages(stage_mask_,
                [&](size_t index) { output = store_value(output, durations_us_[index]); });
   const auto& [node, duration_us, stage] = longest_wait_;
@@ -68,9 +95,7 @@ char* Trace::encode(char* output) const {
   return node == NodeId{} ? output : store_value(output, node);
 }
 
-void Trace::decode(ByteReader& input, NodeId sender) {
-  const auto stage_mask = input.read_value<uint16_t>();
-  if (stage_mask == 0) return;
+void Trace::decode_stages(ByteReader& input, uint16_t stage_mask, NodeId sender) {
   visit_stages(stage_mask,
                [&](size_t index) { add_duration(index, input.read_value<uint32_t>()); });
   longest_wait_.duration_us = input.read_value<uint32_t>();

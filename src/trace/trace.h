@@ -3,6 +3,7 @@
 
 #include <array>
 #include <bit>
+#include <memory>
 #include <string_view>
 #include <utility>
 
@@ -77,6 +78,9 @@ class Trace {
   Trace() = default;
   explicit Trace(MonotonicTime start_time) : end_time_(start_time) {}
 
+  // Like an assignment of a new trace, whose copy would wait for the stores that built it.
+  void restart(MonotonicTime start_time) { std::construct_at(this, start_time); }
+
   Timestamp get_end_time() const { return end_time_; }
   uint32_t get_total_us() const { return total_us_; }
   const Durations& get_durations_us() const { return durations_us_; }
@@ -103,16 +107,27 @@ class Trace {
   // time counts as Routing. The response's Hop becomes `hop_stage`.
   void append_response(MonotonicTime now, Stage hop_stage = Stage::Hop);
 
-  // The encoding holds the stages that are not zero, and the longest wait.
+  // The encoding holds the stages that are not zero, the longest wait, and a final wait in the
+  // Queue, which is all that most reads have.
   size_t get_encoded_size_bytes() const {
-    if (stage_mask_ == 0) return sizeof(stage_mask_);
-    return sizeof(stage_mask_) + ((std::popcount(stage_mask_) + 1) * sizeof(uint32_t)) + 1 +
+    constexpr size_t min_size_bytes = sizeof(uint32_t) + sizeof(stage_mask_);
+    if (stage_mask_ == 0) return min_size_bytes;
+    return min_size_bytes + ((std::popcount(stage_mask_) + 1) * sizeof(uint32_t)) + 1 +
            (longest_wait_.node == NodeId{} ? 0 : sizeof(NodeId));
   }
   // Returns the address that follows the encoding.
-  char* encode(char* output) const;
+  char* encode(char* output, uint32_t queue_us = 0) const {
+    output = store_value(store_value(output, queue_us), stage_mask_);
+    return stage_mask_ == 0 ? output : encode_stages(output);
+  }
   // Extends an empty trace with an encoded one that `sender` has held.
-  void decode(ByteReader& input, NodeId sender);
+  void decode(ByteReader& input, NodeId sender) {
+    const auto queue_us = input.read_value<uint32_t>();
+    if (const auto mask = input.read_value<uint16_t>()) decode_stages(input, mask, sender);
+    add_wait({sender, queue_us, Stage::Queue});
+  }
+  // Like append_trace() with an encoded trace, whose sender is the node of the remaining Hop.
+  void append_reply(ByteReader& input, MonotonicTime now, NodeId sender);
   // Call it before the trace passes through a node other than its receiver.
   void set_local_node(NodeId node) {
     if (longest_wait_.node == NodeId{}) longest_wait_.node = node;
@@ -139,6 +154,9 @@ class Trace {
     add_long_wait(wait, window_us, now);
   }
   void add_long_wait(Wait wait, uint32_t window_us, MonotonicTime now);
+  char* encode_stages(char* output) const;
+  void decode_stages(ByteReader& input, uint16_t stage_mask, NodeId sender);
+  Trace scale_to(uint32_t total_us) const;
   void rename_stage(Stage old_stage, Stage new_stage);
 
   Wait longest_wait_;

@@ -188,7 +188,7 @@ def test_metrics_have_stages_reactor_states_and_a_bound_at_20_ms(cluster: Cluste
         }
 
     [sample_count] = set(get_increases("stage_duration_seconds_count").values())
-    assert 2000 / 32 < sample_count < 2000 / 8
+    assert 2000 / 64 < sample_count < 2000 / 16
     stage_seconds = get_increases("stage_duration_seconds_sum")
     assert all(stage_seconds[stage] > 0 for stage in ("hop", "log", "replication"))
     assert get_increases("request_duration_seconds_count") == {"read": 0, "write": 2000}

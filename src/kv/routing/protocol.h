@@ -96,15 +96,15 @@ inline char* allocate_reply(rpc::Endpoint& endpoint, const Responder& responder,
                             std::optional<MonotonicTime> now = std::nullopt) {
   // Shorter replies, which include those to writes, stay ahead of a later `serving_stopped`.
   constexpr size_t min_unordered_size_bytes = 16 * kibibyte;
-  trace::Trace trace = responder.trace;
-  if (now) trace.end_stage(trace::Stage::Queue, *now);
+  const trace::Trace& trace = responder.trace;
+  const uint32_t queue_us = now ? trace::Timestamp(*now).get_us_since(trace.get_end_time()) : 0;
   size_bytes += sizeof(responder.attempt_id) + trace.get_encoded_size_bytes();
   char* output =
       size_bytes < min_unordered_size_bytes
           ? endpoint.allocate_message(responder.address, message_types::reply, size_bytes)
           : endpoint.allocate_unordered_message(responder.address, message_types::reply,
                                                 size_bytes);
-  return trace.encode(store_value(output, responder.attempt_id));
+  return trace.encode(store_value(output, responder.attempt_id), queue_us);
 }
 
 void send_error(rpc::Endpoint& endpoint, const Responder& responder, const absl::Status& error);

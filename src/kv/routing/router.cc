@@ -12,7 +12,7 @@ namespace {
 constexpr uint64_t attempt_increment = uint64_t{1} << 24;
 constexpr size_t max_undelivered_size_bytes = 32 * kibibyte;
 constexpr size_t callback_prefetch_distance = 4;
-constexpr size_t callback_prefetch_size_bytes = 3 * cache_line_size_bytes;
+constexpr size_t callback_prefetch_size_bytes = 4 * cache_line_size_bytes;
 // With more routes, a lookup misses the CPU cache, so a request is sent only after the next few.
 constexpr size_t max_cached_route_count = 64;
 constexpr size_t route_prefetch_distance = 3;

@@ -34,6 +34,7 @@ Frontend::~Frontend() = default;
 
 FrontendStatistics Frontend::get_statistics() const {
   FrontendStatistics statistics = statistics_;
+  statistics.slow_request_count = recorder_.get_slow_request_count();
   statistics.connection_count = connections_.size();
   statistics.request_memory_bytes =
       budget_.small_memory.get_used_bytes() + budget_.large_memory.get_used_bytes();
@@ -102,19 +103,19 @@ void Frontend::finish_request(Request& request) {
   if (!was_scheduled && !unblocked_requests_.empty()) {
     reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
   }
+  const MonotonicTime now = reactor_.get_time();
   const bool is_write = request.get_command() != nullptr && request.get_command()->is_write();
   const StoredReply& reply = request.get_reply();
   const size_t reply_bytes =
       reply.large_bytes ? reply.large_bytes->size() : reply.handle.size_bytes;
-  recorder_.record_result(request, (is_write ? 4 : 1) + (reply_bytes / (4 * kibibyte)));
+  recorder_.record_result(request, (is_write ? 4 : 1) + (reply_bytes / (4 * kibibyte)), now);
   if (request.get_command() == nullptr) return;
-  const Duration latency = reactor_.get_time() - request.get_start_time();
+  const Duration latency = now - request.get_start_time();
   statistics_.command_latencies[commands_.get_index(*request.get_command())].record_latency(
       latency);
 }
 
 void Frontend::log_slow_request(const SlowRequest& request) {
-  ++statistics_.slow_request_count;
   if (!acquire_log_permit()) return;
   const bool has_vertex = request.subject.kind != Subject::Kind::None;
   log_warning(

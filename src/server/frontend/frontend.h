@@ -88,8 +88,9 @@ class Frontend {
 
   // Releases the claims of `request`, and records its latency.
   void finish_request(Request& request);
-  void record_reply(Request& request, trace::ReplyBatch& batch) {
-    if (const SlowRequest* slow = recorder_.record_reply(request, batch)) log_slow_request(*slow);
+  void record_reply(Request& request, trace::ReplyBatch& batch, MonotonicTime now) {
+    if (const SlowRequest* slow = recorder_.record_reply(request, batch, now))
+      log_slow_request(*slow);
   }
   void record_error(ErrorKind kind) { ++statistics_.error_counts[static_cast<size_t>(kind)]; }
   void record_dropped_connection() { ++statistics_.dropped_connection_count; }

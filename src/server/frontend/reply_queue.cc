@@ -44,9 +44,10 @@ void ReplyQueue::collect_replies(RequestPool& pool) {
   size_t released_bytes = arena_.get_size_bytes();
   size_t count = 0;
   trace::ReplyBatch batch;
+  const MonotonicTime now = requests_.front()->get_time();
   for (; count < requests_.size() && requests_[count]->is_complete(); ++count) {
     prefetch_replies(count);
-    requests_[count]->record_reply(batch);
+    requests_[count]->record_reply(batch, now);
     StoredReply& reply = requests_[count]->get_reply();
     if (reply.large_bytes) {
       output_bytes_ += reply.large_bytes->size();
@@ -75,7 +76,7 @@ void ReplyQueue::prefetch_replies(size_t request_index) const {
       visit(*requests_[index]);
     }
   };
-  visit_requests(2 * distance, [](const Request& request) { request.prefetch_fields(); });
+  visit_requests(2 * distance, [](const Request& request) { request.prefetch_reply_fields(); });
   visit_requests(distance, [this](Request& request) {
     if (!request.is_complete() || request.get_reply().large_bytes) return;
     const std::string_view reply = arena_.get_reply(request.get_reply().handle);

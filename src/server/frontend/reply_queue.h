@@ -34,6 +34,7 @@ class ReplyQueue {
   void finish_reply(StoredReply& reply);
 
   // Moves the replies of the oldest complete requests to the output, and those requests to `pool`.
+  // Requires a request.
   void collect_replies(RequestPool& pool);
 
   bool has_output() const { return !output_.empty(); }

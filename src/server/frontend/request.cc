@@ -32,22 +32,20 @@ void Request::start_command(Connection& connection, const CommandSpec* command,
   credit_bytes_ = 0;
   subject_ = {};
 
-  Frontend& frontend = connection.get_frontend();
-  const MonotonicTime now = frontend.get_reactor().get_time();
-  frontend.get_recorder().record_start();
-  get_session().usage.last_command = command;
-  get_session().usage.last_command_time = now;
-  trace_ = trace::Trace(now);
+  connection.get_frontend().get_recorder().record_start();
+  if (command == nullptr) trace_.restart(get_time());
 }
 
 void Request::start_trace(Duration socket_wait) {
-  trace_ = trace::Trace(start_time_ - socket_wait);
+  get_session().usage.last_command = command_;
+  get_session().usage.last_command_time = start_time_;
+  trace_.restart(start_time_ - socket_wait);
   trace_.add_wait({NodeId{}, trace::Timestamp(start_time_).get_us_since(trace_.get_end_time()),
                    trace::Stage::Socket});
 }
 
-void Request::record_reply(trace::ReplyBatch& batch) {
-  connection_->get_frontend().record_reply(*this, batch);
+void Request::record_reply(trace::ReplyBatch& batch, MonotonicTime now) {
+  connection_->get_frontend().record_reply(*this, batch, now);
 }
 
 MonotonicTime Request::get_time() const {
@@ -174,10 +172,10 @@ MonotonicTime Request::update_deadline() {
 }
 
 void Request::run_handler() {
-  get_session().usage.blocker.end_stage(trace_, trace::Stage::Admission, get_time());
+  Frontend& frontend = connection_->get_frontend();
+  const MonotonicTime now = frontend.get_reactor().get_time();
+  get_session().usage.blocker.end_stage(trace_, trace::Stage::Admission, now);
   if (command_->is_refusable() || command_->is_write()) {
-    Frontend& frontend = connection_->get_frontend();
-    const MonotonicTime now = frontend.get_reactor().get_time();
     if (update_deadline() - now <= (command_->is_write() ? min_write_timeout : 0ns)) [[unlikely]] {
       return fail(ErrorKind::Unavailable, "the deadline passed before the command could start");
     }

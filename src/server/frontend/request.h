@@ -26,13 +26,19 @@ struct SessionUsage {
   trace::Blocker blocker;
   const CommandSpec* last_command = nullptr;
   MonotonicTime last_command_time;
-  trace::RecentSum cost;
-  uint64_t unreported_cost = 0;  // Not yet added to that of the connection's group.
+  uint64_t total_cost = 0;
+  uint64_t reported_cost = 0;  // The part that `recent_cost` and the client's entry include.
+  trace::RecentSum recent_cost;
   // Null until it is needed, and after a command that can have changed it.
   std::shared_ptr<const ClientIdentity> identity;
   size_t group_hash = 0;  // Of `identity`.
   MonotonicTime accept_time;
   std::string address;
+
+  uint64_t get_recent_cost(MonotonicTime now) const {
+    const bool is_active = now - last_command_time < trace::RecentSum::get_covered_duration(now);
+    return recent_cost.get_sum(now) + (is_active ? total_cost - reported_cost : 0);
+  }
 };
 
 // The list or the edge that a command names.
@@ -163,12 +169,15 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // Returns the deadline, which the connection's DeadlineClock can extend for a read.
   MonotonicTime update_deadline();
   void resume_with_claims();
-  // For a command from the input, which waited in the socket before its start time.
+  // Must follow start_command() unless its command was null. `socket_wait` precedes the start time.
   void start_trace(Duration socket_wait);
   trace::Trace& get_trace() { return trace_; }
   // Call it when the reply leaves, in the order of the connection's requests.
-  void record_reply(trace::ReplyBatch& batch);
+  void record_reply(trace::ReplyBatch& batch, MonotonicTime now);
+  MonotonicTime get_time() const;
   void prefetch_fields() const { prefetch_bytes(this, sizeof(Request)); }
+  // Without the durations of the trace's stages, which few replies need.
+  void prefetch_reply_fields() const { prefetch_range(this, &trace_.get_durations_us()); }
 
  private:
   struct RetainedArguments {
@@ -176,7 +185,6 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
     std::vector<std::string_view> views;
   };
 
-  MonotonicTime get_time() const;
   Arguments get_arguments() const;  // Without the command's name.
   void raise_credit(size_t size_bytes);
   ReplyWriter start_reply();

@@ -7,6 +7,7 @@ namespace {
 
 // A list whose cost has fewer samples may have been read only once or twice.
 constexpr uint64_t min_list_sample_count = 3;
+constexpr Duration slow_permit_interval = 100ms;
 
 const std::shared_ptr<const ClientIdentity>& get_identity(Session& session) {
   SessionUsage& usage = session.usage;
@@ -27,11 +28,9 @@ RequestRecorder::RequestRecorder(Reactor& reactor, const CommandTable& commands,
       node_state_(node_state),
       slow_threshold_(slow_threshold),
       start_time_(reactor.get_time()),
+      new_command_costs_(commands.get_commands().size()),
       command_costs_(commands.get_commands().size()),
-      tick_timer_(reactor.create_timer([this] {
-        is_ticking_ = started_count_ != std::exchange(finished_count_at_tick_, finished_count_);
-        if (is_ticking_) schedule_tick();
-      })) {}
+      tick_timer_(reactor.create_timer([this] { handle_tick(); })) {}
 
 // A reactor that sleeps notices its own stall only by a late timer. Without one, it would blame the
 // nodes whose replies waited in its sockets.
@@ -39,49 +38,68 @@ void RequestRecorder::schedule_tick() {
   tick_timer_->schedule_after(ReactorMeter::min_stall_duration);
 }
 
-void RequestRecorder::record_result(Request& request, uint32_t cost) {
-  ++finished_count_;
+void RequestRecorder::handle_tick() {
   const MonotonicTime now = reactor_.get_time();
+  for (size_t index = 0; index < new_command_costs_.size(); ++index) {
+    const auto [cost, request_count] = std::exchange(new_command_costs_[index], {});
+    if (request_count == 0) continue;
+    command_costs_[index].cost.add_value(cost, now);
+    command_costs_[index].request_count.add_value(request_count, now);
+  }
+  is_ticking_ = started_count_ != finished_count_;
+  if (is_ticking_) schedule_tick();
+}
+
+void RequestRecorder::record_result(Request& request, uint32_t cost, MonotonicTime now) {
+  ++finished_count_;
   Session& session = request.get_session();
+  SessionUsage& usage = session.usage;
   const CommandSpec* command = request.get_command();
   request.get_trace().append_response(now);
-  session.usage.blocker.record_request(request.get_trace());
+  usage.blocker.record_request(request.get_trace());
   if (command == nullptr || !command->is_refusable()) {
-    session.usage.identity = nullptr;  // The command can have changed the name or the user.
+    usage.identity = nullptr;  // The command can have changed the name or the user.
     return;
   }
-  CommandEntry& entry = command_costs_[commands_.get_index(*command)];
-  entry.cost.add_value(cost, now);
-  entry.request_count.add_value(1, now);
-  record_client_cost(session, *command, cost);
-  record_list_cost(request.get_subject(), cost);
+  CommandTotals& totals = new_command_costs_[commands_.get_index(*command)];
+  totals.cost += cost;
+  ++totals.request_count;
+  usage.total_cost += cost;
+  // A connection's first commands are reported at once, because it may send no others.
+  if (usage.total_cost - usage.reported_cost >= cost_quantum || usage.total_cost <= cost_quantum) {
+    report_client_cost(session, *command, now);
+  }
+  if (cost >= cost_quantum || (cost_until_sample_ -= cost) <= 0) {
+    record_list_cost(request.get_subject(), cost, now);
+  }
 }
 
-void RequestRecorder::record_client_cost(Session& session, const CommandSpec& command,
-                                         uint32_t cost) {
-  const MonotonicTime now = reactor_.get_time();
+void RequestRecorder::report_client_cost(Session& session, const CommandSpec& command,
+                                         MonotonicTime now) {
   SessionUsage& usage = session.usage;
-  usage.cost.add_value(cost, now);
-  usage.unreported_cost += cost;
-  // A connection's first commands are reported at once, because it may send no others.
-  if (usage.unreported_cost < cost_quantum && usage.cost.get_sum(now) > cost_quantum) return;
+  const auto cost =
+      static_cast<int64_t>(usage.total_cost - std::exchange(usage.reported_cost, usage.total_cost));
+  usage.recent_cost.add_value(cost, now);
   const auto& identity = get_identity(session);
   ClientEntry& entry = client_costs_.get_entry(usage.group_hash, now);
-  entry.weight.add_value(std::exchange(usage.unreported_cost, 0), now);
+  entry.weight.add_value(cost, now);
   entry.connection = identity;
+  // The bound lets the vote follow a client that changes its commands.
+  entry.vote_margin = std::min<int64_t>(entry.vote_margin, entry.weight.get_sum(now)) +
+                      (entry.command == &command ? cost : -cost);
+  if (entry.vote_margin > 0) return;
   entry.command = &command;
+  entry.vote_margin = -entry.vote_margin;
 }
 
-// Samples in proportion to the cost.
-void RequestRecorder::record_list_cost(const Subject& subject, uint32_t cost) {
-  if (subject.kind == Subject::Kind::None) return;
+// A request below the quantum is drawn in proportion to its cost, and then stands for a quantum.
+void RequestRecorder::record_list_cost(const Subject& subject, uint32_t cost, MonotonicTime now) {
   if (cost < cost_quantum) {
-    if ((cost_until_sample_ -= cost) > 0) return;
     cost_until_sample_ +=
         static_cast<int64_t>((cost_quantum / 2) + (random_() % (cost_quantum + 1)));
     cost = cost_quantum;
   }
-  const MonotonicTime now = reactor_.get_time();
+  if (subject.kind == Subject::Kind::None) return;
   list_costs_.get_entry(subject.list, now).weight.add_value(cost, now);
   if (subject.kind == Subject::Kind::WrittenEdge) {
     const graph::ListId reverse{subject.list.type, graph::Direction::In, subject.target};
@@ -89,20 +107,22 @@ void RequestRecorder::record_list_cost(const Subject& subject, uint32_t cost) {
   }
 }
 
-const SlowRequest* RequestRecorder::record_reply(Request& request, trace::ReplyBatch& batch) {
+const SlowRequest* RequestRecorder::record_reply(Request& request, trace::ReplyBatch& batch,
+                                                 MonotonicTime now) {
   trace::Trace& trace = request.get_trace();
   batch.add_request(trace);
   const CommandSpec* command = request.get_command();
   if (command == nullptr || !command->is_refusable() || request.is_rejected()) return nullptr;
-  const MonotonicTime now = reactor_.get_time();
   const Duration duration =
       (trace.get_total_us() + trace::Timestamp(now).get_us_since(trace.get_end_time())) * 1us;
   durations_[command->is_write() ? 1 : 0].record_latency(duration);
   // A bulk command yields to the others, so its duration is no fault.
   if (command->kind != CommandKind::Keyed) return nullptr;
   const bool is_slow = duration >= slow_threshold_;
+  slow_request_count_ += is_slow ? 1 : 0;
+  const bool has_permit = is_slow && acquire_slow_permit(now);
   const bool is_sampled = --requests_until_sample_ == 0;
-  if (!is_slow && !is_sampled) [[likely]]
+  if (!has_permit && !is_sampled) [[likely]]
     return nullptr;
   batch.finish_trace(trace, now);
   if (is_sampled) {
@@ -110,21 +130,33 @@ const SlowRequest* RequestRecorder::record_reply(Request& request, trace::ReplyB
     requests_until_sample_ = 1 + (random_() % (2 * sampling_period - 1));
     profile_.record_trace(trace, command->is_write());
   }
-  record_wait(request, is_slow);
+  record_wait(request, is_slow, has_permit ? 1 : sampling_period, now);
   return is_slow ? &record_slow_request(request) : nullptr;
 }
 
-void RequestRecorder::record_wait(Request& request, bool is_slow) {
-  const MonotonicTime now = reactor_.get_time();
+// Under overload every request is slow, and recording all would deepen it. Those without a permit
+// are sampled.
+bool RequestRecorder::acquire_slow_permit(MonotonicTime now) {
+  if (now >= slow_permit_renewal_time_) {
+    slow_permit_renewal_time_ = now + slow_permit_interval;
+    slow_permit_count_ = max_slow_request_count;
+  }
+  if (slow_permit_count_ == 0) return false;
+  --slow_permit_count_;
+  return true;
+}
+
+// The request stands for `weight` requests.
+void RequestRecorder::record_wait(Request& request, bool is_slow, uint32_t weight,
+                                  MonotonicTime now) {
   const trace::Wait& wait = request.get_trace().get_longest_wait();
   Session& session = request.get_session();
   const auto& identity = get_identity(session);
+  const size_t command_index = commands_.get_index(*request.get_command());
   WaitEntry& entry =
-      waits_.get_entry({wait.node, wait.stage, commands_.get_index(*request.get_command()),
-                        session.usage.group_hash},
-                       now);
-  entry.weight.add_value(uint64_t{wait.duration_us} * (is_slow ? 1 : sampling_period), now);
-  if (is_slow) entry.slow_request_count.add_value(1, now);
+      waits_.get_entry({wait.node, wait.stage, command_index, session.usage.group_hash}, now);
+  entry.weight.add_value(uint64_t{wait.duration_us} * weight, now);
+  if (is_slow) entry.slow_request_count.add_value(weight, now);
   if (!entry.client) entry.client = identity;
 }
 
@@ -146,11 +178,11 @@ void RequestRecorder::clear_slow_requests() {
   next_slow_index_ = 0;
 }
 
-double RequestRecorder::compute_rate(uint64_t sum) const {
+double RequestRecorder::compute_rate(uint64_t recent_sum) const {
   const MonotonicTime now = reactor_.get_time();
   const std::chrono::duration<double> duration =
       std::clamp<Duration>(now - start_time_, 1s, trace::RecentSum::get_covered_duration(now));
-  return static_cast<double>(sum) / duration.count();
+  return static_cast<double>(recent_sum) / duration.count();
 }
 
 TopReport RequestRecorder::create_top_report(NodeId local_node) const {

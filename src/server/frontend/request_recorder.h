@@ -25,31 +25,30 @@ struct SlowRequest {
 class RequestRecorder {
  public:
   static constexpr size_t max_slow_request_count = 128;
-  static constexpr uint32_t sampling_period = 16;
+  static constexpr uint32_t sampling_period = 32;
 
   RequestRecorder(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
                   Duration slow_threshold);
 
   // Each request makes these calls in this order: when it starts, when it has its result, and when
-  // its reply leaves. record_reply() returns the request's entry if it is slow, or else null.
+  // its reply leaves. record_reply() returns the request's entry if it has got one, or else null.
   void record_start() {
     ++started_count_;
     if (!std::exchange(is_ticking_, true)) schedule_tick();
   }
-  void record_result(Request& request, uint32_t cost);
-  const SlowRequest* record_reply(Request& request, trace::ReplyBatch& batch);
+  void record_result(Request& request, uint32_t cost, MonotonicTime now);
+  const SlowRequest* record_reply(Request& request, trace::ReplyBatch& batch, MonotonicTime now);
 
   // Of all requests that were not rejected, from the socket to the reply.
   const trace::LatencyHistogram& get_durations(bool is_write) const {
     return durations_[is_write ? 1 : 0];
   }
   const trace::StageProfile& get_profile() const { return profile_; }
+  uint64_t get_slow_request_count() const { return slow_request_count_; }
   // The newest ones, in no particular order.
   const std::vector<SlowRequest>& get_slow_requests() const { return slow_requests_; }
   void clear_slow_requests();
   TopReport create_top_report(NodeId local_node) const;
-  // Converts a recent sum.
-  double compute_rate(uint64_t sum) const;
 
  private:
   // The sampled cost of lists, and the unreported cost of a connection, have this granularity.
@@ -58,7 +57,13 @@ class RequestRecorder {
   struct ClientEntry {
     trace::RecentSum weight;  // Its cost.
     std::shared_ptr<const ClientIdentity> connection;
+    // The candidate of a Boyer-Moore vote, which finds the command with most of the cost.
     const CommandSpec* command = nullptr;
+    int64_t vote_margin = 0;
+  };
+  struct CommandTotals {
+    uint64_t cost = 0;
+    uint64_t request_count = 0;
   };
   struct CommandEntry {
     trace::RecentSum cost;
@@ -76,9 +81,12 @@ class RequestRecorder {
   using WaitKey = std::tuple<NodeId, trace::Stage, size_t, size_t>;
 
   void schedule_tick();
-  void record_client_cost(Session& session, const CommandSpec& command, uint32_t cost);
-  void record_list_cost(const Subject& subject, uint32_t cost);
-  void record_wait(Request& request, bool is_slow);
+  void handle_tick();
+  double compute_rate(uint64_t recent_sum) const;
+  bool acquire_slow_permit(MonotonicTime now);
+  void report_client_cost(Session& session, const CommandSpec& command, MonotonicTime now);
+  void record_list_cost(const Subject& subject, uint32_t cost, MonotonicTime now);
+  void record_wait(Request& request, bool is_slow, uint32_t weight, MonotonicTime now);
   const SlowRequest& record_slow_request(Request& request);
 
   Reactor& reactor_;
@@ -91,9 +99,13 @@ class RequestRecorder {
   int64_t cost_until_sample_ = 0;
   uint64_t started_count_ = 0;
   uint64_t finished_count_ = 0;
-  uint64_t finished_count_at_tick_ = 0;
   bool is_ticking_ = false;
-  std::vector<CommandEntry> command_costs_;  // By index in the command table.
+  uint64_t slow_request_count_ = 0;
+  size_t slow_permit_count_ = 0;
+  MonotonicTime slow_permit_renewal_time_;
+  // Both by index in the command table. Each tick moves the first to the second.
+  std::vector<CommandTotals> new_command_costs_;
+  std::vector<CommandEntry> command_costs_;
   std::array<trace::LatencyHistogram, 2> durations_;
   trace::RecentTable<size_t, ClientEntry> client_costs_;  // By the hash of the client's group.
   trace::RecentTable<graph::ListId, ListEntry> list_costs_;

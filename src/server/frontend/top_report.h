@@ -30,7 +30,7 @@ struct TopReport {
   struct Client {
     ClientIdentity connection;  // One of the client's connections, to `node`.
     NodeId node{};
-    std::string command;  // A recent one, drawn by cost.
+    std::string command;  // The one with most of the cost, if there is one.
     double cost_per_second = 0;
   };
   struct Command {
