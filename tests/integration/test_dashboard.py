@@ -265,9 +265,10 @@ def test_leads_from_the_p99_to_a_stalling_node_and_the_waiting_client(
             stalling.resume()
             replies.result()
         time.sleep(0.5)
-        return find_element(browser, "#cause").text == f"Waiting for {stalling.address}: hop"
+        return find_element(browser, "#cause").text == f"Slow at {stalling.address}, hop"
 
     wait_until(read_during_stall, "the stalling node is named")
+    wait_for_text(browser, "#peak-cause", f"waited at {stalling.address}, hop")
     row = find_element(browser, "#waits tr").text
     assert all(text in row for text in (stalling.address, "hop", "EDGE.PAGE", "<b>feed"))
     assert "<b>feed" in find_element(browser, "#top-clients").text
