@@ -24,14 +24,15 @@ LatencyHistogram& LatencyHistogram::operator+=(const LatencyHistogram& other) {
   return *this;
 }
 
-void StageProfile::record_trace(const Trace& trace, bool is_write) {
-  ++request_count_;
+void StageProfile::record_trace(const Trace& trace, bool is_write, uint32_t weight) {
+  request_count_ += weight;
   Band& band = bands_[is_write ? 1 : 0][find_band_index(trace.get_total_us())];
-  ++band.request_count;
-  add_elements(band.sums_us, trace.get_durations_us());
+  band.request_count += weight;
   for (size_t index = 0; index < stage_count; ++index) {
     const uint32_t duration_us = trace.get_durations_us()[index];
-    if (duration_us != 0) histograms_[index].record_latency(duration_us * 1us);
+    if (duration_us == 0) continue;
+    band.sums_us[index] += uint64_t{duration_us} * weight;
+    histograms_[index].record_latency(duration_us * 1us, weight);
   }
 }
 

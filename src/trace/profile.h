@@ -20,11 +20,11 @@ struct LatencyHistogram {
     return first_bound * (1 << (bucket_index - (bucket_index > objective_index ? 1 : 0)));
   }
 
-  void record_latency(Duration latency) {
+  void record_latency(Duration latency, uint32_t weight = 1) {
     const size_t index = std::bit_width(static_cast<uint64_t>(latency / first_bound)) +
                          (latency >= objective ? 1 : 0);
-    ++counts[std::min(index, bucket_count - 1)];
-    sum_seconds += static_cast<double>(latency.count()) * 1e-9;
+    counts[std::min(index, bucket_count - 1)] += weight;
+    sum_seconds += static_cast<double>(latency.count() * weight) * 1e-9;
   }
 
   uint64_t get_total_count() const { return std::reduce(counts.begin(), counts.end()); }
@@ -39,7 +39,7 @@ struct LatencyHistogram {
   static constexpr size_t objective_index = 8;
 };
 
-// The stages of sampled requests.
+// The stages of all requests, estimated from a sample.
 class StageProfile {
  public:
   // The requests of similar duration. Bands answer what the slowest 1% waited for, which a
@@ -51,7 +51,8 @@ class StageProfile {
   // Four bands for each doubling of the duration, from 32 us to 8 s, in ascending order.
   using Bands = std::array<Band, 72>;
 
-  void record_trace(const Trace& trace, bool is_write);
+  // The trace stands for `weight` requests.
+  void record_trace(const Trace& trace, bool is_write, uint32_t weight);
   StageProfile& operator+=(const StageProfile& other);
 
   // Counts every request, also those that skipped `stage`.

@@ -170,15 +170,15 @@ class Trace {
 // request, or the next request of the same operation, through layers that know nothing of it.
 class ResponseScope {
  public:
-  explicit ResponseScope(const Trace& trace) : outer_(std::exchange(current_, &trace)) {}
+  explicit ResponseScope(const Trace& trace) : outer_(std::exchange(current_response, &trace)) {}
   ResponseScope(const ResponseScope&) = delete;
-  ~ResponseScope() { current_ = outer_; }
+  ~ResponseScope() { current_response = outer_; }
 
   // Null outside of a response's callback.
-  static const Trace* find_response() { return current_; }
+  static const Trace* find_response() { return current_response; }
 
  private:
-  static inline constinit thread_local const Trace* current_ = nullptr;
+  static inline constinit thread_local const Trace* current_response = nullptr;
 
   const Trace* const outer_;
 };

@@ -10,6 +10,7 @@
 #include "trace/profile.h"
 #include "trace/quorum_tracer.h"
 #include "trace/recent_sum.h"
+#include "trace/sampler.h"
 
 namespace hivegraph::trace {
 namespace {
@@ -166,6 +167,25 @@ TEST_F(TraceTest, HistogramPutsEachLatencyBelowTheBoundOfItsBucket) {
     EXPECT_EQ(histogram.counts[index], 1) << index;
     EXPECT_EQ(histogram.counts[index + 1], 1) << index;
   }
+}
+
+TEST_F(TraceTest, SamplerEstimatesEachKindOfPeriodicEventsWhileTheLoadVaries) {
+  Sampler sampler;
+  std::array<double, 2> sizes{};
+  std::array<double, 2> estimates{};
+  size_t sample_count = 0;
+  for (uint32_t tick = 0; tick < 10'000; ++tick, sampler.adjust_period()) {
+    for (uint32_t index = 0; index < 100 + (tick % 7 * 100); ++index) {
+      const uint32_t size = index % 2 == 0 ? 1 : 4;
+      const uint32_t weight = sampler.add_event(size);
+      sizes[index % 2] += size;
+      estimates[index % 2] += weight;
+      sample_count += weight != 0 ? 1 : 0;
+    }
+  }
+  EXPECT_NEAR(estimates[0] / sizes[0], 1, 0.03);
+  EXPECT_NEAR(estimates[1] / sizes[1], 1, 0.03);
+  EXPECT_LT(sample_count, 10'000 * 8);
 }
 
 TEST_F(TraceTest, FullTableKeepsItsHeavyEntriesUntilTheyExpire) {

@@ -176,7 +176,9 @@ def test_metrics_have_stages_reactor_states_and_a_bound_at_20_ms(cluster: Cluste
     node = cluster.nodes[0]
     start_time = time.monotonic()
     before = read_metrics(node)
-    execute_pipeline(node.connect(), [("EDGE.ADD", "follow", id, id + 1) for id in range(2000)])
+    client = node.connect()
+    for source in range(2000):
+        client.execute_command("EDGE.ADD", "follow", source, source + 1)
     after = read_metrics(node)
     seconds = time.monotonic() - start_time
 
@@ -188,9 +190,11 @@ def test_metrics_have_stages_reactor_states_and_a_bound_at_20_ms(cluster: Cluste
         }
 
     [sample_count] = set(get_increases("stage_duration_seconds_count").values())
-    assert 2000 / 64 < sample_count < 2000 / 16
+    assert sample_count == pytest.approx(2000, rel=0.2)
     stage_seconds = get_increases("stage_duration_seconds_sum")
     assert all(stage_seconds[stage] > 0 for stage in ("hop", "log", "replication"))
+    request_seconds = get_increases("request_duration_seconds_sum")["write"]
+    assert sum(stage_seconds.values()) == pytest.approx(request_seconds, rel=0.3)
     assert get_increases("request_duration_seconds_count") == {"read": 0, "write": 2000}
     states = get_increases("reactor_seconds_total")
     assert list(states) == ["computing", "sending", "disk", "background", "idle"]

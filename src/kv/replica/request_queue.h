@@ -58,11 +58,10 @@ class RequestQueue {
       requests.clear();
       keys.clear();
     };
-    visit_requests([&](const ReceivedRequest& received) {
-      requests.push_back(received);
-      keys.push_back(received.request.key);
+    for (ByteReader reader(buffer_.view()); !reader.empty();) {
+      keys.push_back(requests.emplace_back(NextRecord{reader}).request.key);
       if (requests.size() == group_size) visit_group();
-    });
+    }
     if (!requests.empty()) visit_group();
   }
 
@@ -70,6 +69,13 @@ class RequestQueue {
   void drain_requests(const auto& visit) { std::exchange(*this, {}).visit_requests(visit); }
 
  private:
+  // Parses a record in place. A copy would wait for the stores that have just built it.
+  struct NextRecord {
+    explicit operator ReceivedRequest() const { return read_record(input); }
+
+    ByteReader& input;
+  };
+
   struct Envelope {
     NodeId node;
     int64_t arrival_time_ns;

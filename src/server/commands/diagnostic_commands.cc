@@ -146,7 +146,7 @@ std::string format_client(const Session& session, const Frontend& frontend) {
       (now - std::max(usage.accept_time, usage.last_command_time)) / 1s,
       usage.last_command ? absl::AsciiStrToLower(std::string(usage.last_command->name)) : "NULL",
       ClientFilter::get_user_name(session), static_cast<int>(session.version),
-      usage.get_recent_cost(now));
+      usage.cost.get_sum(now));
 }
 
 Task<std::string> format_clients(Services& services, ClientFilter filter, Viewer viewer) {

@@ -26,19 +26,12 @@ struct SessionUsage {
   trace::Blocker blocker;
   const CommandSpec* last_command = nullptr;
   MonotonicTime last_command_time;
-  uint64_t total_cost = 0;
-  uint64_t reported_cost = 0;  // The part that `recent_cost` and the client's entry include.
-  trace::RecentSum recent_cost;
+  trace::RecentSum cost;
   // Null until it is needed, and after a command that can have changed it.
   std::shared_ptr<const ClientIdentity> identity;
   size_t group_hash = 0;  // Of `identity`.
   MonotonicTime accept_time;
   std::string address;
-
-  uint64_t get_recent_cost(MonotonicTime now) const {
-    const bool is_active = now - last_command_time < trace::RecentSum::get_covered_duration(now);
-    return recent_cost.get_sum(now) + (is_active ? total_cost - reported_cost : 0);
-  }
 };
 
 // The list or the edge that a command names.

@@ -5,7 +5,7 @@
 namespace hivegraph::server {
 namespace {
 
-// A list whose cost has fewer samples may have been read only once or twice.
+// With fewer samples, a list may have been read only once or twice.
 constexpr uint64_t min_list_sample_count = 3;
 constexpr Duration slow_permit_interval = 100ms;
 
@@ -46,6 +46,8 @@ void RequestRecorder::handle_tick() {
     command_costs_[index].cost.add_value(cost, now);
     command_costs_[index].request_count.add_value(request_count, now);
   }
+  request_sampler_.adjust_period();
+  cost_sampler_.adjust_period();
   is_ticking_ = started_count_ != finished_count_;
   if (is_ticking_) schedule_tick();
 }
@@ -64,24 +66,17 @@ void RequestRecorder::record_result(Request& request, uint32_t cost, MonotonicTi
   CommandTotals& totals = new_command_costs_[commands_.get_index(*command)];
   totals.cost += cost;
   ++totals.request_count;
-  usage.total_cost += cost;
-  // A connection's first commands are reported at once, because it may send no others.
-  if (usage.total_cost - usage.reported_cost >= cost_quantum || usage.total_cost <= cost_quantum) {
-    report_client_cost(session, *command, now);
-  }
-  if (cost >= cost_quantum || (cost_until_sample_ -= cost) <= 0) {
-    record_list_cost(request.get_subject(), cost, now);
+  usage.cost.add_value(cost, now);
+  if (const uint32_t sampled_cost = cost_sampler_.add_event(cost)) {
+    record_client_cost(session, *command, sampled_cost, now);
+    record_list_cost(request.get_subject(), sampled_cost, now);
   }
 }
 
-void RequestRecorder::report_client_cost(Session& session, const CommandSpec& command,
+void RequestRecorder::record_client_cost(Session& session, const CommandSpec& command, int64_t cost,
                                          MonotonicTime now) {
-  SessionUsage& usage = session.usage;
-  const auto cost =
-      static_cast<int64_t>(usage.total_cost - std::exchange(usage.reported_cost, usage.total_cost));
-  usage.recent_cost.add_value(cost, now);
   const auto& identity = get_identity(session);
-  ClientEntry& entry = client_costs_.get_entry(usage.group_hash, now);
+  ClientEntry& entry = client_costs_.get_entry(session.usage.group_hash, now);
   entry.weight.add_value(cost, now);
   entry.connection = identity;
   // The bound lets the vote follow a client that changes its commands.
@@ -92,18 +87,15 @@ void RequestRecorder::report_client_cost(Session& session, const CommandSpec& co
   entry.vote_margin = -entry.vote_margin;
 }
 
-// A request below the quantum is drawn in proportion to its cost, and then stands for a quantum.
 void RequestRecorder::record_list_cost(const Subject& subject, uint32_t cost, MonotonicTime now) {
-  if (cost < cost_quantum) {
-    cost_until_sample_ +=
-        static_cast<int64_t>((cost_quantum / 2) + (random_() % (cost_quantum + 1)));
-    cost = cost_quantum;
-  }
-  if (subject.kind == Subject::Kind::None) return;
-  list_costs_.get_entry(subject.list, now).weight.add_value(cost, now);
+  const auto add_sample = [&](const graph::ListId& list) {
+    ListEntry& entry = list_costs_.get_entry(list, now);
+    entry.weight.add_value(cost, now);
+    ++entry.sample_count;
+  };
+  if (subject.kind != Subject::Kind::None) add_sample(subject.list);
   if (subject.kind == Subject::Kind::WrittenEdge) {
-    const graph::ListId reverse{subject.list.type, graph::Direction::In, subject.target};
-    list_costs_.get_entry(reverse, now).weight.add_value(cost, now);
+    add_sample({subject.list.type, graph::Direction::In, subject.target});
   }
 }
 
@@ -121,16 +113,12 @@ const SlowRequest* RequestRecorder::record_reply(Request& request, trace::ReplyB
   const bool is_slow = duration >= slow_threshold_;
   slow_request_count_ += is_slow ? 1 : 0;
   const bool has_permit = is_slow && acquire_slow_permit(now);
-  const bool is_sampled = --requests_until_sample_ == 0;
-  if (!has_permit && !is_sampled) [[likely]]
+  const uint32_t weight = request_sampler_.add_event(1);
+  if (!has_permit && weight == 0) [[likely]]
     return nullptr;
   batch.finish_trace(trace, now);
-  if (is_sampled) {
-    // A fixed interval could coincide with a period of the traffic.
-    requests_until_sample_ = 1 + (random_() % (2 * sampling_period - 1));
-    profile_.record_trace(trace, command->is_write());
-  }
-  record_wait(request, is_slow, has_permit ? 1 : sampling_period, now);
+  if (weight != 0) profile_.record_trace(trace, command->is_write(), weight);
+  record_wait(request, is_slow, has_permit ? 1 : weight, now);
   return is_slow ? &record_slow_request(request) : nullptr;
 }
 
@@ -200,7 +188,7 @@ TopReport RequestRecorder::create_top_report(NodeId local_node) const {
         {*entry.connection, local_node, std::string(entry.command->name), get_rate(entry.weight)});
   });
   list_costs_.visit_entries(now, [&](const graph::ListId& list, const ListEntry& entry) {
-    if (entry.weight.get_sum(now) < min_list_sample_count * cost_quantum) return;
+    if (entry.sample_count < min_list_sample_count) return;
     report.lists.push_back({list, get_rate(entry.weight)});
   });
   waits_.visit_entries(now, [&](const WaitKey& key, const WaitEntry& entry) {

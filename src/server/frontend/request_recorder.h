@@ -2,12 +2,12 @@
 
 #include <array>
 #include <memory>
-#include <random>
 #include <vector>
 
 #include "runtime/reactor.h"
 #include "server/frontend/request.h"
 #include "trace/profile.h"
+#include "trace/sampler.h"
 
 namespace hivegraph::server {
 
@@ -25,7 +25,6 @@ struct SlowRequest {
 class RequestRecorder {
  public:
   static constexpr size_t max_slow_request_count = 128;
-  static constexpr uint32_t sampling_period = 32;
 
   RequestRecorder(Reactor& reactor, const CommandTable& commands, NodeClientState& node_state,
                   Duration slow_threshold);
@@ -51,9 +50,6 @@ class RequestRecorder {
   TopReport create_top_report(NodeId local_node) const;
 
  private:
-  // The sampled cost of lists, and the unreported cost of a connection, have this granularity.
-  static constexpr uint32_t cost_quantum = 64;
-
   struct ClientEntry {
     trace::RecentSum weight;  // Its cost.
     std::shared_ptr<const ClientIdentity> connection;
@@ -71,6 +67,7 @@ class RequestRecorder {
   };
   struct ListEntry {
     trace::RecentSum weight;  // Its cost.
+    uint64_t sample_count = 0;
   };
   struct WaitEntry {
     trace::RecentSum weight;  // In microseconds.
@@ -84,7 +81,8 @@ class RequestRecorder {
   void handle_tick();
   double compute_rate(uint64_t recent_sum) const;
   bool acquire_slow_permit(MonotonicTime now);
-  void report_client_cost(Session& session, const CommandSpec& command, MonotonicTime now);
+  void record_client_cost(Session& session, const CommandSpec& command, int64_t cost,
+                          MonotonicTime now);
   void record_list_cost(const Subject& subject, uint32_t cost, MonotonicTime now);
   void record_wait(Request& request, bool is_slow, uint32_t weight, MonotonicTime now);
   const SlowRequest& record_slow_request(Request& request);
@@ -94,9 +92,8 @@ class RequestRecorder {
   NodeClientState& node_state_;
   const Duration slow_threshold_;
   const MonotonicTime start_time_;
-  std::minstd_rand random_;  // NOLINT(*-msc32-c,*-msc51-cpp): sampling needs no secret seed.
-  uint32_t requests_until_sample_ = 1;
-  int64_t cost_until_sample_ = 0;
+  trace::Sampler request_sampler_;
+  trace::Sampler cost_sampler_;
   uint64_t started_count_ = 0;
   uint64_t finished_count_ = 0;
   bool is_ticking_ = false;
