@@ -22,7 +22,9 @@ inline Trace read_forwarded_trace(ByteReader& input, MonotonicTime now, ClusterT
   Trace earlier;
   earlier.decode(input, NodeId{});
   Trace trace(now - (earlier.get_total_us() * 1us) - (hop_us * 1us));
-  trace.append_trace(earlier, now, Stage::SecondHop, NodeId{});
+  trace.append_trace(earlier, now - (hop_us * 1us), Stage::SecondHop, NodeId{});
+  // As for any hop, this includes a stall of the receiver, which only a late timer would reveal.
+  trace.add_wait({NodeId{}, hop_us, Stage::SecondHop});
   return trace;
 }
 

@@ -11,6 +11,7 @@
 #include "trace/quorum_tracer.h"
 #include "trace/recent_sum.h"
 #include "trace/sampler.h"
+#include "trace/shared_read.h"
 
 namespace hivegraph::trace {
 namespace {
@@ -88,6 +89,28 @@ TEST_F(TraceTest, RequestOfACallbackContinuesItsResponse) {
   }
   EXPECT_EQ(ResponseScope::find_response(), nullptr);
   expect_trace(receive_reply(Trace(remote_time), start_time + 1ms), 31ms, Stage::Load, follower);
+}
+
+TEST_F(TraceTest, RelayedReadThatWaitedForTheFetchInFlightNamesItsCause) {
+  SharedReadTracer shared;
+  const auto finish_fetch = [&](const Trace& response, MonotonicTime now) {
+    const ResponseScope scope(response);
+    return shared.finish_fetch(now);
+  };
+  finish_fetch(create_trace(remote_time, Stage::Hop, 200ms, leader), remote_time + 200ms);
+  const Trace second = finish_fetch(
+      create_trace(remote_time + 200ms, Stage::Confirmation, 1ms, follower), remote_time + 201ms);
+  const ResponseScope scope(second);
+  const std::string reply = encode_relayed_reply("page", remote_time + 101ms, remote_time + 201ms);
+  ByteReader input(reply);
+  Trace trace(start_time);
+  trace.append_reply(input, start_time + 102ms, /*sender=*/NodeId{3});
+  expect_trace(trace, 102ms, Stage::Hop, leader);
+  EXPECT_EQ(input.get_remaining(), "page");
+
+  const Trace third = finish_fetch(create_trace(remote_time + 201ms, Stage::Hop, 2ms, follower),
+                                   remote_time + 203ms);
+  expect_trace(third, 3ms, Stage::Hop, follower);
 }
 
 TEST_F(TraceTest, OwnStallIsNotChargedToTheAwaitedNode) {

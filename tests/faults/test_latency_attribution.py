@@ -80,17 +80,16 @@ def test_read_and_the_requests_behind_it_name_the_paused_leader(cluster: FaultyC
     assert (wait["node"], wait["stage"]) == (leader.address, "hop")
 
 
-@pytest.mark.parametrize(("first_leader_index", "stage"), [(0, "second_hop"), (1, "stall")])
+@pytest.mark.parametrize("first_leader_index", [0, 1])
 def test_write_names_its_paused_second_leader(
-    cluster: FaultyCluster, first_leader_index: int, stage: str
+    cluster: FaultyCluster, first_leader_index: int
 ) -> None:
-    """A first leader on the entry node sees only a slow round trip. For any other, the second
-    leader measures the hop and replies itself, and it knows of its own stall."""
+    """A first leader on the entry node relays the reply; otherwise the second one sends it."""
     entry, _, second_leader = cluster.nodes
     source = find_vertex(cluster.nodes[first_leader_index], "OUT")
     command = ("EDGE.ADD", "follow", source, find_vertex(second_leader, "IN"))
     [request] = send_during_pause(entry, [second_leader], command)
-    assert (request.longest_stage, request.node) == (stage, second_leader.address)
+    assert (request.longest_stage, request.node) == ("second_hop", second_leader.address)
 
 
 @pytest.mark.parametrize(("name", "stage"), [("ADD", "replication"), ("GET", "confirmation")])
@@ -155,3 +154,30 @@ def test_request_that_waits_for_an_election_names_the_lost_leader(cluster: Fault
     assert read_slow_log(entry, 1)[0].node == leader.address
     top = json.loads(entry.try_command("ADMIN.TOP"))
     assert (top["waits"][0]["node"], top["silent_nodes"]) == (leader.address, [leader.address])
+
+
+def test_reads_that_share_fetches_of_a_hot_list_name_its_paused_leader(
+    cluster: FaultyCluster,
+) -> None:
+    entry, leader, _ = cluster.nodes
+    vertex = find_vertex(leader, "IN")
+    command = encode_command("EDGE.PAGE", "follow", "IN", vertex)
+    observer = entry.connect()
+    with RawClient(entry) as first, RawClient(entry) as second:
+
+        def send_burst() -> bool:
+            first.socket.sendall(command * 500)
+            assert all(first.read_reply().startswith(b"*2") for _ in range(500))
+            return observer.info()["coalesced_reads_total"] > 5000
+
+        wait_until(send_burst, "the list is hot")
+        leader.pause()
+        leader.wait_until_paused()
+        observer.slowlog_reset()
+        for client in (first, second):  # The second read waits for the fetch of the first.
+            client.socket.sendall(command)
+            time.sleep(DELAY_SECONDS / 6)
+        leader.resume()
+        assert first.read_reply() == second.read_reply()
+    causes = [(request.longest_stage, request.node) for request in read_slow_log(entry)]
+    assert causes == [("hop", leader.address)] * 2

@@ -72,10 +72,12 @@ void Fetcher::send_to_leader(const ReadRequest& request, MonotonicTime deadline,
 }
 
 void Fetcher::relay_fetch(std::string_view payload, rpc::CallResponder responder) {
-  auto on_reply =
-      [responder = std::move(responder)](const absl::StatusOr<std::string_view>& reply) mutable {
-        responder(absl::StatusOr<std::string>(reply));
-      };
+  auto on_reply = [this, responder = std::move(responder),
+                   start_time = context_.reactor.get_time()](
+                      const absl::StatusOr<std::string_view>& reply) mutable {
+    if (!reply.ok()) return responder(reply.status());
+    responder(trace::encode_relayed_reply(*reply, start_time, context_.reactor.get_time()));
+  };
   join_group(ByteReader(payload).read_value<ReadRequest>(), /*is_relayed=*/true,
              {.on_done = std::move(on_reply)});
 }
@@ -96,6 +98,7 @@ void Fetcher::join_group(ReadRequest request, bool is_relayed, Waiter waiter) {
     free_groups_.pop_back();
     group->request = request;
     group->is_relayed = is_relayed;
+    group->tracer = {};
   }
   group->waiting.push_back(std::move(waiter));
   group->waiting_fetch_count += fetch_count;
@@ -126,11 +129,17 @@ void Fetcher::start_fetch(Group& group) {
   context_.endpoint.call(
       *relay, relay_message_type, view_bytes(request), context_.options.relay_timeout,
       rpc::Channel::Default,
-      [this, &group, request, node = relay->node](const absl::StatusOr<std::string_view>& reply) {
+      [this, &group, request, node = relay->node,
+       start_time = context_.reactor.get_time()](const absl::StatusOr<std::string_view>& reply) {
+        trace::Trace trace(start_time);
+        const trace::ResponseScope scope(trace);
         if (reply.ok()) {
-          finish_fetch(group, reply);
+          ByteReader input(*reply);
+          trace.append_reply(input, context_.reactor.get_time(), node);
+          finish_fetch(group, input.get_remaining());
           return;
         }
+        trace.end_stage(trace::Stage::Hop, context_.reactor.get_time(), node);
         ++context_.statistics.relay_timeout_count;
         relays_.report_failure(node);
         send_shared_fetch(group, request);
@@ -159,6 +168,8 @@ void Fetcher::finish_fetch(Group& group, const absl::StatusOr<std::string_view>&
   if (reply.ok() && group.is_common) {
     relays_.set_relay_count(group.request.get_list(), ReadReply(*reply).relay_count);
   }
+  const trace::Trace trace = group.tracer.finish_fetch(context_.reactor.get_time());
+  const trace::ResponseScope scope(trace);
   // A callback can join this group again, which changes only `waiting`.
   if (reply.ok() || group.is_relayed) {
     for (Waiter& waiter : group.sharing) waiter.on_done(reply);

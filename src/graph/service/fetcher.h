@@ -10,6 +10,7 @@
 #include "graph/read_messages.h"
 #include "graph/service/relay_selector.h"
 #include "graph/service/shared_read.h"
+#include "trace/shared_read.h"
 
 namespace hivegraph::graph {
 
@@ -47,6 +48,7 @@ class Fetcher {
     std::vector<Waiter> sharing;
     std::vector<Waiter> waiting;
     size_t waiting_fetch_count = 0;  // The sum of ReadRequest::fetch_count over `waiting`.
+    trace::SharedReadTracer tracer;
   };
   using GroupKey = std::array<char, sizeof(ReadRequest) + 1>;
 
