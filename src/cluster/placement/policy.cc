@@ -18,6 +18,9 @@ constexpr double first_voter_tolerance = 0.02;
 // Gains that differ by less than the reciprocal of this are equal, so that other criteria decide.
 constexpr double gain_resolution = 8;
 
+// Nodes whose numbers of sub-partitions differ by less than this fraction hold similar data.
+constexpr double spread_total_tolerance = 0.1;
+
 // A reactor needs more than one hashed shard for their leaders to be spread evenly.
 bool is_too_wide(double share, size_t cluster_reactor_count) {
   return share * cluster_reactor_count * initial_shards_per_reactor > 1.05;
@@ -61,6 +64,7 @@ class Planner {
       if (!action) return false;
       action->shard_index = index;
       plan_.actions.push_back(*action);
+      for (const NodeId id : {action->source, action->target}) spread_totals_.erase(id);
       const ReplicaRole role{.is_voter = !action->is_leader_transfer(),
                              .is_leader = action->is_leader_transfer()};
       if (action->source != NodeId{})
@@ -226,6 +230,7 @@ class Planner {
             shard.status.size_bytes >= node.load.disk_headroom.move_bytes) {
           continue;
         }
+        if (is_spread_enough(shard.weight, source, target)) continue;
         const size_t new_peer_count = count_new_peers(voters, source, node);
         if (exceeds_peer_limit(node, new_peer_count) &&
             2 * get_mean_weight(target_load) > get_mean_weight(source_load)) {
@@ -239,6 +244,32 @@ class Planner {
       }
     }
     return best;
+  }
+
+  // Among many spread groups, the excesses of each cancel out. Such a group needs only to span more
+  // than one set of voters, and to leave a node no more shards than it and their other voters can
+  // lead one each. See journal/replica-moves.md.
+  bool is_spread_enough(const ShardWeight& shard, NodeId source, NodeId target) {
+    if (!is_spread_group(shard.group) ||
+        get_node(source).load.get_group(shard).replicas[0] > input_.replication_factor) {
+      return false;
+    }
+    const double source_total = count_spread_replicas(source);
+    if (source_total - count_spread_replicas(target) > spread_total_tolerance * source_total)
+      return false;
+    return std::ranges::count_if(input_.nodes, [&](auto& entry) {
+             return entry.second.load.get_group(shard).replicas[0] > 0;
+           }) > input_.replication_factor;
+  }
+
+  // Includes the planned moves.
+  double count_spread_replicas(NodeId id) {
+    const auto [entry, is_new] = spread_totals_.try_emplace(id, 0);
+    if (!is_new) return entry->second;
+    for (const auto& [name, group] : get_node(id).load.groups) {
+      if (is_spread_group(name)) entry->second += group.replicas[0];
+    }
+    return entry->second;
   }
 
   // Whether `target` is in the failure domain of a voter other than `source`.
@@ -273,6 +304,7 @@ class Planner {
   absl::btree_set<NodeId> lagging_nodes_;
   double leader_cost_ = 0;  // Of the shards that no planned evacuation takes away.
   absl::btree_map<NodeId, double> evacuated_costs_;  // By target.
+  absl::btree_map<NodeId, double> spread_totals_;    // Caches count_spread_replicas().
   PlacementPlan plan_;
 };
 

@@ -63,6 +63,7 @@ class PolicyTest : public testing::Test {
       if (action.is_leader_transfer()) {
         shard.status.route.leader = action.target;
       } else {
+        ++move_count_;
         set_voters(shard,
                    replace_voter(shard.status.route.descriptor, action.source, action.target));
       }
@@ -85,6 +86,7 @@ class PolicyTest : public testing::Test {
 
   absl::btree_map<NodeId, PlacementNode> nodes_;
   std::vector<PlacementShard> shards_;
+  size_t move_count_ = 0;
 };
 
 TEST_F(PolicyTest, ReplacesADeadVoterOnlyInAnUnusedDomain) {
@@ -149,6 +151,35 @@ TEST_F(PolicyTest, MovesTheOnlyInnerSubPartitionAwayFromTheLast) {
   for (auto& [id, node] : measure_nodes()) {
     EXPECT_THAT(node.load.groups["hub"].replicas, ElementsAre(1));
   }
+}
+
+TEST_F(PolicyTest, MovesOneReplicaOfEachOfManyShortHubs) {
+  constexpr uint64_t node_count = 12;
+  constexpr uint64_t hub_count = 240;
+  add_nodes({"a", "b", "c", "a", "b", "c", "a", "b", "c", "a", "b", "c"});
+  for (uint64_t hub = 0; hub < hub_count; ++hub) {
+    const auto get_voter = [&](uint64_t offset) {
+      return NodeId{1 + ((hub + offset) % node_count)};
+    };
+    const std::vector voters = {get_voter(0), get_voter(1), get_voter(2)};
+    const std::string group = fmt::format("hub {}", hub);
+    set_voters(add_shard({.group = group}), voters);
+    set_voters(add_shard({.group = "g", .replica_weight = 0, .adjacent_group = group}), voters);
+  }
+  ASSERT_TRUE(run_until_converged());
+  EXPECT_LE(move_count_, hub_count * 3 / 2);  // An even spread takes three for each hub.
+  std::map<std::string, size_t> node_counts;
+  for (const auto& [id, node] : measure_nodes()) {
+    double total = 0;
+    for (const auto& [name, group] : node.load.groups) {
+      if (!is_spread_group(name)) continue;
+      total += group.replicas[0];
+      node_counts[name] += group.replicas[0] > 0;
+      EXPECT_LE(group.leaders[0], 1) << name;
+    }
+    EXPECT_NEAR(total, 6.0 * hub_count / node_count, 12);
+  }
+  EXPECT_THAT(node_counts, testing::Each(testing::Pair(testing::_, testing::Gt(3))));
 }
 
 TEST_F(PolicyTest, LeaderOfAHotShardLeadsNoOther) {

@@ -24,6 +24,9 @@ struct ShardWeight {
   double get_leader_weight() const { return replica_weight * load_factor; }
 };
 
+// The name of any other group is the prefix of its key space.
+inline bool is_spread_group(std::string_view group) { return group.size() > 1; }
+
 ShardWeight compute_shard_weight(const kv::ShardDescriptor& shard,
                                  const std::map<char, KeySpacePolicy>& policies);
 

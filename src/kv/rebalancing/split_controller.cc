@@ -9,6 +9,9 @@ constexpr size_t max_sampled_key_count = 64;
 constexpr Duration size_refresh_delay = 3s;
 // Shards merge well below the thresholds at which they split, so that the two do not alternate.
 constexpr int merge_threshold_divisor = 4;
+// Bursts recur, and a merge can move three replicas that the next split moves back. So a shard that
+// was busy merges only after this many times the duration of the load that splits it.
+constexpr int merge_delay_per_split_duration = 60;
 
 }  // namespace
 
@@ -35,6 +38,10 @@ void SplitController::update_load() {
                   std::chrono::duration<double>(now - window_start_time_).count();
   window_start_time_ = now;
   size_limit_bytes_ = compute_size_limit_bytes();
+
+  if (request_rate_ > options_.split_requests_per_second / (2 * merge_threshold_divisor)) {
+    earliest_merge_time_ = now + (merge_delay_per_split_duration * options_.split_load_duration);
+  }
 
   const bool was_overloaded = is_overloaded_;
   is_overloaded_ = request_rate_ > options_.split_requests_per_second;
@@ -151,8 +158,8 @@ Task<void> SplitController::refresh_size() {
 }
 
 uint64_t SplitController::get_merge_limit_bytes() {
-  if (!replica_.get_state().is_size_measured ||
-      get_request_rate() > options_.split_requests_per_second / (2 * merge_threshold_divisor)) {
+  update_load();
+  if (!replica_.get_state().is_size_measured || window_start_time_ <= earliest_merge_time_) {
     return 0;
   }
   return replica_.get_state_machine().get_merge_limit_bytes(size_limit_bytes_ /

@@ -61,6 +61,7 @@ class SplitController {
   MonotonicTime window_start_time_;
   uint64_t request_count_ = 0;
   double request_rate_ = 0;
+  MonotonicTime earliest_merge_time_ = MonotonicTime::min();
   bool is_overloaded_ = false;
   MonotonicTime overload_start_time_;
   uint64_t sampled_key_count_ = 0;

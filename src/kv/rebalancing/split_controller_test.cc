@@ -32,5 +32,24 @@ TEST_F(OversizedShardTest, KnownIssueSlowMeasurementBlocksALeaderTransfer) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "busy with another change");
 }
 
+TEST_F(NodeStoreTest, OffersNoMergeForTenMinutesAfterABurst) {
+  options_.split_requests_per_second = 400;
+  start_cluster();
+  put_rows(10);
+  simulation_.run_for(10s);
+  const auto get_merge_limit_bytes = [this] {
+    return nodes_[0]->get_store().list_replicas().at(0).merge_limit_bytes;
+  };
+  ASSERT_GT(get_merge_limit_bytes(), 0U);
+  for (int second = 0; second < 3; ++second) {
+    put_rows(100);
+    simulation_.run_for(500ms);
+  }
+  simulation_.run_for(9min);
+  EXPECT_EQ(get_merge_limit_bytes(), 0U);
+  simulation_.run_for(2min);
+  EXPECT_GT(get_merge_limit_bytes(), 0U);
+}
+
 }  // namespace
 }  // namespace hivegraph::kv
