@@ -37,6 +37,9 @@ struct Resource {
   Duration margin;
   double ResourceLoads::* load;
   double min_load;  // A lower load explains no delay.
+  // Queueing can multiply a delay by any factor, so a peer with much less load proves nothing. A
+  // starved node gets less CPU time than its peers, not more.
+  double max_load_ratio;
   // How long a node stays slow after the delay has ended.
   Duration min_hold_duration;
 };
@@ -45,10 +48,11 @@ struct Resource {
 // leaders hardly reads, so the end of that delay is little evidence of a recovery.
 inline constexpr std::array<Resource, slow_resource_count> resources = {{
     {Slowness::Scheduling, &ResourceDelays::scheduling, 1500us, &ResourceLoads::cpu_share, 0.25,
-     10s},
-    {Slowness::Log, &ResourceDelays::log, 20ms, &ResourceLoads::disk_bytes_per_second, 8e6, 10s},
-    {Slowness::Reads, &ResourceDelays::reads, 2ms, &ResourceLoads::disk_bytes_per_second, 8e6, 60s},
-    {Slowness::Network, &ResourceDelays::network, 10ms, &ResourceLoads::cpu_share, 0.25, 10s},
+     1.25, 10s},
+    {Slowness::Log, &ResourceDelays::log, 20ms, &ResourceLoads::disk_bytes_per_second, 8e6, 2, 10s},
+    {Slowness::Reads, &ResourceDelays::reads, 2ms, &ResourceLoads::disk_bytes_per_second, 8e6, 2,
+     60s},
+    {Slowness::Network, &ResourceDelays::network, 10ms, &ResourceLoads::cpu_share, 0.25, 2, 10s},
 }};
 
 inline double ResourceDelays::compute_pressure() const {

@@ -8,8 +8,6 @@ namespace {
 
 constexpr double min_slow_delay_ratio = 3;
 constexpr double max_recovered_delay_ratio = 1.25;
-// Queueing can multiply a delay by any factor, so a peer with less work than this proves nothing.
-constexpr double max_comparable_load_ratio = 2;
 constexpr Duration max_hold_duration = 10min;
 constexpr int max_relapse_count = 6;
 
@@ -37,7 +35,7 @@ bool is_slow_beside(const MeasuredPeriod& period, std::span<const UsageSummary> 
   for (const UsageSummary& peer : peers) {
     const double load_ratio =
         std::max(load / std::max(peer.peak.loads.*resource.load, resource.min_load), 1.0);
-    if (load_ratio > max_comparable_load_ratio) continue;
+    if (load_ratio > resource.max_load_ratio) continue;
     ++comparable_count;
     if (resource.slowness == Slowness::Reads && is_read_bottleneck(period, peer)) continue;
     const auto expected_delay = peer.peak.delays.*resource.delay * load_ratio * load_ratio;

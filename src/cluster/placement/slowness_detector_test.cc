@@ -100,6 +100,12 @@ TEST_F(SlownessDetectorTest, DoesNotCompareItselfWithIdleNewNodes) {
             Slowness::None);
 }
 
+TEST_F(SlownessDetectorTest, IgnoresLatenessOfNodeThatGetsMoreCpuTimeThanPeers) {
+  peers_.assign(2, summarize_steady_peer(fast, {.cpu_share = 0.35}));
+  EXPECT_EQ(run_periods({.scheduling = 15ms}, 20, {.cpu_share = 0.55}), Slowness::None);
+  EXPECT_EQ(run_periods({.scheduling = 15ms}, 4, {.cpu_share = 0.3}), Slowness::Scheduling);
+}
+
 TEST_F(SlownessDetectorTest, StaysSlowWhileSmallerDelayRemains) {
   EXPECT_EQ(run_periods({.scheduling = 2ms}, 20), Slowness::None);
   run_periods(slow, 4);
