@@ -45,6 +45,7 @@ class SlowNodeControlTest : public ClusterFixture {
 
   std::vector<Slowness> list_slowness() const {
     std::vector<Slowness> values;
+    values.reserve(nodes_.size());
     for (const TestNode& node : nodes_) values.push_back(node.node->get_slowness());
     return values;
   }

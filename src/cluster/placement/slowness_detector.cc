@@ -98,6 +98,7 @@ void SlownessDetector::shorten_hold(MonotonicTime now) {
 void SlownessDetector::update_summary() {
   const auto sort_values = [this](const auto& get_value) {
     std::vector<decltype(get_value(ResourceUsage{}))> values;
+    values.reserve(periods_.size());
     for (const MeasuredPeriod& period : periods_) values.push_back(get_value(period.usage));
     std::ranges::sort(values, std::greater());
     return values;
