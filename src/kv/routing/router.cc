@@ -29,6 +29,7 @@ constexpr int timeout_to_proxy_margin_ratio = 200;
 constexpr size_t max_proxy_request_count = 65'536;
 // One proxy of the grid, and one that bypasses a broken link.
 constexpr uint8_t max_proxy_count = 2;
+constexpr Duration congestion_watch_duration = 500ms;
 
 uint16_t get_timeout_ms(Duration timeout) {
   return static_cast<uint16_t>(
@@ -54,6 +55,7 @@ Router::Router(Reactor& reactor, rpc::Endpoint& endpoint)
         for (const uint64_t id : std::exchange(retry_attempt_ids_, {})) resume_request(id);
       })),
       expiry_timer_(reactor.create_timer([this] { expire_requests(); })) {
+  limiter_timer_->schedule_after(DestinationLimiter::baseline_interval);
   endpoint.set_message_handler(
       message_types::reply, [this](rpc::Address, std::string_view bytes) { receive_reply(bytes); });
   endpoint.set_message_handler(
@@ -118,6 +120,7 @@ Router::PendingRequest& Router::add_request(std::string_view key, std::string_vi
   request.has_unanswered_attempt = false;
   request.proxy_count = 0;
   request.may_use_grid = true;
+  request.is_abandoned = false;
   schedule_expiry(options.deadline);
   return request;
 }
@@ -270,6 +273,79 @@ absl::Status Router::check_disk_space(std::string_view key) {
                     node->second, route->descriptor.id));
   }
   return absl::OkStatus();
+}
+
+bool Router::watch_congestion() {
+  congestion_watch_end_time_ = reactor_.get_time() + congestion_watch_duration;
+  if (!std::exchange(is_watching_congestion_, true)) limiter_timer_->schedule_after(0ns);
+  return limiter_.has_reduced_share();
+}
+
+double Router::get_admitted_share(std::string_view key, RequestKind kind) {
+  const RouteTarget target = routes_.find_target(key);
+  const double share = limiter_.get_limit(target.leader, target.shard).share;
+  if (share == 1 || leader_finder_.is_searching(target.shard) ||
+      endpoint_.is_peer_down(target.leader)) {
+    return 1;
+  }
+  // A write costs more than a read, and cannot be abandoned, so mainly reads probe a slow leader.
+  return kind == RequestKind::Write ? share * share : share;
+}
+
+// Only a request that one leader answers promptly by itself shows that leader's queue. A client's
+// edge write waits for two, but its Critical steps are sent to one each.
+RouterSample Router::sample_requests() const {
+  RouterSample sample;
+  const MonotonicTime now = reactor_.get_time();
+  for (const PendingRequest& request : requests_) {
+    const RequestOptions& options = request.options;
+    const bool is_read =
+        options.kind == RequestKind::Read && options.priority == Priority::Interactive;
+    const bool is_step =
+        options.kind == RequestKind::Write && options.priority == Priority::Critical;
+    if (request.node == NodeId{} || !(is_read || is_step)) continue;
+    // A direct receiver counts even if it no longer leads, or its queue would pass to its
+    // successor.
+    const NodeId leader = routes_.find_target(request.get_key()).leader;
+    sample[is_direct_peer(leader) ? request.node : leader][request.shard].push_back(
+        now - request.start_time);
+  }
+  return sample;
+}
+
+// Such a read stays pending without its caller, because it still shows the destination's queue.
+void Router::abandon_old_reads() {
+  const MonotonicTime now = reactor_.get_time();
+  const absl::Status error = absl::ResourceExhaustedError("the leader of a shard is congested");
+  // A callback can reallocate `requests_`.
+  for (size_t index = 0, count = requests_.size(); index < count; ++index) {
+    PendingRequest& request = requests_[index];
+    if (request.node == NodeId{} || request.is_abandoned || request.proxy_count != 0 ||
+        request.options.kind != RequestKind::Read ||
+        request.options.priority != Priority::Interactive ||
+        now - request.start_time < DestinationLimiter::control_interval) {
+      continue;
+    }
+    const RouteTarget target = routes_.find_target(request.get_key());
+    if (now - request.start_time <= limiter_.get_limit(target.leader, target.shard).max_read_age) {
+      continue;
+    }
+    request.is_abandoned = true;
+    request.options.callback_objects = {};
+    std::exchange(request.on_response, [](const absl::StatusOr<std::string_view>&) {})(error);
+  }
+}
+
+void Router::update_limiter() {
+  is_watching_congestion_ = reactor_.get_time() < congestion_watch_end_time_;
+  if (is_watching_congestion_) {
+    limiter_.update_shares(sample_requests());
+    limiter_timer_->schedule_after(DestinationLimiter::control_interval);
+    if (limiter_.has_reduced_share()) abandon_old_reads();
+  } else {
+    limiter_.update_baselines(sample_requests());
+    limiter_timer_->schedule_after(DestinationLimiter::baseline_interval);
+  }
 }
 
 void Router::receive_proxy_request(rpc::Address source, std::string_view message) {

@@ -11,6 +11,7 @@
 #include "base/inlined_queue.h"
 #include "base/prefetch.h"
 #include "kv/request.h"
+#include "kv/routing/destination_limiter.h"
 #include "kv/routing/epoch_prober.h"
 #include "kv/routing/leader_finder.h"
 #include "kv/routing/node_grid.h"
@@ -82,6 +83,14 @@ class Router {
   // write that can add data.
   absl::Status check_disk_space(std::string_view key);
 
+  // Call it for each command that the caller is willing to refuse. The shares of DestinationLimiter
+  // are kept current while the calls continue, and old reads of a destination with a share below 1
+  // fail with ResourceExhausted. Returns whether there is such a destination.
+  bool watch_congestion();
+  // Returns the share of such commands that the leader of `key` can take. It is 1 while the shard
+  // has no reachable leader, because its requests then wait here and load no node.
+  double get_admitted_share(std::string_view key, RequestKind kind);
+
   size_t get_pending_request_count() const { return requests_.size() - free_indexes_.size(); }
 
  private:
@@ -99,7 +108,8 @@ class Router {
     bool has_unanswered_attempt = false;
     uint8_t proxy_count = 0;  // The proxies that it has passed, this router included.
     bool has_ticket = false;  // The reply of the current attempt counts only once that is verified.
-    bool may_use_grid = true;  // False once a proxy of the grid has failed it.
+    bool is_abandoned = false;  // Its caller has had an error; see abandon_old_reads().
+    bool may_use_grid = true;   // False once a proxy of the grid has failed it.
     // Last, because a reply does not need it.
     absl::InlinedVector<char, inline_request_size_bytes> key_and_payload;
 
@@ -142,6 +152,9 @@ class Router {
   void resend_requests(NodeId node, ShardId shard);
   void schedule_expiry(MonotonicTime deadline);
   void expire_requests();
+  RouterSample sample_requests() const;
+  void abandon_old_reads();
+  void update_limiter();
 
   Reactor& reactor_;
   rpc::Endpoint& endpoint_;
@@ -166,6 +179,10 @@ class Router {
   std::unique_ptr<Timer> retry_timer_;
   std::unique_ptr<Timer> expiry_timer_;
   MonotonicTime next_expiry_time_ = MonotonicTime::max();
+  DestinationLimiter limiter_;
+  std::unique_ptr<Timer> limiter_timer_ = reactor_.create_timer([this] { update_limiter(); });
+  MonotonicTime congestion_watch_end_time_;
+  bool is_watching_congestion_ = false;
 };
 
 }  // namespace hivegraph::kv

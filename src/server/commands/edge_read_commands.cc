@@ -4,6 +4,7 @@
 #include "graph/service/list_description.h"
 #include "graph/vertex_routes.h"
 #include "server/commands/commands.h"
+#include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
 #include "server/commands/scan_arguments.h"
 #include "server/monitoring/cluster_json.h"
@@ -211,6 +212,7 @@ void read_page(Request& request, ArgumentReader& arguments) {
                         fmt::format("cursor {} continues a newest-first scan, which excludes ASC",
                                     quote_argument(options.cursor_text)));
   }
+  if (!admit_list_read(request, *list, options.range.get_start(options.order))) return;
   const PageContext context{list->type,
                             list->direction,
                             options.format,
@@ -231,7 +233,7 @@ void get_edge(Request& request, ArgumentReader& arguments) {
   const size_t credit_bytes = request.acquire_credit(0, graph::max_properties_size_bytes);
   if (credit_bytes == 0) return;
   const auto edge = claim_edge_for_read(request, arguments, read_edge_name(arguments));
-  if (!edge) return;
+  if (!edge || !admit_edge_read(request, *edge)) return;
   const auto write_edge = [](ReplyWriter& writer, const std::optional<graph::EdgeValue>& value) {
     if (!value) return writer.write_null();
     writer.write_array_header(2);
@@ -258,7 +260,7 @@ void check_edges(Request& request, ArgumentReader& arguments) {
     neighbors.push_back(read_vertex(arguments, "neighbor"));
   }
   const auto list = claim_list_for_read(request, arguments, name);
-  if (!list) return;
+  if (!list || !admit_edge_read(request, get_list_edge(*list, neighbors.front()))) return;
   const auto write_flags = [](ReplyWriter& writer, std::span<const uint8_t> flags) {
     writer.write_array_header(flags.size());
     for (const uint8_t flag : flags) writer.write_integer(flag);
@@ -272,7 +274,7 @@ void check_link(Request& request, ArgumentReader& arguments) {
   const graph::VertexId neighbor = read_vertex(arguments, "neighbor");
   const graph::Link link{arguments.read_integer("time", 0, graph::max_time_ms), neighbor};
   const auto list = claim_list_for_read(request, arguments, name);
-  if (!list) return;
+  if (!list || !admit_list_read(request, *list, link)) return;
   const auto write_count = [](ReplyWriter& writer, const graph::Page& page) {
     writer.write_integer(page.size());
   };
@@ -286,7 +288,7 @@ void get_degree(Request& request, ArgumentReader& arguments) {
   const bool has_window = !arguments.empty();
   const graph::LinkRange window = read_time_window(arguments);
   const auto list = claim_list_for_read(request, arguments, name);
-  if (!list) return;
+  if (!list || !admit_list_read(request, *list, window.newest)) return;
   graph::GraphService& service = request.get_services().graph;
   if (has_window) {
     service.count_links(*list, window, request.get_deadline(), request.make_integer_completion());

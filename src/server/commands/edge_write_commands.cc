@@ -2,6 +2,7 @@
 
 #include "server/commands/client_deadline.h"
 #include "server/commands/commands.h"
+#include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
 #include "server/services.h"
 
@@ -77,7 +78,7 @@ void add_edge(Request& request, ArgumentReader& arguments) {
                                     graph::max_properties_size_bytes, properties->size()));
   }
   const auto edge = claim_edge_for_write(request, arguments, name);
-  if (!edge) return;
+  if (!edge || !admit_edge_write(request, *edge, time_ms)) return;
   if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.add_edge(*edge, time_ms, properties, *deadline,
                                           request.make_integer_completion());
@@ -89,7 +90,8 @@ void remove_edge(Request& request, ArgumentReader& arguments) {
   ClientDeadline client_deadline;
   client_deadline.read_options(arguments);
   const auto edge = claim_edge_for_write(request, arguments, name);
-  if (!edge) return;
+  // Only the shard knows the time, which selects the sub-partition of a split list.
+  if (!edge || !admit_edge_write(request, *edge, get_wall_time_ms(request))) return;
   if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.remove_edge(*edge, *deadline, request.make_integer_completion());
   }

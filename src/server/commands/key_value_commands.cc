@@ -2,6 +2,7 @@
 
 #include "server/commands/client_deadline.h"
 #include "server/commands/commands.h"
+#include "server/commands/destination_admission.h"
 #include "server/services.h"
 
 namespace hivegraph::server {
@@ -34,6 +35,7 @@ void write_value(Request& request, ArgumentReader& arguments, kv::KeyValueWrite 
           {{hash_key(write.key), ClaimMode::Exclusive}, {key_space_resource, ClaimMode::Write}})) {
     return;
   }
+  if (!admit_key_access(request, write.key)) return;
   const bool is_put = write.operation == Put || write.operation == PutIfAbsent;
   const auto write_outcome = [is_put](ReplyWriter& writer, bool is_applied) {
     if (!is_put) return writer.write_integer(is_applied);
@@ -52,6 +54,7 @@ void get_value(Request& request, ArgumentReader& arguments) {
   if (!require_cluster(request)) return;
   const size_t credit_bytes = request.acquire_credit(0, kv::max_user_value_size_bytes);
   if (credit_bytes == 0 || !request.acquire_claims({{hash_key(key)}})) return;
+  if (!admit_key_access(request, key)) return;
   const auto measure_credit = [](std::optional<std::string_view> value) {
     return value.value_or("").size();
   };

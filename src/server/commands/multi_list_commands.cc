@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "server/commands/commands.h"
+#include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
 #include "server/commands/scan_arguments.h"
 #include "server/services.h"
@@ -85,7 +86,10 @@ void merge_lists(Request& request, ArgumentReader& arguments) {
   if (options.cursor) merge.last_link = {options.cursor->range.newest, options.cursor->vertex};
   const size_t memory_bytes =
       vertex_count * merge_bytes_per_vertex + options.limit * merge_bytes_per_link;
-  if (!request.reserve_memory(memory_bytes)) return;
+  if (!request.reserve_memory(memory_bytes) ||
+      !admit_list_read(request, {*type, direction, vertices.front()})) {
+    return;
+  }
   request.get_services().graph.merge_lists(
       merge, request.get_deadline(),
       request.make_completion([scope, oldest = merge.range.oldest](auto& writer, const auto& page) {
@@ -104,7 +108,9 @@ void intersect_lists(Request& request, ArgumentReader& arguments) {
       intersection_round_bytes + options.limit * intersection_bytes_per_neighbor;
   if (!request.reserve_memory(memory_bytes)) return;
   const auto lists = claim_lists_for_read(request, arguments, first, second);
-  if (!lists) return;
+  if (!lists || !admit_list_read(request, (*lists)[0]) || !admit_list_read(request, (*lists)[1])) {
+    return;
+  }
   const graph::CursorScope scope = get_intersection_scope(*lists);
   if (options.has_cursor() &&
       !options.apply_cursor(request, *lists, graph::get_intersection_scope)) {

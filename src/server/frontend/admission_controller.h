@@ -38,7 +38,7 @@ class AdmissionController {
       : budget_(budget),
         small_memory_(budget.small_memory),
         large_memory_(budget.large_memory),
-        shedder_(node.backlogged_count) {}
+        shedder_(node.shedding_counts, budget.shedder) {}
 
   MemoryPool::Account& get_small_memory() { return small_memory_; }
   MemoryPool::Account& get_large_memory() { return large_memory_; }

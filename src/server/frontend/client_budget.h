@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "server/frontend/buffer_pool.h"
+#include "server/frontend/load_shedder.h"
 #include "server/frontend/memory_pool.h"
 
 namespace hivegraph::server {
@@ -15,7 +16,7 @@ inline constexpr size_t max_small_size_bytes = 16 * kibibyte;
 struct NodeClientState {
   std::atomic<uint64_t> accepted_count = 0;
   std::atomic<uint64_t> slow_request_count = 0;
-  std::atomic<size_t> backlogged_count = 0;
+  SheddingCounts shedding_counts;
   // Separate, because a command holds its input while it waits for the memory of its request.
   OverdraftPermit input_overdraft;
   OverdraftPermit request_overdraft;
@@ -39,6 +40,7 @@ struct ClientBudget {
   size_t window_bytes = 0;           // The sum over the connections.
   size_t deep_window_count = 0;      // The connections that fill at least a shallow window.
   size_t running_request_count = 0;  // In progress, and not waiting for an earlier one.
+  ReactorShedder shedder;
 };
 
 }  // namespace hivegraph::server

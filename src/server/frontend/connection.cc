@@ -422,9 +422,13 @@ bool Connection::flush_replies() {
   is_flush_scheduled_ = false;
   if (replies_.get_request_count() != 0 && replies_.get_request(0).is_complete()) {
     const size_t previous_count = replies_.get_request_count();
+    const Duration latency = get_time() - replies_.get_request(0).get_start_time();
     replies_.collect_replies(frontend_.get_request_pool());
-    admission_.get_shedder().record_replies(
-        get_time(), previous_count - replies_.get_request_count(), replies_.get_request_count());
+    admission_.get_shedder().record_replies(get_time(),
+                                            {.count = previous_count - replies_.get_request_count(),
+                                             .latency = latency,
+                                             .pending_count = replies_.get_request_count(),
+                                             .unparsed_size_bytes = input_.get_unparsed().size()});
     if (stream_) clock_.record_replies(get_time(), *stream_);
   }
   if ((state_ == State::Stalled || admission_.has_starved_requests()) &&

@@ -280,7 +280,7 @@ TEST_F(FrontendTest, RefusesNothingOfBulkLoads) {
 TEST_F(FrontendTest, RefusesTheBacklogOfSustainedOverloadAndRecovers) {
   EXPECT_GT(serve_long_pipelines(5, "READ {} a\n"), 5 * 10 * window_request_count);
   simulation_.run_for(2s);
-  EXPECT_EQ(client_state_.backlogged_count, 0);
+  EXPECT_EQ(client_state_.shedding_counts.backlogged_count, 0);
 }
 
 TEST_F(FrontendTest, CountsTheTimeInTheInputBufferAsLatency) {

@@ -17,7 +17,45 @@ constexpr Duration max_catch_up_duration = 5s;
 // An outage delays one round, or two if its shards return at different times.
 constexpr uint8_t min_overload_round_count = 3;
 
+constexpr Duration max_prompt_latency = 30ms;
+constexpr Duration min_lagging_latency = 150ms;
+// A finite pipeline or the backlog of an outage makes one step, because a step needs a reply. A
+// client with a limit reaches that in one or two.
+constexpr Duration min_growth_step_duration = 100ms;
+constexpr uint8_t min_growth_step_count = 5;
+// The same while other connections are lagging, which would otherwise get all refusals.
+constexpr uint8_t min_joining_step_count = 3;
+constexpr size_t min_growth_command_count = 8;
+constexpr size_t typical_command_bytes = 64;
+
+constexpr size_t max_pooled_pipeline_depth = 16;
+constexpr Duration pool_period = 250ms;
+constexpr int min_slow_period_count = 4;
+
+void set_counted_flag(bool& flag, bool value, std::atomic<size_t>& count) {
+  if (std::exchange(flag, value) != value) value ? ++count : --count;
+}
+
 }  // namespace
+
+// By Little's law, the latencies of a period divided by its duration are the waiting connections.
+void ReactorShedder::record_pooled_reply(MonotonicTime now, Duration latency) {
+  if (const Duration elapsed = now - period_start_time_; elapsed >= pool_period) {
+    const bool is_slow = period_latency_sum_ / min_pooled_connection_count >= elapsed;
+    slow_period_count_ = is_slow ? slow_period_count_ + 1 : 0;
+    if (slow_period_count_ >= min_slow_period_count) exhaustion_time_ = now;
+    is_pool_exhausted_ = slow_period_count_ >= min_slow_period_count ||
+                         (is_pool_exhausted_ && is_overload_current(exhaustion_time_, now));
+    period_start_time_ = now;
+    period_latency_sum_ = {};
+  }
+  if (latency >= min_pooled_latency) period_latency_sum_ += latency;
+}
+
+LoadShedder::~LoadShedder() {
+  set_counted_flag(is_lagging_, false, counts_.lagging_count);
+  set_counted_flag(is_backlogged_, false, counts_.backlogged_count);
+}
 
 bool LoadShedder::record_full_window(MonotonicTime now) {
   const Duration interval = now - std::exchange(full_window_time_, now);
@@ -26,16 +64,28 @@ bool LoadShedder::record_full_window(MonotonicTime now) {
       consecutive_slow_round_count_ == min_overload_round_count) {
     backlog_duration_ += std::min(interval, min_backlog_duration / 2);
   }
-  if (consecutive_write_count_ >= bulk_write_count) backlog_duration_ = {};
-  set_backlogged(backlog_duration_ >= min_backlog_duration);
-  return is_backlogged_ && backlogged_connection_count_ >= min_backlogged_connection_count;
+  if (is_bulk_load()) backlog_duration_ = {};
+  set_counted_flag(is_backlogged_, backlog_duration_ >= min_backlog_duration,
+                   counts_.backlogged_count);
+  if (!is_backlogged_) return false;
+  start_lagging(now);
+  return counts_.backlogged_count >= min_connection_count;
 }
 
-void LoadShedder::record_replies(MonotonicTime now, size_t reply_count, size_t pending_count) {
-  if (reply_count < round_pending_count_) {
-    round_pending_count_ -= reply_count;
+void LoadShedder::record_replies(MonotonicTime now, const Replies& replies) {
+  is_pooled_ = replies.pending_count == 0 && replies.count <= max_pooled_pipeline_depth &&
+               replies.unparsed_size_bytes == 0;
+  if (is_pooled_) reactor_shedder_.record_pooled_reply(now, replies.latency);
+  record_round_progress(now, replies);
+  record_growth(now, replies);
+  check_lag_ended(now);
+}
+
+void LoadShedder::record_round_progress(MonotonicTime now, const Replies& replies) {
+  if (replies.count < round_pending_count_) {
+    round_pending_count_ -= replies.count;
   } else {
-    round_pending_count_ = pending_count;
+    round_pending_count_ = replies.pending_count;
     if (now - std::exchange(round_start_time_, now) <= max_progress_interval) {
       consecutive_slow_round_count_ = 0;
     } else if (consecutive_slow_round_count_ < min_overload_round_count) {
@@ -48,15 +98,45 @@ void LoadShedder::record_replies(MonotonicTime now, size_t reply_count, size_t p
                                 now + max_catch_up_duration);
 }
 
-void LoadShedder::record_no_backlog(MonotonicTime now) {
-  if (is_backlogged_ && now - full_window_time_ < recovery_duration) return;
-  backlog_duration_ = {};
-  set_backlogged(false);
+void LoadShedder::record_growth(MonotonicTime now, const Replies& replies) {
+  const size_t command_count =
+      replies.count + replies.pending_count + replies.unparsed_size_bytes / typical_command_bytes;
+  if (replies.latency <= max_prompt_latency || command_count == replies.count || is_bulk_load()) {
+    growth_step_count_ = 0;
+    growth_command_count_ = 0;
+    return;
+  }
+  if (now < growth_time_ + min_growth_step_duration ||
+      command_count <
+          growth_command_count_ + growth_command_count_ / 8 + min_growth_command_count) {
+    return;
+  }
+  growth_time_ = now;
+  growth_command_count_ = command_count;
+  if (growth_step_count_ < min_growth_step_count) ++growth_step_count_;
+  const bool is_joining = counts_.lagging_count >= min_connection_count;
+  if (growth_step_count_ >= (is_joining ? min_joining_step_count : min_growth_step_count) &&
+      replies.latency >= min_lagging_latency) {
+    start_lagging(now);
+  }
 }
 
-void LoadShedder::set_backlogged(bool is_backlogged) {
-  if (std::exchange(is_backlogged_, is_backlogged) == is_backlogged) return;
-  is_backlogged ? ++backlogged_connection_count_ : --backlogged_connection_count_;
+void LoadShedder::start_lagging(MonotonicTime now) {
+  lag_time_ = now;
+  set_counted_flag(is_lagging_, true, counts_.lagging_count);
+}
+
+void LoadShedder::check_lag_ended(MonotonicTime now) {
+  if (is_lagging_ && !reactor_shedder_.is_overload_current(lag_time_, now)) {
+    set_counted_flag(is_lagging_, false, counts_.lagging_count);
+  }
+}
+
+void LoadShedder::record_no_backlog(MonotonicTime now) {
+  check_lag_ended(now);
+  if (is_backlogged_ && now - full_window_time_ < recovery_duration) return;
+  backlog_duration_ = {};
+  set_counted_flag(is_backlogged_, false, counts_.backlogged_count);
 }
 
 }  // namespace hivegraph::server

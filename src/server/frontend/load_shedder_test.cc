@@ -11,17 +11,21 @@ class LoadShedderTest : public testing::Test {
 
   void wait_for_window(Duration duration) {
     ASSERT_FALSE(shedder.record_full_window(now));
-    shedder.record_replies(now += duration, 1, 1);
+    shedder.record_replies(now += duration, one_reply);
   }
 
   Duration measure_time_until_refusal(Duration round_duration = 10ms) {
     const MonotonicTime start_time = now;
-    while (!shedder.record_full_window(now)) shedder.record_replies(now += round_duration, 1, 1);
+    while (!shedder.record_full_window(now)) {
+      shedder.record_replies(now += round_duration, one_reply);
+    }
     return now - start_time;
   }
 
-  std::atomic<size_t> backlogged_count = LoadShedder::min_backlogged_connection_count;
-  LoadShedder shedder{backlogged_count};
+  static constexpr LoadShedder::Replies one_reply{.count = 1, .pending_count = 1};
+  SheddingCounts counts{.backlogged_count = LoadShedder::min_connection_count};
+  ReactorShedder reactor_shedder;
+  LoadShedder shedder{counts, reactor_shedder};
   MonotonicTime now{100s};
 };
 

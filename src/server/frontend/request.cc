@@ -130,6 +130,16 @@ bool Request::acquire_claims(std::initializer_list<Claim> claims) {
   return false;
 }
 
+bool Request::sheds_by_destination() const {
+  return connection_->get_admission().get_shedder().sheds_by_destination();
+}
+
+void Request::refuse_for_destination() {
+  Frontend& frontend = connection_->get_frontend();
+  frontend.get_budget().shedder.record_refusal(frontend.get_reactor().get_time());
+  fail(ErrorKind::Overloaded, "the leader of a shard of this command is congested");
+}
+
 void Request::resume_with_claims() {
   connection_->get_admission().adjust_dependent_count(-1);
   get_session().usage.blocker.end_stage(trace_, trace::Stage::Ordering, get_time());

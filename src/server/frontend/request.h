@@ -104,6 +104,10 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
   // Returns false if it has to wait for an earlier request of the connection.
   bool acquire_claims(std::initializer_list<Claim> claims);
 
+  // See LoadShedder::sheds_by_destination(). The second call ends the request.
+  bool sheds_by_destination() const;
+  void refuse_for_destination();
+
   // Copies the arguments. A handler calls it before it returns if run_handler() is to follow.
   void retain_arguments();
   void run_handler();
