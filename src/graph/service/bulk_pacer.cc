@@ -2,14 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include <algorithm>
-
-#include "runtime/core_scheduler.h"
-
 namespace hivegraph::graph {
 namespace {
-
-constexpr Duration min_latency_window = 10s;
 
 // Keeps the first occurrence of each edge, after which the others would change nothing.
 std::vector<BulkEdge> remove_duplicates(std::span<const BulkEdge> edges) {
@@ -25,21 +19,6 @@ std::vector<BulkEdge> remove_duplicates(std::span<const BulkEdge> edges) {
 
 }  // namespace
 
-void SliceSizer::record_latency(Duration latency, MonotonicTime now) {
-  if (now >= window_end_time_) {
-    window_end_time_ = now + min_latency_window;
-    previous_min_latency_ = std::exchange(min_latency_, Duration::max());
-  }
-  min_latency_ = std::min(min_latency_, latency);
-  if (latency - std::min(min_latency_, previous_min_latency_) > target_queue_delay_) {
-    edge_count_ -= edge_count_ / 4;
-  } else {
-    // The constant term makes the sizes of competing reactors converge.
-    edge_count_ += edge_count_ / 16 + min_edge_count / 2;
-  }
-  edge_count_ = std::clamp(edge_count_, min_edge_count, max_bulk_edge_count);
-}
-
 void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges,
                           kv::WriteDeadline deadline, ResultCallback<uint64_t> on_done) {
   const MonotonicTime now = context_.reactor.get_time();
@@ -47,29 +26,18 @@ void BulkPacer::add_edges(EdgeType type, std::span<const BulkEdge> edges,
   operation = {.type = type,
                .edges = remove_duplicates(edges),
                .deadline = deadline,
-               .pacing_end_time = now + (deadline.get_time(now, context_.endpoint) - now) / 4,
-               .on_done = std::move(on_done),
-               .slice_start_time = now};
+               .pacer = {context_.reactor, sizer_, deadline.get_time(now, context_.endpoint)},
+               .on_done = std::move(on_done)};
   send_slice(operation);
 }
 
-size_t BulkPacer::choose_slice_size(const Operation& operation) const {
-  const size_t remaining_count = operation.edges.size() - operation.sent_count;
-  const MonotonicTime now = context_.reactor.get_time();
-  if (!operation.is_slice_paced || now >= operation.pacing_end_time) return remaining_count;
-  const size_t required_count =
-      remaining_count * (now - operation.slice_start_time) / (operation.pacing_end_time - now);
-  return std::min(remaining_count, std::max(sizer_.get_edge_count(), required_count));
-}
-
 void BulkPacer::send_slice(Operation& operation) {
-  operation.is_slice_paced = context_.reactor.get_scheduler().has_interactive_load();
-  std::vector<EdgeRecord> records(choose_slice_size(operation));
+  std::vector<EdgeRecord> records(
+      operation.pacer.start_slice(operation.edges.size() - operation.sent_count));
   for (size_t index = 0; index < records.size(); ++index) {
     const BulkEdge& edge = operation.edges[operation.sent_count++];
     records[index] = {edge.source, edge.target, edge.time_ms, index};
   }
-  operation.slice_start_time = context_.reactor.get_time();
   writer_.write_edges({.is_add = 1, .type = operation.type}, records, {}, kv::Priority::Bulk,
                       operation.deadline,
                       EdgeWriter::Completion(std::in_place_type<ResultCallback<uint64_t>>,
@@ -81,8 +49,7 @@ void BulkPacer::send_slice(Operation& operation) {
 void BulkPacer::finish_slice(Operation& operation, const absl::StatusOr<uint64_t>& created_count) {
   if (created_count.ok()) {
     operation.created_count += *created_count;
-    const MonotonicTime now = context_.reactor.get_time();
-    if (operation.is_slice_paced) sizer_.record_latency(now - operation.slice_start_time, now);
+    operation.pacer.finish_slice();
     if (operation.sent_count < operation.edges.size()) {
       send_slice(operation);
       return;

@@ -131,7 +131,16 @@ TEST_P(LargePropertyPageTest, TakesFewMoreRoundTripsThanSmallPage) {
   add_links(128, 100);
   const int64_t small_page_ns = measure_page();
   add_links(31 * size_t{128}, 100);
-  EXPECT_LT(measure_page(), 4 * small_page_ns);
+  const int64_t sliced_page_ns = measure_page();  // It yields to the client that has just written.
+  EXPECT_GT(sliced_page_ns, 4 * small_page_ns);
+  simulation.run_for(1s);
+  // Simulated reactors share one request counter, so an idle one notices the adds only with a page.
+  int64_t min_page_ns = sliced_page_ns;
+  for (size_t count = 0; count < 3 * node_count; ++count) {
+    simulation.run_for(1s);
+    min_page_ns = std::min(min_page_ns, measure_page());
+  }
+  EXPECT_LT(min_page_ns, 4 * small_page_ns);
   evict_keys();
   measure_page();
 }

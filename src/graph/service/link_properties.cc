@@ -14,6 +14,8 @@ namespace {
 constexpr size_t first_round_link_count = 128;
 // Bounds the duration of a request, and the loads that it waits for.
 constexpr size_t max_request_link_count = 256;
+// The lookups of a larger page yield to other requests.
+constexpr size_t max_interactive_link_count = 256;
 
 // Each round divides the unused budget among as many links as the mean size so far admits, and
 // sends all of its requests at once. A shard reports only the size of a value that exceeds its
@@ -61,6 +63,8 @@ class LinkPropertiesReader : public std::enable_shared_from_this<LinkPropertiesR
     size_t known_bytes = 0;
   };
 
+  bool is_bulk() const { return values_.size() > max_interactive_link_count; }
+
   Window find_window() const {
     Window window;
     for (const Value& value : values_) {
@@ -85,8 +89,13 @@ class LinkPropertiesReader : public std::enable_shared_from_this<LinkPropertiesR
     const Window window = find_window();
     release_values_from(window.end_index);
     const size_t free_bytes = read_.budget_bytes - window.known_bytes;
-    const size_t max_unknown_count =
+    size_t max_unknown_count =
         std::max(first_round_link_count, free_bytes * sample_count_ / (sampled_bytes_ + 1));
+    if (is_bulk()) {
+      const size_t remaining_count = std::ranges::count(values_, State::Unknown, &Value::state);
+      max_unknown_count = std::min(max_unknown_count,
+                                   std::max<size_t>(read_.pacer.start_slice(remaining_count), 1));
+    }
     std::vector<size_t> indexes;
     size_t unknown_count = 0;
     for (size_t index = 0; index < window.end_index && unknown_count < max_unknown_count; ++index) {
@@ -122,7 +131,8 @@ class LinkPropertiesReader : public std::enable_shared_from_this<LinkPropertiesR
     ++pending_request_count_;
     router_.send_request(
         get_index_key(indexes.front()).view(), payload.view(),
-        {kv::RequestKind::Read, kv::Priority::Interactive, read_.deadline},
+        {kv::RequestKind::Read, is_bulk() ? kv::Priority::Bulk : kv::Priority::Interactive,
+         read_.deadline},
         [self = shared_from_this(), requested = std::vector(indexes.begin(), indexes.end())](
             const absl::StatusOr<std::string_view>& reply) {
           if (reply.ok()) self->store_values(requested, ByteReader(ReadReply(*reply).body));
@@ -153,6 +163,7 @@ class LinkPropertiesReader : public std::enable_shared_from_this<LinkPropertiesR
     error_.Update(status);
     if (--pending_request_count_ > 0) return;
     if (!error_.ok()) return on_done_(error_);
+    read_.pacer.finish_slice();
     start_round();
   }
 

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "graph/graph_service.h"
+#include "graph/service/slice_pacer.h"
 #include "kv/routing/router.h"
 
 namespace hivegraph::graph {
@@ -22,6 +23,7 @@ struct LinkPropertiesRead {
   // Bounds the properties that are held or requested at any time.
   size_t budget_bytes = 0;
   MonotonicTime deadline;
+  SlicePacer pacer;  // Used only for many links.
 };
 
 struct LinkPropertiesResult {

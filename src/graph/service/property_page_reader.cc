@@ -88,7 +88,8 @@ class PropertyPageReader::Operation : public std::enable_shared_from_this<Operat
                           .links = std::move(links),
                           .target_bytes = max_page_properties_size_bytes - size_bytes_,
                           .budget_bytes = budget_bytes - size_bytes_,
-                          .deadline = deadline_},
+                          .deadline = deadline_,
+                          .pacer = {reader_.context_.reactor, reader_.lookup_sizer_, deadline_}},
                          [self = shared_from_this(),
                           link_count = page.size()](absl::StatusOr<LinkPropertiesResult> result) {
                            if (!result.ok()) return self->on_done_(result.status());

@@ -7,6 +7,7 @@
 
 #include "graph/service/page_reader.h"
 #include "graph/service/shared_read.h"
+#include "graph/service/slice_pacer.h"
 
 namespace hivegraph::graph {
 
@@ -25,6 +26,9 @@ class PropertyPageReader {
  private:
   class Operation;
 
+  // Another client's write waits for the same disks and reactors several times.
+  static constexpr Duration target_lookup_queue_delay = 1ms;
+
   // A request and its credit.
   using SharingKey = std::pair<std::array<char, sizeof(ReadRequest)>, size_t>;
   using Waiter = ReadWaiter<ResultCallback<Page>>;
@@ -34,6 +38,7 @@ class PropertyPageReader {
   ReactorContext& context_;
   Fetcher& fetcher_;
   PageReader& pages_;
+  SliceSizer lookup_sizer_{target_lookup_queue_delay};
   absl::flat_hash_map<SharingKey, std::vector<Waiter>> waiters_;
 };
 

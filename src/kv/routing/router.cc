@@ -332,6 +332,8 @@ void Router::abandon_old_reads() {
     }
     request.is_abandoned = true;
     request.options.callback_objects = {};
+    const trace::Trace trace = tracer_.finish_with_error(request.get_traced_request(), now);
+    const trace::ResponseScope scope(trace);
     std::exchange(request.on_response, [](const absl::StatusOr<std::string_view>&) {})(error);
   }
 }

@@ -85,6 +85,7 @@ size_t acquire_page_credit(Request& request, const PageOptions& options, size_t 
   }
   size_t size_bytes = page.size() * get_link_reply_bytes(context.format);
   for (const std::string_view properties : page.properties) size_bytes += properties.size();
+  request.declare_lookups(page.properties.size());
   return request.consume_credit(size_bytes);
 }
 
@@ -213,6 +214,7 @@ void read_page(Request& request, ArgumentReader& arguments) {
                                     quote_argument(options.cursor_text)));
   }
   if (!admit_list_read(request, *list, options.range.get_start(options.order))) return;
+  if (options.format.with_properties) request.declare_lookups(limit);
   const PageContext context{list->type,
                             list->direction,
                             options.format,

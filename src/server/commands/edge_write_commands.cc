@@ -103,6 +103,7 @@ void add_many_edges(Request& request, ArgumentReader& arguments) {
   const auto edges = read_packed_edges(arguments, get_wall_time_ms(request), client_deadline);
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
+  request.declare_lookups(edges.size());
   if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.add_edges(*type, edges, *deadline,
                                            request.make_integer_completion());

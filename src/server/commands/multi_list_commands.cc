@@ -90,6 +90,7 @@ void merge_lists(Request& request, ArgumentReader& arguments) {
       !admit_list_read(request, {*type, direction, vertices.front()})) {
     return;
   }
+  request.declare_lookups(vertex_count);
   request.get_services().graph.merge_lists(
       merge, request.get_deadline(),
       request.make_completion([scope, oldest = merge.range.oldest](auto& writer, const auto& page) {

@@ -32,7 +32,9 @@ Admission AdmissionController::decide_admission(const CommandSpec* command, Sock
   }
   if (starved_count_ == 0 && window_bytes_ < get_window_limit() &&
       small_memory_.get_used_bytes() < get_small_memory_limit(socket)) {
-    return Admission::Start;
+    const bool is_yielding =
+        fair_share_.is_at_limit() && must_yield(command, socket, reactor.get_time());
+    return is_yielding ? Admission::Wait : Admission::Start;
   }
   const bool has_backlog = socket.has_unread_input || shedder_.is_backlogged();
   const bool is_limited_by_dependencies =
@@ -43,6 +45,14 @@ Admission AdmissionController::decide_admission(const CommandSpec* command, Sock
                           !socket.is_output_blocked && !is_small_memory_exhausted();
   return can_refuse && shedder_.record_full_window(reactor.get_time()) ? Admission::Refuse
                                                                        : Admission::Wait;
+}
+
+bool AdmissionController::must_yield(const CommandSpec* command, SocketState socket,
+                                     MonotonicTime now) {
+  if (!is_refusable(command)) return false;
+  if (!shedder_.is_input_growing()) return fair_share_.must_yield(now - socket.receive_time);
+  fair_share_.exempt_from_limit(now);
+  return false;
 }
 
 bool AdmissionController::must_follow_earlier_commands(const CommandSpec* command) const {
@@ -74,6 +84,7 @@ Reservation AdmissionController::start_request(const CommandSpec* command) {
   ++budget_.running_request_count;
   Reservation reservation;
   resize_window(reservation, min_window_bytes);
+  if (command != nullptr && command->is_write()) set_cost(reservation, write_cost);
   try_reserve_memory(reservation, min_memory_bytes);
   return reservation;
 }
@@ -87,6 +98,7 @@ void AdmissionController::finish_request(const CommandSpec* command,
   }
   --budget_.running_request_count;
   set_window_bytes(window_bytes_ - reservation.window_bytes);
+  fair_share_.adjust_cost(reservation.cost, 0);
   small_memory_.adjust_usage(reservation.small_bytes, 0);
   if (reservation.large_bytes != 0) large_memory_.adjust_usage(reservation.large_bytes, 0);
 }
@@ -94,6 +106,12 @@ void AdmissionController::finish_request(const CommandSpec* command,
 void AdmissionController::resize_window(Reservation& reservation, size_t size_bytes) {
   set_window_bytes(window_bytes_ + size_bytes -
                    std::exchange(reservation.window_bytes, size_bytes));
+  set_cost(reservation, reservation.cost);
+}
+
+void AdmissionController::set_cost(Reservation& reservation, size_t cost) {
+  cost = std::min<size_t>(std::max(cost, reservation.window_bytes / min_window_bytes), UINT16_MAX);
+  fair_share_.adjust_cost(std::exchange(reservation.cost, cost), cost);
 }
 
 void AdmissionController::set_window_bytes(size_t size_bytes) {
@@ -104,7 +122,7 @@ void AdmissionController::set_window_bytes(size_t size_bytes) {
 }
 
 bool AdmissionController::try_reserve_memory(Reservation& reservation, size_t size_bytes) {
-  if (size_bytes <= std::max(reservation.small_bytes, reservation.large_bytes)) return true;
+  if (size_bytes <= std::max<size_t>(reservation.small_bytes, reservation.large_bytes)) return true;
   if (size_bytes <= max_small_size_bytes) {
     small_memory_.adjust_usage(std::exchange(reservation.small_bytes, size_bytes), size_bytes);
     return true;

@@ -9,9 +9,12 @@ namespace hivegraph::server {
 // What one request in progress holds. Only an AdmissionController changes it.
 struct Reservation {
   uint32_t window_bytes = 0;
-  uint32_t small_bytes = 0;
   uint32_t large_bytes = 0;
+  uint16_t small_bytes = 0;
+  uint16_t cost = 0;  // In the unit of FairShare.
 };
+
+static_assert(max_small_size_bytes <= UINT16_MAX);
 
 enum class Admission : uint8_t {
   Start,
@@ -27,6 +30,7 @@ class AdmissionController {
   struct SocketState {
     bool has_unread_input = false;
     bool is_output_blocked = false;
+    MonotonicTime receive_time;  // Of the command.
   };
 
   // An estimate for a request in progress, with its state in the lower layers.
@@ -34,15 +38,21 @@ class AdmissionController {
   // The share of the window that any request takes, which permits 1,024 at a time.
   static constexpr size_t min_window_bytes = 4 * kibibyte;
 
+  // A request costs 1 for each `min_window_bytes` of its window, unless one of these is more.
+  static constexpr uint32_t write_cost = 4;
+  static constexpr uint32_t lookups_per_cost = 4;  // They are sent in batches.
+
   AdmissionController(ClientBudget& budget, NodeClientState& node)
       : budget_(budget),
         small_memory_(budget.small_memory),
         large_memory_(budget.large_memory),
-        shedder_(node.shedding_counts, budget.shedder) {}
+        shedder_(node.shedding_counts, budget.shedder),
+        fair_share_(budget.fair_share) {}
 
   MemoryPool::Account& get_small_memory() { return small_memory_; }
   MemoryPool::Account& get_large_memory() { return large_memory_; }
   LoadShedder& get_shedder() { return shedder_; }
+  FairShare::Account& get_fair_share() { return fair_share_; }
 
   // `command` is null for an unknown or malformed command, here and below.
   Admission decide_admission(const CommandSpec* command, SocketState socket, Reactor& reactor);
@@ -54,6 +64,8 @@ class AdmissionController {
   void finish_request(const CommandSpec* command, const Reservation& reservation);
 
   void resize_window(Reservation& reservation, size_t size_bytes);
+  // The cost stays at least that of the window.
+  void set_cost(Reservation& reservation, size_t cost);
   // Raises the reserved memory to `size_bytes`. It always succeeds for a small size.
   bool try_reserve_memory(Reservation& reservation, size_t size_bytes);
   // The memory that a request may reserve without evidence that it needs it.
@@ -72,6 +84,7 @@ class AdmissionController {
   }
 
  private:
+  bool must_yield(const CommandSpec* command, SocketState socket, MonotonicTime now);
   bool is_small_memory_scarce() const;
   bool is_small_memory_exhausted() const;
   void set_window_bytes(size_t size_bytes);
@@ -90,6 +103,7 @@ class AdmissionController {
   CommandKind ordered_kind_ = CommandKind::Keyed;
   bool has_turn_ = false;
   LoadShedder shedder_;
+  FairShare::Account fair_share_;
 };
 
 }  // namespace hivegraph::server

@@ -4,6 +4,7 @@
 #include <atomic>
 
 #include "server/frontend/buffer_pool.h"
+#include "server/frontend/fair_share.h"
 #include "server/frontend/load_shedder.h"
 #include "server/frontend/memory_pool.h"
 
@@ -41,6 +42,7 @@ struct ClientBudget {
   size_t deep_window_count = 0;      // The connections that fill at least a shallow window.
   size_t running_request_count = 0;  // In progress, and not waiting for an earlier one.
   ReactorShedder shedder;
+  FairShare fair_share;
 };
 
 }  // namespace hivegraph::server

@@ -262,8 +262,10 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
   const bool is_write = command != nullptr && command->is_write();
   const bool has_unread_input =
       !is_socket_drained_ || input_.get_unparsed().size() > size_bytes + max_read_size_bytes;
+  const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   const Admission admission = admission_.decide_admission(
-      command, {has_unread_input, is_output_blocked()}, frontend_.get_reactor());
+      command, {has_unread_input, is_output_blocked(), deadlines.receive_time},
+      frontend_.get_reactor());
   if (admission == Admission::WaitForMemory) [[unlikely]] {
     admission_.wait_for_turn(find_deadline(command, size_bytes), [this] { resume_commands(); });
   }
@@ -277,7 +279,6 @@ bool Connection::dispatch_command(Arguments arguments, size_t size_bytes) {
     refuse_command();
     return true;
   }
-  const CommandDeadlines deadlines = input_.find_deadlines(size_bytes);
   Request& request = append_request(command, deadlines);
   request.start_trace(socket_wait_.estimate_wait(deadlines.receive_time,
                                                  input_.get_unparsed().size() - size_bytes));
@@ -361,6 +362,12 @@ Request& Connection::append_request(const CommandSpec* command, const CommandDea
 // The reply is counted before the reservation is released, so that an overdraft covers it.
 void Connection::finish_request(Request& request) {
   replies_.finish_reply(request.get_reply());
+  if (const CommandSpec* command = request.get_command(); command && command->is_refusable()) {
+    const MonotonicTime now = get_time();
+    admission_.get_fair_share().record_completion(now, session_.user_name, command->is_write(),
+                                                  now - request.get_start_time(),
+                                                  request.get_reservation().cost);
+  }
   admission_.finish_request(request.get_command(), request.get_reservation());
   frontend_.finish_request(request);
   if (&request == &replies_.get_request(0) || state_ == State::Stalled) schedule_flush();

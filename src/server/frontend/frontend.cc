@@ -104,11 +104,13 @@ void Frontend::finish_request(Request& request) {
     reactor_.defer(Phase::Process, [this] { run_unblocked_requests(); });
   }
   const MonotonicTime now = reactor_.get_time();
-  const bool is_write = request.get_command() != nullptr && request.get_command()->is_write();
   const StoredReply& reply = request.get_reply();
   const size_t reply_bytes =
       reply.large_bytes ? reply.large_bytes->size() : reply.handle.size_bytes;
-  recorder_.record_result(request, (is_write ? 4 : 1) + (reply_bytes / (4 * kibibyte)), now);
+  recorder_.record_result(request,
+                          std::max<size_t>(request.get_reservation().cost,
+                                           reply_bytes / AdmissionController::min_window_bytes),
+                          now);
   if (request.get_command() == nullptr) return;
   const Duration latency = now - request.get_start_time();
   statistics_.command_latencies[commands_.get_index(*request.get_command())].record_latency(

@@ -23,8 +23,6 @@ constexpr Duration min_lagging_latency = 150ms;
 // client with a limit reaches that in one or two.
 constexpr Duration min_growth_step_duration = 100ms;
 constexpr uint8_t min_growth_step_count = 5;
-// The same while other connections are lagging, which would otherwise get all refusals.
-constexpr uint8_t min_joining_step_count = 3;
 constexpr size_t min_growth_command_count = 8;
 constexpr size_t typical_command_bytes = 64;
 

@@ -90,6 +90,8 @@ class LoadShedder {
   void record_no_backlog(MonotonicTime now);
 
   bool is_backlogged() const { return is_backlogged_; }
+  // Whether the client sends at a pace of its own, which is higher than that of the replies.
+  bool is_input_growing() const { return growth_step_count_ >= min_joining_step_count; }
   // Whether a command for a congested destination is refused.
   bool sheds_by_destination() const {
     return (is_lagging_ ? counts_.lagging_count >= min_connection_count
@@ -98,6 +100,9 @@ class LoadShedder {
   }
 
  private:
+  // Enough to be lagging beside other lagging connections, which would otherwise get all refusals.
+  static constexpr uint8_t min_joining_step_count = 3;
+
   bool is_bulk_load() const { return consecutive_write_count_ >= bulk_write_count; }
   void record_round_progress(MonotonicTime now, const Replies& replies);
   void record_growth(MonotonicTime now, const Replies& replies);

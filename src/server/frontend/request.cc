@@ -61,6 +61,12 @@ void Request::reserve_window(size_t size_bytes) {
   connection_->get_admission().resize_window(reservation_, size_bytes);
 }
 
+void Request::declare_lookups(size_t lookup_count) {
+  const size_t weight = command_->is_write() ? AdmissionController::write_cost : 1;
+  connection_->get_admission().set_cost(
+      reservation_, lookup_count * weight / AdmissionController::lookups_per_cost);
+}
+
 bool Request::reserve_memory(size_t size_bytes) {
   if (connection_->get_admission().try_reserve_memory(reservation_, size_bytes)) [[likely]] {
     reserve_window(size_bytes);

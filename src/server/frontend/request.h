@@ -90,7 +90,11 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
 
   // Declares the cost of the request as a reply size, which delays later commands if it is large.
   void reserve_window(size_t size_bytes);
-  // Also reserves that much memory, for the request and its reply. Returns false if it has to wait.
+  // Declares that the request reads or writes that many separate edges or lists. A later call
+  // corrects the estimate.
+  void declare_lookups(size_t lookup_count);
+  // Like reserve_window(), but also reserves that much memory, for the request and its reply.
+  // Returns false if it has to wait.
   [[nodiscard]] bool reserve_memory(size_t size_bytes);
   // Reserves memory for a reply whose size depends on stored data and is at most `max_bytes`.
   // Returns the credit of the read (see kv/reply_credit.h), which is unlimited if `max_bytes` is
