@@ -19,6 +19,7 @@ from timeline import (
     DRIVER_STARTUP_SECONDS,
     RECOVERY_SECONDS,
     compute_failed_percent,
+    compute_success_p99_ms,
     compute_worst_p99_ms,
     count_failures,
     sleep_until,
@@ -73,7 +74,7 @@ class EventRun:
         }
 
     def print_timeline(self) -> None:
-        print(f"{'second':>6}{'goodput':>10}{'failed':>9}{'p99 ms':>9}  leaders/replicas by node")
+        print("second   goodput   failed   p99 ms  successes  leaders/replicas by node")
         for index, second in enumerate(self.timeline):
             nodes = " ".join(
                 f"{node['leader_count']}/{node['replica_count']}"
@@ -82,7 +83,8 @@ class EventRun:
             )
             print(
                 f"{index:>6}{second['completed_count']:>10}{count_failures([second]):>9}"
-                f"{compute_worst_p99_ms([second]):>9.1f}  {nodes}"
+                f"{compute_worst_p99_ms([second]):>9.1f}{compute_success_p99_ms([second]):>11.1f}"
+                f"  {nodes}"
             )
 
 

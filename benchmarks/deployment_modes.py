@@ -19,6 +19,7 @@ from deployment_events import (
     measure_slow_cpu,
     measure_slow_reads,
 )
+from deployment_overload import measure_noisy_clients, measure_overload
 from deployment_report import Measurement, decode_latency
 from evict_page_cache import evict_files
 from timeline import LATENCY_TARGET_MS, compute_worst_p99_ms
@@ -130,8 +131,10 @@ EVENT_MODES: dict[str, Callable[[Driver, Cluster], Measurement]] = {
     "slow-reads": measure_slow_reads,
     "slow-cpu": measure_slow_cpu,
     "grow": measure_growth,
+    "overload": measure_overload,
 }
 SCENARIO_MODES = EVENT_MODES | {
+    "noisy-clients": measure_noisy_clients,
     "hub-scan": measure_hub_scan,
     "many-shards": measure_many_shards,
 }

@@ -42,6 +42,8 @@ MODE_DEFAULTS = {
     "slow-reads": {"duration": 40},
     "slow-cpu": {"duration": 40},
     "grow": {"duration": 180, "added_nodes": 2},
+    "overload": {"duration": 8},
+    "noisy-clients": {"duration": 10},
     "many-shards": {
         "duration": 15,
         "warmup": 5,

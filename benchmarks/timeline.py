@@ -31,6 +31,14 @@ def compute_worst_p99_ms(seconds: Sequence[Any]) -> float:
     return max(compute_p99_ms([second[kind] for second in seconds]) for kind in OPERATION_KINDS)
 
 
+def compute_success_p99_ms(seconds: Sequence[Any]) -> float:
+    """Of the reads and writes together, without those that failed."""
+    histograms = (second[kind] for second in seconds for kind in OPERATION_KINDS)
+    return compute_p99_ms(
+        [item | {"count": item["count"] - item["failure_count"]} for item in histograms]
+    )
+
+
 def count_failures(seconds: Sequence[Any]) -> int:
     return sum(second[kind]["failure_count"] for second in seconds for kind in OPERATION_KINDS)
 
