@@ -170,6 +170,10 @@ class GraphService {
   virtual void get_edge(const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                         ResultCallback<std::optional<EdgeValue>> on_done) = 0;
 
+  // Returns nullopt if the edge is absent.
+  virtual void get_edge_time(const EdgeId& edge, MonotonicTime deadline,
+                             ResultCallback<std::optional<uint64_t>> on_done) = 0;
+
   // Returns 0 or 1 for each neighbor. Each element is linearizable by itself.
   virtual void check_edges(const ListId& list, std::span<const VertexId> neighbors,
                            MonotonicTime deadline,

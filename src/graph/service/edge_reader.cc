@@ -120,6 +120,17 @@ void read_edge(Fetcher& fetcher, const EdgeId& edge, size_t credit_bytes, Monoto
       });
 }
 
+void read_edge_time(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
+                    ResultCallback<std::optional<uint64_t>> on_done) {
+  fetcher.fetch(
+      ReadRequest::for_edge(ReadKind::CheckEdge, edge), deadline,
+      [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {
+        if (!reply.ok()) return on_done(reply.status());
+        const std::optional<EdgeValue> value = parse_edge_reply(*reply);
+        on_done(value ? std::optional(value->time_ms) : std::nullopt);
+      });
+}
+
 void read_neighbor_edges(Fetcher& fetcher, kv::Router& router, NeighborEdgeRead read) {
   std::make_shared<NeighborEdgeReader>(fetcher, std::move(read))->send_requests(router);
 }

@@ -12,6 +12,10 @@ namespace hivegraph::graph {
 void read_edge(Fetcher& fetcher, const EdgeId& edge, size_t credit_bytes, MonotonicTime deadline,
                ResultCallback<std::optional<EdgeValue>> on_done);
 
+// See GraphService::get_edge_time.
+void read_edge_time(Fetcher& fetcher, const EdgeId& edge, MonotonicTime deadline,
+                    ResultCallback<std::optional<uint64_t>> on_done);
+
 struct NeighborEdgeRead {
   ListId list;
   std::span<const VertexId> neighbors;  // Not empty. Copied.

@@ -123,6 +123,11 @@ class ReactorService final : public GraphService {
     read_edge(fetcher_, edge, credit_bytes, deadline, std::move(on_done));
   }
 
+  void get_edge_time(const EdgeId& edge, MonotonicTime deadline,
+                     ResultCallback<std::optional<uint64_t>> on_done) override {
+    read_edge_time(fetcher_, edge, deadline, std::move(on_done));
+  }
+
   void check_edges(const ListId& list, std::span<const VertexId> neighbors, MonotonicTime deadline,
                    ResultCallback<std::span<const uint8_t>> on_done) override {
     if (!validate_argument("neighbor count", neighbors.size(), 1, max_exists_neighbor_count,

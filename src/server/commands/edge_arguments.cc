@@ -115,11 +115,12 @@ std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentRead
 }
 
 std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
-                                                  const EdgeName& edge) {
-  return claim_edge(request, arguments, edge,
-                    {{hash_edge(edge), ClaimMode::Exclusive},
-                     {hash_list({edge.type, Direction::Out, edge.source}), ClaimMode::Write},
-                     {hash_list({edge.type, Direction::In, edge.target}), ClaimMode::Write}});
+                                                  const EdgeName& edge, bool is_reorderable) {
+  return claim_edge(
+      request, arguments, edge,
+      {{hash_edge(edge), ClaimMode::Exclusive},
+       {hash_list({edge.type, Direction::Out, edge.source}), ClaimMode::Write, is_reorderable},
+       {hash_list({edge.type, Direction::In, edge.target}), ClaimMode::Write, is_reorderable}});
 }
 
 std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
@@ -128,8 +129,9 @@ std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const Argumen
 }
 
 std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,
-                                                 const ListName& list) {
-  if (!arguments.ok() || !request.acquire_claims({{hash_list(list), ClaimMode::Read}})) {
+                                                 const ListName& list, bool is_reorderable) {
+  if (!arguments.ok() ||
+      !request.acquire_claims({{hash_list(list), ClaimMode::Read, is_reorderable}})) {
     return std::nullopt;
   }
   const auto type = resolve_type(request, arguments, list.type);

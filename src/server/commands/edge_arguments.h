@@ -31,15 +31,17 @@ ListName read_list_name(ArgumentReader& arguments);
 void refresh_edge_types(Services& services, MonotonicTime deadline, Callback<absl::Status> on_done);
 
 // Call one of these after reading every argument. On nullopt the handler must return: `arguments`
-// has an error, the request has failed, or the handler will run again.
+// has an error, the request has failed, or the handler will run again. A handler that passes
+// `is_reorderable` must use overtaking_pages.h.
 std::optional<graph::EdgeType> resolve_type(Request& request, const ArgumentReader& arguments,
                                             std::string_view name);
 std::optional<graph::EdgeId> claim_edge_for_write(Request& request, const ArgumentReader& arguments,
-                                                  const EdgeName& edge);
+                                                  const EdgeName& edge,
+                                                  bool is_reorderable = false);
 std::optional<graph::EdgeId> claim_edge_for_read(Request& request, const ArgumentReader& arguments,
                                                  const EdgeName& edge);
 std::optional<graph::ListId> claim_list_for_read(Request& request, const ArgumentReader& arguments,
-                                                 const ListName& list);
+                                                 const ListName& list, bool is_reorderable = false);
 std::optional<std::array<graph::ListId, 2>> claim_lists_for_read(Request& request,
                                                                  const ArgumentReader& arguments,
                                                                  const ListName& first,

@@ -6,6 +6,7 @@
 #include "server/commands/commands.h"
 #include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
+#include "server/commands/overtaking_pages.h"
 #include "server/commands/scan_arguments.h"
 #include "server/monitoring/cluster_json.h"
 #include "server/protocol/page_writer.h"
@@ -202,7 +203,11 @@ void read_page(Request& request, ArgumentReader& arguments) {
       has_credit ? acquire_page_credit(request, options, links_bytes) : kv::unlimited_credit;
   if (has_credit ? credit_bytes == 0 : !request.reserve_memory(links_bytes)) return;
   const uint32_t limit = credit_bytes < links_bytes ? credit_bytes / link_bytes : options.limit;
-  const auto list = claim_list_for_read(request, arguments, name);
+  // An older page can need a sub-partition for which the writes would otherwise not wait.
+  const bool is_reorderable = !has_credit && !options.with_all_links && !options.has_cursor() &&
+                              options.order == graph::ScanOrder::Descending &&
+                              options.range.newest == graph::max_link;
+  const auto list = claim_list_for_read(request, arguments, name, is_reorderable);
   if (!list) return;
   const auto get_scope = [](const auto& lists) { return get_page_scope(lists[0]); };
   if (options.has_cursor() && !options.apply_cursor(request, {*list}, get_scope)) return;
@@ -223,12 +228,16 @@ void read_page(Request& request, ArgumentReader& arguments) {
                                 : graph::CursorKind::Descending,
                             has_credit,
                             limit < options.limit};
-  request.get_services().graph.read_page(
-      {*list, options.range, limit, options.format.with_properties, &request,
-       options.with_all_links, options.order, credit_bytes},
-      request.get_deadline(), [&request, context](const absl::StatusOr<graph::Page>& page) {
-        complete_page(request, context, page);
-      });
+  const graph::PageRequest page_request{
+      *list,    options.range,          limit,         options.format.with_properties,
+      &request, options.with_all_links, options.order, credit_bytes};
+  const auto on_page = [&request, context](const absl::StatusOr<graph::Page>& page) {
+    complete_page(request, context, page);
+  };
+  if (auto position = request.get_overtaken_writes().take_read(request)) [[unlikely]] {
+    return read_overtaking_page(request, *std::move(position), page_request, on_page);
+  }
+  request.get_services().graph.read_page(page_request, request.get_deadline(), on_page);
 }
 
 void get_edge(Request& request, ArgumentReader& arguments) {

@@ -4,6 +4,7 @@
 #include "server/commands/commands.h"
 #include "server/commands/destination_admission.h"
 #include "server/commands/edge_arguments.h"
+#include "server/commands/overtaking_pages.h"
 #include "server/services.h"
 
 namespace hivegraph::server {
@@ -77,11 +78,11 @@ void add_edge(Request& request, ArgumentReader& arguments) {
     arguments.set_error(fmt::format("PROPS must be at most {} bytes, got {}",
                                     graph::max_properties_size_bytes, properties->size()));
   }
-  const auto edge = claim_edge_for_write(request, arguments, name);
+  const auto edge = claim_edge_for_write(request, arguments, name, /*is_reorderable=*/true);
   if (!edge || !admit_edge_write(request, *edge, time_ms)) return;
   if (const auto deadline = client_deadline.limit_request(request)) {
     request.get_services().graph.add_edge(*edge, time_ms, properties, *deadline,
-                                          request.make_integer_completion());
+                                          make_write_completion(request, {*edge, time_ms}));
   }
 }
 
@@ -89,11 +90,12 @@ void remove_edge(Request& request, ArgumentReader& arguments) {
   const EdgeName name = read_edge_name(arguments);
   ClientDeadline client_deadline;
   client_deadline.read_options(arguments);
-  const auto edge = claim_edge_for_write(request, arguments, name);
+  const auto edge = claim_edge_for_write(request, arguments, name, /*is_reorderable=*/true);
   // Only the shard knows the time, which selects the sub-partition of a split list.
   if (!edge || !admit_edge_write(request, *edge, get_wall_time_ms(request))) return;
   if (const auto deadline = client_deadline.limit_request(request)) {
-    request.get_services().graph.remove_edge(*edge, *deadline, request.make_integer_completion());
+    request.get_services().graph.remove_edge(*edge, *deadline,
+                                             make_write_completion(request, {*edge, std::nullopt}));
   }
 }
 

@@ -7,6 +7,8 @@ namespace hivegraph::server {
 namespace {
 
 constexpr uint64_t golden_ratio = 0x9E3779B97F4A7C15;
+// Bounds the work that the writes add to each page.
+constexpr size_t max_overtaken_write_count = 64;
 
 }  // namespace
 
@@ -33,7 +35,7 @@ bool ConflictTable::acquire_claims(ClaimSet& owner, uint64_t scope,
       ++resource_count_;
     } else if (slot.has_waiters || !slot.try_grant(claim.mode)) {
       slot.has_waiters = true;
-      waiters_[resource].push_back({&owner, claim.mode});
+      waiters_[resource].push_back({&owner, claim.mode, claim.is_reorderable});
       ++owner.waiting_count_;
     }
   }
@@ -47,6 +49,7 @@ void ConflictTable::prefetch_claims(const ClaimSet& owner) const {
 }
 
 void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unblocked) {
+  overtaken_writes_.remove_request(owner);
   const size_t count = std::exchange(owner.resource_count_, 0);
   for (const uint64_t resource : std::span(owner.resources_).first(count)) {
     Slot& slot = find_slot(resource);
@@ -59,9 +62,44 @@ void ConflictTable::release_claims(ClaimSet& owner, std::vector<ClaimSet*>& unbl
   }
 }
 
+// Reordering gains nothing unless a read is between two writes. An overtaken write stops being
+// reorderable, so it waits for only one group of later reads.
+void ConflictTable::move_reads_to_front(std::list<Waiter>& queue) {
+  auto end = queue.begin();
+  size_t write_count = 0;
+  bool has_later_read = false;
+  bool has_alternation = false;
+  for (; end != queue.end() && end->is_reorderable; ++end) {
+    if (end->mode == ClaimMode::Read) {
+      has_later_read = write_count != 0;
+    } else if (write_count == max_overtaken_write_count) {
+      break;
+    } else {
+      has_alternation = has_later_read;
+      ++write_count;
+    }
+  }
+  if (!has_alternation) return;
+  OvertakenWrites::Position position{std::make_shared<WriteRound>(write_count)};
+  std::list<Waiter> reads;
+  for (auto next = queue.begin(); next != end;) {
+    const auto waiter = next++;
+    waiter->is_reorderable = false;
+    if (waiter->mode == ClaimMode::Read) {
+      if (position.earlier_write_count != 0) overtaken_writes_.add_read(*waiter->owner, position);
+      reads.splice(reads.end(), queue, waiter);
+    } else {
+      overtaken_writes_.add_write(*waiter->owner, position);
+      ++position.earlier_write_count;
+    }
+  }
+  queue.splice(queue.begin(), reads);
+}
+
 void ConflictTable::grant_waiters(Slot& slot, std::vector<ClaimSet*>& unblocked) {
   const auto entry = waiters_.find(uint64_t{slot.resource});
   std::list<Waiter>& queue = entry->second;
+  if (slot.holder_count == 0) move_reads_to_front(queue);
   for (; !queue.empty() && slot.try_grant(queue.front().mode); queue.pop_front()) {
     if (--queue.front().owner->waiting_count_ == 0) unblocked.push_back(queue.front().owner);
   }

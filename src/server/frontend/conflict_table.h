@@ -9,6 +9,8 @@
 #include <list>
 #include <vector>
 
+#include "server/frontend/overtaken_writes.h"
+
 namespace hivegraph::server {
 
 // Claims of one resource are compatible if their modes are equal and not Exclusive.
@@ -18,6 +20,9 @@ struct Claim {
   // A hash, of which the low 44 bits are used. A collision only adds an unnecessary wait.
   uint64_t resource = 0;
   ClaimMode mode = ClaimMode::Read;
+  // Such a Read can be granted before such a Write that arrived earlier; see OvertakenWrites. The
+  // Read must be its owner's only claim, and must be released without waiting for the Write.
+  bool is_reorderable = false;
 };
 
 // The claims of one request. It must not move while it awaits them.
@@ -33,8 +38,10 @@ class ClaimSet {
   uint8_t waiting_count_ = 0;
 };
 
-// Grants the claims of each resource in the order of their arrival, which precludes deadlock. Each
-// operation takes constant time for each claim that it grants or releases. Not thread-safe.
+// Grants the claims of each resource in the order of their arrival, which precludes deadlock.
+// Reorderable reads and writes that would take turns are instead granted as all reads and then all
+// writes. Each operation takes constant time for each claim that it grants or releases. Not
+// thread-safe.
 //
 // Every request passes through this table twice, so it is kept small enough to stay in the
 // processor's cache: eight bytes for each claimed resource, with linear probing.
@@ -49,6 +56,7 @@ class ConflictTable {
   // Loads what release_claims() will need into the processor's cache.
   void prefetch_claims(const ClaimSet& owner) const;
 
+  OvertakenWrites& get_overtaken_writes() { return overtaken_writes_; }
   size_t get_resource_count() const { return resource_count_; }
 
  private:
@@ -68,6 +76,7 @@ class ConflictTable {
   struct Waiter {
     ClaimSet* owner;
     ClaimMode mode;
+    bool is_reorderable;
   };
 
   size_t get_home_index(uint64_t resource) const;
@@ -75,11 +84,13 @@ class ConflictTable {
   Slot& find_slot(uint64_t resource);
   void erase_slot(size_t index);
   void resize_slots(size_t slot_count);
+  void move_reads_to_front(std::list<Waiter>& queue);
   void grant_waiters(Slot& slot, std::vector<ClaimSet*>& unblocked);
 
   std::vector<Slot> slots_ = std::vector<Slot>(min_slot_count);  // Its size is a power of two.
   size_t resource_count_ = 0;
   absl::flat_hash_map<uint64_t, std::list<Waiter>> waiters_;  // By resource.
+  OvertakenWrites overtaken_writes_;
 };
 
 }  // namespace hivegraph::server

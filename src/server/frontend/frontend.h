@@ -86,6 +86,8 @@ class Frontend {
   // Holds the command that is being dispatched.
   ParsedCommand& get_parsed_command() { return parsed_command_; }
 
+  // The requests that waited for them run later.
+  void release_claims(Request& request);
   // Releases the claims of `request`, and records its latency.
   void finish_request(Request& request);
   void record_reply(Request& request, trace::ReplyBatch& batch, MonotonicTime now) {

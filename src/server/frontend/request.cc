@@ -136,6 +136,12 @@ bool Request::acquire_claims(std::initializer_list<Claim> claims) {
   return false;
 }
 
+void Request::release_claims() { connection_->get_frontend().release_claims(*this); }
+
+OvertakenWrites& Request::get_overtaken_writes() const {
+  return connection_->get_frontend().get_conflicts().get_overtaken_writes();
+}
+
 bool Request::sheds_by_destination() const {
   return connection_->get_admission().get_shedder().sheds_by_destination();
 }

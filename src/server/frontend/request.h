@@ -107,6 +107,9 @@ class alignas(cache_line_size_bytes) Request : public ClaimSet {
 
   // Returns false if it has to wait for an earlier request of the connection.
   bool acquire_claims(std::initializer_list<Claim> claims);
+  // Before the request ends, which would release them too.
+  void release_claims();
+  OvertakenWrites& get_overtaken_writes() const;
 
   // See LoadShedder::sheds_by_destination(). The second call ends the request.
   bool sheds_by_destination() const;

@@ -22,10 +22,13 @@ RespPipeline::RespPipeline(Scheduler& scheduler, uint64_t id, size_t command_cou
     const graph::EdgeId edge{like_type, graph::VertexId{id}, graph::VertexId{index}};
     edges_[index].storage_key = graph::get_properties_key(edge).view();
   }
+  // Only such pages overtake writes.
+  const bool reads_only_links = scheduler.draw_boolean(0.3);
   for (size_t index = 0; index < command_count; ++index) {
-    const Action action = scheduler.draw_boolean(echo_probability)
-                              ? Echo
-                              : draw_choice(scheduler, {Write, Write, Delete, Get, Get, List});
+    Action action = scheduler.draw_boolean(echo_probability)
+                        ? Echo
+                        : draw_choice(scheduler, {Write, Write, Delete, Get, Get, List});
+    if (reads_only_links && (action == Get || action == List)) action = Links;
     // The largest stored value exceeds the initial credit of a read.
     const size_t size_bytes = action == Echo ? scheduler.draw_below(60'000)
                                              : draw_choice<size_t>(scheduler, {1, 1, 100, 2100});
@@ -54,6 +57,8 @@ std::vector<std::string> RespPipeline::format_arguments(const Command& command) 
       return command.is_edge
                  ? Arguments{"EDGE.PAGE", "like", "OUT", source, "LIMIT", "10", "WITHPROPS"}
                  : Arguments{"KV.SCAN", prefix, prefix + "z", "10"};
+    case Action::Links:
+      return {"EDGE.PAGE", "like", "OUT", source};
     case Action::Echo:
       break;
   }
@@ -90,6 +95,8 @@ void RespPipeline::check_reply(const Reply& reply, bool is_repair_due) {
     count_event<"RESP writes">();
   } else if (command.action == Action::List) {
     check_list(command, reply);
+  } else if (command.action == Action::Links) {
+    check_links(reply);
   } else if (command.action == Action::Echo) {
     Register echo{.values = {command.value}};
     check_value(echo, reply.get_string());
@@ -112,6 +119,19 @@ void RespPipeline::check_list(const Command& command, const Reply& reply) {
   for (size_t index = 0; index < register_count; ++index) {
     check_value(get_registers(command)[index], values[index]);
   }
+}
+
+void RespPipeline::check_links(const Reply& reply) {
+  std::array<int, register_count> link_counts{};
+  for (const Reply& link : reply.get_element(1).get_array()) ++link_counts.at(link.get_unsigned());
+  for (size_t index = 0; index < register_count; ++index) {
+    const auto matches = [&](const std::string& value) {
+      return link_counts[index] == (value.empty() ? 0 : 1);
+    };
+    HIVEGRAPH_CHECK(has_matching_value(edges_[index], matches),
+                    "a page of pipeline {} has {} links to {}", id_, link_counts[index], index);
+  }
+  count_event<"RESP pages without properties">();
 }
 
 bool RespPipeline::has_matching_value(Register& state,

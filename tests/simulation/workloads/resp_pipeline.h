@@ -31,7 +31,7 @@ class RespPipeline {
  private:
   static constexpr size_t register_count = 3;
 
-  enum class Action : uint8_t { Write, Delete, Get, List, Echo };
+  enum class Action : uint8_t { Write, Delete, Get, List, Links, Echo };
 
   struct Command {
     Action action;
@@ -51,6 +51,7 @@ class RespPipeline {
 
   std::vector<std::string> format_arguments(const Command& command) const;
   void check_list(const Command& command, const client::Reply& reply);
+  void check_links(const client::Reply& reply);
   void check_value(Register& state, const std::string& value);
   // Returns whether `matches` accepts a possible value, if necessary after an allowed reversion.
   bool has_matching_value(Register& state, absl::FunctionRef<bool(const std::string&)> matches);
