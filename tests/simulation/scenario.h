@@ -24,6 +24,7 @@ struct Scenario {
   uint32_t replication_factor = 0;
   size_t node_count = 0;
   size_t max_reactor_count = 0;
+  size_t frontend_memory_bytes = 0;   // Zero draws a size for each process.
   cluster::NodeOptions node_options;  // Only the settings that all nodes share.
   graph::GraphOptions graph_options;
 };

@@ -99,7 +99,10 @@ void SimulatedNode::start_process() {
 void SimulatedNode::start_frontends() {
   server::Authenticator& authenticator = authenticator_.emplace(*runtime_, server::UserMap());
   server::NodeClientState& client_state = client_state_.emplace();
-  const size_t memory_bytes = draw_choice<size_t>(machine_.scheduler, {32, 256, 4096}) * kibibyte;
+  const size_t memory_bytes =
+      scenario_.frontend_memory_bytes != 0
+          ? scenario_.frontend_memory_bytes
+          : draw_choice<size_t>(machine_.scheduler, {32, 256, 4096}) * kibibyte;
   for (Services& services : services_) {
     server_services_.push_back(
         {services.reactor, *node_, services.graph, services.key_value, authenticator, nullptr});
