@@ -1,5 +1,7 @@
 # Admission control
 
+[admission-by-destination.md](admission-by-destination.md) and [admission-by-cost.md](admission-by-cost.md) build on this.
+
 ## Problem
 
 At three times capacity, 80% of capacity must succeed, and latency must recover within 3 s of the

@@ -1,0 +1,30 @@
+# Admission by cost
+
+## Problem
+
+A connection's window counted only the bytes of commands and replies, and was the same whatever others suffered. So one
+connection with 1,000 pipelined adds, or one page with 10,000 property lookups, put tens of milliseconds of work in front of everyone.
+
+## Design
+
+The queues that matter are in other nodes' sockets, logs and disks, where nothing can be reordered. So the heavy client has to wait at
+its entry node, and the signal is the latency of the light clients there (`FairShare`). It is delay-based congestion control for
+background traffic, with the classification made by the node.
+
+| Option | Outcome |
+|---|---|
+| A fixed smaller window | It slows a lone bulk client, and every client on a long link. |
+| One adaptive limit for all connections, as in max-min fairness | One monitoring connection would throttle 64 equal pipelines to protect itself. Heavy now means eight times the lower quartile of the connections of the lightest active user. |
+| Heavy as soon as the cost in progress is high | A stall of 50 ms makes every open-loop connection heavy at once, and the limit then keeps them behind. It takes three periods in a row, and a connection whose input grows is exempt. |
+| No limit after a wait of a second | A long pipeline would be throttled and then flood. The limit doubles with each 250 ms instead. |
+| Light traffic counts from 100 commands/s | Failed a unit test: two unpipelined clients that wait 50 ms each send only 40/s, so they were never protected. Their concurrency counts too. |
+| Priorities at the leaders | Not built. It would also protect clients of other entry nodes, but not at the disk or in the log. |
+
+One expensive command is not helped by a window. `EDGE.ADDMANY` already ran in slices that follow its own latency, and property lookups
+now use the same pacer, with a target of 1 ms of queueing.
+
+## Limits
+
+- A heavy client on a reactor without light clients is not slowed, although it delays those of other reactors.
+- A user whose load is spread over thousands of light connections is not heavy.
+- The cost does not know whether a list is cached. The window follows the resulting latency, but 100 pipelined cold pages are not heavy.
