@@ -30,15 +30,26 @@ were counted in the logs until 20 to 30 s after the load. Each row is one run, a
 
 After the second run the nodes held 7.7 to 8.2 MB each. In the policy's model, 240 hubs of two sub-partitions take 346 moves.
 
-## Open bug: hashed shards that keep moving
+## Hashed shards that kept moving
 
-In three of the five runs, hashed shards went from node to node, and in the one whose log was read, at 250 moves a second
-until the end. The change above does not affect them. The cause was not found. The tolerance was about two of these small shards, and each node had dozens of
-moves in progress. So the guess is that a starved node reports a replica wrongly once its reservation has expired, 1 s
-after the move, and that each such error starts another move. The next step is to keep a reservation until the local replica
-shows its outcome.
+In three of those five runs, hashed shards went from node to node, and in the one whose log was read, at 250 moves a second
+until the end. The tolerance was about two of these small shards, and each node had dozens of moves reserved.
 
-Also open, from reading the policy: a hub with at most one sub-partition on each node gives none to a new node.
+A reservation counted as a completed move, although the check of the gain refuses many. So its target looked like a source to
+other leaders, whose reservations caused further errors. That check now assumes that every unfinished move in the
+opposite direction fails.
+
+These runs also had the change above and later commits of the graph layer, and were counted until 15 s after the load.
+
+| Program | Seeds | Shards | Moves | Of replicas that had already moved |
+|---|---|---|---|---|
+| Without this change | 2 | 927 | 5,773 | 3,467 |
+| A wrong guess: keep a reservation until the local replica shows its outcome. That case never occurred. | 2 | 913 | 5,639 | 3,385 |
+| With this change | 2, 2, 1 | 941, 915, 931 | 707, 851, 719 | 14, 40, 24 |
+
+In those three runs the moves ended with the load. No deterministic test reproduces the cycle yet.
+
+Still open, from reading the policy: a hub with at most one sub-partition on each node gives none to a new node.
 
 ## Moves that yield to requests
 

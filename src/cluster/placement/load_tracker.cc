@@ -189,13 +189,31 @@ ResultTask<GroupLoad> LoadTracker::reserve_capacity(NodeId owner, Reservation re
   }
   if (context_.reactor.get_time() >= measurement_expiry_) co_await measure_load();
   CO_RETURN_IF_ERROR(check_capacity(reservation));
-  const GroupLoad load = load_.get_group(reservation.weight);
+  const GroupLoad load = compute_certain_load(reservation);
   const MonotonicTime expiry_time =
       context_.reactor.get_time() + get_replica_change_timeout(reservation.size_bytes);
   Grant& grant = grants_[reservation.shard];
   grant = {std::move(reservation), owner, expiry_time};
   apply_grant(grant, 1);
   co_return load;
+}
+
+// A reserved move can still be refused. If it counted as done, its target would look like a source,
+// and the moves that corrected this error would cause further ones without end.
+GroupLoad LoadTracker::compute_certain_load(const Reservation& reservation) {
+  GroupLoad load = load_.get_group(reservation.weight);
+  const bool is_addition = reservation.needs_snapshot;
+  if (!is_addition && reservation.role.is_voter) return load;  // A leader transfer.
+  for (const auto& [shard, grant] : grants_) {
+    const Reservation& other = grant.reservation;
+    const bool is_opposite = is_addition ? !other.role.is_voter : other.needs_snapshot;
+    if (!is_opposite || grant.has_succeeded || other.is_space_only ||
+        other.weight.group != reservation.weight.group)
+      continue;
+    load.replicas[get_reactor_index(other.weight.lane, load.replicas.size())] +=
+        (is_addition ? 1 : -1) * other.weight.replica_weight;
+  }
+  return load;
 }
 
 void LoadTracker::apply_grant(const Grant& grant, int sign) {

@@ -78,6 +78,8 @@ class LoadTracker {
   absl::Status check_capacity(const Reservation& reservation) const;
   absl::Status check_disk_space(const Reservation& reservation) const;
   StatusTask pace_leader_transfer(LeaderOffer offer);
+  // The load of the group if every unfinished move in the opposite direction fails.
+  GroupLoad compute_certain_load(const Reservation& reservation);
   // Changes the load by the effect of `grant`, or reverts that if `sign` is -1.
   void apply_grant(const Grant& grant, int sign);
   void cancel_grant(ShardId shard);
