@@ -50,14 +50,17 @@ inline Delta read_delta(const char*& position) {
   return {key, {key.data() + key.size(), value_size_bytes}, (header & Delta::deletion_flag) != 0};
 }
 
-// Like std::string_view's operator<, but inlined for keys that differ within their first 8 bytes.
+// Like std::string_view's operator<, but without a call of memcmp() for keys of 8 to 32 bytes.
 inline bool is_key_less(std::string_view left, std::string_view right) {
-  if (std::min(left.size(), right.size()) >= sizeof(uint64_t)) {
-    const uint64_t left_word = load_big_endian(left.data());
-    const uint64_t right_word = load_big_endian(right.data());
+  const size_t size_bytes = std::min(left.size(), right.size());
+  if (size_bytes < sizeof(uint64_t) || size_bytes > 4 * sizeof(uint64_t)) return left < right;
+  const size_t last_offset = size_bytes - sizeof(uint64_t);
+  for (size_t offset = 0;; offset = std::min(offset + sizeof(uint64_t), last_offset)) {
+    const uint64_t left_word = load_big_endian(left.data() + offset);
+    const uint64_t right_word = load_big_endian(right.data() + offset);
     if (left_word != right_word) return left_word < right_word;
+    if (offset == last_offset) return left.size() < right.size();
   }
-  return left < right;
 }
 
 // The keys in [start, end). It owns nothing.

@@ -38,35 +38,36 @@ DeltaIndex::ScanResult merge_rows(const PageView& page, const DeltaList& list,
     Storage() {}  // NOLINT(modernize-use-equals-default)
     DeltaArray deltas;
   } storage;
-  uint32_t first_index = page.find_row(bounds.start).index;
-  uint32_t end_index = page.find_row(bounds.end).index;
-  page.prefetch_rows(first_index, end_index, order);
+  RowPosition first = page.find_row(bounds.start);
+  RowPosition end = page.find_row(bounds.end, first);
+  page.prefetch_rows(first.index, end.index, order);
   const std::span<const Delta> deltas = select_deltas(list, bounds, storage.deltas);
   const bool is_ascending = order == KeyOrder::Ascending;
   for (size_t step = 0; step < deltas.size(); ++step) {
     const Delta& delta = deltas[is_ascending ? step : deltas.size() - 1 - step];
     bool should_continue = true;
-    if (first_index < end_index) {
-      const RowPosition position = page.find_row(delta.key);
-      const uint32_t next_index = position.index + (position.is_equal ? 1 : 0);
-      should_continue =
-          is_ascending
-              ? page.emit_rows(std::exchange(first_index, next_index), position.index, order, sink)
-              : page.emit_rows(next_index, std::exchange(end_index, position.index), order, sink);
+    if (first.index < end.index) {
+      const RowPosition position = page.find_row(delta.key, first);
+      const RowPosition next = position.skip_equal_row();
+      should_continue = is_ascending
+                            ? page.emit_rows(std::exchange(first, next), position, order, sink)
+                            : page.emit_rows(next, std::exchange(end, position), order, sink);
     }
     if (!should_continue || !emit_delta(delta, sink)) return {false, step + 1};
   }
-  return {page.emit_rows(first_index, end_index, order, sink), deltas.size()};
+  return {page.emit_rows(first, end, order, sink), deltas.size()};
 }
 
 uint32_t count_merged_rows(const PageView& page, const DeltaList& list, const KeyBounds& bounds) {
-  uint32_t count = page.find_row(bounds.end).index - page.find_row(bounds.start).index;
+  RowPosition row = page.find_row(bounds.start);
+  uint32_t count = page.find_row(bounds.end, row).index - row.index;
   const std::string_view bytes = list.get_bytes();
   for (const char* position = bytes.data(); position != bytes.data() + bytes.size();) {
     const Delta delta = read_delta(position);
     if (!bounds.contains(delta.key)) continue;
     count += delta.is_deletion ? 0 : 1;
-    count -= page.find_row(delta.key).is_equal ? 1 : 0;
+    row = page.find_row(delta.key, row);
+    count -= row.is_equal ? 1 : 0;
   }
   return count;
 }
@@ -79,10 +80,10 @@ size_t DeltaIndex::Leaf::get_memory_bytes() const {
 }
 
 size_t DeltaIndex::Division::find_leaf(std::string_view key) const {
-  return find_partition_index(
-             1, leaves.size(),
-             [&](uint32_t leaf) { return !is_key_less(key, leaves[leaf]->start_key); }) -
-         1;
+  const auto starts_before = [&](uint32_t leaf) { return !is_key_less(key, leaves[leaf]->start_key); };
+  // The start of a list takes most insertions and reads.
+  if (leaves.size() == 1 || !starts_before(1)) return 0;
+  return find_partition_index(2, leaves.size(), starts_before) - 1;
 }
 
 KeyBounds DeltaIndex::Division::get_leaf_bounds(size_t leaf) const {
@@ -188,11 +189,16 @@ DeltaIndex::ScanResult DeltaIndex::scan_page(uint32_t page, const char* base_pag
                                              RowSink& sink) const {
   const Division* division = pages_[page].division.get();
   if (!division) return merge_rows(PageView(base_page), pages_[page].deltas, bounds, order, sink);
-  const size_t first_leaf = division->find_leaf(bounds.start);
-  const size_t last_leaf = division->find_leaf(bounds.end);
+  const bool is_ascending = order == KeyOrder::Ascending;
   ScanResult result;
-  for (size_t step = 0; step <= last_leaf - first_leaf && result.is_complete; ++step) {
-    const size_t leaf = order == KeyOrder::Ascending ? first_leaf + step : last_leaf - step;
+  // A descending index wraps around after the first leaf.
+  for (size_t leaf = division->find_leaf(is_ascending ? bounds.start : bounds.end);
+       leaf < division->leaves.size() && result.is_complete; leaf += is_ascending ? 1 : -1) {
+    const KeyBounds leaf_bounds = division->get_leaf_bounds(leaf);
+    if (is_ascending ? !is_key_less(leaf_bounds.start, bounds.end)
+                     : !is_key_less(bounds.start, leaf_bounds.end)) {
+      break;
+    }
     const ScanResult leaf_result = scan_leaf(page, leaf, base_page, bounds, order, sink);
     result = {leaf_result.is_complete, result.merged_delta_count + leaf_result.merged_delta_count};
   }
@@ -208,8 +214,10 @@ DeltaIndex::ScanResult DeltaIndex::scan_leaf(uint32_t page, size_t leaf, const c
                                              RowSink& sink) const {
   const Division* division = pages_[page].division.get();
   if (!division) return merge_rows(PageView(base_page), pages_[page].deltas, bounds, order, sink);
+  const KeyBounds leaf_bounds = bounds.intersect_with(division->get_leaf_bounds(leaf));
+  if (leaf_bounds.is_empty()) return {};
   return merge_rows(division->get_source_page(leaf, base_page), division->leaves[leaf]->deltas,
-                    bounds.intersect_with(division->get_leaf_bounds(leaf)), order, sink);
+                    leaf_bounds, order, sink);
 }
 
 uint32_t DeltaIndex::count_rows(uint32_t page, const char* base_page,

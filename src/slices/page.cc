@@ -45,9 +45,9 @@ PageView::PageView(const char* data) : data_(data) {
                   static_cast<uint64_t>(masks_by_width[header.low_width_bytes])};
 }
 
-RowPosition PageView::find_row(std::string_view key) const {
-  if (row_count_ == 0) return {0, false};
-  return is_packed_ ? find_packed_row(key) : find_general_row(key);
+RowPosition PageView::find_row(std::string_view key, RowPosition start) const {
+  if (start.index == row_count_) return get_end();
+  return is_packed_ ? find_packed_row(key, start) : find_general_row(key);
 }
 
 std::string_view PageView::get_value(uint32_t index) const {
@@ -58,25 +58,12 @@ std::string_view PageView::get_value(uint32_t index) const {
   return {data_ + load_offsets(index).value_offset, data_ + end_offset};
 }
 
-std::string PageView::get_key(uint32_t index) const {
-  if (!is_packed_) return std::string(get_shared_prefix()).append(get_key_suffix(index));
-  const PackedPrefix prefix = prefix_base_ + load_prefix_difference(find_group_of_row(index));
-  return std::string(PackedKeyBytes(prefix, load_suffix(index)).view());
-}
-
 void PageView::prefetch_rows(uint32_t first_index, uint32_t end_index, KeyOrder order) const {
   if (!is_packed_ || first_index >= end_index) return;
   const uint32_t count = std::min(end_index - first_index, max_prefetched_row_count);
   const uint32_t start_index = order == KeyOrder::Ascending ? first_index : end_index - count;
   const char* const start = rows_ + size_t{start_index} * row_size_bytes_;
   prefetch_range(start, start + size_t{count} * row_size_bytes_);
-}
-
-bool PageView::emit_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
-                         RowSink& sink) const {
-  if (first_index >= end_index) return true;
-  return is_packed_ ? emit_packed_rows(first_index, end_index, order, sink)
-                    : emit_general_rows(first_index, end_index, order, sink);
 }
 
 inline PackedPrefix PageView::load_prefix_difference(uint32_t group) const {
@@ -90,23 +77,22 @@ inline uint32_t PageView::get_group_start(uint32_t group) const {
   return group == 0 ? 0 : load_value<uint16_t>(entry - sizeof(uint16_t));
 }
 
-inline uint32_t PageView::find_group(PackedPrefix prefix_difference) const {
-  return find_partition_index(0, group_count_, [&](uint32_t group) {
+inline uint32_t PageView::find_group(PackedPrefix prefix_difference, uint32_t first_group) const {
+  const auto is_before = [&](uint32_t group) {
     return load_prefix_difference(group) < prefix_difference;
-  });
+  };
+  // A key in a range of one prefix is in the range's first group, and its end in the next one.
+  if (!is_before(first_group)) return first_group;
+  if (first_group + 1 == group_count_ || !is_before(first_group + 1)) return first_group + 1;
+  return find_partition_index(first_group + 2, group_count_, is_before);
 }
 
 void PageView::prefetch_group(std::string_view key) const {
   if (!is_packed_ || key.size() < packed_prefix_size_bytes) return;
   const PackedPrefix difference = load_packed_prefix(key.data()) - prefix_base_;
-  const uint32_t group = find_group(difference);
+  const uint32_t group = find_group(difference, 0);
   if (group == group_count_ || load_prefix_difference(group) != difference) return;
   prefetch_rows(get_group_start(group), get_group_start(group + 1), KeyOrder::Ascending);
-}
-
-inline uint32_t PageView::find_group_of_row(uint32_t index) const {
-  return find_partition_index(0, group_count_,
-                              [&](uint32_t group) { return get_group_start(group + 1) <= index; });
 }
 
 inline PackedSuffix PageView::load_suffix(uint32_t index) const {
@@ -115,50 +101,52 @@ inline PackedSuffix PageView::load_suffix(uint32_t index) const {
           suffix_base_.low + (load_value<uint64_t>(row) & suffix_mask_.low)};
 }
 
-RowPosition PageView::find_packed_row(std::string_view key) const {
+RowPosition PageView::find_packed_row(std::string_view key, RowPosition start) const {
   const PackedKey target = round_up_to_packed_key(key);
-  if (target.prefix < prefix_base_) return {0, false};
+  if (target.prefix < prefix_base_) return {};
   const PackedPrefix difference = target.prefix - prefix_base_;
-  const uint32_t group = find_group(difference);
-  const uint32_t start_index = get_group_start(group);
+  const auto group = static_cast<uint16_t>(find_group(difference, start.group));
+  uint32_t row = get_group_start(group);
   // The start of a group is found without touching its rows, which would be another cache miss.
   if (key.size() <= packed_prefix_size_bytes || group == group_count_ ||
       load_prefix_difference(group) != difference) {
-    return {start_index, false};
+    return {row, group};
   }
   const uint32_t end_index = get_group_start(group + 1);
-  const uint32_t row = find_partition_index(start_index, end_index, [&](uint32_t index) {
+  const auto is_before = [&](uint32_t index) {
     return to_integer(load_suffix(index)) < to_integer(target.suffix);
-  });
-  return {row, key.size() == packed_key_size_bytes && row < end_index &&
-                   load_suffix(row) == target.suffix};
+  };
+  // New rows often precede all stored rows of their group.
+  row = std::max(row, start.index);
+  if (row < end_index && is_before(row)) row = find_partition_index(row + 1, end_index, is_before);
+  return {row, group,
+          key.size() == packed_key_size_bytes && row < end_index && load_suffix(row) == target.suffix};
 }
 
-bool PageView::emit_packed_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
+bool PageView::emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order,
                                 RowSink& sink) const {
   std::array<PackedSuffix, max_emitted_batch_count> batch;
   const PageView page = *this;  // A local copy stays in registers across the stores to `batch`.
   const bool is_ascending = order == KeyOrder::Ascending;
-  uint32_t group = find_group_of_row(is_ascending ? first_index : end_index - 1);
-  while (first_index < end_index) {
-    const PackedPrefix prefix = prefix_base_ + load_prefix_difference(group);
+  uint32_t group = is_ascending ? first.group : end.group;
+  while (first.index < end.index) {
     auto count = static_cast<uint32_t>(
-        std::min<size_t>(std::min(end_index - first_index, max_emitted_batch_count),
+        std::min<size_t>(std::min(end.index - first.index, max_emitted_batch_count),
                          sink.get_remaining_row_count()));
     if (is_ascending) {
-      const uint32_t group_end = get_group_start(group + 1);
-      count = std::min(count, group_end - first_index);
-      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(first_index + row);
-      first_index += count;
-      group += static_cast<uint32_t>(first_index == group_end);
+      if (first.index == get_group_start(group + 1)) ++group;
+      count = std::min(count, get_group_start(group + 1) - first.index);
+      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(first.index + row);
+      first.index += count;
     } else {
-      const uint32_t group_start = get_group_start(group);
-      count = std::min(count, end_index - group_start);
-      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(end_index - 1 - row);
-      end_index -= count;
-      group -= static_cast<uint32_t>(end_index == group_start);
+      if (end.index == get_group_start(group)) --group;
+      count = std::min(count, end.index - get_group_start(group));
+      for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(end.index - 1 - row);
+      end.index -= count;
     }
-    if (!sink.add_packed_rows(prefix, {batch.data(), count})) return false;
+    if (!sink.add_packed_rows(prefix_base_ + load_prefix_difference(group), {batch.data(), count})) {
+      return false;
+    }
   }
   return true;
 }
@@ -181,12 +169,12 @@ inline std::string_view PageView::get_key_suffix(uint32_t index) const {
 RowPosition PageView::find_general_row(std::string_view key) const {
   const std::string_view prefix = get_shared_prefix();
   if (const int order = key.substr(0, prefix.size()).compare(prefix); order != 0) {
-    return {order < 0 ? 0 : row_count_, false};
+    return {order < 0 ? 0 : row_count_};
   }
   key.remove_prefix(prefix.size());
   const uint32_t row = find_partition_index(
       0, row_count_, [&](uint32_t index) { return get_key_suffix(index) < key; });
-  return {row, row < row_count_ && get_key_suffix(row) == key};
+  return {row, 0, row < row_count_ && get_key_suffix(row) == key};
 }
 
 bool PageView::emit_general_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,

@@ -58,8 +58,12 @@ struct GeneralRowOffsets {
 };
 
 struct RowPosition {
-  uint32_t index;  // Of the first row whose key is not less than the searched key.
-  bool is_equal;
+  // The position after the searched key.
+  RowPosition skip_equal_row() const { return {index + (is_equal ? 1 : 0), group}; }
+
+  uint32_t index = 0;  // Of the first row whose key is not less than the searched key.
+  uint16_t group = 0;  // In a packed page, a group that includes `index` or ends at it.
+  bool is_equal = false;
 };
 
 // Reads a page whose checksum has been verified. It owns nothing.
@@ -77,25 +81,29 @@ class PageView {
   // The number of distinct prefixes in a packed page, and otherwise of rows.
   uint32_t get_group_count() const { return group_count_; }
 
-  RowPosition find_row(std::string_view key) const;
+  // `start` is the position of a key that is not greater. A nearby key is then found at once.
+  RowPosition find_row(std::string_view key, RowPosition start = {}) const;
+  RowPosition get_end() const { return {row_count_, static_cast<uint16_t>(group_count_)}; }
   std::string_view get_value(uint32_t index) const;
-  std::string get_key(uint32_t index) const;
 
   // Starts to load the first rows that emit_rows() would read into the processor's cache.
   void prefetch_rows(uint32_t first_index, uint32_t end_index, KeyOrder order) const;
   // Likewise for the first rows with the packed prefix of `key`.
   void prefetch_group(std::string_view key) const;
-  // Passes the rows in [first_index, end_index) to `sink`. Returns false if that ended the scan.
-  bool emit_rows(uint32_t first_index, uint32_t end_index, KeyOrder order, RowSink& sink) const;
+  // Passes the rows in [first, end) to `sink`. Returns false if that ended the scan.
+  bool emit_rows(RowPosition first, RowPosition end, KeyOrder order, RowSink& sink) const {
+    if (first.index >= end.index) return true;
+    return is_packed_ ? emit_packed_rows(first, end, order, sink)
+                      : emit_general_rows(first.index, end.index, order, sink);
+  }
 
  private:
   PackedPrefix load_prefix_difference(uint32_t group) const;
   uint32_t get_group_start(uint32_t group) const;
-  uint32_t find_group(PackedPrefix prefix_difference) const;
-  uint32_t find_group_of_row(uint32_t index) const;
+  uint32_t find_group(PackedPrefix prefix_difference, uint32_t first_group) const;
   PackedSuffix load_suffix(uint32_t index) const;
-  RowPosition find_packed_row(std::string_view key) const;
-  bool emit_packed_rows(uint32_t first_index, uint32_t end_index, KeyOrder order,
+  RowPosition find_packed_row(std::string_view key, RowPosition start) const;
+  bool emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order,
                         RowSink& sink) const;
 
   GeneralRowOffsets load_offsets(uint32_t index) const;

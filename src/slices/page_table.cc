@@ -5,6 +5,7 @@
 #include "base/status.h"
 #include "base/varint.h"
 #include "slices/binary_search.h"
+#include "slices/delta.h"
 #include "slices/page_builder.h"
 
 namespace hivegraph::slices {
@@ -114,7 +115,7 @@ uint32_t PageTable::find_page(std::string_view key, Candidates candidates) const
   const uint64_t word = load_word(key);
   const auto is_fence_before = [&](uint32_t page) {
     if (fence_words_[page] == word) [[unlikely]]
-      return get_fence(page) <= key;
+      return !is_key_less(key, get_fence(page));
     return fence_words_[page] < word;
   };
   uint32_t page = candidates.first_page + 1;
@@ -136,7 +137,7 @@ uint32_t PageTable::find_last_page(uint32_t first_page, std::string_view end_key
   // The end of a long list is among the last candidates.
   uint32_t page = candidates.last_page;
   if (page - candidates.first_page > max_linear_page_count &&
-      get_fence(page - max_linear_page_count) <= end_key) {
+      !is_key_less(end_key, get_fence(page - max_linear_page_count))) {
     page = find_page(end_key, {page - max_linear_page_count, page});
   } else {
     page = find_page(end_key, candidates);

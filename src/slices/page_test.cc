@@ -120,7 +120,7 @@ TEST(PageTest, FindsAndEmitsEveryRowOfMixedShapes) {
       ASSERT_EQ(page.find_row(key + '\0').index, index + 1);
     }
     RowCollector collector;
-    page.emit_rows(0, page.get_row_count(), KeyOrder::Descending, collector);
+    page.emit_rows({}, page.get_end(), KeyOrder::Descending, collector);
     std::ranges::reverse(collector.rows);
     ASSERT_EQ(collector.rows, expected_rows);
   }

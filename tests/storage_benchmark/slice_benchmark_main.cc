@@ -19,6 +19,7 @@ using storage::get_cpu_us;
 
 constexpr size_t page_limit = 101;
 constexpr size_t steps_per_iteration = 200;
+constexpr size_t hinted_step_count = 50;  // About 32 of them reach a leader.
 constexpr size_t max_waiting_read_count = 64;
 constexpr uint64_t operations_per_round = 100'000;
 const std::string min_suffix(packed_suffix_size_bytes, '\0');
@@ -173,7 +174,8 @@ void Benchmark::run_read(const Step& step) {
 }
 
 void Benchmark::prefetch_steps(std::span<const Step> steps) {
-  absl::InlinedVector<ShardRows::KeyHint, steps_per_iteration> hints;
+  if (options_.omits_hints) return;
+  absl::InlinedVector<ShardRows::KeyHint, hinted_step_count> hints;
   for (const Step& step : steps) {
     if (step.shard_index >= shards_per_reactor) continue;
     const bool is_read = step.kind != Step::Kind::Put && step.kind != Step::Kind::Deletion;
@@ -186,8 +188,10 @@ void Benchmark::prefetch_steps(std::span<const Step> steps) {
 // Leaders apply once in each iteration, and followers once in about 50 ms of the real benchmark.
 void Benchmark::run_steps(std::span<const Step> steps, Totals& totals) {
   absl::InlinedVector<uint8_t, steps_per_iteration> changed_shards;
-  if (!options_.omits_hints) prefetch_steps(steps);
   for (const Step& step : steps) {
+    if (const size_t index = &step - steps.data(); index % hinted_step_count == 0) {
+      prefetch_steps(steps.subspan(index, std::min(hinted_step_count, steps.size() - index)));
+    }
     if (step.kind == Step::Kind::Put || step.kind == Step::Kind::Deletion) {
       storage::MutationBatch& batch = batches_[step.shard_index];
       const bool is_due = step.shard_index < shards_per_reactor
