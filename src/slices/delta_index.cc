@@ -80,7 +80,9 @@ size_t DeltaIndex::Leaf::get_memory_bytes() const {
 }
 
 size_t DeltaIndex::Division::find_leaf(std::string_view key) const {
-  const auto starts_before = [&](uint32_t leaf) { return !is_key_less(key, leaves[leaf]->start_key); };
+  const auto starts_before = [&](uint32_t leaf) {
+    return !is_key_less(key, leaves[leaf]->start_key);
+  };
   // The start of a list takes most insertions and reads.
   if (leaves.size() == 1 || !starts_before(1)) return 0;
   return find_partition_index(2, leaves.size(), starts_before) - 1;

@@ -21,10 +21,6 @@ constexpr uint64_t min_skipped_work = 64 * max_skipped_work_per_block;
 // Adjacent slices are combined while they fill less than this part of one.
 constexpr double max_combined_fill_ratio = 0.5;
 
-double divide(uint64_t numerator, uint64_t denominator) {
-  return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
-}
-
 // Returns what a rewrite gains for each byte that it copies.
 double get_gain_ratio(const Slice& slice, uint64_t gained_bytes) {
   return static_cast<double>(gained_bytes) /
@@ -39,15 +35,6 @@ Maintenance::Maintenance(StoreCore& core)
       sweep_timer_(core.reactor.create_timer([this] { sweep_slices(); })) {
   sweep_timer_->schedule_after(sweep_interval);
   core_.reactor.post([this] { spawn_task(run_worker()); });
-}
-
-double Maintenance::get_backlog() const {
-  const StoreUsage& usage = core_.usage;
-  const double ratio =
-      std::max({divide(usage.delta_bytes, core_.get_delta_budget_bytes()),
-                divide(usage.indexed_delta_bytes, core_.limits.get_index_limit_bytes()),
-                divide(usage.max_slice_delta_bytes, core_.limits.max_slice_delta_bytes)});
-  return std::clamp(ratio - 1, 0.0, 1.0);
 }
 
 void Maintenance::sweep_slices() {
@@ -104,7 +91,6 @@ Task<> Maintenance::run_worker() {
       directory.stop_if_fatal(status);
       has_worked = status.ok();
     }
-    core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, get_backlog());
     if (co_await run_next_job()) {
       core_.update_usage();
     } else if (!has_worked) {
@@ -128,7 +114,7 @@ Task<bool> Maintenance::run_next_job() {
   std::shared_ptr<Slice> rewritten_slice = choose_due_rewrite();
   // A resave is cheap, and bounds the manifest and the delta files, so it precedes all but urgent
   // rewrites. Its deltas are in memory until the next checkpoint.
-  if ((!rewritten_slice || get_backlog() < 0.5) &&
+  if ((!rewritten_slice || core_.get_backlog() < 0.5) &&
       core_.usage.unsaved_bytes < core_.limits.get_unsaved_limit_bytes()) {
     auto slice = find_best_slice([&](const Slice& candidate) {
       const size_t needed_count = 2 * candidate.image.delta_bytes / Slice::max_chunk_bytes + 1;
@@ -189,7 +175,8 @@ std::shared_ptr<Slice> Maintenance::choose_due_rewrite() const {
     if (exceeds_budget && !exceeds_memory) gained_bytes = image.delta_bytes;
     if (exceeds_memory && slice.open) gained_bytes = slice.open->index.get_delta_memory_bytes();
     // A deletion is a small delta, however large its row.
-    if (deleted_bytes > image.base_bytes / 4 + block_size_bytes) {
+    if (deleted_bytes > image.base_bytes / 4 + block_size_bytes &&
+        (now >= slice.deletion_rewrite_time || is_waiting_for_space())) {
       gained_bytes = std::max(gained_bytes, deleted_bytes);
     }
     if (image.delta_bytes > core_.limits.max_slice_delta_bytes ||
@@ -217,9 +204,10 @@ std::shared_ptr<Slice> Maintenance::choose_optional_rewrite() const {
 
 double Maintenance::get_fill_ratio(const Slice& slice) const {
   const SliceImage& image = slice.image;
-  return std::max({divide(image.base_bytes + image.delta_bytes, core_.limits.slice.max_base_bytes),
-                   divide(image.fence_bytes, core_.limits.slice.max_fence_bytes),
-                   divide(image.delta_bytes, 4 * core_.limits.max_slice_delta_bytes)});
+  return std::max(
+      {compute_ratio(image.base_bytes + image.delta_bytes, core_.limits.slice.max_base_bytes),
+       compute_ratio(image.fence_bytes, core_.limits.slice.max_fence_bytes),
+       compute_ratio(image.delta_bytes, 4 * core_.limits.max_slice_delta_bytes)});
 }
 
 SliceList Maintenance::add_small_neighbors(const std::shared_ptr<Slice>& slice) const {

@@ -15,8 +15,6 @@ class Maintenance {
   // Whether the worker has found nothing to do.
   bool is_idle() const { return is_idle_; }
   bool is_waiting_for_space() const { return core_.reactor.get_time() < retry_time_; }
-  // 0 while the deltas are within their budget, and 1 once writes should wait for rewrites.
-  double get_backlog() const;
 
  private:
   Task<> run_worker();

@@ -119,8 +119,9 @@ RowPosition PageView::find_packed_row(std::string_view key, RowPosition start) c
   // New rows often precede all stored rows of their group.
   row = std::max(row, start.index);
   if (row < end_index && is_before(row)) row = find_partition_index(row + 1, end_index, is_before);
-  return {row, group,
-          key.size() == packed_key_size_bytes && row < end_index && load_suffix(row) == target.suffix};
+  return {
+      row, group,
+      key.size() == packed_key_size_bytes && row < end_index && load_suffix(row) == target.suffix};
 }
 
 bool PageView::emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order,
@@ -144,7 +145,8 @@ bool PageView::emit_packed_rows(RowPosition first, RowPosition end, KeyOrder ord
       for (uint32_t row = 0; row < count; ++row) batch[row] = page.load_suffix(end.index - 1 - row);
       end.index -= count;
     }
-    if (!sink.add_packed_rows(prefix_base_ + load_prefix_difference(group), {batch.data(), count})) {
+    if (!sink.add_packed_rows(prefix_base_ + load_prefix_difference(group),
+                              {batch.data(), count})) {
       return false;
     }
   }

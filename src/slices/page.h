@@ -103,8 +103,7 @@ class PageView {
   uint32_t find_group(PackedPrefix prefix_difference, uint32_t first_group) const;
   PackedSuffix load_suffix(uint32_t index) const;
   RowPosition find_packed_row(std::string_view key, RowPosition start) const;
-  bool emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order,
-                        RowSink& sink) const;
+  bool emit_packed_rows(RowPosition first, RowPosition end, KeyOrder order, RowSink& sink) const;
 
   GeneralRowOffsets load_offsets(uint32_t index) const;
   std::string_view get_shared_prefix() const;

@@ -6,6 +6,8 @@
 namespace hivegraph::slices {
 namespace {
 
+constexpr Duration deletion_rewrite_delay = 3min;
+
 uint64_t estimate_output_bytes(const SliceImage& image) {
   const uint64_t deletion_bytes = image.deletion_count * packed_key_size_bytes;
   const uint64_t added_bytes = image.delta_bytes - std::min(image.delta_bytes, deletion_bytes);
@@ -81,13 +83,14 @@ class Rewrite {
   auto run_io(Job job) {
     return run_job(core_.directory.get_background_executor(), core_.reactor, std::move(job));
   }
-  Task<absl::Status> write_outputs(std::vector<SliceImage> images, uint64_t expected_bytes);
+  Task<absl::Status> write_outputs(std::vector<SliceImage> images);
   Task<absl::Status> open_outputs();
   void publish_outputs();
 
   StoreCore& core_;
   const SliceList inputs_;
   CacheTransfer cache_transfer_;
+  uint64_t expected_bytes_ = 0;  // Of the outputs.
   SliceList outputs_;
   const Slice* damaged_input_ = nullptr;
 };
@@ -96,18 +99,17 @@ Task<absl::Status> Rewrite::run_rewrite() {
   const auto tail = std::make_shared<ByteBuffer>();
   std::vector<SliceImage> images;
   bool frees_space = false;
-  uint64_t expected_bytes = 0;
   for (const auto& slice : inputs_) {
     const SliceImage& image = images.emplace_back(slice->capture_image());
     slice->add_tail(tail);
     frees_space |= would_shrink(image);
-    expected_bytes += estimate_output_bytes(image);
+    expected_bytes_ += estimate_output_bytes(image);
   }
   // A rewrite that frees space must also be possible when little is left.
   CO_ASSIGN_OR_RETURN(const auto reservation, co_await run_io([&] {
-                        return core_.directory.reserve_space(expected_bytes, frees_space);
+                        return core_.directory.reserve_space(expected_bytes_, frees_space);
                       }));
-  CO_RETURN_IF_ERROR(co_await write_outputs(std::move(images), expected_bytes));
+  CO_RETURN_IF_ERROR(co_await write_outputs(std::move(images)));
   if (!is_current()) co_return absl::OkStatus();
   if (std::ranges::any_of(inputs_, [](auto& slice) { return slice->open || slice->is_opening; })) {
     CO_RETURN_IF_ERROR(co_await open_outputs());
@@ -119,14 +121,14 @@ Task<absl::Status> Rewrite::run_rewrite() {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images, uint64_t expected_bytes) {
+Task<absl::Status> Rewrite::write_outputs(std::vector<SliceImage> images) {
   const KeyRange range{images.front().range.start, images.back().range.end};
   const RowFamily family = inputs_.front()->family;
   // The outputs get about equal sizes, with a margin so that no small one is left over.
   SliceLimits limits = core_.limits.slice;
-  const uint64_t output_count = expected_bytes / limits.max_base_bytes + 1;
+  const uint64_t output_count = expected_bytes_ / limits.max_base_bytes + 1;
   limits.max_base_bytes =
-      (output_count == 1 ? limits.max_base_bytes : expected_bytes / output_count) / 8 * 9;
+      (output_count == 1 ? limits.max_base_bytes : expected_bytes_ / output_count) / 8 * 9;
   SliceBuilder builder(core_.directory, family, range, limits,
                        [this](const auto& page) { cache_transfer_.add_output_page(page); });
   SliceScanner scanner(core_, std::move(images), range, WorkClass::Compaction,
@@ -174,10 +176,16 @@ void Rewrite::publish_outputs() {
     last_read_number = std::max(last_read_number, input->last_read_number);
     core_.record_obsolete_bytes(input->image.base_bytes + input->image.delta_bytes);
   }
+  const MonotonicTime now = core_.reactor.get_time();
+  uint64_t output_bytes = 0;
+  for (const auto& output : outputs_) output_bytes += output->image.base_bytes;
+  const bool has_shrunk_as_expected =
+      output_bytes <= expected_bytes_ + expected_bytes_ / 8 + block_size_bytes;
   for (const auto& output : outputs_) {
     output->prefetch_stage = prefetch_stage;
     output->last_read_number = last_read_number;
-    output->scrub_time = core_.reactor.get_time() + core_.options.scrub_interval;
+    output->scrub_time = now + core_.options.scrub_interval;
+    if (!has_shrunk_as_expected) output->deletion_rewrite_time = now + deletion_rewrite_delay;
   }
   inputs_.front()->shard->replace_slices(inputs_, outputs_);
   ++core_.metrics.rewrite_count;

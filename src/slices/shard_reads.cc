@@ -11,6 +11,7 @@ using ScanEnd = ShardRows::ScanEnd;
 
 constexpr size_t max_overlapped_hint_count = 16;
 constexpr size_t max_read_ahead_page_count = 32;
+constexpr size_t empty_page_discount = 8;
 constexpr size_t max_count_load_page_count = 64;
 // One call of a count resolves this many cached pages, and then yields as if it had missed.
 constexpr size_t max_resolved_page_count = 256;
@@ -331,7 +332,9 @@ void ShardRows::request_scan_pages(const PageSpan& span, uint32_t page, KeyOrder
   for (size_t requested_bytes = 0;; page += is_ascending ? 1 : -1) {
     if (is_page_missing(span.open, page)) {
       loader_.request_page(span.slice.open, page, /*should_cache=*/true);
-      requested_bytes += span.open.table.get_size_bytes(page);
+      // A page that turns out to be empty is not cached, so more of those can load at once.
+      requested_bytes += span.open.table.get_size_bytes(page) /
+                         (span.open.index.get_row_count(page) == 0 ? empty_page_discount : 1);
     }
     // Few rows of the first page are in a range that ends in the second.
     const uint32_t page_row_count = span.open.index.get_row_count(page);

@@ -91,6 +91,8 @@ struct Slice {
   // Inputs of the background work.
   uint64_t skipped_work = 0;  // Of reads that passed deleted rows, in units of an empty page.
   MonotonicTime scrub_time = MonotonicTime::max();
+  // Deletions do not trigger a rewrite before this, because earlier ones named absent rows.
+  MonotonicTime deletion_rewrite_time = MonotonicTime::min();
   bool needs_resave = false;
   PrefetchStage prefetch_stage = PrefetchStage::Open;
 };

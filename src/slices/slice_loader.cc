@@ -102,7 +102,8 @@ void SliceLoader::request_page(const std::shared_ptr<OpenSlice>& open, uint32_t 
   const LoadKey key{open.get(), open->base.get(), page};
   std::unique_ptr<PageLoad>& load = loads_[key];
   if (!load) {
-    load = std::make_unique<PageLoad>(PageLoad{key, {}, open->base, page});
+    load =
+        std::make_unique<PageLoad>(PageLoad{key, {}, open->base, page, core_.reactor.get_time()});
     queued_loads_.push_back(load.get());
   }
   load->open = open;
@@ -152,6 +153,7 @@ void SliceLoader::read_on_executor(PageLoad& load) {
 void SliceLoader::finish_load(PageLoad& load, const absl::StatusOr<std::string_view>& bytes) {
   const std::unique_ptr<PageLoad> owner = std::move(loads_.extract(load.key).mapped());
   running_load_bytes_ -= load.get_size_bytes();
+  core_.reactor.get_scheduler().record_read_wait(core_.reactor.get_time() - load.request_time);
   core_.directory.stop_if_fatal(bytes.status());
   if (core_.directory.has_failed()) return;
   if (const std::shared_ptr<OpenSlice> open = load.open.lock()) {

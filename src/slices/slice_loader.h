@@ -42,6 +42,7 @@ class SliceLoader {
     std::weak_ptr<OpenSlice> open;
     std::shared_ptr<const BaseFile> base;
     uint32_t page;
+    MonotonicTime request_time;
     bool should_cache = false;
     std::vector<std::shared_ptr<Miss>> misses;
   };

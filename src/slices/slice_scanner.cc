@@ -3,19 +3,24 @@
 namespace hivegraph::slices {
 namespace {
 
-// Each takes about 200 us.
-constexpr size_t max_step_delta_count = 2048;
-constexpr size_t max_step_bytes = 256 * kibibyte;
-// Merging a delta takes about as long as copying this many bytes of a page.
-constexpr size_t delta_cost_bytes = 64;
+// A step takes about 200 us without a backlog, in which it copies this many bytes of pages.
+constexpr size_t min_step_bytes = 128 * kibibyte;
+// Indexing or merging a delta takes about as long as copying this many bytes.
+constexpr size_t delta_cost_bytes = 96;
 // A tail that grows faster than steps can drain it is finished in one long step.
 constexpr size_t max_tail_round_count = 8;
 
+// A reactor runs one step in each iteration, so long iterations need longer steps to keep up.
+size_t get_step_bytes(const StoreCore& core) {
+  return min_step_bytes * static_cast<size_t>(1 + 4 * core.get_backlog());
+}
+
 // Consumes one step's deltas from the start of `bytes`.
-void visit_first_deltas(std::string_view& bytes, DeltaVisitor visit) {
+void visit_first_deltas(const StoreCore& core, std::string_view& bytes, DeltaVisitor visit) {
+  const size_t step_bytes = get_step_bytes(core);
   const char* position = bytes.data();
-  const char* const end = position + std::min(bytes.size(), max_step_bytes);
-  for (size_t count = 0; count < max_step_delta_count && position < end; ++count) {
+  const char* const end = position + std::min(bytes.size(), step_bytes);
+  for (size_t count = step_bytes / delta_cost_bytes; count > 0 && position < end; --count) {
     visit(read_delta(position));
   }
   bytes.remove_prefix(position - bytes.data());
@@ -58,7 +63,7 @@ Task<absl::Status> visit_deltas(StoreCore& core, const SliceImage& image,
       bytes = saved_bytes;
     }
     while (!bytes.empty()) {
-      co_await core.run_step(work_class, [&] { visit_first_deltas(bytes, visit_in_range); });
+      co_await core.run_step(work_class, [&] { visit_first_deltas(core, bytes, visit_in_range); });
     }
   }
   co_return absl::OkStatus();
@@ -69,10 +74,10 @@ Task<> drain_tail(StoreCore& core, ByteBuffer& tail, DeltaVisitor visit) {
     const ByteBuffer deltas = std::move(tail);
     tail = {};
     std::string_view bytes = deltas.view();
-    visit_first_deltas(bytes, visit);
+    visit_first_deltas(core, bytes, visit);
     while (!bytes.empty()) {
       if (round < max_tail_round_count) co_await switch_to(core.reactor);
-      visit_first_deltas(bytes, visit);
+      visit_first_deltas(core, bytes, visit);
     }
   }
 }
@@ -124,7 +129,8 @@ Task<absl::Status> SliceScanner::open_slice() {
 
 void SliceScanner::scan_loaded_pages(RowSink& sink) {
   const KeyBounds bounds = get_bounds();
-  for (size_t cost_bytes = 0; page_ < window_end_page_ && cost_bytes < max_step_bytes;) {
+  const size_t step_bytes = get_step_bytes(core_);
+  for (size_t cost_bytes = 0; page_ < window_end_page_ && cost_bytes < step_bytes;) {
     const std::string_view bytes = base_->find_page(window_, page_);
     if (leaf_ == 0) {
       if (on_page_) on_page_(slice_index_, page_);

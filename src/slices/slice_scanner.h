@@ -28,7 +28,7 @@ class SliceScanner {
   bool is_done() const { return slice_index_ == slices_.size(); }
   // The slice that the next step reads, or that the last one failed to read.
   size_t get_slice_index() const { return slice_index_; }
-  // Passes about 256 KiB of stored rows. The scan is done if `sink` ends it.
+  // Passes about 128 KiB of stored rows. The scan is done if `sink` ends it.
   Task<absl::Status> scan_step(RowSink& sink);
 
  private:

@@ -48,7 +48,7 @@ SliceStore::SliceStore(Reactor& reactor, SliceDirectory& directory,
   recovered_state_ = {manifest.log_position, std::move(manifest.reactor_state)};
   for (ShardImage& image : manifest.shards) add_shard(std::move(image));
   core_.on_usage_updated = [this] {
-    core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, maintenance_.get_backlog());
+    core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, core_.get_backlog());
     maintenance_.wake_worker();
     prefetcher_.wake_worker();
   };
@@ -193,7 +193,7 @@ bool SliceStore::is_checkpoint_due() const {
 
 bool SliceStore::is_overloaded() const {
   return core_.usage.unsaved_bytes >= 4 * core_.limits.get_unsaved_limit_bytes() ||
-         maintenance_.get_backlog() >= 1;
+         core_.get_backlog() >= 1;
 }
 
 void SliceStore::set_damage_handler(Callback<ShardId, const absl::Status&> on_damage) {

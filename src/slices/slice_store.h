@@ -75,7 +75,7 @@ class SliceStore {
   // and neither proposes nor applies much while this is true.
   bool is_overloaded() const;
   // 0 while rewrites keep up, and 1 when they lag so far that the store is overloaded.
-  double get_backlog() const { return maintenance_.get_backlog(); }
+  double get_backlog() const { return core_.get_backlog(); }
   // Whether rewrites have paused for lack of disk space.
   bool is_waiting_for_space() const { return maintenance_.is_waiting_for_space(); }
   // Whether no rewrite, scrub or prefetch was due at the last check.

@@ -58,7 +58,7 @@ TEST_F(SliceStoreTest, LeaderPrefetchesFirstPagesButNotTailOfLongList) {
 
 TEST_F(SliceStoreTest, RewritesKeepCachedPagesOfFullCache) {
   ShardRows& shard = install_lists(40'000, 10);
-  get_store().set_memory_limit(4 * mebibyte);
+  get_store().set_memory_limit(3 * mebibyte);
   shard.set_role(ShardRole::Leader);
   const auto count_misses_of_hot_lists = [&] {
     const uint64_t miss_count = get_metrics().miss_count;
@@ -122,6 +122,22 @@ TEST_F(SliceStoreTest, SpaceOfDeletedLargeValuesReturns) {
   EXPECT_LT(node.get_disk_bytes(), 2 * mebibyte);
   EXPECT_LE(shard.get_slice_count(), 5);
   EXPECT_EQ(find_value(shard, create_prefix(19)).value().size(), 64 * kibibyte);
+}
+
+TEST_F(SliceStoreTest, DeletionsOfAbsentKeysSeldomRewriteLargeValues) {
+  ShardRows& shard = get_store().create_shard(first_id, {}, whole_range);
+  for (uint64_t index = 0; index < 20; ++index) {
+    put_value(shard, create_prefix(index), std::string(64 * kibibyte, 'v'));
+  }
+  settle_store();
+  const uint64_t rewrite_count = get_metrics().rewrite_count;
+  for (uint64_t index = 100; index < 1000; ++index) {
+    storage::MutationBatch batch;
+    batch.delete_row(RowFamily::General, create_prefix(index));
+    shard.apply_batch(batch);
+    node.simulation.run_for(100ms);
+  }
+  EXPECT_LE(get_metrics().rewrite_count, rewrite_count + shard.get_slice_count());
 }
 
 TEST_F(SliceStoreTest, ReadsBehindUnfoldedRemovalsLoadEachPageOnceInBothOrders) {

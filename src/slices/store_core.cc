@@ -45,6 +45,7 @@ void StoreCore::update_usage() {
   visit_slices([&](const std::shared_ptr<Slice>& slice) {
     const SliceImage& image = slice->image;
     usage.base_bytes += image.base_bytes;
+    usage.max_slice_fence_bytes = std::max(usage.max_slice_fence_bytes, image.fence_bytes);
     // No rewrite can fold the deltas of a damaged shard, so they must not hold up other shards.
     if (!slice->shard->is_damaged()) {
       usage.delta_bytes += image.delta_bytes;
@@ -100,7 +101,11 @@ void StoreCore::close_excess_slices() {
 }
 
 size_t StoreCore::get_uncached_bytes() const {
-  return usage.unsaved_bytes + usage.descriptor_bytes + usage.open_bytes + limits.get_work_bytes() +
+  // A rewrite has its input's index and two page tables. It has three buffers, and a prefetch and a
+  // checkpoint have one each.
+  const size_t work_bytes =
+      2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 5 * limits.batch_bytes;
+  return usage.unsaved_bytes + usage.descriptor_bytes + usage.open_bytes + work_bytes +
          limits.get_load_limit_bytes();
 }
 
@@ -114,6 +119,14 @@ uint64_t StoreCore::get_delta_budget_bytes() const {
   // A follower's deltas need no memory, but it must be able to index them when it becomes leader.
   return std::min<uint64_t>(std::max<uint64_t>(share_bytes, options.min_delta_budget_bytes),
                             limits.memory_bytes / 2);
+}
+
+double StoreCore::get_backlog() const {
+  const double ratio =
+      std::max({compute_ratio(usage.delta_bytes, get_delta_budget_bytes()),
+                compute_ratio(usage.indexed_delta_bytes, limits.get_index_limit_bytes()),
+                compute_ratio(usage.max_slice_delta_bytes, limits.max_slice_delta_bytes)});
+  return std::clamp(ratio - 1, 0.0, 1.0);
 }
 
 void StoreCore::report_error(const absl::Status& status, const Slice* slice) {

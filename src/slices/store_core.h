@@ -10,6 +10,10 @@
 
 namespace hivegraph::slices {
 
+inline double compute_ratio(uint64_t numerator, uint64_t denominator) {
+  return static_cast<double>(numerator) / static_cast<double>(std::max<uint64_t>(denominator, 1));
+}
+
 // The state that the parts of one SliceStore share: its shards, its cache and its memory budget.
 class StoreCore {
  public:
@@ -34,6 +38,8 @@ class StoreCore {
   void decay_reservations();
   size_t get_memory_bytes() const;
   uint64_t get_delta_budget_bytes() const;
+  // 0 while the deltas are within their budgets, and 1 once writes should wait for rewrites.
+  double get_backlog() const;
 
   // Stops the node after a fatal error, or marks the shard of `slice` as damaged after DataLoss.
   void report_error(const absl::Status& status, const Slice* slice);

@@ -41,12 +41,7 @@ struct StoreLimits {
   size_t get_index_limit_bytes() const { return memory_bytes / 4; }
   // Beyond this, the least recently read slices are closed.
   size_t get_open_limit_bytes() const { return memory_bytes / 2; }
-  size_t get_load_limit_bytes() const { return std::min(memory_bytes / 64, 4 * mebibyte); }
-  // For the index and the page tables of one rewrite, and the buffers of a rewrite, a prefetch and
-  // a checkpoint.
-  size_t get_work_bytes() const {
-    return 2 * max_slice_delta_bytes + 2 * slice.max_fence_bytes + 6 * batch_bytes;
-  }
+  size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
 
   size_t memory_bytes;
   SliceLimits slice;
@@ -76,6 +71,7 @@ struct StoreUsage {
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
   uint64_t max_slice_delta_bytes = 0;
+  uint64_t max_slice_fence_bytes = 0;
   // These are memory.
   size_t unsaved_bytes = 0;
   size_t descriptor_bytes = 0;     // Slice images and shard states.
