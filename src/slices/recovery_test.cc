@@ -176,6 +176,20 @@ TEST_F(SliceRecoveryTest, DamageThatSnapshotFindsStopsShard) {
   EXPECT_THAT(damaged_ids, ElementsAre(first_id));
 }
 
+TEST_F(SliceRecoveryTest, KeepsFilesOfManifestWhoseReplacementFailedAfterRename) {
+  install_lists(1000, 10);
+  node.file_system.intercept = [&](DiskCall call, auto& /*path*/) -> std::optional<absl::Status> {
+    if (call != DiskCall::SyncDirectory) return std::nullopt;
+    return absl::ResourceExhaustedError("no space left on device");
+  };
+  EXPECT_TRUE(absl::IsResourceExhausted(node.write_checkpoint()));
+  node.file_system.intercept = nullptr;
+  get_store().remove_shard(first_id);
+  ASSERT_EQ(node.wait_until_idle(), absl::OkStatus());
+  ASSERT_EQ(node.restart_node(), absl::OkStatus());
+  EXPECT_EQ(scan_shard(first_id), absl::OkStatus());
+}
+
 TEST_F(SliceRecoveryTest, OneWrongReadProvesNoDamage) {
   save_shards();
   node.file_system.intercept = [&](DiskCall call, auto& /*path*/) -> std::optional<absl::Status> {

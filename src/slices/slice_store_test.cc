@@ -97,6 +97,19 @@ TEST_F(SliceStoreTest, SplitAndMergeCopyNothingAndKeepCachedPages) {
   EXPECT_EQ(get_metrics().written_base_bytes, 0);
 }
 
+TEST_F(SliceStoreTest, SplitBetweenInputsOfRewriteAbandonsIt) {
+  ShardRows& left = install_lists(1000, 10);
+  get_store().split_at(first_id, "g\x80", second_id);
+  get_store().merge_shards(first_id, second_id);
+  ASSERT_EQ(node.wait_until([&] { return node.list_paths(".base").size() > 1; }), absl::OkStatus());
+  ASSERT_EQ(get_metrics().rewrite_count, 0);
+  ShardRows& right = get_store().split_at(first_id, "g\x80", second_id);
+  settle_store();
+  EXPECT_EQ(node.scan_rows(left, RowFamily::Packed, whole_range).value().size() +
+                node.scan_rows(right, RowFamily::Packed, whole_range).value().size(),
+            10'000);
+}
+
 TEST_F(SliceStoreTest, SpaceOfRemovedHalfReturns) {
   install_lists(10'000, 10);
   const uint64_t disk_bytes = node.get_disk_bytes(".base");

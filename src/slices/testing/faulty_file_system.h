@@ -7,7 +7,8 @@
 
 namespace hivegraph::slices::testing {
 
-enum class DiskCall : uint8_t { Read, Write, Sync, Replace, Remove };
+// SyncDirectory is the end of a Replace, whose effect is then already visible.
+enum class DiskCall : uint8_t { Read, Write, Sync, Replace, Remove, SyncDirectory };
 
 // Passes calls on to another file system, except those for which `intercept` returns a status. An
 // intercepted call has no effect, so OK stands for a device or a program that only claims success.
@@ -23,7 +24,8 @@ class FaultyFileSystem final : public FileSystem {
   }
   absl::Status write_file(const std::string& path, std::string_view content) override {
     if (auto status = intercept_call(DiskCall::Replace, path)) return *status;
-    return target_.write_file(path, content);
+    RETURN_IF_ERROR(target_.write_file(path, content));
+    return intercept_call(DiskCall::SyncDirectory, path).value_or(absl::OkStatus());
   }
   absl::Status remove_path(const std::string& path) override {
     if (auto status = intercept_call(DiskCall::Remove, path)) return *status;
