@@ -1,1 +1,1 @@
-add_layer(legacy DEPENDS hivegraph_graph TEST_DEPENDS hivegraph_simulated_runtime)
+add_layer(legacy DEPENDS hivegraph_graph hivegraph_slices TEST_DEPENDS hivegraph_simulated_runtime)
