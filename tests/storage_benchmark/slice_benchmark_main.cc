@@ -1,4 +1,5 @@
 // Measures a SliceStore on a real reactor and disk, without Raft, a log or a network.
+#include <unistd.h>
 #include <CLI/CLI.hpp>
 
 #include <filesystem>
@@ -37,11 +38,19 @@ struct Options {
   double warmup_millions = 10;
   double operation_millions = 10;
   uint64_t hub_link_count = 5'000'000;
+  size_t key_bytes = 27;
+  size_t value_bytes = 100;
 };
 
 double to_mebibytes(uint64_t size_bytes) { return static_cast<double>(size_bytes) / mebibyte; }
 
 double get_elapsed_us() { return get_cpu_us(CLOCK_MONOTONIC); }
+
+uint64_t measure_resident_bytes() {
+  uint64_t page_count = 0;
+  std::ifstream("/proc/self/statm") >> page_count >> page_count;
+  return page_count * sysconf(_SC_PAGESIZE);
+}
 
 class Benchmark {
  public:
@@ -56,6 +65,7 @@ class Benchmark {
 
   Task<> run_mix();
   Task<> run_hub();
+  Task<> run_values();
 
  private:
   struct Totals {
@@ -70,6 +80,7 @@ class Benchmark {
 
   Task<> save_if_due(bool is_forced = false);
   Task<> wait_until_idle();
+  Task<> wait_for_admission();
   Task<> lead_shards(uint64_t first_index, uint64_t end_index);
   Task<Totals> run_operations(StepGenerator& generator, double million_count);
   void run_steps(std::span<const Step> steps, Totals& totals);
@@ -109,6 +120,14 @@ uint64_t Benchmark::measure_disk_bytes() const {
 Task<> Benchmark::save_if_due(bool is_forced) {
   if (!is_forced && !store_.is_checkpoint_due()) co_return;
   check_ok(co_await store_.write_checkpoint([] { return CheckpointState{}; }));
+}
+
+// Yields to the reactor, and waits while the store is overloaded.
+Task<> Benchmark::wait_for_admission() {
+  do {
+    if (store_.is_checkpoint_due()) spawn_task(save_if_due());
+    store_.is_overloaded() ? co_await sleep_for(reactor_, 1ms) : co_await switch_to(reactor_);
+  } while (store_.is_overloaded());
 }
 
 Task<> Benchmark::wait_until_idle() {
@@ -279,13 +298,11 @@ void Benchmark::print_mix(Totals totals, const StoreMetrics& before, uint64_t li
   fmt::print("peak disk use: {:.0f} MiB, {:.2f} times 32 B per edge and replica\n",
              to_mebibytes(totals.peak_disk_bytes),
              static_cast<double>(totals.peak_disk_bytes) / 16 / static_cast<double>(link_count));
-  uint64_t resident_page_count = 0;
-  std::ifstream("/proc/self/statm") >> resident_page_count >> resident_page_count;
   const StoreUsage& usage = store_.get_usage();
   fmt::print(
       "memory: peak {:.0f} MiB, process {:.0f}; now {:.0f} pages, {:.0f} indexed deltas, {:.0f} "
       "tables\n",
-      to_mebibytes(totals.peak_memory_bytes), to_mebibytes(resident_page_count * 4096),
+      to_mebibytes(totals.peak_memory_bytes), to_mebibytes(measure_resident_bytes()),
       to_mebibytes(store_.get_cache().get_used_bytes()), to_mebibytes(usage.indexed_delta_bytes),
       to_mebibytes(usage.open_bytes - usage.indexed_delta_bytes));
   std::ranges::sort(totals.pauses_us);
@@ -387,10 +404,7 @@ Task<> Benchmark::run_hub() {
                                  : (removed == "newest" ? step : link_count - 1 - step);
       if (step % 100 == 0) {
         shards_[0]->apply_batch(std::exchange(batch, {}));
-        do {
-          if (store_.is_checkpoint_due()) spawn_task(save_if_due());
-          store_.is_overloaded() ? co_await sleep_for(reactor_, 1ms) : co_await switch_to(reactor_);
-        } while (store_.is_overloaded());
+        co_await wait_for_admission();
       }
       batch.delete_row(RowFamily::Packed, get_row(index).get_key());
     }
@@ -404,21 +418,84 @@ Task<> Benchmark::run_hub() {
   }
 }
 
+// Writes 512 MiB of general rows in random order, and then reads them uniformly.
+Task<> Benchmark::run_values() {
+  const size_t row_bytes = options_.key_bytes + options_.value_bytes;
+  const auto row_count = static_cast<uint64_t>(options_.scale * 512 * mebibyte) / row_bytes + 1;
+  const std::string value(options_.value_bytes, 'v');
+  // Groups of keys differ only in their last bytes, which makes fences as long as keys.
+  std::string key(options_.key_bytes, 'k');
+  const auto set_key = [&](uint64_t index) {
+    store_value(key.data() + 1, mix_bits(mix_bits(index) % (row_count / 16 + 1)));
+    store_value(key.data() + key.size() - sizeof(index), index);
+  };
+  ShardRows& shard = store_.create_shard(ShardId{1}, {}, {"k", "l"});
+  shard.set_role(ShardRole::Leader);
+  const uint64_t initial_bytes = measure_resident_bytes();
+  uint64_t peak_bytes = initial_bytes;
+  const uint64_t batch_count = 16 * kibibyte / row_bytes + 1;
+  double start_us = get_cpu_us(CLOCK_PROCESS_CPUTIME_ID);
+  storage::MutationBatch batch;
+  for (uint64_t index = 0; index < row_count; ++index) {
+    set_key(index);
+    batch.put_row(RowFamily::General, key, value);
+    if (index % batch_count != 0 && index + 1 < row_count) continue;
+    shard.apply_batch(batch);
+    batch.clear();
+    co_await wait_for_admission();
+    if (index % (64 * batch_count) == 0)
+      peak_bytes = std::max(peak_bytes, measure_resident_bytes());
+  }
+  co_await wait_until_idle();
+  const StoreMetrics before = store_.get_metrics();
+  const auto count = static_cast<double>(row_count);
+  const double data_bytes = count * static_cast<double>(row_bytes);
+  fmt::print("put: {:.2f} us of CPU; {:.1f} times the rows written and {:.2f} times stored\n",
+             (get_cpu_us(CLOCK_PROCESS_CPUTIME_ID) - start_us) / count,
+             static_cast<double>(before.written_base_bytes + before.written_delta_bytes +
+                                 before.written_manifest_bytes) /
+                 data_bytes,
+             static_cast<double>(measure_disk_bytes()) / data_bytes);
+
+  constexpr uint64_t read_count = 20'000;
+  start_us = get_cpu_us(CLOCK_PROCESS_CPUTIME_ID);
+  for (uint64_t index = 0; index < read_count; ++index) {
+    set_key(mix_bits(~index) % row_count);
+    std::optional<std::string_view> found;
+    while (!(found = shard.find_row(key))) {
+      co_await await_callback([&](auto on_done) { shard.wait_for_load(std::move(on_done)); });
+    }
+    HIVEGRAPH_CHECK(found->size() == value.size(), "a value has {} bytes", found->size());
+    if (index % 256 == 0) peak_bytes = std::max(peak_bytes, measure_resident_bytes());
+  }
+  const StoreMetrics& after = store_.get_metrics();
+  fmt::print(
+      "get, one at a time: {:.2f} us of CPU, {:.2f} loaded pages, {:.2f} opened slices\n",
+      (get_cpu_us(CLOCK_PROCESS_CPUTIME_ID) - start_us) / read_count,
+      static_cast<double>(after.loaded_page_count - before.loaded_page_count) / read_count,
+      static_cast<double>(after.opened_slice_count - before.opened_slice_count) / read_count);
+  fmt::print("the process grew by at most {:.0f} MiB\n", to_mebibytes(peak_bytes - initial_bytes));
+}
+
+const std::map<std::string, Task<> (Benchmark::*)()> scenarios{
+    {"mix", &Benchmark::run_mix}, {"hub", &Benchmark::run_hub}, {"values", &Benchmark::run_values}};
+
 absl::Status run_benchmark(const Options& options) {
   const TemporaryDirectory parent(options.directory);
   ASSIGN_OR_RETURN(const auto runtime, create_system_runtime({}));
   const std::string path = parent.get_path("slices");
   ASSIGN_OR_RETURN(const auto directory, SliceDirectory::open(*runtime, {.path = path}));
-  const SliceStoreOptions store_options{
+  SliceStoreOptions store_options{
       .memory_bytes =
           static_cast<size_t>(static_cast<double>(options.memory_mib * mebibyte) * options.scale),
       .delta_ratio = options.delta_ratio,
       .prefault_executor =
           &runtime->create_executor("prefault", 1, Runtime::JobPriority::Background)};
+  if (store_options.memory_bytes < 128 * mebibyte) store_options.prefault_executor = nullptr;
   Reactor& reactor = runtime->get_reactor(0);
   Benchmark benchmark(options, reactor, *directory, path, store_options);
   reactor.post([&] {
-    spawn_task(options.scenario == "mix" ? benchmark.run_mix() : benchmark.run_hub(),
+    spawn_task((benchmark.*scenarios.at(options.scenario))(),
                [&] { runtime->request_stop(absl::OkStatus()); });
   });
   return runtime->run();
@@ -432,8 +509,10 @@ int main(int argument_count, char** arguments) {
   hivegraph::slices::benchmark::Options options;
   CLI::App application("Measures the slice store on one reactor.");
   application.option_defaults()->always_capture_default();
-  application.add_option("scenario", options.scenario, "The deployment mix, or the purge of a hub")
-      ->check(CLI::IsMember({"mix", "hub"}));
+  application
+      .add_option("scenario", options.scenario,
+                  "The deployment mix, the purge of a hub, or general rows")
+      ->check(CLI::IsMember(&hivegraph::slices::benchmark::scenarios));
   application.add_option("--directory", options.directory, "For the data, up to 2.5 GB at scale 1")
       ->check(CLI::ExistingDirectory);
   application.add_option("--scale", options.scale, "Multiplies the graph and the memory")
@@ -452,6 +531,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--operations", options.operation_millions, "Millions of operations")
       ->check(CLI::Range(0.1, 1e6));
   application.add_option("--hub-links", options.hub_link_count)->check(CLI::Range(10'000, 1 << 30));
+  application.add_option("--key-bytes", options.key_bytes)->check(CLI::Range(17, 4096));
+  application.add_option("--value-bytes", options.value_bytes)->check(CLI::Range(1, 1 << 20));
   CLI11_PARSE(application, argument_count, arguments);
   hivegraph::storage::check_ok(hivegraph::slices::benchmark::run_benchmark(options));
 }
