@@ -11,8 +11,10 @@ KeyBounds KeyBounds::get_unbounded() {
 
 DeltaList::DeltaList(std::string_view bytes, size_t count, size_t extra_capacity_bytes) {
   if (bytes.size() + extra_capacity_bytes == 0) return;
+  // The allocator has four sizes for each power of two, and would waste the difference.
+  const size_t needed_bytes = sizeof(Header) + bytes.size() + extra_capacity_bytes;
   const size_t memory_bytes = boost::alignment::align_up(
-      sizeof(Header) + bytes.size() + extra_capacity_bytes, cache_line_size_bytes);
+      needed_bytes, std::max(std::bit_floor(needed_bytes) / 4, cache_line_size_bytes));
   header_.reset(new (::operator new(memory_bytes))
                     Header{static_cast<uint32_t>(memory_bytes - sizeof(Header)),
                            static_cast<uint32_t>(bytes.size()), static_cast<uint32_t>(count)});
@@ -34,8 +36,7 @@ void DeltaList::insert_delta(const Delta& delta) {
   const size_t added_bytes = delta.get_encoded_size();
   const size_t size_bytes = bytes.size() + added_bytes - replaced_bytes;
   if (empty() || size_bytes > header_->capacity_bytes) {
-    const size_t spare_bytes = std::min(bytes.size(), max_size_bytes) / 8;
-    *this = DeltaList(bytes, get_count(), size_bytes - bytes.size() + spare_bytes);
+    *this = DeltaList(bytes, get_count(), size_bytes - bytes.size());
   }
   char* const position = get_data() + offset;
   std::memmove(position + added_bytes, position + replaced_bytes,

@@ -67,7 +67,7 @@ Task<> Prefetcher::open_slice(std::shared_ptr<Slice> slice) {
   co_await switch_to(core_.reactor);
   // It must not close the slices that reads have opened.
   if (slice->open || slice->is_retired() || slice->shard->get_role() != ShardRole::Leader ||
-      core_.usage.open_bytes > core_.limits.get_open_limit_bytes() / 4 * 3 ||
+      core_.usage.get_open_cost_bytes() > core_.limits.get_open_limit_bytes() / 4 * 3 ||
       core_.usage.open_slice_count >= core_.options.max_open_slice_count) {
     co_return;
   }

@@ -83,7 +83,7 @@ void StoreCore::close_excess_slices() {
   const auto has_excess = [&] {
     return usage.open_slice_count > max_missed_slice_count + spare_open_slice_count &&
            (usage.open_slice_count > options.max_open_slice_count ||
-            usage.open_bytes > limits.get_open_limit_bytes());
+            usage.get_open_cost_bytes() > limits.get_open_limit_bytes());
   };
   if (!has_excess()) return;
   std::vector<Slice*> open_slices;
@@ -105,7 +105,7 @@ size_t StoreCore::get_uncached_bytes() const {
   // checkpoint have one each.
   const size_t work_bytes =
       2 * (usage.max_slice_delta_bytes + usage.max_slice_fence_bytes) + 5 * limits.batch_bytes;
-  return usage.unsaved_bytes + usage.descriptor_bytes + usage.open_bytes + work_bytes +
+  return usage.unsaved_bytes + usage.descriptor_bytes + usage.get_open_cost_bytes() + work_bytes +
          limits.get_load_limit_bytes();
 }
 

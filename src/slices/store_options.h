@@ -22,7 +22,8 @@ struct SliceStoreOptions {
   Duration scrub_interval = 24h;
   // Whether a leader fills free cache memory without waiting for reads.
   bool prefetches_pages = true;
-  // If set, the cache has huge pages, which this executor faults in.
+  // If set, the cache has huge pages, which this executor faults in. Up to 6 MiB of them are then
+  // resident beyond `memory_bytes`, so a small store should have none.
   Executor* prefault_executor = nullptr;
 };
 
@@ -38,7 +39,7 @@ struct StoreLimits {
   // A checkpoint is due at this many unsaved bytes, and the store is overloaded at four times that.
   size_t get_unsaved_limit_bytes() const { return memory_bytes / 32; }
   // Rewrites keep the indexed deltas below this.
-  size_t get_index_limit_bytes() const { return memory_bytes / 4; }
+  size_t get_index_limit_bytes() const { return memory_bytes / 6; }
   // Beyond this, the least recently read slices are closed.
   size_t get_open_limit_bytes() const { return memory_bytes / 2; }
   size_t get_load_limit_bytes() const { return std::min(memory_bytes / 128, 2 * mebibyte); }
@@ -68,6 +69,9 @@ struct StoreMetrics {
 
 // Sums over all slices. Between updates, only applied deltas are added.
 struct StoreUsage {
+  // Delta lists grow through the allocator's sizes, which leaves its slabs partly empty.
+  size_t get_open_cost_bytes() const { return open_bytes + indexed_delta_bytes / 2; }
+
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
   uint64_t max_slice_delta_bytes = 0;
