@@ -11,6 +11,7 @@
 #include <list>
 
 #include "runtime/descriptor_budget.h"
+#include "runtime/reactor_pinner.h"
 #include "runtime/system_network.h"
 #include "runtime/system_reactor.h"
 #include "runtime/termination_signal.h"
@@ -80,11 +81,13 @@ class ThreadedRuntime final : public SystemRuntime {
   }
 
   absl::Status run() override {
+    ReactorPinner pinner(reactors_.size());
     std::vector<std::jthread> threads;
     threads.reserve(reactors_.size());
     for (const auto& reactor : reactors_) {
-      threads.emplace_back([this, &reactor] {
+      threads.emplace_back([this, &reactor, &pinner] {
         set_up_reactor_thread(reactor->get_index(), reactors_.size());
+        pinner.add_calling_thread(reactor->get_index());
         reactor->run_loop();
       });
     }

@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "runtime/core_scheduler.h"
+#include "runtime/reactor_pinner.h"
 
 namespace hivegraph {
 namespace {
@@ -57,20 +58,13 @@ void set_nice_increment(int increment) {
 }
 
 // If the process may use exactly one CPU for each reactor, restricts the calling thread to that of
-// `reactor_index`, or for nullopt to all of them. A migration would cost a reactor its processor
-// caches, and the threads of two cores' schedulers could share a CPU.
+// `reactor_index`, or for nullopt to all of them. Otherwise the background threads of two cores'
+// schedulers could share a CPU.
 void pin_thread(std::optional<size_t> reactor_index) {
-  cpu_set_t cpus;
-  if (std::exchange(pinned_reactor_index, reactor_index) == reactor_index ||
-      sched_getaffinity(getpid(), sizeof(cpus), &cpus) != 0 ||
-      std::cmp_not_equal(CPU_COUNT(&cpus), process_reactor_count.load())) {
-    return;
-  }
-  size_t position = 0;
-  for (size_t cpu = 0; reactor_index && cpu < CPU_SETSIZE; ++cpu) {
-    if (CPU_ISSET(cpu, &cpus) && position++ != reactor_index) CPU_CLR(cpu, &cpus);
-  }
-  sched_setaffinity(0, sizeof(cpus), &cpus);
+  if (std::exchange(pinned_reactor_index, reactor_index) == reactor_index) return;
+  const std::vector<size_t> cpus = list_reactor_cpus(process_reactor_count);
+  if (cpus.empty()) return;
+  set_thread_cpus(0, reactor_index ? std::span(cpus).subspan(*reactor_index, 1) : cpus);
 }
 
 }  // namespace
@@ -85,7 +79,6 @@ void set_up_reactor_thread(size_t reactor_index, size_t reactor_count) {
   set_thread_name("reactor-" + std::to_string(reactor_index));
   set_time_slice(reactor_time_slice);
   process_reactor_count = reactor_count;
-  pin_thread(reactor_index);
 }
 
 void set_up_executor_thread(const std::string& name) {
