@@ -26,7 +26,8 @@ reactor slept for 1 ms between polls, also while its siblings handed it work.
 - The interval is the link's minimum round trip, at most 1 ms. Raft messages wait a quarter of it.
 - Frames echo a timestamp. If the round trip persistently exceeds its minimum by more than the
   interval, that queueing delay becomes the interval. The estimate falls by an eighth of each difference
-  and rises by a sixteenth of a bounded one, so one stall does not slow the link.
+  and rises by a sixteenth of a bounded one, so one stall does not slow the link. A frame's wait for a busy
+  reactor does not count; `reactor-visits.md` has that later correction.
 - Only while a batch waits, iterations last an eighth of the interval, from 0.2 to 0.5 ms.
 - With aggregation, a peer's reactor is the sum of the two nodes' ranks, which gives 2 or 3 links each.
 
@@ -53,6 +54,11 @@ in every iteration and gained nothing, because a connection's replies wait for i
 A link now uses at least half of its reactor's longest round trip.
 
 Never sleeping at all cost a quarter more CPU time, and shorter iterations did not lower the latency.
+
+With 200 nodes of one reactor at 24M operations/s and no CPU time, three runs of 0.04 s gave 12.8 / 17.4,
+12.5 / 16.6 and 12.7 / 16.9 ms, above the target of 15. Batches were 0.38 per operation; the study's prototype
+had 0.28 and 15.4 ms at 198 nodes. `36f6e7a` failed most requests there, on a host that was itself saturated.
+The forwarding through a proxy doubles the paced hops; a shorter interval for those was not tried.
 
 ## Separate machines
 
