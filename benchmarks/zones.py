@@ -158,6 +158,10 @@ def start_zoned_cluster(
     wait_until_listening(deployment.endpoints)
     for command in (["init"], ["status", "--wait-healthy"]):
         run_pinned(
-            layout.driver_cpus, *command_prefix, options.server_binary, *command, *deployment.connection_arguments
+            layout.driver_cpus,
+            *command_prefix,
+            options.server_binary,
+            *command,
+            *deployment.connection_arguments,
         )
     return deployment

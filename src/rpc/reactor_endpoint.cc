@@ -1,6 +1,7 @@
 #include "rpc/reactor_endpoint.h"
 
 #include "base/prefetch.h"
+#include "runtime/reactor_meter.h"
 #include "runtime/task.h"
 
 namespace hivegraph::rpc {
@@ -372,7 +373,10 @@ void ReactorEndpoint::adopt_link(Link link) {
   handlers.on_frame = [this, origin, &peer](const Frame& frame) {
     // The pacer measures the link on which this reactor sends.
     if (origin.lane == address_.lane) {
-      peer.pacer.record_received_timestamps(reactor_.get_time(), frame.timestamps);
+      // The wait for a busy reactor is no queue of the network, and pacing would only add to it.
+      const MonotonicTime now = reactor_.get_time();
+      peer.pacer.record_received_timestamps(now - reactor_meter.estimate_input_wait(now),
+                                            frame.timestamps);
     }
     return receive_frame(origin, frame);
   };

@@ -8,6 +8,7 @@ namespace {
 
 // An older estimate of the round trip says nothing about the present queues.
 constexpr Duration max_sample_age = 100ms;
+constexpr int max_queued_round_trips = 20;
 
 // Wraps around every 72 minutes, which differences of two values tolerate.
 uint32_t truncate_to_us(Duration duration) { return static_cast<uint32_t>(duration / 1us); }
@@ -25,7 +26,10 @@ void SendPacer::record_batch(MonotonicTime now, Duration min_round_trip_time,
   if (now > last_receive_time_ + max_sample_age) round_trip_time_ = {};
   const Duration unqueued_interval =
       std::min(std::max(min_round_trip_time, min_interval), max_unqueued_interval);
-  interval_ = std::clamp(round_trip_time_ - min_round_trip_time, unqueued_interval, max_interval);
+  // On a very short link, such as loopback, longer delays are those of the receiver's scheduler.
+  const Duration queueing_delay = std::min(round_trip_time_ - min_round_trip_time,
+                                           max_queued_round_trips * min_round_trip_time);
+  interval_ = std::clamp(queueing_delay, unqueued_interval, max_interval);
   last_send_time_ = now;
   // Urgent batches leave no debt, which would postpone normal ones by more than an interval.
   refill_time_ = std::min(std::max(refill_time_, now) + interval_, now + burst_count * interval_);

@@ -31,6 +31,7 @@ class SendPacer {
 
   // Returns the timestamps of a frame that is sent at `now`.
   LinkTimestamps create_timestamps(MonotonicTime now);
+  // `now` is when the frame reached the socket.
   void record_received_timestamps(MonotonicTime now, LinkTimestamps timestamps);
 
  private:

@@ -72,6 +72,12 @@ TEST_F(SendPacerTest, IgnoresSingleStallAndOldSamples) {
   EXPECT_EQ(measure_interval(Urgency::Normal), min_round_trip_time);
 }
 
+TEST_F(SendPacerTest, HardlyDelaysVeryShortLink) {
+  exchange_frames(5ms, 200);
+  for (int index = 0; index < 10; ++index) pacer_.record_batch(now_, /*min_round_trip_time=*/10us);
+  EXPECT_EQ(pacer_.get_next_send_time(Urgency::Normal), now_ + 200us);
+}
+
 TEST(LongestRoundTripTest, ForgetsLinkThatIsNoLongerUsed) {
   LongestRoundTrip longest;
   const MonotonicTime start_time{1s};
