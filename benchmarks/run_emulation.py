@@ -135,7 +135,8 @@ def start_cluster(testbed: Testbed) -> Deployment:
     for zone in zones:
         zone.executor.submit(configure_tcp, zone).result()
     # A node whose threads wait for a real CPU must not miss its heartbeats.
-    load_slowdown = min(math.ceil(options.nodes / len(options.cpus) / 4), options.slowdown)
+    nodes_per_cpu = options.nodes / len(options.cpus)
+    load_slowdown = min(math.ceil(nodes_per_cpu * options.reactors**0.5 / 4), options.slowdown)
     clock.slow_down(load_slowdown)
     deployment = start_zoned_cluster(options, layout, directory, zones, server_prefix)
     load_graph(

@@ -26,3 +26,9 @@ others' edges as never added: 1,461 of them in one run on 24 machines.
 
 Never releasing would also agree, but spends the safety margin of every run, which exhausts a small graph
 in two. Now client 0 alone reads the records, and the others wait for its result.
+
+## An overloaded load
+
+With unslowed clocks, 24 nodes of 8 reactors on six CPUs loaded a steady 18,000 edges a second, twice. With a
+slowdown of 2 or 3 they load ten times as many in real time. The loader probably shrinks its batches after
+early failures and never recovers; that was not confirmed.
