@@ -60,7 +60,7 @@ class WriteObserver {
   // Returns false while the edge loads. `list` keeps the list of the previous edge.
   bool observe_edge(const BeginHeader& header, size_t index, BeginEdge& edge,
                     std::optional<ForwardList>& list);
-  void propose_index(const ListId& list);
+  void propose_index(const ListId& id);
   bool observe_restore(std::span<char> command);
   bool propose_undo(std::span<char> command, const kv::Responder* responder);
 

@@ -174,6 +174,78 @@ TEST_F(WriteObserverTest, RemovalDeletesPropertiesThatWereUnappliedWhenItWasObse
   EXPECT_EQ(count_rows(), 0);
 }
 
+// Many concurrent writes of a few short lists, which keep gaining and losing their indexes while
+// their commands apply late, abort, and cross splits and merges.
+TEST(RandomizedObservationTest, EveryCopyOfEveryEdgeAgreesAfterEachBurst) {
+  constexpr uint64_t source_count = 2;
+  constexpr uint64_t target_count = 6;
+  GraphOptions options = small_options;
+  options.max_write_lifetime = 40ms;
+  const uint64_t first_seed = uint64_t{20} * GTEST_FLAG_GET(random_seed);
+  for (uint64_t seed = first_seed; seed < first_seed + 20; ++seed) {
+    TestCluster cluster(options, seed);
+    simulation::Simulation& random = cluster.simulation;
+    const auto draw_edge = [&] {
+      const uint64_t source = random.draw_below(source_count);
+      return make_edge(source, 100 + random.draw_below(target_count));
+    };
+    for (int burst_index = 0; burst_index < 150; ++burst_index) {
+      const double add_share = random.draw_boolean(0.5) ? 0.2 : 0.8;
+      const double loss_share = random.draw_boolean(0.5) ? 0 : 0.3;
+      cluster.request_filter = [&](const kv::ReceivedRequest& received) {
+        if (!is_step(received, WriteStep::Commit) || !random.draw_boolean(loss_share)) return true;
+        cluster.deliver_later(received, 45ms);
+        return false;
+      };
+      for (int step = 0; step < 40; ++step) {
+        GraphService& service = cluster.draw_service();
+        const EdgeId edge = draw_edge();
+        if (random.draw_boolean(add_share)) {
+          service.add_edge(edge, random.draw_below(3), {}, cluster.get_deadline(200ms),
+                           [](auto&&) {});
+        } else {
+          service.remove_edge(edge, cluster.get_deadline(200ms), [](auto&&) {});
+        }
+        const auto kind = static_cast<SectionKind>(random.draw_below(2));
+        const Key key = get_edge_key(draw_edge(), /*time_ms=*/1, kind);
+        if (random.draw_boolean(0.01)) cluster.split_shard(key.view());
+        if (random.draw_boolean(0.1)) cluster.merge_with_next(cluster.find_shard(key.view()));
+        if (random.draw_boolean(0.05)) cluster.evict_keys();
+        for (TestShard* shard : cluster.list_shards()) {
+          shard->is_log_paused = true;
+          shard->apply_log(/*max_command_count=*/random.draw_below(5));
+        }
+        random.run_for(random.draw_delay({0ms, 4ms}));
+      }
+      cluster.request_filter = nullptr;
+      for (TestShard* shard : cluster.list_shards()) {
+        shard->is_log_paused = false;
+        shard->wake_reads();
+      }
+      random.run_for(1s);
+
+      // By source and section kind.
+      std::map<VertexId, std::array<std::set<Link>, 3>> copies;
+      for (const auto& [key, value] : cluster.packed_rows) {
+        const Section section = Section::from_key(key);
+        const std::string row = key.substr(section_key_size_bytes) + value;
+        Link link = value.empty() ? load_suffix(row.data()) : load_index_entry(row.data());
+        VertexId source = invert_vertex_hash(section.get_vertex_hash());
+        if (section.get_kind() == SectionKind::Reverse) std::swap(source, link.neighbor);
+        copies[source].at(static_cast<size_t>(section.get_kind())).insert(link);
+      }
+      for (const auto& [source, links] : copies) {
+        SCOPED_TRACE(fmt::format("seed={} burst_index={} source={}", seed, burst_index, source));
+        const auto& [index, forward, reverse] = links;
+        const Section section({test_type, Direction::Out, source});
+        const KeyRange& range = cluster.find_shard(section.get_start_key()).route.descriptor.range;
+        ASSERT_EQ(forward, reverse);
+        if (!index.empty() || !is_list_undivided(range, section)) ASSERT_EQ(index, forward);
+      }
+    }
+  }
+}
+
 // No row stays cached for long, so the request is proposed in several parts.
 TEST_F(WriteObserverTest, BulkAddCompletesWithATinyCacheAndCountsEachEdgeOnce) {
   constexpr uint64_t edge_count = 6000;

@@ -15,7 +15,6 @@ class DeferredWrites {
 
   // With `no_load`, the write waits for wake_writes().
   void add_write(LoadId load, size_t size_bytes, Callback<> retry) {
-    size_bytes += sizeof(Write);
     size_bytes_ += size_bytes;
     (load == no_load ? waiting_writes_ : loading_writes_[load])
         .push_back({size_bytes, std::move(retry)});

@@ -146,6 +146,14 @@ void EntryApplier::apply_entries() {
 }
 
 Progress EntryApplier::apply_entry(const raft::Entry& entry) {
+  // A snapshot can end inside an entry. If a forced recovery follows before that entry arrives,
+  // another one takes its index.
+  if (entry.kind != raft::EntryKind::Command || is_control_entry(entry)) [[unlikely]] {
+    may_have_dirty_keys_ |= rows_.has_pending_mutations();
+    if (rows_.store_pending_mutations() == Progress::Blocked) return Progress::Blocked;
+    state_.applied_command_count = 0;
+    machine_->abandon_command();
+  }
   if (entry.kind == raft::EntryKind::Configuration) {
     owner_.apply_configuration(decode_trusted<raft::Configuration>(*entry.payload));
   }

@@ -17,6 +17,8 @@ constexpr size_t max_paced_entry_size_bytes = 2 * kibibyte;
 constexpr size_t max_eager_proposal_count = 64;
 // Bulk writes keep the log this short, so that interactive writes do not queue behind them.
 constexpr size_t bulk_window_bytes = 64 * kibibyte;
+// A deferred write also holds its responder and its callbacks.
+constexpr size_t deferred_write_overhead_bytes = 256;
 // A delayed bulk write is refused early enough for the refusal to arrive before its deadline.
 constexpr Duration bulk_refusal_margin = 1s;
 
@@ -53,19 +55,24 @@ void ShardServer::receive_request(const ReceivedRequest& received) {
     write.request.push_request(received);
     bulk_size_bytes_ += write.request.get_size_bytes();
   } else if (priority != Priority::Critical &&
-             (is_read ? reads_.get_size_bytes()
-                      : interactive_size_bytes_ + deferred_writes_.get_size_bytes()) >
-                 queue_limit_bytes_) {
+             (is_read ? reads_.get_size_bytes() : interactive_size_bytes_) > queue_limit_bytes_) {
     refuse_request(received);
   } else if (is_read) {
     reads_.add_read(received);
+  } else if (priority == Priority::Interactive) {
+    run_interactive_write([&] { replica_.get_state_machine().receive_write(received.request); });
   } else {
-    const size_t old_size_bytes = unapplied_size_bytes_;
     replica_.get_state_machine().receive_write(received.request);
-    if (priority != Priority::Interactive) return;
-    interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
-    new_interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
   }
+}
+
+void ShardServer::run_interactive_write(absl::FunctionRef<void()> write) {
+  const size_t old_size_bytes = unapplied_size_bytes_;
+  is_write_interactive_ = true;
+  write();
+  is_write_interactive_ = false;
+  interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
+  new_interactive_size_bytes_ += unapplied_size_bytes_ - old_size_bytes;
 }
 
 bool ShardServer::execute_confirmed_read(ReceivedRequest& received) {
@@ -91,6 +98,14 @@ void ShardServer::resume_requests(LoadId load) {
 }
 
 void ShardServer::defer_write(size_t size_bytes, Callback<> retry) {
+  size_bytes += deferred_write_overhead_bytes;
+  if (is_write_interactive_) {
+    interactive_size_bytes_ += size_bytes;
+    retry = [this, size_bytes, write = std::move(retry)]() mutable {
+      interactive_size_bytes_ -= size_bytes;
+      run_interactive_write([&] { write(); });
+    };
+  }
   // The last load can be that of an earlier operation, or of another shard.
   const LoadId load = context_.load_waiters.take_last_load();
   const bool is_loading = context_.load_waiters.has_waiter(load, replica_.get_name().shard);

@@ -80,6 +80,8 @@ class ShardServer {
     RequestQueue request;
   };
 
+  // Counts what `write` proposes or defers as interactive.
+  void run_interactive_write(absl::FunctionRef<void()> write);
   void refuse_request(const ReceivedRequest& received);
   bool can_admit_bulk_write() const;
   void admit_bulk_writes();
@@ -98,10 +100,12 @@ class ShardServer {
   InlinedQueue<Proposal, 2> proposals_;
   MonotonicTime last_proposal_time_;
   size_t unapplied_size_bytes_ = 0;  // Of `proposals_` and `new_commands_`.
-  // The part of that which interactive requests proposed. Only it counts toward refusing them,
-  // because the critical steps of bulk writes from many shards can exceed the limit by themselves.
+  // The part of that and of `deferred_writes_` which is for interactive requests. Only it counts
+  // toward refusing them, because the critical steps of bulk writes from many shards can exceed the
+  // limit by themselves.
   size_t interactive_size_bytes_ = 0;
   size_t new_interactive_size_bytes_ = 0;
+  bool is_write_interactive_ = false;  // During run_interactive_write().
 
   uint64_t proposed_command_count_ = 0;
   uint64_t applied_command_count_ = 0;
