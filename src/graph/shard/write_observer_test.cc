@@ -42,6 +42,20 @@ class WriteObserverTest : public GraphFixture {
     return results_.back();
   }
 
+  // Returns once the removal has expired with an open intent.
+  void expire_removal(uint64_t target) {
+    request_filter = [](const auto& request) { return !is_step(request, WriteStep::Commit); };
+    draw_service().remove_edge(make_edge(1, target), get_deadline(200ms), [](const auto&) {});
+    simulation.run_for(210ms);
+  }
+  void propose_abort() {
+    request_filter = nullptr;
+    for (const TestShard* shard : list_shards()) {
+      if (shard != &get_shard()) resend_requests(*shard);
+    }
+    simulation.run_for(100ms);
+  }
+
   void finish_writes() {
     for (TestShard* shard : list_shards()) {
       shard->is_log_paused = false;
@@ -128,20 +142,9 @@ TEST_F(WriteObserverTest, MergedLinkOfARemovalInProgressIsNoIndexEntry) {
 
 TEST_F(WriteObserverTest, IndexWaitsForAnUnappliedAbort) {
   add_edges(10, index_threshold - 1);
-  std::optional<kv::Responder> commit_responder;
-  request_filter = [&](const kv::ReceivedRequest& received) {
-    if (is_step(received, WriteStep::Commit)) commit_responder = received.request.responder;
-    return !commit_responder;
-  };
-  PendingResult<bool> removal;
-  draw_service().remove_edge(make_edge(1, 10), get_deadline(200ms), store_result(removal));
-  wait_until([&] { return commit_responder.has_value(); });
-  request_filter = [](const auto& request) { return !is_step(request, WriteStep::Commit); };
-  simulation.run_for(200ms);
+  expire_removal(10);
   get_shard().is_log_paused = true;
-  request_filter = nullptr;
-  for (const TestShard* shard : list_shards()) resend_requests(*shard);
-  simulation.run_for(100ms);
+  propose_abort();
   // The rows lack link 10, so these adds would fill the list.
   const std::vector<EdgeRecord> records = {{VertexId{1}, VertexId{20}, time_ms, 0},
                                            {VertexId{1}, VertexId{21}, time_ms, 1}};
@@ -154,6 +157,21 @@ TEST_F(WriteObserverTest, IndexWaitsForAnUnappliedAbort) {
   expect_targets({10, 11, 12, 20, 21}, /*is_indexed=*/false);
   add_edges(22, 1);
   expect_targets({10, 11, 12, 20, 21, 22}, /*is_indexed=*/true);
+}
+
+TEST_F(WriteObserverTest, AddStaysIndexedWhileAnIndexedAbortOfItsEmptyListIsUnapplied) {
+  add_edges(10, index_threshold);
+  for (const uint64_t target : {10, 11}) ASSERT_TRUE(remove_edge(make_edge(1, target)).value());
+  expire_removal(12);
+  get_shard().is_log_paused = true;
+  start_removal(13);
+  propose_abort();
+  const std::string last_key(get_row_key(Section(list), {time_ms, VertexId{13}}).view());
+  while (packed_rows.contains(last_key)) get_shard().apply_log(/*max_command_count=*/1);
+  ASSERT_FALSE(packed_rows.contains(get_row_key(Section(list), {time_ms, VertexId{12}}).view()));
+  start_add(20);
+  finish_writes();
+  expect_targets({12, 20}, /*is_indexed=*/true);
 }
 
 TEST_F(WriteObserverTest, WritesOfOneEdgeThatShareAnObservationChangeItOnce) {
