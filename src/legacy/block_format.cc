@@ -27,6 +27,10 @@ LinkRange parse_range(const storage::PackedRange& range) {
   return {load_suffix(range.first_suffix.data()), load_suffix(range.last_suffix.data())};
 }
 
+size_t get_row_size_bytes(bool is_index) {
+  return link_size_bytes + (is_index ? index_value_size_bytes : 0);
+}
+
 // Returns the address that follows the row.
 char* store_row(char* output, Link link, bool is_index) {
   if (!is_index) return store_suffix(output, link);
@@ -57,10 +61,12 @@ class BlockFormat final : public kv::PackedRowFormat {
                                   storage::KeyOrder order, size_t limit,
                                   ByteBuffer& output) const override {
     BlockList list = open_list(shard, Section::from_key(range.prefix));
+    const LinkRange links = parse_range(range);
+    if (links.newest == links.oldest && limit > 0)
+      return read_one_row(shard, list, links.newest, output);
     if (!load_for_read(shard, list)) return std::nullopt;
     if (list.get_link_count() == 0) return 0;
     const bool is_newest_first = order == storage::KeyOrder::Ascending;
-    const LinkRange links = parse_range(range);
     BlockList::Spans spans;
     const std::optional<size_t> found_count =
         is_newest_first ? list.read_links(links, limit, spans)
@@ -68,8 +74,7 @@ class BlockFormat final : public kv::PackedRowFormat {
     if (!found_count) return std::nullopt;
     const size_t row_count = std::min(*found_count, limit);
     const bool is_index = list.get_section().get_kind() == SectionKind::Index;
-    char* row =
-        output.extend(row_count * (link_size_bytes + (is_index ? index_value_size_bytes : 0)));
+    char* row = output.extend(row_count * get_row_size_bytes(is_index));
     if (is_newest_first) {
       for (const LinkSpan span : spans) {
         for (size_t end = span.size(); end > 0; --end)
@@ -210,6 +215,18 @@ class BlockFormat final : public kv::PackedRowFormat {
       if ((links.get_flags() & indexed_flag) == 0) return true;
     }
     return list.load_header();
+  }
+
+  // Saves half of the searches of a range, and for an index the lookup of the links.
+  static std::optional<size_t> read_one_row(const kv::StoredShard& shard, BlockList& list,
+                                            Link link, ByteBuffer& output) {
+    if (!list.get_section().is_position_inside(link, shard.range)) return 0;
+    const auto position = list.load_header() ? list.find_link(link) : std::nullopt;
+    if (!position || !position->is_found) return position ? std::optional<size_t>(0) : std::nullopt;
+    const bool is_index = list.get_section().get_kind() == SectionKind::Index;
+    store_row(output.extend(get_row_size_bytes(is_index)), position->block[position->link_index],
+              is_index);
+    return 1;
   }
 
   std::optional<Interval> find_interval(const kv::StoredShard& shard, BlockList& list,

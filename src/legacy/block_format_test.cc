@@ -148,6 +148,7 @@ TEST(BlockFormatTest, MatchesSortedRowsThroughEditsSplitsMergesAndEvictions) {
                             section.get_sort_key(generate_link())};
       shards.check_reads(section, generate_below(4) == 0 ? LinkRange{} : range,
                          static_cast<ScanOrder>(generate_below(2)), 1 + generate_below(30));
+      shards.check_reads(section, {range.newest, range.newest}, ScanOrder::Descending, 1);
       if (generate_below(3) == 0) shards.evict_keys();
     }
     shards.remove_all_rows();
