@@ -19,7 +19,7 @@ The leader logs what it has read. Apply keeps every check that needs only memory
 | Can an edge have properties? | Observe a flag of the list. Or a replicated set of edge types for each shard. | The set. An update creates no intent, so it can apply between a removal's observation and that removal, which would then leave the properties behind. |
 | The commit of a restore | Read after apply, which leaves a refusal without a fence. Or observe before. | Observe before. A restore changes no link, so a stale observation only orders it earlier. |
 | A split inside a short list | Put the index into the split entry. Or log it just before. | Just before: a forced recovery blanks control entries, and would keep the later indexed writes without their index. |
-| A conditional `KV` write | Evaluate it against the unapplied writes. Or wait for them. | Wait, because any of them can prove a duplicate or expired. Rejected writes are not waited for, so a contended key completes one change and any number of rejections in each round trip. |
+| A conditional `KV` write | Evaluate it against the unapplied writes. Or wait for them. | Evaluate it, and let apply check that the write it relied on took effect. Waiting came first, because an unapplied write can prove a duplicate or expire. That was wrong: an independent test of one lock key on 200 connections fell from 18,913 to 372 replies a second, and to none once the waiters expired. |
 | The format of requests | Log them as received. Or convert them. | Convert. The peer protocol and the log now change independently. |
 
 A leader that stops serving and starts again in one term, as after a failed transfer, now first applies its own proposals.
@@ -40,3 +40,24 @@ goes edge by edge and builds the index at exactly 256 links. One bit differs, th
 
 A script ran the previous program on three nodes under bulk adds, removals, property updates and `KV` writes, with lists that crossed
 256 links and split. It killed the nodes up to a second apart, started this program, wrote again, and compared replies, sampled edges and replica checksums.
+Three such runs passed.
+
+## Cost of this step
+
+It gains nothing by itself, and was meant to cost little. `run_deployment.py --mode saturation --nodes 3 --cores-per-node 1 --size 0.07 --warmup 10 --duration 15`
+ran three times for each program, alternately, on four CPUs of a machine with a load average near 100:
+
+| Program | Operations/s per core | Loads per operation |
+|---|---|---|
+| 36f6e7a, with the compiler profile | 34,789; 27,402; 33,810 | 0.33; 0.31; 0.32 |
+| Just before this step, with tracing and without the profile | 22,280; 31,498; 30,961 | 0.35; 0.31; 0.32 |
+| This step, likewise | 26,455; 28,944; 25,221 | 0.29; 0.32; 0.33 |
+
+That noise hides a difference of 15%. One more pair ran under `perf`, and reached 27,883 before and 28,716 after, at equal loads. The unchanged Bloom filter search took 6.4% and 6.5% of the
+samples, so the other work of an operation had not grown noticeably. `Begin` is 8 bytes longer, which adds 1% to the peer bytes.
+
+## Mistakes
+
+- I took conditional `KV` writes of one key to be rare enough to wait for each other. With the predecessor, the lock test above reached 25,112 replies a second, beside 21,676 for 36f6e7a.
+- A recovery first refused supplied blocks of any list with pending mutations. But a pending mutation is how a replica usually finds its damage. The supplier now leaves out the same mutations.
+- Eight deliberate defects in the observation rules were run against the tests. One survived, the record of an unapplied indexed abort, and now has a test.

@@ -82,7 +82,7 @@ class ReplicaPrinter {
   }
 
   static void print_key_command(std::string_view bytes) {
-    const auto [header, key, value] = kv::KeyValueCommand::parse_command(bytes);
+    const auto [header, key, value, predecessor] = kv::KeyValueCommand::parse_command(bytes);
     if (header.action == kv::KeyValueAction::Delete) print_key("delete", key, "");
     if (header.action == kv::KeyValueAction::Put) {
       print_key("put", key, value.substr(kv::value_marker_size_bytes));

@@ -12,11 +12,12 @@ namespace hivegraph::kv {
 
 enum class CommandField : uint8_t {
   Properties,
-  // These are reserved, and no command has them yet.
+  // These four are reserved, and no command has them yet.
   Conditions,     // Those that apply must evaluate or keep, such as guards on other edges.
   Origin,         // The name of the writer, for the change stream.
   PreviousValue,  // The properties or the value that the write replaces, as the leader saw them.
   CommitTime,     // The wall-clock time, for the change stream.
+  Predecessor,    // The unapplied KV write against which the leader has evaluated the condition.
 };
 
 inline void append_field(ByteBuffer& command, CommandField field, std::string_view bytes) {
@@ -24,17 +25,17 @@ inline void append_field(ByteBuffer& command, CommandField field, std::string_vi
   command.append_string(bytes);
 }
 
-// Returns the properties among `fields`, if there are any.
-inline std::optional<std::string_view> parse_fields(std::string_view fields) {
-  std::optional<std::string_view> properties;
+// Returns the bytes of `expected_field`, which is the only one that the command can have.
+inline std::optional<std::string_view> parse_fields(
+    std::string_view fields, CommandField expected_field = CommandField::Properties) {
+  std::optional<std::string_view> bytes;
   for (ByteReader input(fields); !input.empty();) {
     const auto field = input.read_value<CommandField>();
     // A replica that skipped a field of a later release would diverge.
-    HIVEGRAPH_CHECK(field == CommandField::Properties, "unknown command field {}",
-                    static_cast<int>(field));
-    properties = input.read_string();
+    HIVEGRAPH_CHECK(field == expected_field, "unknown command field {}", static_cast<int>(field));
+    bytes = input.read_string();
   }
-  return properties;
+  return bytes;
 }
 
 }  // namespace hivegraph::kv

@@ -16,7 +16,14 @@ enum class KeyValueAction : uint8_t {
   Reject,          // The condition is not met. It is logged so that duplicates get the same reply.
   RecordLoss,      // After a recovery or restore. `nonce` is the ID of the loss.
   ExpireOutcomes,  // Only advances the time of an idle shard.
+  Repeat,  // Only reports the outcome of a duplicate, because the request is known or has expired.
 };
+
+struct KeyValueRequestId {
+  ClusterTime expiry;
+  uint64_t nonce = 0;
+};
+static_assert(sizeof(KeyValueRequestId) == 16);
 
 // The key, the stored value and the optional fields follow.
 struct KeyValueHeader {
@@ -39,16 +46,20 @@ struct KeyValueCommand {
   KeyValueHeader header;
   std::string_view key;
   std::string_view stored_value;  // With its marker. Empty unless the action is Put.
+  // The command applies only if this earlier write of the key has taken effect.
+  std::optional<KeyValueRequestId> predecessor;
 
   static KeyValueCommand parse_command(std::string_view bytes) {
     ByteReader input(bytes);
     KeyValueCommand command{input.read_value<KeyValueHeader>()};
     // A replica that skipped or guessed a command of a later release would diverge.
-    HIVEGRAPH_CHECK(command.header.action <= KeyValueAction::ExpireOutcomes,
-                    "unknown key-value action {}", static_cast<int>(command.header.action));
+    HIVEGRAPH_CHECK(command.header.action <= KeyValueAction::Repeat, "unknown key-value action {}",
+                    static_cast<int>(command.header.action));
     command.key = input.read_bytes(command.header.key_size_bytes);
     command.stored_value = input.read_bytes(command.header.value_size_bytes);
-    parse_fields(input.get_remaining());
+    if (const auto field = parse_fields(input.get_remaining(), CommandField::Predecessor)) {
+      command.predecessor = load_value<KeyValueRequestId>(field->data());
+    }
     return command;
   }
 
@@ -63,6 +74,12 @@ struct KeyValueCommand {
     bytes.append(view_bytes(header)).append(key);
     if (has_value) bytes.append(value_marker_size_bytes, '\0').append(value);
     return bytes;
+  }
+
+  static void append_predecessor(std::string& command, const KeyValueRequestId& predecessor) {
+    ByteBuffer field;
+    append_field(field, CommandField::Predecessor, view_bytes(predecessor));
+    command.append(field.view());
   }
 };
 

@@ -1,7 +1,6 @@
 #include "kv/key_value_state_machine.h"
 
 #include <absl/container/btree_map.h>
-#include <xxhash.h>
 
 #include "base/codec.h"
 #include "kv/unapplied_keys.h"
@@ -12,6 +11,8 @@ namespace {
 constexpr Duration idle_check_interval = 500ms;
 // This many outcomes take too little memory to justify a log entry.
 constexpr size_t max_idle_outcome_count = 64;
+// A leader keeps unapplied values up to this size. A comparison with a longer one waits for it.
+constexpr size_t max_unapplied_value_bytes = kibibyte;
 
 KeyValueAction choose_action(const KeyValueWrite& write, std::string_view stored_value) {
   using enum KeyValueAction;
@@ -32,28 +33,49 @@ KeyValueAction choose_action(const KeyValueWrite& write, std::string_view stored
              static_cast<int>(write.operation));
 }
 
+std::string format_write(const KeyValueRequest& request, KeyValueAction action) {
+  return KeyValueCommand::format_command(
+      {.action = action, .expiry = request.expiry, .nonce = request.nonce}, request.write.key,
+      request.write.value);
+}
+
+// The leader evaluates a condition against the latest write of its key, even if that is unapplied.
+// It knows which requests are duplicates, but not whether that write will expire first. So the
+// command names the write as its predecessor, and apply refuses it unless that took effect.
 class KeyValueStateMachine final : public StateMachine {
  public:
   explicit KeyValueStateMachine(Shard& shard) : shard_(shard) {}
 
   void apply_command(std::string_view bytes, const Responder* responder,
                      storage::MutationBatch& batch) override {
-    const auto [header, key, stored_value] = KeyValueCommand::parse_command(bytes);
-    if (changed_keys_) changed_keys_->release_memory();
+    const auto [header, key, stored_value, predecessor] = KeyValueCommand::parse_command(bytes);
+    if (unapplied_) {
+      unapplied_->keys.release_memory();
+      unapplied_->requests.release_memory();
+    }
     if (header.action == KeyValueAction::RecordLoss) return record_loss(header.nonce);
     const ClusterTime shard_time = shard_.get_shard_time();
     outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound({shard_time, 0}));
     was_pruned_ = true;
     if (header.action == KeyValueAction::ExpireOutcomes) return;
-    if (header.expiry < shard_time) {
-      if (responder) shard_.send_error(*responder, absl::UnavailableError("the deadline passed"));
-      return;
-    }
-    const auto [outcome, is_new] = outcomes_.try_emplace({header.expiry, header.nonce},
-                                                         header.action != KeyValueAction::Reject);
-    if (is_new && outcome->second) {
-      const bool is_deletion = header.action == KeyValueAction::Delete;
-      batch.add_mutation({storage::RowFamily::General, is_deletion, key, stored_value});
+    auto outcome = outcomes_.lower_bound({header.expiry, header.nonce});
+    if (outcome == outcomes_.end() || outcome->first != std::pair(header.expiry, header.nonce)) {
+      if (header.expiry < shard_time) {
+        return refuse_write(header, key, responder, absl::UnavailableError("the deadline passed"));
+      }
+      if (header.action == KeyValueAction::Repeat ||
+          (predecessor && !has_taken_effect(*predecessor))) {
+        // The router sends it again.
+        return refuse_write(
+            header, key, responder,
+            absl::ResourceExhaustedError("an earlier write of the key has expired"));
+      }
+      outcome = outcomes_.insert(
+          outcome, {{header.expiry, header.nonce}, header.action != KeyValueAction::Reject});
+      if (outcome->second) {
+        const bool is_deletion = header.action == KeyValueAction::Delete;
+        batch.add_mutation({storage::RowFamily::General, is_deletion, key, stored_value});
+      }
     }
     if (responder) shard_.send_reply(*responder, encode(outcome->second));
     schedule_idle_check();
@@ -72,7 +94,7 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   void start_serving() override {
-    changed_keys_.emplace(shard_);
+    unapplied_.emplace(shard_);
     idle_timer_ = shard_.get_reactor().create_timer([this] { expire_idle_outcomes(); });
     schedule_idle_check();
     proposed_loss_id_.reset();
@@ -85,7 +107,7 @@ class KeyValueStateMachine final : public StateMachine {
 
   void stop_serving() override {
     idle_timer_.reset();
-    changed_keys_.reset();
+    unapplied_.reset();
   }
 
   Progress execute_read(const Request& request) override {
@@ -122,8 +144,21 @@ class KeyValueStateMachine final : public StateMachine {
  private:
   using Outcomes = absl::btree_map<std::pair<ClusterTime, uint64_t>, bool>;
 
+  // The latest unapplied put or deletion of a key.
   struct ChangedKey {
-    bool has_waiter = false;  // A conditional write waits for the change.
+    KeyValueRequestId request;
+    std::string stored_value;  // Only its marker if `is_value_omitted`.
+    bool is_value_omitted = false;
+    // All later writes wait for it. Otherwise puts would starve a waiting comparison, or each write
+    // would name a predecessor that is bound to be refused.
+    bool is_blocking = false;
+  };
+
+  struct UnappliedWrites {
+    explicit UnappliedWrites(const Shard& shard) : keys(shard), requests(shard) {}
+
+    UnappliedKeys<std::string, ChangedKey> keys;
+    UnappliedKeys<std::pair<Duration::rep, uint64_t>, bool> requests;  // Of puts and deletions.
   };
 
   // A loss is kept as an outcome that never expires.
@@ -138,23 +173,54 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.record_loss();
   }
 
-  // Returns what the write must wait for, if anything. A condition is evaluated only once the
-  // earlier changes of its key have applied: any of them can still turn out to be a duplicate, or
-  // to have expired.
+  bool has_taken_effect(const KeyValueRequestId& request) const {
+    const auto outcome = outcomes_.find({request.expiry, request.nonce});
+    return outcome != outcomes_.end() && outcome->second;
+  }
+
+  void refuse_write(const KeyValueHeader& header, std::string_view key, const Responder* responder,
+                    const absl::Status& error) {
+    if (responder) shard_.send_error(*responder, error);
+    if (!unapplied_ || header.action == KeyValueAction::Repeat) return;
+    if (ChangedKey* changed = unapplied_->keys.find_value(std::string(key)))
+      changed->is_blocking = true;
+  }
+
+  // Returns what the write must wait for, if anything.
   std::optional<trace::Stage> propose_write(std::string_view payload, const Responder& responder) {
     const auto request = decode_trusted<KeyValueRequest>(payload);
-    const uint64_t key_hash = XXH3_64bits(request.write.key.data(), request.write.key.size());
-    if (ChangedKey* changed = changed_keys_->find_value(key_hash)) {
-      // Later puts queue behind a waiter, which they would otherwise starve.
-      changed->has_waiter |= request.write.operation != KeyValueOperation::Put;
-      if (changed->has_waiter) return trace::Stage::Conflict;
+    const KeyValueWrite& write = request.write;
+    const std::pair request_id(request.expiry.time_since_epoch().count(), request.nonce);
+    if (request.expiry < shard_.get_shard_time() ||
+        unapplied_->requests.find_value(request_id) != nullptr ||
+        outcomes_.contains({request.expiry, request.nonce})) {
+      shard_.propose_command(format_write(request, KeyValueAction::Repeat), &responder);
+      return std::nullopt;
     }
-    const std::optional<std::string> command = observe_write(request, shard_.get_rows());
-    if (!command) return trace::Stage::Load;
+    const std::string key(write.key);
+    std::optional<std::string> command;
+    if (ChangedKey* changed = unapplied_->keys.find_value(key)) {
+      changed->is_blocking |=
+          changed->is_value_omitted && write.operation == KeyValueOperation::CompareAndSwap;
+      if (changed->is_blocking) return trace::Stage::Conflict;
+      command = format_write(request, choose_action(write, changed->stored_value));
+      if (write.operation != KeyValueOperation::Put) {
+        KeyValueCommand::append_predecessor(*command, changed->request);
+      }
+    } else {
+      command = observe_write(request, shard_.get_rows());
+      if (!command) return trace::Stage::Load;
+    }
     const ProposalNumber proposal = shard_.propose_command(*command, &responder);
-    if (load_value<KeyValueAction>(command->data()) != KeyValueAction::Reject) {
-      changed_keys_->add_proposal(key_hash, proposal);
-    }
+    const KeyValueCommand proposed = KeyValueCommand::parse_command(*command);
+    if (proposed.header.action == KeyValueAction::Reject) return std::nullopt;
+    const bool is_omitted = proposed.stored_value.size() > max_unapplied_value_bytes;
+    unapplied_->requests.add_proposal(request_id, proposal);
+    unapplied_->keys.add_proposal(key, proposal) = {
+        {request.expiry, request.nonce},
+        std::string(
+            proposed.stored_value.substr(0, is_omitted ? value_marker_size_bytes : SIZE_MAX)),
+        is_omitted};
     return std::nullopt;
   }
 
@@ -214,9 +280,8 @@ class KeyValueStateMachine final : public StateMachine {
   Outcomes outcomes_;
   std::optional<uint64_t> proposed_loss_id_;  // Until its command has applied.
   std::unique_ptr<Timer> idle_timer_;         // Only while serving.
-  // Likewise. By the hash of the key, because a collision only delays a write.
-  std::optional<UnappliedKeys<uint64_t, ChangedKey>> changed_keys_;
-  bool was_pruned_ = false;  // Since the last idle check.
+  std::optional<UnappliedWrites> unapplied_;  // Likewise.
+  bool was_pruned_ = false;                   // Since the last idle check.
 };
 
 }  // namespace
@@ -226,10 +291,7 @@ std::optional<std::string> observe_write(const KeyValueRequest& request, storage
   const std::optional<std::string_view> stored_value =
       write.operation == KeyValueOperation::Put ? "" : rows.find_row(write.key);
   if (!stored_value) return std::nullopt;
-  const KeyValueHeader header{.action = choose_action(write, *stored_value),
-                              .expiry = request.expiry,
-                              .nonce = request.nonce};
-  return KeyValueCommand::format_command(header, write.key, write.value);
+  return format_write(request, choose_action(write, *stored_value));
 }
 
 std::unique_ptr<StateMachine> create_key_value_state_machine(Shard& shard) {
