@@ -14,7 +14,7 @@ The leader logs what it has read. Apply keeps every check that needs only memory
 | Question | Options | Choice |
 |---|---|---|
 | Is a forward list indexed? | Index every edge: half as many link rows again, and a write would read another page than the reads. A marker row: it needs a command to delete it, or leaks. Derive it from the index rows. | Derive it. The leader remembers the lists with unapplied indexed commands, because removals can empty a list under an unapplied add. |
-| Building the index | Drain the list's proposals first, which needs a table entry for every write and stalls the list. Or let apply correct the logged links. | Apply corrects them: every write that was unapplied at the observation still has its intent. Only an unapplied abort makes the leader wait. |
+| Building the index | Drain the list's proposals first, which needs a table entry for every write and stalls the list. Or let apply correct the logged links. | Apply corrects them: every write that was unapplied at the observation still has its intent. The leader corrects them for unapplied aborts. |
 | Does an abort touch the index? | A flag in the intent, which old saved states lack. Or an observation. | An observation. Old aborts then translate like old writes. |
 | Can an edge have properties? | Observe a flag of the list. Or a replicated set of edge types for each shard. | The set. An update creates no intent, so it can apply between a removal's observation and that removal, which would then leave the properties behind. |
 | The commit of a restore | Read after apply, which leaves a refusal without a fence. Or observe before. | Observe before. A restore changes no link, so a stale observation only orders it earlier. |
@@ -60,4 +60,6 @@ samples, so the other work of an operation had not grown noticeably. `Begin` is 
 
 - I took conditional `KV` writes of one key to be rare enough to wait for each other. With the predecessor, the lock test above reached 25,112 replies a second, beside 21,676 for 36f6e7a.
 - A recovery first refused supplied blocks of any list with pending mutations. But a pending mutation is how a replica usually finds its damage. The supplier now leaves out the same mutations.
+- The index first waited for the shard's unapplied aborts. An independent test kept a shard aborting, and a list of 200,000 links stayed without an index, at 41% of the leader's CPU.
+- The same tester made a merged, empty list unindexed while an abort from its divided time could still restore a link. A later add then hid an acknowledged edge. Such a list now stays indexed.
 - Eight deliberate defects in the observation rules were run against the tests. One survived, the record of an unapplied indexed abort, and now has a test.

@@ -111,6 +111,7 @@ void Coordinator::resume_intents() {
 void Coordinator::discard_replies() {
   state_.undecided_links.clear();
   for (Intent* intent : state_.intents.list_intents()) {
+    intent->is_undo_proposed = false;
     PendingReply* reply = std::exchange(intent->reply, nullptr);
     if (reply != nullptr && --reply->pending_count == 0) context_.replies.release(reply);
   }

@@ -1,5 +1,7 @@
 #include "graph/shard/forward_list.h"
 
+#include <absl/container/btree_set.h>
+
 #include <algorithm>
 
 namespace hivegraph::graph {
@@ -38,20 +40,50 @@ bool ForwardList::load_list() {
   list_rows.clear();
   const SectionRows links(reader_, index_section_.get_sibling(SectionKind::Forward));
   if (!links.read_rows({}, ScanOrder::Descending, SIZE_MAX, list_rows)) return false;
-  is_indexed_ = !list_rows.empty() && has_link_without_entry();
+  is_indexed_ = !list_rows.empty() && has_only_divided_writes();
   return true;
 }
 
-// Only a write that began while the list was divided has an intent on just one of its records.
-bool ForwardList::has_link_without_entry() const {
-  bool is_found = false;
+std::vector<Link> ForwardList::list_divided_writes() const {
+  std::vector<Link> links;
   intents_.visit_list_intents(list_.type, list_.vertex, [&](const Intent& intent) {
-    if (intent.records.index_entry == intent.records.link || is_found) return;
-    for (size_t offset = 0; offset < list_rows.size(); offset += link_size_bytes) {
-      is_found |= load_suffix(list_rows.data() + offset) == intent.get_link();
+    if (intent.records.index_entry != intent.records.link) links.push_back(intent.get_link());
+  });
+  return links;
+}
+
+// Store versions 1 to 6 could add other links beside such writes, and left that list unindexed.
+bool ForwardList::has_only_divided_writes() const {
+  std::vector<Link> links = list_divided_writes();
+  std::ranges::sort(links);
+  for (size_t offset = 0; offset < list_rows.size(); offset += link_size_bytes) {
+    if (!std::ranges::binary_search(links, load_suffix(list_rows.data() + offset))) return false;
+  }
+  return true;
+}
+
+bool ForwardList::awaits_divided_write() const {
+  return get_link_suffixes().empty() && !list_divided_writes().empty();
+}
+
+// Apply corrects the links by the intents that it finds, so only the writes whose intents will be
+// gone by then need a correction here.
+std::string ForwardList::build_index_command() const {
+  absl::btree_set<Link> links;
+  for (ByteReader suffixes(get_link_suffixes()); !suffixes.empty();) {
+    links.insert(load_suffix(suffixes.read_bytes(link_size_bytes).data()));
+  }
+  intents_.visit_list_intents(list_.type, list_.vertex, [&](const Intent& intent) {
+    if (!intent.is_undo_proposed || intent.is_repair || !intent.records.index_entry) return;
+    if (intent.is_add) {
+      links.erase(intent.get_link());
+    } else {
+      links.insert(intent.get_link());
     }
   });
-  return is_found;
+  ByteBuffer suffixes;
+  for (const Link link : links) store_suffix(suffixes.extend(link_size_bytes), link);
+  return format_index_command(list_, suffixes.view());
 }
 
 std::string_view ForwardList::get_link_suffixes() const {

@@ -20,9 +20,8 @@ inline ForwardRecords get_local_records(const KeyRange& range, const Section& se
 // A short list has no index rows: its links are searched directly, and double as index entries. It
 // gets them from a BuildIndex command, at GraphOptions::min_indexed_link_count links or before a
 // shard boundary divides it, and then keeps one for each edge until it is empty. So an undivided
-// list is indexed exactly if it has an index row, with one exception. A merge can bring together a
-// link and an index from which a write in progress has removed the link's entry, and that write's
-// intent shows it.
+// list is indexed exactly if it has an index row, with one exception. A merge can bring together an
+// empty index and links whose writes are still in progress, and their intents show that.
 //
 // An object is a temporary view: use one at a time on a reactor, and not across its callbacks. A
 // call that returns false or nullopt has started a load.
@@ -37,8 +36,14 @@ class ForwardList {
   const ListId& get_id() const { return list_; }
   bool is_indexed() const { return is_indexed_; }
   bool is_undivided() const { return is_undivided_; }
-  // For a list that is not indexed: the suffixes of its links.
+
+  // These three are for a list that is not indexed.
   std::string_view get_link_suffixes() const;
+  // Whether it is empty, but a write from the time that it was divided can still put one record.
+  // Later writes must then keep an index.
+  bool awaits_divided_write() const;
+  // Returns the BuildIndex command that follows all commands proposed so far.
+  std::string build_index_command() const;
 
   // Sets `time_ms` to the time in the index entry of `target`, which must be local, or to nullopt.
   [[nodiscard]] bool find_time(VertexId target, std::optional<uint64_t>& time_ms) const;
@@ -47,7 +52,9 @@ class ForwardList {
   std::optional<std::vector<Link>> read_index_entries(VertexId max_target, size_t limit) const;
 
  private:
-  bool has_link_without_entry() const;
+  // Returns the links of the intents that are on only one of their records.
+  std::vector<Link> list_divided_writes() const;
+  bool has_only_divided_writes() const;
 
   storage::RowReader& reader_;
   const IntentTable& intents_;

@@ -92,8 +92,7 @@ std::optional<std::string> GraphStateMachine::prepare_split(std::string_view key
       {section.get_type(), Direction::Out, invert_vertex_hash(section.get_vertex_hash())});
   if (!list.load_list()) return std::nullopt;
   if (list.is_indexed()) return "";
-  if (coordinator_ && coordinator_->get_observer().has_unapplied_undo()) return std::nullopt;
-  return format_index_command(list.get_id(), list.get_link_suffixes());
+  return list.build_index_command();
 }
 
 void GraphStateMachine::split(std::string_view key, kv::StateMachine& right) {

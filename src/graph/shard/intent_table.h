@@ -62,6 +62,7 @@ struct Intent : IntentRecord {
   raft::Index log_index = 0;  // Of the entry that created it. Zero if that is not in this log.
   IntentPhase phase = IntentPhase::New;
   WriteStep requested_step{};
+  bool is_undo_proposed = false;  // The serving leader has proposed a decision that undoes it.
   uint32_t reply_index = 0;
   PendingReply* reply = nullptr;
   MonotonicTime request_time;  // Of the request in flight, or the maximum if it is a repetition.

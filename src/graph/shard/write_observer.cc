@@ -32,7 +32,7 @@ ForwardList WriteObserver::open_list(const ListId& list) {
 // The index rows can be absent only for now: BuildIndex is unapplied, or removals have emptied the
 // list while an add is unapplied.
 bool WriteObserver::must_write_index(const ForwardList& list) {
-  if (list.is_indexed()) return true;
+  if (list.is_indexed() || list.awaits_divided_write()) return true;
   const UnappliedList* unapplied = lists_.find_value(list.get_id());
   return unapplied != nullptr && unapplied->is_indexed;
 }
@@ -107,10 +107,7 @@ void WriteObserver::propose_begin(std::string_view command, const kv::Responder&
       long_lists.push_back(run.list);
     }
   }
-  // Otherwise the next write of the list does it.
-  if (!has_unapplied_undo()) {
-    for (const ListId& list : long_lists) propose_index(list);
-  }
+  for (const ListId& list : long_lists) propose_index(list);
   constexpr size_t max_retained_run_count = 64;
   if (runs_.capacity() > max_retained_run_count) runs_ = decltype(runs_)();
 }
@@ -119,7 +116,7 @@ void WriteObserver::propose_index(const ListId& id) {
   ForwardList list = open_list(id);
   if (!list.load_list() || must_write_index(list)) return;
   const kv::ProposalNumber proposal =
-      state_.shard.propose_command(format_index_command(id, list.get_link_suffixes()), nullptr);
+      state_.shard.propose_command(list.build_index_command(), nullptr);
   lists_.add_proposal(id, proposal).is_indexed = true;
 }
 
@@ -170,8 +167,17 @@ bool WriteObserver::propose_undo(std::span<char> command, const kv::Responder* r
     store_value(&command[FinalizeCommand::get_edge_offset(index)], edge);
   }
   if (!is_complete) return false;
-  last_undo_ = state_.shard.propose_command(view_command(command), responder);
-  for (const ListId& list : indexed_lists) lists_.add_proposal(list, last_undo_).is_indexed = true;
+  const kv::ProposalNumber proposal =
+      state_.shard.propose_command(view_command(command), responder);
+  for (const ListId& list : indexed_lists) lists_.add_proposal(list, proposal).is_indexed = true;
+  const FinalizeHeader& header = finalize.get_header();
+  for (size_t index = 0; index < header.edge_count; ++index) {
+    Intent* intent = state_.intents.find_intent(
+        finalize.get_edge(index).get_record().get_edge(header.type),
+        [&](const Intent& candidate) { return candidate.version == header.version; });
+    if (intent != nullptr && intent->phase != IntentPhase::Committed)
+      intent->is_undo_proposed = true;
+  }
   return true;
 }
 

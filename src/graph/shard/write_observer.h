@@ -34,9 +34,6 @@ class WriteObserver {
   // Returns whether the reverse link of `record` exists, or nullopt while it loads.
   std::optional<bool> has_reverse_link(EdgeType type, const EdgeRecord& record);
 
-  // Whether a command that can undo a write is unapplied. BuildIndex cannot allow for one.
-  bool has_unapplied_undo() const { return !state_.shard.has_applied(last_undo_); }
-
   // Call it for each applied command.
   void release_memory() { lists_.release_memory(); }
 
@@ -67,7 +64,6 @@ class WriteObserver {
   ShardState& state_;
   kv::UnappliedKeys<ListId, UnappliedList> lists_;  // Only undivided ones.
   absl::InlinedVector<ObservedRun, 1> runs_;
-  kv::ProposalNumber last_undo_{};
 };
 
 }  // namespace hivegraph::graph

@@ -140,7 +140,7 @@ TEST_F(WriteObserverTest, MergedLinkOfARemovalInProgressIsNoIndexEntry) {
   expect_targets({20}, /*is_indexed=*/true);
 }
 
-TEST_F(WriteObserverTest, IndexWaitsForAnUnappliedAbort) {
+TEST_F(WriteObserverTest, IndexIncludesAnUnappliedAbort) {
   add_edges(10, index_threshold - 1);
   expire_removal(10);
   get_shard().is_log_paused = true;
@@ -154,9 +154,7 @@ TEST_F(WriteObserverTest, IndexWaitsForAnUnappliedAbort) {
       fmt::format("{}{}{}", view_bytes(header), view_bytes(records[0]), view_bytes(records[1]));
   get_shard().machine->receive_write({.payload = payload, .responder = {{NodeId{1}}}});
   finish_writes();
-  expect_targets({10, 11, 12, 20, 21}, /*is_indexed=*/false);
-  add_edges(22, 1);
-  expect_targets({10, 11, 12, 20, 21, 22}, /*is_indexed=*/true);
+  expect_targets({10, 11, 12, 20, 21}, /*is_indexed=*/true);
 }
 
 TEST_F(WriteObserverTest, AddStaysIndexedWhileAnIndexedAbortOfItsEmptyListIsUnapplied) {
