@@ -23,6 +23,21 @@ background traffic, with the classification made by the node.
 One expensive command is not helped by a window. `EDGE.ADDMANY` already ran in slices that follow its own latency, and property lookups
 now use the same pacer, with a target of 1 ms of queueing.
 
+## Result
+
+Four nodes of one core with 8M edges in 128 MiB each, at 25,000 operations/s, on a busy machine. The noisy client shared the driver's core. Three
+alternating pairs of 6 s; a cell has the range of the others' p99 over the seconds of each run, in ms. Without the noisy client it was 5 to 54.
+
+| Noisy client | Before | After | Its rate before | After |
+|---|--:|--:|--:|--:|
+| Pages of 10,000 links with properties (slices alone) | 36-115; 55-128; 21-48 | 9-15; 8-19; 7-10 | 26; 15; 37 | 6; 8; 7 |
+| Pipelines of 1,000 adds (the window alone) | 39-56; 33-62; 30-50 | 17-49; 25-76; 28-44 | 24,000; 25,000; 32,000 | 22,000; 19,000; 23,000 |
+
+The property scan no longer shows, and pays with three quarters of its rate. **The adds miss the target of 20 ms:** the others' median fell from 8-20 ms to
+4-11 ms, but their tail only a little. Shrinking the window when 3% of the writes alone are slow gave 16-77, 19-36 and 34-48 ms against 22-32, 13-26
+and 19-110, so it was not kept. One suspect is that the usual latency is also learned at the smallest window, and so rises with the heavy client's
+effect. Backups and purges were not measured with the change.
+
 ## Limits
 
 - A heavy client on a reactor without light clients is not slowed, although it delays those of other reactors.

@@ -59,10 +59,45 @@ Each row adds to the previous one, in the reproduction above, on a busy machine.
   time, and the refusals that emptied all queues also lowered the limit. Steps now shrink with the limit, which falls slowly. They
   are idle for under 3%.
 
+## Result
+
+The same cluster, with the slow-node detector and blind apply in both programs, on a machine whose load average was about 100. "Before"
+lacks this change and admission by cost. One node is limited to 1,500 reads/s from second 2 to 12, and the detector moves its leaders meanwhile.
+Three alternating pairs:
+
+| | Before | After |
+|---|--:|--:|
+| Failed, of 500,000 offered during the fault | 41,000; 73,000; 58,000 | 45,000; 33,000; 38,000 |
+| Of those, timeouts and closed connections | 25,000; 12,400; 6,600 | 0; 0; 0 |
+| Seconds of the fault with a median success over 100 ms | 9; 7; 6 | 2; 1; 2 |
+
+| Second pair, second | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Before: goodput, thousands | 50 | 13 | 24 | 23 | 23 | 23 | 52 | 99 | 64 |
+| Failed, % | 0 | 0 | 7 | 24 | 38 | 37 | 26 | 11 | 3 |
+| Successes' p50, ms | 7 | 918 | 2,163 | 2,884 | 2,556 | 1,786 | 860 | 124 | 17 |
+| After: goodput, thousands | 50 | 16 | 66 | 41 | 44 | 47 | 50 | 49 | 49 |
+| Failed, % | 0 | 8 | 22 | 21 | 11 | 4 | 0 | 0 | 0 |
+| Successes' p50, ms | 2 | 664 | 64 | 2 | 5 | 5 | 5 | 6 | 4 |
+| Successes' p99, ms | 13 | 1,409 | 1,049 | 274 | 115 | 93 | 25 | 20 | 14 |
+
+**At 600 reads/s, one pair showed no gain.** Both programs completed 1,000 to 11,000 operations/s for 4 s and closed connections, because
+the queue of the first second outlasted the 5 s timeout, and then the leaders moved.
+
+Goodput in thousands a second against the offered load of all nodes, beyond memory; the mean of the last 6 s of one 8 s run each:
+
+| Offered | 100 | 150 | 200 | 300 | 300, another pair |
+|---|--:|--:|--:|--:|--:|
+| Before | 103 | 116 | 124 | 130 | 134 |
+| After | 99 | 121 | 137 | 187 | 116 |
+
+Saturation varied from 93,000 to 134,000 between these runs, so they show no collapse and no gain. The recovery after an overload, a
+quarter of a node's CPU, unpipelined connections and retrying clients were not measured with the final version.
+
 ## Limits
 
-- Refusals begin 0.5 to 1.5 s after the fault. The queue that has built up by then must drain at the slow node's rate, which took
-  up to 4 s above, and commands for healthy shards are refused meanwhile. Holding requests in the router before they are
+- Refusals begin 0.5 to 2.5 s after the fault. The queue that has built up by then must drain at the slow node's rate, which took
+  up to 5 s above, and commands for healthy shards are refused meanwhile. Holding requests in the router before they are
   refusable would shorten that.
 - A node that is slower but keeps up causes no refusal, so its delay reaches every pipelined connection until its leaders move.
 - A removal is judged by the newest sub-partition of its reverse list, because only the shard knows its time.

@@ -20,6 +20,19 @@ writes. A page keeps its links, waits for the writes that preceded it in the pip
 Each write can remove one link, so a page reads that many more, rounded up to a power of two to keep hot reads coalesced. A write is
 overtaken once, and only by newest pages, because an older page can wait for a shard that the write does not need.
 
+## Result
+
+Three nodes of one core, 30 connections with batches of 128 first pages of a hub and adds. The control adds to another hub. One run each, in thousands
+of commands a second, on a busy machine:
+
+| Adds | 36f6e7a: same hub; control | After: same hub; control |
+|---|--:|--:|
+| 1 in 120 | 331; 402 (82%) | 251; 307 (81%) |
+| 1 in 12 | 132; 315 (42%) | 167; 240 (69%) |
+| 1 in 2 | 42; 252 (17%) | 142; 206 (69%) |
+
+The later program also has request tracing. Whether that or the machine lowered its controls was not measured.
+
 ## Limits
 
 - The first commands of a batch have started before the rest is parsed, so a batch takes two or three round trips.
