@@ -29,7 +29,8 @@ below. It ran more steps on each cluster, so its later ones may have met more ba
 One cause was then found by reading: the pacer counted a frame's wait for a busy receiver as a queue in the
 network, so a saturated link could wait 16 ms for nothing. It now subtracts that wait, and limits the interval
 to 20 minimum round trips, which on loopback is a fraction of an iteration. **That correction has not been
-measured on a quiet machine or on separate ones.**
+measured on a quiet machine or on separate ones.** On a busy one, three nodes of one core then served pools at
+42, 42 and 50 thousand per core, against 51, 48 and 57 for `36f6e7a`, which alone had the compiler profile.
 
 ## Where a typical write's time goes, at 110,000 per core
 
