@@ -2,7 +2,7 @@
 
 import json
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
@@ -63,17 +63,27 @@ def merge_bands(parts: Iterable[Bands]) -> Bands:
     return total
 
 
-def compute_mean_ms(bands: Bands, ranks: tuple[float, float]) -> dict[str, float]:
+def get_band_width_us(band_index: int) -> int:
+    """The server has four bands for each doubling of the duration, from 32 us."""
+    return 8 << (band_index // 4)
+
+
+def compute_mean_ms(
+    bands: Bands, ranks: tuple[float, float], get_width_us: Callable[[int], int] = get_band_width_us
+) -> dict[str, float]:
     """Returns each stage's mean over the requests whose ranks, from 0 to 1, lie in `ranks`."""
     total_count = sum(band["count"] for band in bands.values())
     low, high = (rank * total_count for rank in ranks)
     means: dict[str, float] = {}
     first_rank = 0
-    for _, band in sorted(bands.items()):
-        overlap = min(high, first_rank + band["count"]) - max(low, first_rank)
-        first_rank += band["count"]
-        if overlap > 0:
-            weight = overlap / band["count"] / (high - low) / 1000
+    for index, band in sorted(bands.items()):
+        count, total_us = band["count"], band.total() - band["count"]
+        start, end = max(low - first_rank, 0), min(high - first_rank, count)
+        first_rank += count
+        if end > start and total_us > 0:
+            # Assumes that the durations are spread evenly over the band.
+            offset_us = ((start + end) / 2 / count - 0.5) * get_width_us(index)
+            weight = (end - start) / (high - low) / 1000 * (1 / count + offset_us / total_us)
             for stage in band.keys() - {"count"}:
                 means[stage] = means.get(stage, 0) + weight * band[stage]
     return means
@@ -104,7 +114,7 @@ def format_stages(profiles: Sequence[NodeProfile], run: Any) -> str:
         driver_bands = get_driver_bands(run, kind)
         for name, ranks in RANKS.items():
             means = compute_mean_ms(bands, ranks)
-            driver_ms = compute_mean_ms(driver_bands, ranks).get("total")
+            driver_ms = compute_mean_ms(driver_bands, ranks, lambda _: 0).get("total")
             if means and driver_ms:
                 total_ms = sum(means.values())
                 values = [*(means.get(stage, 0) for stage in stages), total_ms, driver_ms]
