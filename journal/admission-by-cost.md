@@ -36,7 +36,15 @@ alternating pairs of 6 s; a cell has the range of the others' p99 over the secon
 The property scan no longer shows, and pays with three quarters of its rate. **The adds miss the target of 20 ms:** the others' median fell from 8-20 ms to
 4-11 ms, but their tail only a little. Shrinking the window when 3% of the writes alone are slow gave 16-77, 19-36 and 34-48 ms against 22-32, 13-26
 and 19-110, so it was not kept. One suspect is that the usual latency is also learned at the smallest window, and so rises with the heavy client's
-effect. Backups and purges were not measured with the change.
+effect.
+
+`run_deployment.py --mode noisy-clients --nodes 3 --cores-per-node 1 --size 0.01 --memory-mib 128 --rate-per-core 5000`, once for each program, with
+periods of 2 and 3 s. The earlier program also lacks the detector and blind apply.
+
+| Others' p99, ms | Alone | Scan | With properties | Adds | Purge | Backup |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 8.3 | 8.8 | 15.1 | 38.9 | 664 | 12.9 |
+| After | 8.7 | 10.1 | 13.6 | 16.0 | 18.4 | 14.6 |
 
 ## Limits
 

@@ -91,8 +91,18 @@ Goodput in thousands a second against the offered load of all nodes, beyond memo
 | Before | 103 | 116 | 124 | 130 | 134 |
 | After | 99 | 121 | 137 | 187 | 116 |
 
-Saturation varied from 93,000 to 134,000 between these runs, so they show no collapse and no gain. The recovery after an overload, a
-quarter of a node's CPU, unpipelined connections and retrying clients were not measured with the final version.
+Saturation varied from 93,000 to 134,000 between these runs, so they show no collapse and no gain.
+
+`run_deployment.py --mode overload --nodes 3 --cores-per-node 1 --size 0.01 --memory-mib 128`, once for each program, with steps of 2 and 3 s. The earlier
+program also lacks the detector and blind apply.
+
+| Offered, times the saturation rate | 1 | 1.25 | 1.5 | 2 | 3 |
+|---|--:|--:|--:|--:|--:|
+| Before (saturation 178,000): goodput, thousands | 178 | 217 | 118 | 200 | 235 |
+| After (186,000) | 185 | 188 | 221 | 215 | 218 |
+
+Three times a capacity of 75,000 was below saturation and was served. From 3 s afterwards p99 was 28 ms, which misses the target. A quarter of a
+node's CPU, unpipelined connections, retrying clients and several reactors were not measured with the final version.
 
 ## Limits
 
