@@ -109,11 +109,14 @@ class PosixFile final : public File {
   const std::string path_;
 };
 
+absl::Status sync_directory(const fs::path& path) {
+  ASSIGN_OR_RETURN(const auto directory, PosixFile::open_path(path, O_RDONLY | O_DIRECTORY));
+  return directory->sync_with_metadata();
+}
+
 absl::Status sync_parent_directory(const fs::path& path) {
   const fs::path parent = (path.has_filename() ? path : path.parent_path()).parent_path();
-  ASSIGN_OR_RETURN(const auto directory,
-                   PosixFile::open_path(parent.empty() ? "." : parent, O_RDONLY | O_DIRECTORY));
-  return directory->sync_with_metadata();
+  return sync_directory(parent.empty() ? "." : parent);
 }
 
 absl::StatusOr<std::unique_ptr<PosixFile>> open_or_create_file(const std::string& path) {
@@ -197,6 +200,12 @@ class SystemFileSystem final : public FileSystem {
       const int error_number = errno;
       if (std::error_code error; !fs::is_directory(prefix, error)) {
         return make_error("create the directory", restore_pinned_paths(prefix), error_number);
+      }
+      // A process that crashed right after mkdir() leaves an empty directory that is not durable.
+      // It had write access to the parent, which a mount point's parent need not give.
+      if (std::error_code error;
+          fs::is_empty(prefix, error) && access((prefix / "..").c_str(), R_OK | W_OK) == 0) {
+        RETURN_IF_ERROR(sync_directory(prefix / ".."));  // `prefix` can be a link.
       }
     }
     return absl::OkStatus();

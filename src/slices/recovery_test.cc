@@ -72,6 +72,18 @@ TEST_F(SliceRecoveryTest, ChangedReactorCountIsAtomicAtEveryCrashPoint) {
   }
 }
 
+TEST(SliceCreationTest, SurvivesProcessCrashAndThenPowerLossAtAnyTwoPoints) {
+  for (size_t attempt = 0; attempt < size_t{4} * 24 * 32; ++attempt) {
+    TestNode node(attempt);
+    std::ignore = node.start_node(1, attempt % 24);
+    node.stop_node(/*loses_power=*/false);
+    const bool is_saved =
+        node.start_node(1, attempt / 24 % 32).ok() && node.write_checkpoint(7).ok();
+    ASSERT_EQ(node.restart_node(), absl::OkStatus()) << attempt;
+    if (is_saved) ASSERT_EQ(node.get_store().get_recovered_state().log_position, 7) << attempt;
+  }
+}
+
 TEST_F(SliceRecoveryTest, ManifestSurvivesDamageOfEitherCopyButNotOfBoth) {
   save_shards();
   for (const size_t offset : {size_t{0}, size_t{25}, size_t{40}, block_size_bytes + 40}) {

@@ -79,8 +79,10 @@ absl::Status SliceDirectory::recover_manifests() {
     RETURN_IF_ERROR(read_manifests(names));
   } else if (std::ranges::any_of(names, is_stored_name)) {
     return absl::DataLossError(fmt::format("'{}' is missing", join_path(layout_name)));
-  } else {
-    // It precedes every other file, so its absence beside them is always damage.
+  }
+  // The layout is durable before any other file exists, so its absence beside them is always
+  // damage. A crashed process can have left the first one visible but not durable.
+  if (generation_ == 0) {
     RETURN_IF_ERROR(
         write_mirrored_file(file_system_, join_path(layout_name), encode(Layout{})).status());
   }

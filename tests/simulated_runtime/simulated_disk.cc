@@ -123,7 +123,13 @@ absl::Status SimulatedDisk::create_directories(const std::string& path) {
   std::filesystem::path ancestor;
   for (const auto& component : std::filesystem::path(normalize_path(path))) {
     ancestor /= component;
-    if (find_inode(ancestor).ok()) continue;
+    if (find_inode(ancestor).ok()) {
+      // As the real file system does, in case a crash followed the directory's creation.
+      if (has_directory_syncs_ && ancestor.has_filename() && find_tree(ancestor).size() == 1) {
+        RETURN_IF_ERROR(sync_parent_directory(ancestor));
+      }
+      continue;
+    }
     ASSIGN_OR_RETURN(const auto inode, create_inode(ancestor));
     inode->is_directory = true;
     RETURN_IF_ERROR(sync_parent_directory(ancestor));
