@@ -11,7 +11,8 @@ namespace {
 constexpr Duration idle_check_interval = 500ms;
 // This many outcomes take too little memory to justify a log entry.
 constexpr size_t max_idle_outcome_count = 64;
-// A leader keeps unapplied values up to this size. A comparison with a longer one waits for it.
+// A leader copies a longer unapplied value only for a contended key. A comparison waits for a value
+// that it has not copied.
 constexpr size_t max_unapplied_value_bytes = kibibyte;
 
 KeyValueAction choose_action(const KeyValueWrite& write, std::string_view stored_value) {
@@ -53,6 +54,7 @@ class KeyValueStateMachine final : public StateMachine {
       unapplied_->keys.release_memory();
       unapplied_->requests.release_memory();
     }
+    if (unapplied_ && stored_value.size() > max_unapplied_value_bytes) release_value(header, key);
     if (header.action == KeyValueAction::RecordLoss) return record_loss(header.nonce);
     const ClusterTime shard_time = shard_.get_shard_time();
     outcomes_.erase(outcomes_.begin(), outcomes_.lower_bound({shard_time, 0}));
@@ -129,7 +131,8 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   void receive_write(const Request& request) override {
-    if (const auto wait_stage = propose_write(request.payload, request.responder)) {
+    if (const auto wait_stage =
+            propose_write(request.payload, request.responder, /*is_contended=*/false)) {
       defer_write(std::string(request.payload), request.responder, *wait_stage);
     }
   }
@@ -173,6 +176,15 @@ class KeyValueStateMachine final : public StateMachine {
     shard_.record_loss();
   }
 
+  // The entry of `key` can outlast its write, so a long value is freed at once.
+  void release_value(const KeyValueHeader& header, std::string_view key) {
+    ChangedKey* changed = unapplied_->keys.find_value(std::string(key));
+    if (changed == nullptr || changed->request.nonce != header.nonce) return;
+    changed->stored_value.resize(std::min(changed->stored_value.size(), value_marker_size_bytes));
+    changed->stored_value.shrink_to_fit();
+    changed->is_value_omitted = true;
+  }
+
   bool has_taken_effect(const KeyValueRequestId& request) const {
     const auto outcome = outcomes_.find({request.expiry, request.nonce});
     return outcome != outcomes_.end() && outcome->second;
@@ -187,7 +199,8 @@ class KeyValueStateMachine final : public StateMachine {
   }
 
   // Returns what the write must wait for, if anything.
-  std::optional<trace::Stage> propose_write(std::string_view payload, const Responder& responder) {
+  std::optional<trace::Stage> propose_write(std::string_view payload, const Responder& responder,
+                                            bool is_contended) {
     const auto request = decode_trusted<KeyValueRequest>(payload);
     const KeyValueWrite& write = request.write;
     const std::pair request_id(request.expiry.time_since_epoch().count(), request.nonce);
@@ -203,6 +216,7 @@ class KeyValueStateMachine final : public StateMachine {
       changed->is_blocking |=
           changed->is_value_omitted && write.operation == KeyValueOperation::CompareAndSwap;
       if (changed->is_blocking) return trace::Stage::Conflict;
+      is_contended = true;
       command = format_write(request, choose_action(write, changed->stored_value));
       if (write.operation != KeyValueOperation::Put) {
         KeyValueCommand::append_predecessor(*command, changed->request);
@@ -214,7 +228,8 @@ class KeyValueStateMachine final : public StateMachine {
     const ProposalNumber proposal = shard_.propose_command(*command, &responder);
     const KeyValueCommand proposed = KeyValueCommand::parse_command(*command);
     if (proposed.header.action == KeyValueAction::Reject) return std::nullopt;
-    const bool is_omitted = proposed.stored_value.size() > max_unapplied_value_bytes;
+    const bool is_omitted =
+        !is_contended && proposed.stored_value.size() > max_unapplied_value_bytes;
     unapplied_->requests.add_proposal(request_id, proposal);
     unapplied_->keys.add_proposal(key, proposal) = {
         {request.expiry, request.nonce},
@@ -226,12 +241,12 @@ class KeyValueStateMachine final : public StateMachine {
 
   void defer_write(std::string payload, const Responder& responder, trace::Stage wait_stage) {
     const size_t size_bytes = payload.size();
-    shard_.defer_write(
-        size_bytes, [this, payload = std::move(payload), sender = responder, wait_stage]() mutable {
-          sender.trace.end_stage(wait_stage, shard_.get_reactor().get_time());
-          if (const auto stage = propose_write(payload, sender))
-            defer_write(std::move(payload), sender, *stage);
-        });
+    shard_.defer_write(size_bytes, [this, payload = std::move(payload), sender = responder,
+                                    wait_stage]() mutable {
+      sender.trace.end_stage(wait_stage, shard_.get_reactor().get_time());
+      if (const auto stage = propose_write(payload, sender, wait_stage == trace::Stage::Conflict))
+        defer_write(std::move(payload), sender, *stage);
+    });
   }
 
   void schedule_idle_check() {

@@ -131,6 +131,19 @@ TEST_F(ConcurrentWriteTest, ComparisonWaitsForALongUnappliedValue) {
   expect_all_rows();
 }
 
+TEST_F(ConcurrentWriteTest, ContendedKeyWithLongValuesCompletesManyChangesInOneRoundTrip) {
+  const std::string value(2 * kibibyte, 'v');
+  std::vector<KeyValueWrite> writes(100, {Put, "key", value});
+  for (size_t index = 1; index < writes.size(); index += 2) {
+    writes[index] = {CompareAndSwap, "key", "short", value};
+  }
+  const Duration start_time = simulation_.get_elapsed_time();
+  write_together({writes[0], writes[1]});
+  const Duration pair_duration = simulation_.get_elapsed_time() - start_time;
+  EXPECT_EQ(write_together(writes), std::vector(writes.size(), true));
+  EXPECT_LT(simulation_.get_elapsed_time() - start_time, 10 * pair_duration);
+}
+
 TEST_F(ConcurrentWriteTest, ConditionWaitsForItsKeyToLoad) {
   simulation_.run_for(2 * options_.checkpoint_interval);
   restart_servers();
