@@ -238,11 +238,11 @@ uint64_t add_vertex_page(client::Client& client, const ScanRequest& request, Par
 
 VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, uint64_t cursor,
                             Partition partition) {
-  const client::Reply reply =
-      read_partition_page(client,
-                          {"EDGE.VERTICES", request.edge_type,
-                           get_direction_name(request.direction), std::to_string(cursor)},
-                          partition);
+  client::Command command = {"EDGE.VERTICES", request.edge_type,
+                             get_direction_name(request.direction), std::to_string(cursor)};
+  // The index of a split list is in another shard than its links, and can outlive them in a loss.
+  if (request.reads_index) command.emplace_back("WITHEMPTY");
+  const client::Reply reply = read_partition_page(client, std::move(command), partition);
   VertexPage page{.next_cursor = reply.get_element(0).get_unsigned()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {
     page.vertices.push_back(reader.read_value<uint64_t>());
@@ -251,9 +251,10 @@ VertexPage read_vertex_page(client::Client& client, const ScanRequest& request, 
 }
 
 ListPage read_list_page(client::Client& client, client::Direction direction,
-                        const std::string& cursor, Partition partition, bool with_hidden) {
+                        const std::string& cursor, Partition partition, ListSelection selection) {
   client::Command command = {"EDGE.LISTS", get_direction_name(direction), cursor};
-  if (with_hidden) command.emplace_back("WITHHIDDEN");
+  if (selection.with_hidden) command.emplace_back("WITHHIDDEN");
+  if (selection.with_empty) command.emplace_back("WITHEMPTY");
   const client::Reply reply = read_partition_page(client, std::move(command), partition);
   ListPage page{.next_cursor = reply.get_element(0).get_string()};
   for (ByteReader reader(reply.get_element(1).get_string()); !reader.empty();) {

@@ -76,10 +76,15 @@ struct ListPage {
   std::string next_cursor;  // "0" at the end.
 };
 
+struct ListSelection {
+  bool with_hidden = false;  // The lists of types that a restore has lost.
+  bool with_empty = false;   // Split lists without links.
+};
+
 // Reads a page of the lists of all types. A `cursor` of "0" starts a scan.
 ListPage read_list_page(client::Client& client, client::Direction direction,
                         const std::string& cursor, Partition partition = {},
-                        bool with_hidden = false);
+                        ListSelection selection = {});
 
 // Scans the lists of `vertices` on the calling thread.
 absl::Status scan_lists(client::Client& client, const ScanRequest& request,

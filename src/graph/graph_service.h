@@ -112,6 +112,8 @@ struct VertexPageRequest {
   uint32_t partition_count = 1;
   // Enumerates a vertex once for each type of list. `type` is then the second part of the cursor.
   bool includes_all_types = false;
+  // Also enumerates a split list without links, whose index can still have entries after a loss.
+  bool includes_empty_lists = false;
 };
 
 struct VertexPage {

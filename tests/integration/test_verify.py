@@ -63,7 +63,7 @@ class FakeGraph:
                 return self.integrity
             case ["EDGE.TYPES"]:
                 return [b"follow"]
-            case ["EDGE.VERTICES", _, direction, 0, "PARTITION", index, count]:
+            case ["EDGE.VERTICES", _, direction, 0, *_, "PARTITION", index, count]:
                 vertices = {link[0] for link in self.links[direction] if link[0] % count == index}
                 return [b"0", struct.pack(f"<{len(vertices)}Q", *vertices)]
             case ["EDGE.PAGE", _, _, _, "LIMIT", limit, *_] if limit > self.max_page_limit:

@@ -454,3 +454,40 @@ def test_cluster_is_not_healthy_while_a_node_keeps_a_superseded_history(cluster:
 def test_invalid_loss_cursor_is_refused(shared_cluster: Cluster, cursor: str) -> None:
     with pytest.raises(redis.ResponseError, match="cursor must be 0 or a result"):
         shared_cluster.connect().execute_command("EDGE.LOSSES", cursor)
+
+
+@pytest.mark.parametrize("has_many_types", [False, True])
+def test_repair_removes_the_restored_index_of_a_purged_hub(
+    start_cluster: Callable[..., Cluster], tmp_path: Path, has_many_types: bool
+) -> None:
+    """No link is left by which the repair could find the source."""
+    arguments = ["--balancing=false", "--split-link-count=64"]
+    cluster = start_cluster(3, replica_count=1, server_arguments=arguments)
+    cluster.wait_until_healthy()
+    execute, restored_address = cluster.connect().execute_command, cluster.nodes[0].address
+    if has_many_types:  # All types are then enumerated together.
+        execute("EDGE.CREATETYPE", "block")
+
+    def starts_on_restored_node(direction: str, vertex: int) -> bool:
+        return execute("EDGE.LOCATE", "follow", direction, vertex)[0][2].decode() == restored_address
+
+    source = next(vertex for vertex in range(1000) if starts_on_restored_node("OUT", vertex))
+    targets = [vertex for vertex in range(1000, 1500) if not starts_on_restored_node("IN", vertex)]
+    import_edges(cluster, "follow", {(source, target): (target, b"") for target in targets})
+
+    def move_older_links() -> bool:
+        parts = execute("EDGE.LOCATE", "follow", "OUT", source)[1:]
+        shard_ids = [part[0] for part in parts if part[2].decode() == restored_address]
+        for shard_id in shard_ids:
+            nodes = ("--from", restored_address, "--to", cluster.nodes[1].address)
+            cluster.run("shard", "move", shard_id, *nodes, check=False)
+        return len(parts) >= 2 and not shard_ids
+
+    wait_until(move_older_links, "the list has split, and its older links have moved")
+    lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: cluster.run("purge", source))
+    execute = cluster.connect().execute_command
+    assert all(execute("EDGE.GET", "follow", source, target) for target in targets)
+
+    cluster.run("verify", "--repair", "--drop", "--undo-file", tmp_path / "undo")
+    assert [target for target in targets if execute("EDGE.GET", "follow", source, target)] == []
+    assert execute("EDGE.ADD", "follow", source, targets[0]) == 1

@@ -174,7 +174,9 @@ class TypeVerifier {
         suspect_vertices.push_back(page.vertex);
     }
     const std::lock_guard lock(summary_mutex_);
-    summary_.list_count += vertices.size();
+    summary_.list_count += std::ranges::count_if(batch.pages, [](const ScannedPage& page) {
+      return page.is_last && page.scanned_link_count > 0;
+    });
   }
 
   absl::Status report_wrong_degrees(client::Client& client, const ScanRequest& request,
@@ -231,7 +233,7 @@ void compare_replica_checksums(const client::Client& control_client, VerifySumma
 absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& selected_types,
                           EdgeRepairer* repairer, VerifySummary& summary) {
   const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
-  ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out));
+  ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out, /*with_empty=*/true));
   ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
   for (size_t index = 0; index < types.size(); ++index) {
     if (!contains(selected_types, types[index])) continue;

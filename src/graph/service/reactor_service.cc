@@ -230,7 +230,7 @@ class ReactorService final : public GraphService {
     auto on_reply = [=, this, on_done = std::move(on_done)](const auto& reply) mutable {
       if (!reply.ok()) return on_done(reply.status());
       absl::StatusOr<VertexPage> page = decode<VertexPage>(*reply);
-      if (!page.ok()) return on_done(page);
+      if (!page.ok() || request.includes_empty_lists) return on_done(page);
       remove_empty_lists(pages_, *std::move(page), deadline, std::move(on_done));
     };
     context_.router.send_request(scan.get_first_section().get_start_key(), view_bytes(scan),

@@ -345,6 +345,7 @@ void list_vertices(Request& request, ArgumentReader& arguments) {
   const std::string_view type_name = arguments.read_string("type");
   graph::VertexPageRequest page_request{.direction = read_direction(arguments),
                                         .cursor = arguments.read_integer("cursor")};
+  page_request.includes_empty_lists = arguments.consume_keyword("WITHEMPTY");
   read_partition_option(arguments, page_request);
   const auto type = resolve_type(request, arguments, type_name);
   if (!type) return;
@@ -365,6 +366,7 @@ void enumerate_lists(Request& request, ArgumentReader& arguments) {
                                         .includes_all_types = true};
   const std::string_view cursor = arguments.read_string("cursor");
   const bool with_hidden = arguments.consume_keyword("WITHHIDDEN");
+  page_request.includes_empty_lists = arguments.consume_keyword("WITHEMPTY");
   read_partition_option(arguments, page_request);
   if (!arguments.ok() || !require_cluster(request)) return;
   if (!parse_lists_cursor(cursor, page_request)) {
