@@ -317,7 +317,7 @@ RouterSample Router::sample_requests() const {
 void Router::abandon_old_reads() {
   const MonotonicTime now = reactor_.get_time();
   const absl::Status error = absl::ResourceExhaustedError("the leader of a shard is congested");
-  // A callback can reallocate `requests_`.
+  // NOLINTNEXTLINE(modernize-loop-convert): a callback can reallocate `requests_`.
   for (size_t index = 0, count = requests_.size(); index < count; ++index) {
     PendingRequest& request = requests_[index];
     if (request.node == NodeId{} || request.is_abandoned || request.proxy_count != 0 ||
