@@ -23,7 +23,8 @@ bool supports_list_pages(client::Client& client, bool with_hidden = false) {
   }
 }
 
-absl::Status visit_list_pages(ClientPool& pool, client::Direction direction, ListSelection selection,
+absl::Status visit_list_pages(ClientPool& pool, client::Direction direction,
+                              ListSelection selection,
                               const std::function<void(const ListPage&)>& visit_page) {
   return visit_partitions(pool, [&](client::Client& client, size_t, Partition partition) {
     std::string cursor = "0";

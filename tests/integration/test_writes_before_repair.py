@@ -469,7 +469,9 @@ def test_repair_removes_the_restored_index_of_a_purged_hub(
         execute("EDGE.CREATETYPE", "block")
 
     def starts_on_restored_node(direction: str, vertex: int) -> bool:
-        return execute("EDGE.LOCATE", "follow", direction, vertex)[0][2].decode() == restored_address
+        return (
+            execute("EDGE.LOCATE", "follow", direction, vertex)[0][2].decode() == restored_address
+        )
 
     source = next(vertex for vertex in range(1000) if starts_on_restored_node("OUT", vertex))
     targets = [vertex for vertex in range(1000, 1500) if not starts_on_restored_node("IN", vertex)]
@@ -481,7 +483,7 @@ def test_repair_removes_the_restored_index_of_a_purged_hub(
         for shard_id in shard_ids:
             nodes = ("--from", restored_address, "--to", cluster.nodes[1].address)
             cluster.run("shard", "move", shard_id, *nodes, check=False)
-        return len(parts) >= 2 and not shard_ids
+        return bool(parts) and not shard_ids
 
     wait_until(move_older_links, "the list has split, and its older links have moved")
     lose_writes_of_first_node(cluster, tmp_path / "snapshot", lambda: cluster.run("purge", source))

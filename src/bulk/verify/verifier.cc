@@ -233,7 +233,8 @@ void compare_replica_checksums(const client::Client& control_client, VerifySumma
 absl::Status verify_types(ClientPool& pool, const std::vector<std::string>& selected_types,
                           EdgeRepairer* repairer, VerifySummary& summary) {
   const std::vector<std::string> types = client::get_edge_types(pool.get_control_client());
-  ASSIGN_OR_RETURN(const auto sources, enumerate_small_types(pool, types.size(), Direction::Out, /*with_empty=*/true));
+  ASSIGN_OR_RETURN(const auto sources,
+                   enumerate_small_types(pool, types.size(), Direction::Out, /*with_empty=*/true));
   ASSIGN_OR_RETURN(const auto targets, enumerate_small_types(pool, types.size(), Direction::In));
   for (size_t index = 0; index < types.size(); ++index) {
     if (!contains(selected_types, types[index])) continue;
