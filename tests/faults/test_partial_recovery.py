@@ -156,18 +156,9 @@ def test_list_survives_if_each_replay_stops_at_another_block(
         "every replica is damaged",
     )
     assert recover_shards(cluster) == 0
-    cluster.run("verify", "--repair", timeout_seconds=60)
-    # The replay stops before a removal. Only the shard of its reverse link can then still have it.
-    client = cluster.connect()
-    [[shard, *_]] = client.execute_command("EDGE.LOCATE", "follow", "OUT", 1)
-    undecided_targets = {
-        target
-        for target in removed_targets
-        if client.execute_command("EDGE.LOCATE", "follow", "IN", target)[0][0] == shard
-    }
-    assert len(undecided_targets) < len(removed_targets)
-    remaining_targets = set(map(int, scan_list(client, "OUT", 1))) - undecided_targets
-    assert remaining_targets == set(targets) - set(removed_targets)
+    expected_targets = set(targets) - set(removed_targets)
+    assert set(map(int, scan_list(cluster.connect(), "OUT", 1))) == expected_targets
+    assert cluster.run_json("verify", "--repair", timeout_seconds=60)["findings"] == []
 
 
 def test_log_of_damaged_replica_continues_a_lagging_one(create_cluster: ClusterFactory) -> None:
