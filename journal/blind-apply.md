@@ -61,5 +61,5 @@ samples, so the other work of an operation had not grown noticeably. `Begin` is 
 - I took conditional `KV` writes of one key to be rare enough to wait for each other. With the predecessor, the lock test above reached 25,112 replies a second, beside 21,676 for 36f6e7a.
 - A recovery first refused supplied blocks of any list with pending mutations. But a pending mutation is how a replica usually finds its damage. The supplier now leaves out the same mutations.
 - The index first waited for the shard's unapplied aborts. An independent test kept a shard aborting, and a list of 200,000 links stayed without an index, at 41% of the leader's CPU.
-- The same tester made a merged, empty list unindexed while an abort from its divided time could still restore a link. A later add then hid an acknowledged edge. Such a list now stays indexed.
+- Another independent test made a merged, empty list unindexed while an abort from its divided time could still restore a link. A later add then hid an acknowledged edge. Such a list now stays indexed.
 - Eight deliberate defects in the observation rules were run against the tests. One survived, the record of an unapplied indexed abort, and now has a test.

@@ -8,4 +8,5 @@ a replica there stayed unavailable.
 
 **Cause.** Not analyzed. The peers had probably not yet saved their record of the restored node's run, and the remaining copies of a shard wait for the lost voter.
 
-**Status.** No fix has been attempted, nor `shard recover`. `test_cluster_serves_after_copies_that_follow_a_restore` is the expected failure.
+**Status.** No fix has been attempted, nor `shard recover`. `test_cluster_serves_after_copies_that_follow_a_restore` runs that seed.
+Since the simulator gained further faults, the seed takes another course and passes, so no test reproduces this bug.

@@ -83,7 +83,7 @@ aim of 0.02; the simulation gave 0.014.
 - **Blind deletions of absent keys looked like freed space,** and would have rewritten large values over and over. A rewrite that
   frees less than expected now disarms that trigger for three minutes.
 - **The allocator's fragmentation was not counted.** A store of 32 MiB grew its process by 48 MiB.
-  The owner must still correct `set_memory_limit()` by the resident size, as the server does for its cache today.
+  Its caller must still correct `set_memory_limit()` by the resident size, as the server does for its cache.
 
 ## Planted defects
 
