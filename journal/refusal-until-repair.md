@@ -19,6 +19,7 @@ recovered range fail, and after a restore or copy of all nodes every edge write 
 |---|---|
 | The index entry | `Begin` replies `Refused` and records nothing, like `Busy`. |
 | The reverse link | `Commit` records a fence, so that no duplicate applies after the repair. `Refuse` then undoes the intent. |
+| The same, for an intent that a new leader inherited | It is not. An earlier leader can have acknowledged the write, so its `Commit` overrides the loss. Refusing it undid 20 of 20 acknowledged writes after a kill and a restore. |
 | The forward link | `Prepare` records a fence, and the coordinator sends `Veto` to the reverse link. |
 
 ## Rejected, by argument

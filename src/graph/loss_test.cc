@@ -181,6 +181,19 @@ TEST_F(LossTest, WriteThatHasCommittedIsNotRefusedByItsForwardLink) {
   EXPECT_EQ(scan_list(edge.get_reverse_list()).size(), 1);
 }
 
+TEST_F(LossTest, NewLeaderKeepsAnAcknowledgedAddWhoseCommitWasLost) {
+  const std::string earlier_state(find_owner(Reverse).machine->save_state());
+  ASSERT_TRUE(add_edge(edge, time_ms).value());
+  // No confirmation has been logged yet.
+  erase_section(Section(edge.get_reverse_list()));
+  for (const SectionKind kind : {Index, Forward}) find_owner(kind).is_paused = true;
+  replace_leader(find_owner(Reverse), earlier_state);
+  report_loss(Reverse);
+  for (const SectionKind kind : {Index, Forward}) replace_leader(find_owner(kind));
+  simulation.run_for(1s);
+  expect_edge_time(edge, time_ms);
+}
+
 TEST_F(LossTest, RepairFollowsTheIndexOrRestoresIt) {
   const auto lose_forward_list = [this] {
     simulation.run_for(1s);

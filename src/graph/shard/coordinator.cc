@@ -98,6 +98,7 @@ Coordinator::Coordinator(ShardState& state, LeaderContext& context)
 
 void Coordinator::resume_intents() {
   for (Intent* intent : state_.intents.list_intents()) {
+    last_inherited_id_ = intent->id;
     if (intent->phase == IntentPhase::Committed) {
       confirm_intents(std::array{intent});
     } else {
@@ -433,7 +434,12 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   ByteBuffer& buffer = context_.request_buffer;
   buffer.clear();
-  buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
+  WriteHeader header = make_step_header(step, *intents.front(), intents.size());
+  // An earlier leader can have acknowledged the write before the reverse shard lost its commit. A
+  // refusal would undo it here too.
+  if (step == WriteStep::Commit && intents.front()->id <= last_inherited_id_)
+    header.overrides_loss = 1;
+  buffer.append_value(header);
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }

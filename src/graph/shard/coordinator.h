@@ -107,6 +107,7 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   ShardState& state_;
   LeaderContext& context_;
   ByteBuffer confirmations_;  // A ConfirmIntents command that waits for the next entry, or empty.
+  IntentId last_inherited_id_{};  // The intents up to it are from before this leader served.
   MonotonicTime confirmation_deadline_;
   MonotonicTime stall_check_time_ = MonotonicTime::max();
   bool has_intents_to_retry_ = false;
