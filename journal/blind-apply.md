@@ -40,7 +40,8 @@ goes edge by edge and builds the index at exactly 256 links. One bit differs, th
 
 A script ran the previous program on three nodes under bulk adds, removals, property updates and `KV` writes, with lists that crossed
 256 links and split. It killed the nodes up to a second apart, started this program, wrote again, and compared replies, sampled edges and replica checksums.
-Three such runs passed.
+Seven such runs passed. The translation ignores the old logged effects and loads one edge at a time, so an independent test replayed
+512 MiB of old log in 6.0 to 7.2 s, where 36f6e7a took 0.8 to 5.7 s.
 
 ## Cost of this step
 
@@ -55,6 +56,16 @@ ran three times for each program, alternately, on four CPUs of a machine with a 
 
 That noise hides a difference of 15%. One more pair ran under `perf`, and reached 27,883 before and 28,716 after, at equal loads. The unchanged Bloom filter search took 6.4% and 6.5% of the
 samples, so the other work of an operation had not grown noticeably. `Begin` is 8 bytes longer, which adds 1% to the peer bytes.
+
+## For the next engine
+
+| Stays | Goes with the cache |
+|---|---|
+| `storage/rows.h`, `graph/layout/`, `graph/shard/`, the `KV` commands, `Shard::defer_write`, `UnappliedKeys` | `RowAdapter`, `stored_format.h`, `ShardData`, `ShardState::pending_mutations` with its use in recovery, effects, `legacy/block_format` |
+
+- The converter can call `apply_graph_command` and `apply_key_value_command` over converted rows. It must first store `pending_mutations`, and should compute `PropertyTypes` exactly.
+- A forced recovery's split has no leader, so each replica calls `prepare_split` and reads rows. That is the one read that remains beside old logs.
+- If three replicas stop at three entries, each at a damaged block of one list, none can reach another's position to supply a block. Merging logical rows would end that limit.
 
 ## Mistakes
 

@@ -196,6 +196,12 @@ TEST_F(GraphCommandsTest, UnrepairedLossAcceptsWritesAndIsNoEvidenceUntilItsRepa
   EXPECT_EQ(read_integrity().front(), Integrity::Lost);
 }
 
+using GraphCommandsDeathTest = GraphCommandsTest;
+
+TEST_F(GraphCommandsDeathTest, UnknownStepIsNotApplied) {
+  EXPECT_DEATH(apply_command(format_write({.step = Step{200}})), "unknown legacy step 200");
+}
+
 TEST_F(GraphCommandsTest, RemoteLossNeedsNoRepair) {
   apply_update(LossPhase::LegacyUnrepaired, /*is_remote=*/true);
   upgrade_shard();
