@@ -227,6 +227,65 @@ TEST_F(LogTest, DropsFrameThatOverlappedSyncOfMissingFrame) {
   EXPECT_THAT(replayed_records_, testing::ElementsAre("record", "record"));
 }
 
+// Two overlapping frames on a recycled segment, of which a power loss keeps any sectors.
+TEST_F(LogTest, RecoversPrefixOfTornOverlappingFramesThroughSecondCrash) {
+  constexpr size_t block_bytes = File::alignment_bytes;
+  const std::string path = "/log/0000000005.segment";
+  append_blocks(0, 8);
+  release_all(0);
+  append_blocks(0, 8);
+  simulation_.run_for(200ms);
+  ASSERT_EQ(log_->get_durable_position(), 16 * block_bytes);
+  const DiskImage original = machine_.disk.copy_image();
+  const std::string& old_content = original.at(path).content;
+  ASSERT_NE(old_content, std::string(segment_size_bytes, '\0'));
+
+  std::string frames = old_content;
+  const std::array<std::string, 2> records{std::string(5000, 'a'), "b"};
+  uint32_t offset = 0;
+  for (const std::string& record : records) {
+    ByteBuffer batch;
+    batch.append_string(record);
+    const FrameHeader header{
+        .end_position = 16 * block_bytes + offset + get_frame_size(batch.size()),
+        .batch_size_bytes = batch.size(),
+        .first_segment_number = 3,
+        .payload_size_bytes = static_cast<uint32_t>(batch.size())};
+    offset +=
+        encode_frame({5, offset}, header, batch.view(), std::span(frames).subspan(offset), offset)
+            .size();
+  }
+
+  // Each bit of `lost_mask` stands for two sectors.
+  for (size_t lost_mask = 0; lost_mask < 1 << 12; ++lost_mask) {
+    SCOPED_TRACE(lost_mask);
+    DiskImage image = original;
+    for (size_t bit = 0; bit < 12; ++bit) {
+      if ((lost_mask >> bit & 1) == 0)
+        image[path].content.replace(bit * 1024, 1024, frames, bit * 1024, 1024);
+    }
+    log_.reset();
+    runtime_.reset();
+    machine_.disk.restore_image(image, simulation::RestoreLevel::Block);
+    restart_runtime();
+    runtime_->crash_after_disk_mutations(simulation_.draw_below(8),
+                                         {.loses_unsynced_writes = true});
+    std::ignore = recover_log();
+    runtime_->crash();
+    ASSERT_EQ(reopen_log(), absl::OkStatus());
+
+    std::vector<std::string> expected_records(8, "record");
+    if (lost_mask % 256 == 0) expected_records.push_back(records[0]);
+    if (lost_mask == 0) expected_records.push_back(records[1]);
+    ASSERT_EQ(replayed_records_, expected_records);
+    // It has the size of the first frame, so that a remaining second frame would follow it.
+    log_->append(runtime_->get_reactor(0), expected_records.emplace_back(5000, 'c'), nullptr);
+    simulation_.run_for(10ms);
+    ASSERT_EQ(reopen_log(), absl::OkStatus());
+    ASSERT_EQ(replayed_records_, expected_records);
+  }
+}
+
 TEST_F(LogTest, OverlapsSlowSyncsAndCompletesThemInOrder) {
   log_options_ = {"/large_log"};
   ASSERT_EQ(reopen_log(), absl::OkStatus());
