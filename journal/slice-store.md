@@ -85,6 +85,21 @@ aim of 0.02; the simulation gave 0.014.
 - **The allocator's fragmentation was not counted.** A store of 32 MiB grew its process by 48 MiB.
   Its caller must still correct `set_memory_limit()` by the resident size, as the server does for its cache.
 
+## What an independent test found
+
+It found no wrong or lost row. The model test had run one read at a time, with no change while it waited.
+
+| Fault | Measured | Change |
+|---|---|---|
+| Concurrent operations evicted each other's pages. | Of 200 operations on ten values of 64 KiB, in 16 MiB, none completed in 60,000 loads. | Operations that miss repeatedly share a budget, and the larger ones wait for the oldest. All complete in about 3,800 loads. |
+| Operations closed their own slices, or each other's. | 32 lookups among keys of 4 KiB, in 4 MiB, never completed. | The oldest operation pins its slices. Counting their bytes in the budget was not enough, because the open slices are also limited in number. |
+| An emptied page was not cached, so each blind delta forced another load. | A read took 792 misses instead of 2. | Such a page is folded. |
+| Sweeps closed a follower's slice during its load. | With loads of 5 s, a read never completed. | A sweep closes nothing while an operation has waited since the previous one. |
+| A deletion with a long key was estimated as a put. | Within the disk reserve, deleting all rows grew 0.8 MB to 2.8 MB and overloaded the store for good. | Slices count their deletions' bytes. |
+| The page builder buffered whole keys. | A page of 3,184 keys of 4 KiB needs 12 MiB of them. | It omits the shared prefix. |
+
+Still open: overwriting 400 values of 64 KiB with one byte each keeps all 28 MB, because no delta says what it replaces.
+
 ## Planted defects
 
 Fifteen one-line defects were compiled into the store one at a time: no sync, files released before

@@ -38,10 +38,15 @@ Maintenance::Maintenance(StoreCore& core)
 }
 
 void Maintenance::sweep_slices() {
-  close_idle_followers();
+  // An operation that has waited since the last sweep could not renew what its retry will need.
+  const bool has_long_wait = !previous_wait_token_.expired();
+  if (!has_long_wait) close_idle_followers();
   mark_slices_in_sparse_files();
   core_.update_usage();
-  core_.decay_reservations();
+  if (!has_long_wait) {
+    core_.decay_reservations();
+    previous_wait_token_ = std::exchange(core_.wait_token, std::make_shared<const bool>());
+  }
   sweep_timer_->schedule_after(sweep_interval);
 }
 

@@ -36,6 +36,7 @@ class Maintenance {
   WorkSignal signal_;
   std::unique_ptr<Timer> sweep_timer_;
   uint64_t read_count_at_last_sweep_ = 0;
+  std::weak_ptr<const bool> previous_wait_token_;
   // After a failure, rewrites pause until the first time, or the second if they would free space.
   MonotonicTime retry_time_ = MonotonicTime::min();
   MonotonicTime shrinking_retry_time_ = MonotonicTime::min();

@@ -85,7 +85,8 @@ void append_shard(ByteBuffer& output, const ShardImage& shard) {
     for (const SliceImage& slice : slices) {
       output.append_string(slice.range.end);
       append_varints(output, slice.is_clipped, slice.base_bytes, slice.base_row_count,
-                     slice.fence_bytes, slice.delta_bytes, slice.deletion_count);
+                     slice.fence_bytes, slice.delta_bytes, slice.deletion_count,
+                     slice.deletion_bytes);
       append_extent(output, slice.page_table);
       append_varints(output, slice.chunks.size());
       for (const DeltaChunk& chunk : slice.chunks) {
@@ -107,7 +108,8 @@ ShardImage read_shard(ByteReader& input, const FilesById& files) {
       SliceImage slice{.range = {slices.empty() ? shard.range.start : slices.back().range.end,
                                  std::string(input.read_string())}};
       read_varints(input, slice.is_clipped, slice.base_bytes, slice.base_row_count,
-                   slice.fence_bytes, slice.delta_bytes, slice.deletion_count);
+                   slice.fence_bytes, slice.delta_bytes, slice.deletion_count,
+                   slice.deletion_bytes);
       slice.page_table = read_extent(input, files);
       for (uint64_t chunk_count = read_varint(input); chunk_count > 0 && input.ok();
            --chunk_count) {

@@ -74,8 +74,8 @@ bool PageBuilder::add_packed_rows(PackedPrefix prefix, std::span<const PackedSuf
     const size_t row_count = general_rows_.size();
     const size_t shared_bytes =
         count_shared_bytes(general_bytes_.view().substr(0, shared_prefix_size_bytes_), key.view());
-    if (get_general_page_size(row_count + 1, general_bytes_.size() + key.view().size(),
-                              shared_bytes) > block_size_bytes) {
+    if (get_general_page_size(row_count + 1, general_row_bytes_ + key.view().size(), shared_bytes) >
+        block_size_bytes) {
       finish_general_page();
       break;
     }
@@ -191,16 +191,16 @@ void PageBuilder::convert_to_general_rows() {
 }
 
 bool PageBuilder::should_finish_before(std::string_view key, size_t row_bytes,
-                                       size_t shared_bytes) const {
+                                       size_t shared_bytes) {
   const size_t size_bytes =
-      get_general_page_size(general_rows_.size(), general_bytes_.size(), shared_prefix_size_bytes_);
+      get_general_page_size(general_rows_.size(), general_row_bytes_, shared_prefix_size_bytes_);
   const size_t capacity_bytes = count_blocks(size_bytes) * block_size_bytes;
-  const size_t new_size_bytes = get_general_page_size(
-      general_rows_.size() + 1, general_bytes_.size() + row_bytes, shared_bytes);
+  const size_t new_size_bytes =
+      get_general_page_size(general_rows_.size() + 1, general_row_bytes_ + row_bytes, shared_bytes);
   if (new_size_bytes <= capacity_bytes) return false;
   // A shorter shared prefix can multiply the size.
   if (row_bytes > max_shared_row_bytes || new_size_bytes > max_shared_page_bytes) return true;
-  const size_t fence_bytes = count_shared_bytes(get_general_key(general_rows_.back()), key);
+  const size_t fence_bytes = count_shared_bytes(assemble_general_key(general_rows_.back()), key);
   return std::max(capacity_bytes - size_bytes, fence_bytes) <=
          capacity_bytes / max_overhead_divisor;
 }
@@ -213,15 +213,21 @@ void PageBuilder::add_general_row(std::string_view key, std::string_view value) 
     finish_general_page();
   }
   shared_prefix_size_bytes_ = general_rows_.empty() ? key.size() : shared_bytes;
+  const size_t omitted_bytes = general_rows_.empty() ? 0 : shared_bytes;
+  key.remove_prefix(omitted_bytes);
   general_rows_.push_back({static_cast<uint32_t>(general_bytes_.size()),
-                           static_cast<uint32_t>(key.size()), static_cast<uint32_t>(value.size())});
+                           static_cast<uint32_t>(omitted_bytes), static_cast<uint32_t>(key.size()),
+                           static_cast<uint32_t>(value.size())});
+  general_row_bytes_ += row_bytes;
   general_bytes_.append(key);
   general_bytes_.append(value);
   if (row_bytes > max_shared_row_bytes) finish_general_page();
 }
 
-std::string_view PageBuilder::get_general_key(const GeneralRow& row) const {
-  return general_bytes_.view().substr(row.offset, row.key_size_bytes);
+std::string_view PageBuilder::assemble_general_key(const GeneralRow& row) {
+  const std::string_view bytes = general_bytes_.view();
+  return assembled_key_.assign(bytes.substr(0, row.omitted_key_bytes))
+      .append(bytes.substr(row.offset, row.buffered_key_bytes));
 }
 
 void PageBuilder::finish_general_page() {
@@ -229,25 +235,33 @@ void PageBuilder::finish_general_page() {
   const GeneralPageHeader header{.prefix_size_bytes = static_cast<uint16_t>(shared_bytes),
                                  .row_count = static_cast<uint32_t>(general_rows_.size()),
                                  .end_offset = static_cast<uint32_t>(get_general_page_size(
-                                     general_rows_.size(), general_bytes_.size(), shared_bytes))};
+                                     general_rows_.size(), general_row_bytes_, shared_bytes))};
+  const std::string_view bytes = general_bytes_.view();
   output_.resize(header.end_offset);
   char* offsets = store_value(output_.data(), header);
   char* position = store_bytes(offsets + general_rows_.size() * sizeof(GeneralRowOffsets),
-                               general_bytes_.view().substr(0, shared_bytes));
+                               bytes.substr(0, shared_bytes));
   for (const GeneralRow& row : general_rows_) {
     const size_t suffix_offset = position - output_.data();
-    const size_t suffix_bytes = row.key_size_bytes - shared_bytes;
+    const size_t suffix_bytes = row.omitted_key_bytes + row.buffered_key_bytes - shared_bytes;
     offsets = store_value(offsets,
                           GeneralRowOffsets{static_cast<uint16_t>(suffix_offset),
                                             static_cast<uint16_t>(suffix_offset + suffix_bytes)});
-    position =
-        store_bytes(position, general_bytes_.view().substr(row.offset + shared_bytes,
-                                                           suffix_bytes + row.value_size_bytes));
+    std::string_view buffered =
+        bytes.substr(row.offset, row.buffered_key_bytes + row.value_size_bytes);
+    if (row.omitted_key_bytes > shared_bytes) {
+      position =
+          store_bytes(position, bytes.substr(shared_bytes, row.omitted_key_bytes - shared_bytes));
+    } else {
+      buffered.remove_prefix(shared_bytes - row.omitted_key_bytes);
+    }
+    position = store_bytes(position, buffered);
   }
-  on_page_({output_.view(), get_general_key(general_rows_.front()),
-            get_general_key(general_rows_.back()), header.row_count});
+  on_page_({output_.view(), bytes.substr(0, general_rows_.front().buffered_key_bytes),
+            assemble_general_key(general_rows_.back()), header.row_count});
   general_rows_.clear();
   general_bytes_.clear();
+  general_row_bytes_ = 0;
 }
 
 }  // namespace hivegraph::slices

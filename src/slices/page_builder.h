@@ -26,6 +26,7 @@ class PageBuilder final : public RowSink {
 
   // Emits the buffered rows, if there are any.
   void finish_page();
+  size_t get_buffered_general_bytes() const { return general_bytes_.size(); }
 
  private:
   // The ranges of the suffix fields, which determine their widths.
@@ -42,7 +43,10 @@ class PageBuilder final : public RowSink {
   };
   struct GeneralRow {
     uint32_t offset;  // In `general_bytes_`.
-    uint32_t key_size_bytes;
+    // The start of the key that equals that of the first row, and is not buffered again. A page can
+    // have thousands of rows that share kilobytes.
+    uint32_t omitted_key_bytes;
+    uint32_t buffered_key_bytes;
     uint32_t value_size_bytes;
   };
 
@@ -51,9 +55,10 @@ class PageBuilder final : public RowSink {
   void finish_packed_page();
   void convert_to_general_rows();
 
-  bool should_finish_before(std::string_view key, size_t row_bytes, size_t shared_bytes) const;
+  bool should_finish_before(std::string_view key, size_t row_bytes, size_t shared_bytes);
   void add_general_row(std::string_view key, std::string_view value);
-  std::string_view get_general_key(const GeneralRow& row) const;
+  // The result is valid until the next call.
+  std::string_view assemble_general_key(const GeneralRow& row);
   void finish_general_page();
 
   Callback<const BuiltPage&> on_page_;
@@ -67,7 +72,9 @@ class PageBuilder final : public RowSink {
 
   std::vector<GeneralRow> general_rows_;
   ByteBuffer general_bytes_;
+  size_t general_row_bytes_ = 0;  // Of whole keys and values.
   size_t shared_prefix_size_bytes_ = 0;
+  std::string assembled_key_;
 };
 
 // Returns the size of the longest common prefix.

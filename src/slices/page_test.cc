@@ -152,5 +152,17 @@ TEST(PageTableTest, FindsPageOfAnyKeyAmongSpreadAndClusteredFences) {
   }
 }
 
+TEST(PageBuilderTest, BuffersLongSharedPrefixOnce) {
+  size_t max_row_count = 0;
+  PageBuilder builder([&](const BuiltPage& page) {
+    max_row_count = std::max<size_t>(max_row_count, page.row_count);
+  });
+  for (size_t index = 0; index < 10'000; ++index) {
+    builder.add_row(std::string(4088, 'k') + std::to_string(10'000'000 + index), "v");
+    ASSERT_LT(builder.get_buffered_general_bytes(), 64 * kibibyte);
+  }
+  EXPECT_GT(max_row_count, 1000);
+}
+
 }  // namespace
 }  // namespace hivegraph::slices::testing

@@ -9,8 +9,7 @@ namespace {
 constexpr Duration deletion_rewrite_delay = 3min;
 
 uint64_t estimate_output_bytes(const SliceImage& image) {
-  const uint64_t deletion_bytes = image.deletion_count * packed_key_size_bytes;
-  const uint64_t added_bytes = image.delta_bytes - std::min(image.delta_bytes, deletion_bytes);
+  const uint64_t added_bytes = image.delta_bytes - image.deletion_bytes;
   return image.base_bytes - estimate_deleted_bytes(image) + added_bytes;
 }
 
@@ -222,6 +221,7 @@ Task<absl::Status> resave_deltas(StoreCore& core, std::shared_ptr<Slice> slice) 
                 slice->image.chunks.end());
   slice->image.chunks = std::move(chunks);
   slice->image.delta_bytes += copy.image.delta_bytes - image.delta_bytes;
+  slice->image.deletion_bytes += copy.image.deletion_bytes - image.deletion_bytes;
   slice->needs_resave = false;
   core.record_obsolete_bytes(image.delta_bytes);
   ++core.metrics.resave_count;

@@ -171,7 +171,7 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
     Slice& slice = *slices[index];
     const KeyBounds span_bounds = bounds.intersect_with(slice.get_bounds());
     if (!span_bounds.is_empty()) {
-      slice.last_read_number = ++core_.read_count;
+      core_.record_slice_read(slice);
       if (!slice.open) [[unlikely]] {
         loader_.begin_miss();
         loader_.request_opening(slices[index]);
@@ -236,7 +236,7 @@ std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
   }
   const SliceList& slices = slices_[RowFamily::General];
   const std::shared_ptr<Slice>& slice = slices[find_slice(slices, key)];
-  slice->last_read_number = ++core_.read_count;
+  core_.record_slice_read(*slice);
   if (!slice->open) {
     loader_.begin_miss();
     loader_.request_opening(slice);

@@ -99,8 +99,10 @@ class ShardRows final : public storage::RowReader {
   // cache misses, and this overlaps those of several. It changes nothing and starts no disk read.
   static void prefetch_keys(std::span<const KeyHint> hints);
 
-  // Runs `on_loaded` in a later callback, once the loads of the store's last miss have ended. It
-  // runs even if this shard has been damaged, replaced or destroyed by then.
+  // Runs `on_loaded` in a later callback, once the loads of the store's last miss have ended, or
+  // when memory permits a retry. It runs even if this shard has been damaged, replaced or destroyed
+  // by then. If the retry misses, call this again within `on_loaded`: that identifies the
+  // operation. So start a new operation in another callback, or it inherits this one's priority.
   void wait_for_load(Callback<> on_loaded);
 
   // Copies no row. The result does not change, and keeps its files from deletion.

@@ -5,7 +5,7 @@ namespace {
 
 // Gives `image` the part `numerator / denominator` of its parent's estimates.
 void scale_estimates(SliceImage& image, uint64_t numerator, uint64_t denominator) {
-  // `delta_bytes` stays, because opening either half reads all the chunks.
+  // `delta_bytes` and `deletion_bytes` stay, because opening either half reads all the chunks.
   for (uint64_t* estimate :
        {&image.base_bytes, &image.base_row_count, &image.fence_bytes, &image.deletion_count}) {
     *estimate = (*estimate * numerator + denominator - 1) / denominator;
@@ -17,7 +17,11 @@ void scale_estimates(SliceImage& image, uint64_t numerator, uint64_t denominator
 void OpenSlice::receive_page(uint32_t page, std::string_view bytes,
                              std::optional<CachedPages::Origin> origin) {
   index.resolve_row_count(page, bytes.data());
-  if (origin && index.needs_base_page(page) && !index.is_known_empty(page)) {
+  if (!origin || !index.needs_base_page(page)) return;
+  if (index.is_known_empty(page)) {
+    // Otherwise each later delta would make reads load the page again.
+    index.fold_page(page, bytes.data());
+  } else {
     pages->insert_page(page, bytes, table.is_tail(page), *origin);
   }
 }
@@ -37,6 +41,7 @@ void Slice::append_delta(const Delta& delta) {
   delta.encode_to(open_chunk.data() + open_chunk.size() - size_bytes);
   image.delta_bytes += size_bytes;
   image.deletion_count += delta.is_deletion ? 1 : 0;
+  image.deletion_bytes += delta.is_deletion ? size_bytes : 0;
   if (open) open->add_delta(delta);
   if (tails.empty()) return;
   std::erase_if(tails, [](const auto& tail) { return tail.expired(); });

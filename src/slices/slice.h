@@ -37,7 +37,8 @@ struct OpenSlice {
     return table.find_page(key, prefetch_entries(key));
   }
   void add_delta(const Delta& delta) { index.add_delta(table.find_page(delta.key), delta); }
-  // Resolves the page's row count, and caches it if `origin` is set.
+  // Resolves the page's row count, and caches it if `origin` is set. A page without remaining rows
+  // is folded instead.
   void receive_page(uint32_t page, std::string_view bytes,
                     std::optional<CachedPages::Origin> origin);
   size_t get_memory_bytes() const {
@@ -80,6 +81,7 @@ struct Slice {
 
   std::shared_ptr<OpenSlice> open;  // Null unless the slice is being read.
   uint64_t last_read_number = 0;
+  uint64_t pin_number = 0;  // See StoreCore::pin_number.
   SliceImage image;
   std::string open_chunk;  // The deltas that follow the image's chunks.
   std::vector<std::weak_ptr<ByteBuffer>> tails;

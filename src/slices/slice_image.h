@@ -67,6 +67,7 @@ struct SliceImage {
   uint64_t fence_bytes = 0;
   uint64_t delta_bytes = 0;
   uint64_t deletion_count = 0;
+  uint64_t deletion_bytes = 0;  // A part of `delta_bytes`.
 };
 
 // A replica at one instant.

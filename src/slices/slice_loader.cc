@@ -19,27 +19,84 @@ bool is_page_in_range(const Slice& slice, const PageTable& table, uint32_t page)
 }  // namespace
 
 void SliceLoader::wait_for_last_miss(Callback<> on_loaded) {
-  if (last_miss_ && last_miss_->pending_load_count > 0) {
-    // This covers an operation of several reads, each of which only reserves for itself.
-    if (retry_start_bytes_) reserve_cache_for_miss(*retry_start_bytes_);
-    last_miss_->callbacks.push_back(std::move(on_loaded));
-  } else {
-    core_.reactor.post(std::move(on_loaded));
+  if (!last_miss_ || last_miss_->pending_load_count == 0) {
+    return core_.reactor.post(std::move(on_loaded));
   }
+  if (!retry_) {
+    last_miss_->waiters.push_back({std::move(on_loaded), core_.wait_token, ++operation_count_,
+                                   core_.metrics.closed_slice_count});
+    return;
+  }
+  Waiter waiter{std::move(on_loaded), core_.wait_token, retry_->operation_number,
+                retry_->closed_slice_count, reserve_for_retry()};
+  if (should_suspend(waiter)) {
+    suspended_waiters_.emplace(retry_->operation_number, std::move(waiter));
+    return;
+  }
+  running_operation_numbers_.insert(waiter.operation_number);
+  running_needed_bytes_ += waiter.needed_bytes;
+  last_miss_->waiters.push_back(std::move(waiter));
 }
 
-void SliceLoader::reserve_cache_for_miss(uint64_t previous_accessed_bytes) {
-  core_.reserve_cache_bytes(core_.cache.get_accessed_bytes() - previous_accessed_bytes +
-                            last_miss_->requested_bytes);
+// This covers an operation of several reads, each of which only reserves for itself.
+size_t SliceLoader::reserve_for_retry() {
+  size_t needed_bytes = reserve_cache_for_miss(retry_->start_accessed_bytes);
+  // Operations share open slices, which therefore count only while some are being closed. Half of
+  // those that are open then equal the budget.
+  if (core_.metrics.closed_slice_count > retry_->closed_slice_count) {
+    needed_bytes += core_.retried_slice_count * 2 * get_retry_budget_bytes() /
+                    std::max<size_t>(core_.usage.open_slice_count, 1);
+  }
+  return std::max(needed_bytes, block_size_bytes);
+}
+
+size_t SliceLoader::reserve_cache_for_miss(uint64_t previous_accessed_bytes) {
+  const size_t size_bytes =
+      core_.cache.get_accessed_bytes() - previous_accessed_bytes + last_miss_->requested_bytes;
+  core_.reserve_cache_bytes(size_bytes);
+  return size_bytes;
+}
+
+bool SliceLoader::should_suspend(const Waiter& waiter) const {
+  const size_t budget_bytes = get_retry_budget_bytes();
+  // An operation within an equal share of the budget does not wait for larger ones.
+  return !running_operation_numbers_.empty() &&
+         *running_operation_numbers_.begin() < waiter.operation_number &&
+         running_needed_bytes_ + waiter.needed_bytes > budget_bytes &&
+         waiter.needed_bytes > budget_bytes / (running_operation_numbers_.size() + 1);
 }
 
 void SliceLoader::finish_request(Miss& miss) {
   if (--miss.pending_load_count > 0) return;
-  for (Callback<>& callback : std::exchange(miss.callbacks, {})) {
-    retry_start_bytes_ = core_.cache.get_accessed_bytes();
-    callback();
+  for (Waiter& waiter : std::exchange(miss.waiters, {})) {
+    if (waiter.needed_bytes > 0) {
+      running_operation_numbers_.erase(running_operation_numbers_.find(waiter.operation_number));
+      running_needed_bytes_ -= waiter.needed_bytes;
+    }
+    run_retry(std::move(waiter));
   }
-  retry_start_bytes_.reset();
+  resume_waiters();
+}
+
+void SliceLoader::run_retry(Waiter waiter) {
+  retry_ = {waiter.operation_number, waiter.closed_slice_count, core_.cache.get_accessed_bytes()};
+  core_.retried_slice_count = 0;
+  core_.read_count_before_retry = core_.read_count;
+  const auto& numbers = running_operation_numbers_;
+  core_.pins_read_slices = numbers.empty() || waiter.operation_number <= *numbers.begin();
+  if (core_.pins_read_slices) core_.pin_number = waiter.operation_number;
+  waiter.on_loaded();
+  core_.pins_read_slices = false;
+  core_.pin_number = numbers.empty() ? 0 : *numbers.begin();
+  retry_.reset();
+}
+
+void SliceLoader::resume_waiters() {
+  // The count is a bound, because a retry can be suspended again.
+  for (size_t count = suspended_waiters_.size();
+       count > 0 && !should_suspend(suspended_waiters_.begin()->second); --count) {
+    run_retry(std::move(suspended_waiters_.extract(suspended_waiters_.begin()).mapped()));
+  }
 }
 
 void SliceLoader::request_opening(const std::shared_ptr<Slice>& slice) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 
 #include <deque>
@@ -11,6 +13,10 @@ namespace hivegraph::slices {
 
 // Opens slices and loads pages for the reads that lack them. Each request belongs to the miss that
 // was last begun. It ends even if its slice is closed, retired or damaged meanwhile.
+//
+// An operation that misses again in its retry needs its earlier pages and slices to stay. If those
+// of all such operations do not fit, they would evict each other's forever. The larger ones are
+// then suspended until others end. The oldest running one never is, so each completes.
 class SliceLoader {
  public:
   explicit SliceLoader(StoreCore& core) : core_(core) {}
@@ -20,17 +26,32 @@ class SliceLoader {
   // A page that is not cached still resolves its row count.
   void request_page(const std::shared_ptr<OpenSlice>& open, uint32_t page, bool should_cache);
   // Keeps the last miss's loads from evicting the pages that its operation has accessed, which it
-  // began when PageCache::get_accessed_bytes() was `previous_accessed_bytes`.
-  void reserve_cache_for_miss(uint64_t previous_accessed_bytes);
+  // began when PageCache::get_accessed_bytes() was `previous_accessed_bytes`. Returns the size of
+  // both.
+  size_t reserve_cache_for_miss(uint64_t previous_accessed_bytes);
   // Runs `on_loaded` in a later callback, when the requests of the last miss have ended.
   void wait_for_last_miss(Callback<> on_loaded);
 
  private:
+  // An operation between two attempts.
+  struct Waiter {
+    Callback<> on_loaded;
+    std::shared_ptr<const bool> wait_token;
+    uint64_t operation_number;    // Of its first miss.
+    uint64_t closed_slice_count;  // At its first miss.
+    size_t needed_bytes = 0;      // Zero after the first miss. Otherwise, of its last attempt.
+  };
+  // Exists while the callback of a waiter runs.
+  struct Retry {
+    uint64_t operation_number;
+    uint64_t closed_slice_count;
+    uint64_t start_accessed_bytes;
+  };
   // What one read is waiting for.
   struct Miss {
     size_t pending_load_count = 0;
     size_t requested_bytes = 0;  // Of the pages that it needs in the cache.
-    std::vector<Callback<>> callbacks;
+    std::vector<Waiter> waiters;
   };
   // The base is a part of the key because a load keeps it alive. The OpenSlice's address can be
   // reused, but then for the same stored page.
@@ -48,6 +69,12 @@ class SliceLoader {
   };
 
   void finish_request(Miss& miss);
+  // Reserves the pages of the current retry, and returns its part of the budget.
+  size_t reserve_for_retry();
+  size_t get_retry_budget_bytes() const { return core_.cache.get_capacity_bytes() / 2; }
+  bool should_suspend(const Waiter& waiter) const;
+  void run_retry(Waiter waiter);
+  void resume_waiters();
 
   void start_openings();
   Task<> open_slice(std::shared_ptr<Slice> slice);
@@ -59,7 +86,12 @@ class SliceLoader {
 
   StoreCore& core_;
   std::shared_ptr<Miss> last_miss_;
-  std::optional<uint64_t> retry_start_bytes_;  // Set while a callback of a miss runs.
+  uint64_t operation_count_ = 0;
+  std::optional<Retry> retry_;
+  // The operations that have missed more than once and are not suspended, and their needed bytes.
+  absl::btree_multiset<uint64_t> running_operation_numbers_;
+  size_t running_needed_bytes_ = 0;
+  absl::btree_multimap<uint64_t, Waiter> suspended_waiters_;  // By operation number.
   std::deque<std::shared_ptr<Slice>> queued_openings_;
   absl::flat_hash_map<const Slice*, std::vector<std::shared_ptr<Miss>>> opening_misses_;
   size_t running_opening_count_ = 0;

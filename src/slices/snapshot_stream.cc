@@ -24,6 +24,7 @@ struct SliceEnd {
   KeyRange range;
   bool is_clipped = false;
   uint64_t deletion_count = 0;
+  uint64_t deletion_bytes = 0;
 };
 
 }  // namespace
@@ -66,7 +67,8 @@ absl::StatusOr<std::string> SnapshotEncoder::read_piece() {
     const SliceImage& slice = image_.slices[family][slice_index_];
     RETURN_IF_ERROR(read_slice_part(slice, piece, chunk_bytes));
     if (page_ == end_page_ && chunk_index_ == slice.chunks.size()) {
-      piece.slice_end = {family, slice.range, slice.is_clipped, slice.deletion_count};
+      piece.slice_end = {family, slice.range, slice.is_clipped, slice.deletion_count,
+                         slice.deletion_bytes};
       slice_index_ = (slice_index_ + 1) % image_.slices[family].size();
       family_index_ += slice_index_ == 0 ? 1 : 0;
     }
@@ -170,6 +172,7 @@ absl::Status SnapshotDecoder::add_slice_part(const SnapshotEncoder::Piece& piece
   slice_.range = piece.slice_end->range;
   slice_.is_clipped = piece.slice_end->is_clipped;
   slice_.deletion_count = piece.slice_end->deletion_count;
+  slice_.deletion_bytes = piece.slice_end->deletion_bytes;
   image_.slices[piece.slice_end->family].push_back(std::exchange(slice_, {}));
   return absl::OkStatus();
 }

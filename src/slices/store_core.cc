@@ -88,10 +88,11 @@ void StoreCore::close_excess_slices() {
   if (!has_excess()) return;
   std::vector<Slice*> open_slices;
   visit_slices([&](const std::shared_ptr<Slice>& slice) {
-    if (slice->open) open_slices.push_back(slice.get());
+    const bool is_pinned = pin_number != 0 && slice->pin_number == pin_number;
+    if (slice->open && !is_pinned) open_slices.push_back(slice.get());
   });
   std::ranges::sort(open_slices, {}, &Slice::last_read_number);
-  for (auto slice = open_slices.begin(); has_excess(); ++slice) {
+  for (auto slice = open_slices.begin(); slice != open_slices.end() && has_excess(); ++slice) {
     const std::shared_ptr<OpenSlice> open = std::move((*slice)->open);
     usage.open_bytes -= open->get_memory_bytes();
     usage.indexed_delta_bytes -= open->index.get_delta_memory_bytes();

@@ -34,6 +34,11 @@ class StoreCore {
   void update_usage();
   // Keeps room for an operation that needs `size_bytes` of pages at once, up to half of the memory.
   void reserve_cache_bytes(size_t size_bytes);
+  void record_slice_read(Slice& slice) {
+    retried_slice_count += slice.last_read_number <= read_count_before_retry ? 1 : 0;
+    slice.last_read_number = ++read_count;
+    if (pins_read_slices) slice.pin_number = pin_number;
+  }
   // Lets the room for past operations shrink.
   void decay_reservations();
   size_t get_memory_bytes() const;
@@ -58,8 +63,17 @@ class StoreCore {
   PageCache cache;
   absl::btree_map<ShardId, std::unique_ptr<ShardRows>> shards;
   uint64_t read_count = 0;
+  // The distinct slices that have been read since the last retry of an operation began.
+  size_t retried_slice_count = 0;
+  uint64_t read_count_before_retry = 0;
+  // That of the oldest operation that has missed repeatedly, or zero. Its retries copy it to the
+  // slices that they read, which are then not closed for lack of memory.
+  uint64_t pin_number = 0;
+  bool pins_read_slices = false;
   // The most slices that a recent read had reached when it missed. It needs all of them open again.
   size_t max_missed_slice_count = 1;
+  // Each waiting operation holds a copy. A sweep replaces it, and so sees when those have retried.
+  std::shared_ptr<const bool> wait_token = std::make_shared<const bool>();
 
   uint64_t obsolete_bytes = 0;
   MonotonicTime first_obsolete_time;

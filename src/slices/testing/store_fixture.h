@@ -11,6 +11,17 @@ namespace hivegraph::slices::testing {
 inline constexpr ShardId first_id{1};
 inline constexpr ShardId second_id{2};
 
+// General rows whose keys differ only in their last 8 bytes.
+struct RowShape {
+  std::string create_key(size_t index) const {
+    return std::string(key_size_bytes - 8, 'k') + fmt::format("{:08}", index);
+  }
+
+  size_t row_count;
+  size_t key_size_bytes;
+  size_t value_size_bytes;
+};
+
 // A node with 16 MiB, and helpers for lists of links. Link `index` of a list is its `index`th row.
 class StoreFixture : public ::testing::Test {
  protected:
@@ -35,6 +46,15 @@ class StoreFixture : public ::testing::Test {
     }
     return node.stores[get_reactor_index(lane, node.stores.size())]->install_slices(
         builder.finish(id, lane, "state").value());
+  }
+
+  ShardRows& install_values(const RowShape& shape) {
+    ShardBuilder builder(*node.directory, whole_range, StoreLimits(node.options).slice);
+    const std::string value(shape.value_size_bytes, 'v');
+    for (size_t index = 0; index < shape.row_count; ++index) {
+      EXPECT_TRUE(builder.add_row(RowFamily::General, shape.create_key(index), value).ok());
+    }
+    return get_store().install_slices(builder.finish(first_id, {}, "state").value());
   }
 
   static void change_links(ShardRows& shard, uint64_t list, uint64_t first_index,

@@ -1,0 +1,83 @@
+// The disk space of deleted and overwritten rows returns.
+#include <gtest/gtest-spi.h>
+
+#include "slices/rewrite.h"
+#include "slices/testing/store_fixture.h"
+
+namespace hivegraph::slices::testing {
+namespace {
+
+class SpaceReclamationTest : public StoreFixture {
+ protected:
+  void SetUp() override { ASSERT_EQ(node.start_node(), absl::OkStatus()); }
+
+  // Replaces the value of each row of `shape`, or deletes it if `value` is empty.
+  static void change_values(ShardRows& shard, const RowShape& shape, std::string_view value) {
+    storage::MutationBatch batch;
+    for (size_t index = 0; index < shape.row_count; ++index) {
+      batch.add_mutation({RowFamily::General, value.empty(), shape.create_key(index), value});
+    }
+    shard.apply_batch(batch);
+  }
+
+  uint64_t get_settled_disk_bytes() {
+    node.simulation.run_for(10min);
+    settle_store();
+    return node.get_disk_bytes();
+  }
+
+  static constexpr RowShape large_values{400, 8, 64 * kibibyte};
+};
+
+TEST_F(SpaceReclamationTest, DeletionsFreeSpaceWithinDiskReserveWhateverTheKeySize) {
+  for (const size_t key_size_bytes : {20, 100}) {
+    const RowShape shape{20'000, key_size_bytes, 30};
+    node.machine.disk.set_free_bytes(0);  // No rewrite can start.
+    change_values(install_values(shape), shape, "");
+    // The receiver of a snapshot and a restarted node must estimate the output alike.
+    TestNode receiver(2, node.options);
+    ASSERT_EQ(receiver.start_node(), absl::OkStatus());
+    const ShardImage image =
+        node.transfer_snapshot(get_store().find_shard(first_id)->create_snapshot(), receiver)
+            .value();
+    EXPECT_TRUE(would_shrink(image.slices[RowFamily::General].front()));
+    ASSERT_EQ(node.write_checkpoint(), absl::OkStatus());
+    ASSERT_EQ(node.restart_node(), absl::OkStatus());
+    node.machine.disk.set_free_bytes(node.directory_options.disk_reserve_bytes - mebibyte);
+    EXPECT_LT(get_settled_disk_bytes(), 64 * kibibyte) << "key_size_bytes " << key_size_bytes;
+    EXPECT_FALSE(get_store().is_overloaded());
+  }
+}
+
+TEST_F(SpaceReclamationTest, DeletingLargeValuesFreesSpace) {
+  change_values(install_values(large_values), large_values, "");
+  EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
+}
+
+// Expected failure: small puts reach no threshold of a rewrite, whatever they replace.
+TEST_F(SpaceReclamationTest, OverwritingLargeValuesFreesSpace) {
+  change_values(install_values(large_values), large_values, "v");
+  const uint64_t disk_bytes = get_settled_disk_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(disk_bytes, 2 * mebibyte), "disk_bytes");
+}
+
+// Expected failure: a deletion is assumed to remove a row of the slice's average size.
+TEST_F(SpaceReclamationTest, DeletingLargeValuesAmongSmallOnesFreesSpace) {
+  ShardBuilder builder(*node.directory, whole_range, StoreLimits(node.options).slice);
+  for (size_t index = 0; index < large_values.row_count; ++index) {
+    const std::string key = large_values.create_key(index);
+    ASSERT_TRUE(
+        builder.add_row(RowFamily::General, key, std::string(large_values.value_size_bytes, 'v'))
+            .ok());
+    for (char suffix = '1'; suffix <= '9'; ++suffix) {
+      ASSERT_TRUE(builder.add_row(RowFamily::General, key + suffix, "v").ok());
+    }
+  }
+  change_values(get_store().install_slices(builder.finish(first_id, {}, "").value()), large_values,
+                "");
+  const uint64_t disk_bytes = get_settled_disk_bytes();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(disk_bytes, 2 * mebibyte), "disk_bytes");
+}
+
+}  // namespace
+}  // namespace hivegraph::slices::testing
