@@ -46,6 +46,10 @@ void SimulatedCluster::set_majority_lost(bool is_lost) {
   majority_loss_time_ = is_lost ? std::optional(get_elapsed_time()) : std::nullopt;
 }
 
+void SimulatedCluster::set_repair_due(bool is_due) {
+  repair_end_time_ = is_due ? Duration::max() : std::min(repair_end_time_, get_elapsed_time());
+}
+
 Task<absl::StatusOr<cluster::ClusterStatus>> SimulatedCluster::fetch_status() {
   auto outcome = co_await send_request<cluster::ClusterStatus>(
       [](Services& services, MonotonicTime, auto on_done) {
@@ -77,7 +81,8 @@ void SimulatedCluster::resume_client(uint64_t request_number, Callback<> resume)
   schedule_after(10us, [this] { released_clients_.extract(released_clients_.begin()).mapped()(); });
 }
 
-void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration start_time) {
+void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration start_time,
+                                           AllowedErrors allowed_errors) {
   if (status.ok()) {
     ++success_count_;
     HIVEGRAPH_CHECK(!majority_loss_time_ || start_time <= *majority_loss_time_,
@@ -86,7 +91,10 @@ void SimulatedCluster::record_data_outcome(const absl::Status& status, Duration 
   }
   ++failure_count_;
   last_error_ = status;
-  if (is_repair_due_ && absl::IsFailedPrecondition(status)) return count_event<"refused writes">();
+  if (absl::IsFailedPrecondition(status) && allowed_errors.refusal_until_repair &&
+      can_refuse_edge_write(start_time)) {
+    return count_event<"refused writes">();
+  }
   HIVEGRAPH_CHECK(absl::IsUnavailable(status) || absl::IsUnknown(status) ||
                       absl::IsResourceExhausted(status) || absl::IsOutOfRange(status),
                   "a valid request failed with {}", status.ToString());

@@ -18,6 +18,12 @@ struct Outcome {
   Duration end_time{};
 };
 
+// Which errors a data request may get, besides those of faults.
+struct AllowedErrors {
+  bool full = false;                  // It can add data.
+  bool refusal_until_repair = false;  // It adds or removes edges.
+};
+
 // The nodes of one seed, and the access of clients to them. Client tasks run outside every node, so
 // they survive crashes.
 class SimulatedCluster : public Simulation {
@@ -46,17 +52,19 @@ class SimulatedCluster : public Simulation {
   Task<Outcome<T>> send_request(Request<T> request, Duration timeout = 5s);
 
   // For a linearizable read or write. Checks that it does not succeed within
-  // an interval that set_majority_lost() has marked, and gets FULL only if it `can_add_data`.
+  // an interval that set_majority_lost() has marked, and gets only `allowed_errors`.
   template <typename T>
-  Task<Outcome<T>> send_data_request(Request<T> request, bool can_add_data = false);
+  Task<Outcome<T>> send_data_request(Request<T> request, AllowedErrors allowed_errors = {});
   // The node that `message` names must have lacked space. It need not still, because FULL ends
   // only through the metadata shard.
   void check_full_error(std::string_view message, bool can_add_data);
   void set_majority_lost(bool is_lost);
   // Whether a majority has been copied or lost since the last repair. Only then may a shard record
-  // a loss and refuse writes.
-  bool is_repair_due() const { return is_repair_due_; }
-  void set_repair_due(bool is_due) { is_repair_due_ = is_due; }
+  // a loss.
+  bool is_repair_due() const { return repair_end_time_ == Duration::max(); }
+  void set_repair_due(bool is_due);
+  // Whether an edge write that began at `start_time` can have reached a range with a loss.
+  bool can_refuse_edge_write(Duration start_time) const { return start_time <= repair_end_time_; }
   // Unless `node` is null, only it receives requests.
   void set_entry_node(const SimulatedNode* node) { entry_node_ = node; }
   // Gives some data requests a timeout that can expire even without a fault.
@@ -72,12 +80,13 @@ class SimulatedCluster : public Simulation {
   Services* draw_serving_reactor();
   // A crash releases requests in the order of hash tables, which differs between processes.
   void resume_client(uint64_t request_number, Callback<> resume);
-  void record_data_outcome(const absl::Status& status, Duration start_time);
+  void record_data_outcome(const absl::Status& status, Duration start_time,
+                           AllowedErrors allowed_errors);
 
   Scenario scenario_;
   std::deque<SimulatedNode> nodes_;
   std::optional<Duration> majority_loss_time_;
-  bool is_repair_due_ = false;
+  Duration repair_end_time_ = Duration::min();  // The maximum while a repair is due.
   bool has_short_timeouts_ = false;
   const SimulatedNode* entry_node_ = nullptr;
   uint64_t request_count_ = 0;
@@ -115,15 +124,16 @@ Task<Outcome<T>> SimulatedCluster::send_request(Request<T> request, Duration tim
 }
 
 template <typename T>
-Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request, bool can_add_data) {
+Task<Outcome<T>> SimulatedCluster::send_data_request(Request<T> request,
+                                                     AllowedErrors allowed_errors) {
   const Duration timeout = has_short_timeouts_ && draw_boolean(0.3)
                                ? draw_choice<Duration>(*this, {2ms, 100ms, 1s, 1s})
                                : 5s;
   Outcome<T> outcome = co_await send_request<T>(std::move(request), timeout);
   if (absl::IsOutOfRange(outcome.result.status())) {
-    check_full_error(outcome.result.status().ToString(), can_add_data);
+    check_full_error(outcome.result.status().ToString(), allowed_errors.full);
   }
-  record_data_outcome(outcome.result.status(), outcome.start_time);
+  record_data_outcome(outcome.result.status(), outcome.start_time, allowed_errors);
   co_return outcome;
 }
 

@@ -83,7 +83,7 @@ Task<> copy_disks(FaultContext& context, SimulatedNode& node) {
   if (!is_majority) co_return;
   // The copies have lost nothing. An early repair lets the remaining faults meet writes again.
   co_await context.wait_for_fault_end();
-  (co_await end_losses(context.cluster)).IgnoreError();
+  if ((co_await end_losses(context.cluster)).ok()) context.cluster.set_repair_due(false);
 }
 
 Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {

@@ -5,11 +5,14 @@
 namespace hivegraph::simulation {
 namespace {
 
+constexpr AllowedErrors add_errors{.full = true, .refusal_until_repair = true};
+constexpr AllowedErrors removal_errors{.refusal_until_repair = true};
+
 template <typename T>
 Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*> edges,
-                            SimulatedCluster::Request<T> request, bool can_add_data) {
+                            SimulatedCluster::Request<T> request, AllowedErrors allowed_errors) {
   for (TrackedEdge* edge : edges) ++edge->undecided_write_count;
-  Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request), can_add_data);
+  Outcome<T> outcome = co_await cluster.send_data_request<T>(std::move(request), allowed_errors);
   if (absl::IsUnknown(outcome.result.status())) co_return outcome;
   for (TrackedEdge* edge : edges) {
     --edge->undecided_write_count;
@@ -19,8 +22,9 @@ Task<Outcome<T>> send_write(SimulatedCluster& cluster, std::vector<TrackedEdge*>
 }
 
 Task<Outcome<bool>> send_write(SimulatedCluster& cluster, TrackedEdge& edge,
-                               SimulatedCluster::Request<bool> request, bool can_add_data = false) {
-  return send_write<bool>(cluster, {&edge}, std::move(request), can_add_data);
+                               SimulatedCluster::Request<bool> request,
+                               AllowedErrors allowed_errors = {}) {
+  return send_write<bool>(cluster, {&edge}, std::move(request), allowed_errors);
 }
 
 }  // namespace
@@ -37,7 +41,7 @@ Task<> add_edge(SimulatedCluster& cluster, GraphModel& model, TrackedEdge& edge)
             properties == 0 ? std::nullopt : std::optional<std::string_view>(payload), deadline,
             std::move(on_done));
       },
-      /*can_add_data=*/true);
+      add_errors);
   // After an unknown outcome, either operation can have taken effect.
   if (outcome.result.value_or(true)) {
     edge.last_created_time_ms = time_ms;
@@ -64,7 +68,7 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.add_edges({}, batch, deadline, std::move(on_done));
       },
-      /*can_add_data=*/true);
+      add_errors);
   for (size_t index = 0; index < edges.size(); ++index) {
     History& history = edges[index]->history;
     if (outcome.result.value_or(1) != 0) {
@@ -80,9 +84,11 @@ Task<> add_edges(SimulatedCluster& cluster, GraphModel& model, std::vector<Track
 
 Task<> remove_edge(SimulatedCluster& cluster, TrackedEdge& edge) {
   const auto outcome = co_await send_write(
-      cluster, edge, [&](Services& services, MonotonicTime deadline, auto on_done) {
+      cluster, edge,
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.graph.remove_edge(edge.id, deadline, std::move(on_done));
-      });
+      },
+      removal_errors);
   const bool was_present = outcome.result.value_or(true);
   Operation operation{.name = "remove", .condition = expect_presence(was_present)};
   if (was_present) operation.new_value = operation.new_properties = absent_value;

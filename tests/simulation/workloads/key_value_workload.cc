@@ -37,7 +37,7 @@ Task<> KeyValueWorkload::write_key(TrackedKey& key) {
       [&](Services& services, MonotonicTime deadline, auto on_done) {
         services.key_value.write_value(write, deadline, std::move(on_done));
       },
-      /*can_add_data=*/operation != Delete);
+      {.full = operation != Delete});
   key.history.record_outcome(outcome, describe_write(write, outcome.result.value_or(true)));
   if (outcome.result.value_or(false) && operation != Delete) key.last_written_value = number;
 }

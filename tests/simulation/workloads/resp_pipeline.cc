@@ -65,7 +65,7 @@ std::vector<std::string> RespPipeline::format_arguments(const Command& command) 
   return {"ECHO", command.value};
 }
 
-void RespPipeline::check_reply(const Reply& reply, bool is_repair_due) {
+void RespPipeline::check_reply(const Reply& reply, bool can_refuse_edge_write) {
   HIVEGRAPH_CHECK(!is_finished(), "pipeline {} has more replies than commands", id_);
   const Command command = std::move(commands_.front());
   commands_.pop_front();
@@ -77,7 +77,7 @@ void RespPipeline::check_reply(const Reply& reply, bool is_repair_due) {
     } else {
       HIVEGRAPH_CHECK(reply.text.starts_with("UNAVAILABLE") ||
                           reply.text.starts_with("OVERLOADED") ||
-                          (is_write && is_repair_due &&
+                          (is_write && command.is_edge && can_refuse_edge_write &&
                            reply.text.ends_with("`hivegraph verify --repair` has run")) ||
                           (reply.text.starts_with("FULL") && command.action == Action::Write),
                       "pipeline {} got the error '{}'", id_, reply.text);

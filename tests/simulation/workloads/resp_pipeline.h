@@ -20,8 +20,9 @@ class RespPipeline {
 
   std::string_view get_encoded_commands() const { return encoded_commands_; }
   bool is_finished() const { return commands_.empty(); }
-  // Checks the reply to the oldest unanswered command. A write may be refused if `is_repair_due`.
-  void check_reply(const client::Reply& reply, bool is_repair_due = false);
+  // Checks the reply to the oldest unanswered command. Only an edge write may be refused until a
+  // repair, and only if `can_refuse_edge_write`.
+  void check_reply(const client::Reply& reply, bool can_refuse_edge_write = false);
   // A forced recovery has begun. Each key and edge may from now on revert once to an earlier value;
   // its storage key is then added to `reverted_keys`, which must outlive this object.
   void allow_reversions(std::vector<std::string>& reverted_keys) {

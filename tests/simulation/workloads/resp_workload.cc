@@ -27,13 +27,14 @@ struct RespClient {
       const client::Reply reply = client::decode_reply({input.data(), size_bytes});
       HIVEGRAPH_CHECK(!must_succeed || reply.type != client::ReplyType::Error,
                       "a command failed on a repaired cluster: {}", reply.text);
-      pipeline.check_reply(reply, cluster.is_repair_due());
+      pipeline.check_reply(reply, cluster.can_refuse_edge_write(start_time));
     }
   }
 
   const SimulatedCluster& cluster;
   RespPipeline pipeline;
   bool must_succeed;
+  Duration start_time = cluster.get_elapsed_time();
   bool is_closed = false;
   std::vector<char> buffer = std::vector<char>(16 * kibibyte);
   std::string input;
