@@ -1,4 +1,5 @@
 // Open-loop RESP clients on a simulated cluster whose last node becomes slow or fails.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/logging.h"
@@ -125,6 +126,13 @@ class SlowNodeTest : public testing::Test {
     }
   }
 
+  void increase_delay_gradually() {
+    for (Duration delay = 20ms; delay <= 400ms; delay += 20ms) {
+      delay_last_node(delay);
+      send_commands(60ms);
+    }
+  }
+
   Simulation simulation_{1};
   const Scenario scenario_{.replication_factor = 3,
                            .node_count = node_count,
@@ -137,15 +145,12 @@ class SlowNodeTest : public testing::Test {
 };
 
 TEST_F(SlowNodeTest, NodeWithAGrowingQueueCostsOnlyItsShareUntilItRecovers) {
-  for (Duration delay = 20ms; delay <= 400ms; delay += 20ms) {
-    delay_last_node(delay);
-    send_commands(60ms);
-  }
+  increase_delay_gradually();
   send_commands(4s);  // The writes that have begun cross the slow links about five times.
   send_commands(6s);
   EXPECT_LT(results_.get_refused_fraction(), 2.0 / node_count);
   // The tail waits for shards whose leaders are being transferred over the slow links.
-  EXPECT_LT(results_.get_latency_percentile(50), 20ms);
+  EXPECT_LT(results_.get_latency_percentile(75), 20ms);
   EXPECT_EQ(results_.failed_count, 0);
 
   delay_last_node(200us);
@@ -153,6 +158,28 @@ TEST_F(SlowNodeTest, NodeWithAGrowingQueueCostsOnlyItsShareUntilItRecovers) {
   send_commands(1s);
   EXPECT_EQ(results_.refused_count + results_.failed_count, 0);
   EXPECT_LT(results_.get_latency_percentile(99), 20ms);
+}
+
+TEST_F(SlowNodeTest, KnownIssueGrowingQueueDelaysOtherCommandsUntilRefusalsBegin) {
+  increase_delay_gradually();
+  send_commands(1s);
+  send_commands(2s);
+  EXPECT_LT(results_.get_refused_fraction(), 2.0 / node_count);
+  EXPECT_EQ(results_.failed_count, 0);
+  const Duration p95_latency = results_.get_latency_percentile(95);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(p95_latency, 20ms), "p95_latency");
+}
+
+TEST_F(SlowNodeTest, KnownIssueLeaderTransfersFromASlowNodeDelayOtherCommands) {
+  increase_delay_gradually();
+  send_commands(4s);
+  Duration max_p95_latency{};
+  for (int second = 0; second < 6; ++second) {
+    send_commands(1s);
+    EXPECT_LT(results_.get_refused_fraction(), 2.0 / node_count) << second;
+    max_p95_latency = std::max(max_p95_latency, results_.get_latency_percentile(95));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_p95_latency, 20ms), "max_p95_latency");
 }
 
 TEST_F(SlowNodeTest, ConstantDelayCausesNoRefusal) {

@@ -1,4 +1,7 @@
+#include <gtest/gtest-spi.h>
+
 #include "graph/testing/graph_fixture.h"
+#include "runtime/interactive_load.h"
 
 namespace hivegraph::graph {
 namespace {
@@ -111,6 +114,17 @@ class LargePropertyPageTest : public GraphFixture, public testing::WithParamInte
     return status;
   }
 
+  // Simulated reactors share one request counter, and a reactor samples it only in an iteration
+  // that finds it changed. Without this step, the next page would count the earlier requests.
+  void end_interactive_load() {
+    simulation.run_for(1s);
+    ++routed_interactive_request_count;
+    for (size_t index = 0; index < node_count; ++index) {
+      runtime.get_reactor(index).defer(Phase::Process, [] {});
+    }
+    simulation.run_for(1s);
+  }
+
   ListId list{test_type, GetParam(), VertexId{1}};
   ScanOrder order = ScanOrder::Descending;
   std::optional<LinkRange> range = LinkRange{};
@@ -131,16 +145,14 @@ TEST_P(LargePropertyPageTest, TakesFewMoreRoundTripsThanSmallPage) {
   add_links(128, 100);
   const int64_t small_page_ns = measure_page();
   add_links(31 * size_t{128}, 100);
-  const int64_t sliced_page_ns = measure_page();  // It yields to the client that has just written.
-  EXPECT_GT(sliced_page_ns, 4 * small_page_ns);
-  simulation.run_for(1s);
-  // Simulated reactors share one request counter, so an idle one notices the adds only with a page.
-  int64_t min_page_ns = sliced_page_ns;
-  for (size_t count = 0; count < 3 * node_count; ++count) {
-    simulation.run_for(1s);
-    min_page_ns = std::min(min_page_ns, measure_page());
+  // Known issue: the page is sliced, because the adds count as interactive load.
+  const int64_t sliced_page_ns = measure_page();
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(sliced_page_ns, 4 * small_page_ns), "sliced_page_ns");
+  EXPECT_LT(sliced_page_ns, 8 * small_page_ns);
+  for (size_t page_index = 0; page_index < 3 * node_count; ++page_index) {
+    end_interactive_load();
+    EXPECT_LT(measure_page(), 4 * small_page_ns) << page_index;
   }
-  EXPECT_LT(min_page_ns, 4 * small_page_ns);
   evict_keys();
   measure_page();
 }
