@@ -92,6 +92,7 @@ It found no wrong or lost row. The model test had run one read at a time, with n
 | Fault | Measured | Change |
 |---|---|---|
 | Concurrent operations evicted each other's pages. | Of 200 operations on ten values of 64 KiB, in 16 MiB, none completed in 60,000 loads. | Operations that miss repeatedly share a budget, and the larger ones wait for the oldest. All complete in about 3,800 loads. |
+| Single reads starved an operation. | Beside 300 continual readers of such values, it did not complete in 100 attempts. | The oldest operation's loads go first. |
 | Operations closed their own slices, or each other's. | 32 lookups among keys of 4 KiB, in 4 MiB, never completed. | The oldest operation pins its slices. Counting their bytes in the budget was not enough, because the open slices are also limited in number. |
 | An emptied page was not cached, so each blind delta forced another load. | A read took 792 misses instead of 2. | Such a page is folded. |
 | Sweeps closed a follower's slice during its load. | With loads of 5 s, a read never completed. | A sweep closes nothing while an operation has waited since the previous one. |

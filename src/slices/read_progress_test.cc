@@ -71,6 +71,32 @@ TEST_F(ReadProgressTest, LargeOperationsExceedCacheTogether) {
   EXPECT_EQ(find_rows(large_values, 20, 100), 20);
 }
 
+TEST_F(ReadProgressTest, QueuedLoadsOfSingleReadsExceedCache) {
+  for (const size_t reader_count : {10, 1000}) {
+    ASSERT_EQ(node.restart_node(), absl::OkStatus());
+    ShardRows& shard = install_values(large_values);
+    shard.set_role(ShardRole::Leader);
+    settle_store();
+    uint64_t draw_count = 0;
+    const auto draw_row = [&] { return mix_bits(++draw_count) % large_values.row_count; };
+    std::function<void(size_t)> read_continually = [&](size_t row) {
+      if (shard.find_row(large_values.create_key(row))) {
+        node.runtime->get_reactor(0).post([&] { read_continually(draw_row()); });
+      } else {
+        shard.wait_for_load([&, row] { read_continually(row); });
+      }
+    };
+    for (size_t reader = 0; reader < reader_count; ++reader) read_continually(draw_row());
+    const auto find_ten_rows = [&](size_t /*operation*/) {
+      for (size_t row = 1000; row < 1500; row += 50) {
+        if (!shard.find_row(large_values.create_key(row))) return false;
+      }
+      return true;
+    };
+    EXPECT_EQ(run_operations(shard, 1, 100, find_ten_rows), 1) << "reader_count " << reader_count;
+  }
+}
+
 TEST_F(ReadProgressTest, OperationReadsFewSlices) {
   restart_with_memory(4 * mebibyte);
   EXPECT_EQ(find_rows(long_keys, 1, 8), 1);

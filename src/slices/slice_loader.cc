@@ -83,10 +83,10 @@ void SliceLoader::run_retry(Waiter waiter) {
   core_.retried_slice_count = 0;
   core_.read_count_before_retry = core_.read_count;
   const auto& numbers = running_operation_numbers_;
-  core_.pins_read_slices = numbers.empty() || waiter.operation_number <= *numbers.begin();
-  if (core_.pins_read_slices) core_.pin_number = waiter.operation_number;
+  core_.is_retrying_oldest = numbers.empty() || waiter.operation_number <= *numbers.begin();
+  if (core_.is_retrying_oldest) core_.pin_number = waiter.operation_number;
   waiter.on_loaded();
-  core_.pins_read_slices = false;
+  core_.is_retrying_oldest = false;
   core_.pin_number = numbers.empty() ? 0 : *numbers.begin();
   retry_.reset();
 }
@@ -161,7 +161,9 @@ void SliceLoader::request_page(const std::shared_ptr<OpenSlice>& open, uint32_t 
   if (!load) {
     load =
         std::make_unique<PageLoad>(PageLoad{key, {}, open->base, page, core_.reactor.get_time()});
-    queued_loads_.push_back(load.get());
+    // The loads of a long queue would evict the oldest operation's pages before its next retry.
+    queued_loads_.insert(core_.is_retrying_oldest ? queued_loads_.begin() : queued_loads_.end(),
+                         load.get());
   }
   load->open = open;
   load->should_cache |= should_cache;

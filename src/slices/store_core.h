@@ -37,7 +37,7 @@ class StoreCore {
   void record_slice_read(Slice& slice) {
     retried_slice_count += slice.last_read_number <= read_count_before_retry ? 1 : 0;
     slice.last_read_number = ++read_count;
-    if (pins_read_slices) slice.pin_number = pin_number;
+    if (is_retrying_oldest) slice.pin_number = pin_number;
   }
   // Lets the room for past operations shrink.
   void decay_reservations();
@@ -69,7 +69,7 @@ class StoreCore {
   // That of the oldest operation that has missed repeatedly, or zero. Its retries copy it to the
   // slices that they read, which are then not closed for lack of memory.
   uint64_t pin_number = 0;
-  bool pins_read_slices = false;
+  bool is_retrying_oldest = false;
   // The most slices that a recent read had reached when it missed. It needs all of them open again.
   size_t max_missed_slice_count = 1;
   // Each waiting operation holds a copy. A sweep replaces it, and so sees when those have retried.
