@@ -39,3 +39,10 @@ An independent test of the fix then found four more cases.
 each of up to 64 terms. The verdict takes the last four bytes of the hello's address, which is now limited to
 259. Nodes of the previous release send no verdict and no position, so a mixed cluster is only partly
 protected. Speed was not measured.
+
+## A fork without replicas
+
+The simulator found a node without replicas that returned from a restore test, and made all six intact nodes quarantine
+their stores. Each of its runs had log position 0, so the peers' record of its real run seemed to precede its recorded
+starts, and it was not refused. An unknown run at position 0 now counts as evidence. The cost: a node that has restarted
+over 64 times without a replica, while a peer was down throughout, quarantines itself when that peer returns.

@@ -83,7 +83,13 @@ HistoryVerdict HistoryChecker::judge_record(const PeerRecord& remembered) const 
     if (start.incarnation == remembered.incarnation) return judge_position(next_start.log_position);
     next_start = start;
   }
-  if (!remembered.is_newer_than(next_start)) return Consistent;  // It precedes the recorded starts.
+  // Every run of a node without replicas has position 0, so that position orders no runs.
+  const bool is_unknown_empty_run = remembered.incarnation != 0 && remembered.log_position == 0 &&
+                                    !options.earlier_starts.empty() &&
+                                    !next_start.is_newer_than(remembered);
+  if (!remembered.is_newer_than(next_start) && !is_unknown_empty_run) {
+    return Consistent;  // It precedes the recorded starts.
+  }
   if (options.earlier_starts.empty() && remembered.generation == options.generation) {
     return LostPosition;
   }
