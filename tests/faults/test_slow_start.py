@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from file_faults import FileFaults
-from harness import Cluster, execute_pipeline, wait_until
+from harness import Cluster, execute_pipeline, scan_list, wait_until
 
 
 def test_sigterm_ends_node_that_is_reading_its_log(create_cluster: Callable[..., Cluster]) -> None:
@@ -33,23 +33,27 @@ def test_shard_is_unavailable_until_its_leader_has_replayed(
     node.extra_arguments = ["--checkpoint-interval-ms=100"]
     cluster.start()
     cluster.initialize(replica_count=1)
-    # The padding keeps the key's block out of the table's end, which a start reads.
+    # The replay of an edge write loads its list, unlike that of a key. The padding keeps the list's
+    # block out of the table's end, which a start reads.
+    first_target = 0x0123_4567_89AB_CDEF
+    stored_target = first_target.to_bytes(8, "little")
     execute_pipeline(
-        node.connect(), [("KV.PUT", "key", "first value"), ("KV.PUT", "padding", bytes(200_000))]
+        node.connect(),
+        [("EDGE.ADD", "follow", 1, first_target), ("KV.PUT", "padding", bytes(200_000))],
     )
     engine = node.data_directory / "store/engine"
     wait_until(
-        lambda: any(b"first value" in table.read_bytes() for table in engine.glob("*.sst")),
-        "a checkpoint has written the value",
+        lambda: any(stored_target in table.read_bytes() for table in engine.glob("*.sst")),
+        "a checkpoint has written the list",
     )
     node.extra_arguments = []
     node.stop()
     node.start()
     cluster.wait_until_healthy()
     wait_until(lambda: node.connect().info()["checkpoints_total"], "the replay has ended")
-    node.connect().execute_command("KV.CAS", "key", "first value", "second value")
+    node.connect().execute_command("EDGE.ADD", "follow", 1, 2)
     node.kill()
-    [table] = [table for table in engine.glob("*.sst") if b"first value" in table.read_bytes()]
+    [table] = [table for table in engine.glob("*.sst") if stored_target in table.read_bytes()]
     faults = FileFaults(node)
     faults.set_rule("read", "block", f"/{table.name}$", offset=0)
     node.start()
@@ -57,4 +61,4 @@ def test_shard_is_unavailable_until_its_leader_has_replayed(
     assert faults.count_faults() > 0
     faults.clear_rule()
     cluster.wait_until_healthy()
-    assert node.connect().execute_command("KV.GET", "key") == b"second value"
+    assert set(map(int, scan_list(node.connect(), "OUT", 1))) == {first_target, 2}
