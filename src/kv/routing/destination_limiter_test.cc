@@ -155,7 +155,7 @@ TEST_F(DestinationLimiterTest, RefusesOnlyTheCongestedShardOfANode) {
 
 TEST_F(DestinationLimiterTest, DoesNotBlameANodeForAFewRequestsThatAwaitTheSlowOne) {
   RouterSample sample;
-  for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].push_back(1ms);
+  for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].emplace_back(1ms);
   for (Duration age{}; age < 800ms; age += 4ms) sample[NodeId{1}][ShardId{1}].push_back(age);
   sample[NodeId{2}][ShardId{2}] = {10ms, 400ms};
   for (int count = 0; count < 20; ++count) limiter_.update_shares(sample);
@@ -165,7 +165,7 @@ TEST_F(DestinationLimiterTest, DoesNotBlameANodeForAFewRequestsThatAwaitTheSlowO
 
 TEST_F(DestinationLimiterTest, RefusesLittleForOneBlockedRequest) {
   RouterSample sample;
-  for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].push_back(1ms);
+  for (uint32_t id = 1; id <= 6; ++id) sample[NodeId{id}][ShardId{id}].emplace_back(1ms);
   for (Duration age = 10ms; age < 1s; age += DestinationLimiter::control_interval) {
     sample[NodeId{1}][ShardId{7}] = {age};
     limiter_.update_shares(sample);

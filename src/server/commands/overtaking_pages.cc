@@ -1,6 +1,7 @@
 #include "server/commands/overtaking_pages.h"
 
 #include <bit>
+#include <ranges>
 
 #include "server/services.h"
 
@@ -19,8 +20,7 @@ struct OvertakingPage {
     }
     std::string bytes(links.size() * graph::link_size_bytes, '\0');
     char* output = bytes.data();
-    for (auto link = links.rbegin(); link != links.rend(); ++link)
-      output = store_link(output, *link);
+    for (const graph::Link& link : std::views::reverse(links)) output = store_link(output, link);
     page.reversed_links = graph::LinkSpan(bytes);
     on_done(page);
   }
