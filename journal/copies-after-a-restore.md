@@ -8,5 +8,7 @@ a replica there stayed unavailable.
 
 **Cause.** Not analyzed. The peers had probably not yet saved their record of the restored node's run, and the remaining copies of a shard wait for the lost voter.
 
-**Status.** No fix has been attempted, nor `shard recover`. `test_cluster_serves_after_copies_that_follow_a_restore` runs that seed.
-Since the simulator gained further faults, the seed takes another course and passes, so no test reproduces this bug.
+**Status.** No fix has been attempted. `MistakenForkTest.KnownIssueCopiesFromJustAfterARestoreDoNotServe` reproduces it, and shows that
+`shard recover` ends the outage. With three nodes it occurred when the copies followed the restored node's start by 0, 100 and 500 ms, and with five
+by 0 and 100 ms; it did not after 5 s. `test_cluster_serves_after_copies_that_follow_a_restore` runs the original seed, which has taken another course
+and passed since the simulator gained further faults.
