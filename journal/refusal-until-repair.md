@@ -19,8 +19,30 @@ recovered range fail, and after a restore or copy of all nodes every edge write 
 |---|---|
 | The index entry | `Begin` replies `Refused` and records nothing, like `Busy`. |
 | The reverse link | `Commit` records a fence, so that no duplicate applies after the repair. `Refuse` then undoes the intent. |
-| The same, for an intent that a new leader inherited | It is not. An earlier leader can have acknowledged the write, so its `Commit` overrides the loss. Refusing it undid 20 of 20 acknowledged writes after a kill and a restore. |
 | The forward link | `Prepare` records a fence, and the coordinator sends `Veto` to the reverse link. |
+
+## Writes in flight at the loss
+
+The first version refused every `Prepare` and `Commit` without a fence. But a write is acknowledged before its intent is confirmed in the
+log, and the loss can remove its fence. After a kill of all nodes and a restore of one, the resent commits were refused, which undid 20 of 20
+acknowledged writes in an intact shard.
+
+The first fix let a new leader's commits override the loss. It missed a resend by the same leader, a `Veto` after the loss of both links, and
+every expired write, whose outcome was read from the lost link. Any outage above 5 s expires the write. Each loss now stores the version at
+which it was recorded:
+
+| Version | Not expired | Expired |
+|---|---|---|
+| Up to `max_lost_version` | Admitted. | Committed if the link shows that, and otherwise `Lost`. |
+| Greater | Refused. | Aborted, whatever the link shows. A lost link used to confirm a refused removal at the forward link. |
+
+On `Lost`, an intent in an intact range is confirmed, and the repair writes the reverse link. An intent in a range with a loss is aborted, so
+a copy of a whole cluster stays consistent. The simulator found that this must include a loss whose record has not applied yet. The index of a split list cannot know that the forward link was prepared, so an unacknowledged
+write can leave those two different. The repair then asks for `--keep` or `--drop`.
+
+The bound needs no wall clock, but the recording leader must have heard the cluster time of the write's index shard. A restored majority waits for
+every member, and `shard recover` surveys every running node. A flag for resent requests would not need that. It would also mark writes that began
+during a repair, and one that expired behind the scan would stay one-sided without a report.
 
 ## Rejected, by argument
 
@@ -54,6 +76,10 @@ second recovery before the identities of the first were registered. Each node no
 
 Leaders report a due repair with their status, so `status` needs no query of its own, and no notices. A superseded history also makes the cluster
 not healthy, although some are false alarms. `--wait-replicated` exists so that neither blocks a rolling restart.
+
+Saved log tails (`entries-*`) counted at first, and a kill of all nodes with one late start left the cluster not healthy in 3 of 4 rounds. The late
+node sees the same thing if a peer acknowledged the tail and was then rolled back without a mark: a restarted voter that lacks the entries. It
+cannot distinguish the two, so tails are only a warning. A replica with entries that it knows to be committed still counts.
 
 ## Tests
 

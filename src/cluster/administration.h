@@ -22,6 +22,7 @@ struct NodeStatus {
   uint64_t replaying_replica_count = 0;  // Far behind in applying their log after a restart.
   Slowness slowness = Slowness::None;
   uint64_t superseded_history_count = 0;  // See DataDirectory.
+  uint64_t superseded_log_tail_count = 0;
   bool is_starting = false;
   bool is_stopping = false;
   std::vector<NodeId> unreachable_peers;  // Of the nodes with which it shares a shard.

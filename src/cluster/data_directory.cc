@@ -6,6 +6,7 @@
 #include "base/logging.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
+#include "kv/persistence/superseded_replica.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -303,11 +304,16 @@ absl::Status DataDirectory::write_superseded_file(std::string_view replica_name,
   return write_record_file(file_system_, join_path(directory, file_name), payload);
 }
 
-absl::StatusOr<size_t> DataDirectory::count_superseded_histories() const {
+absl::StatusOr<DataDirectory::SupersededCounts> DataDirectory::count_superseded_histories() const {
   const auto names = file_system_.list_directory(get_superseded_path());
-  if (absl::IsNotFound(names.status())) return 0;
+  if (absl::IsNotFound(names.status())) return SupersededCounts{};
   RETURN_IF_ERROR(names.status());
-  return names->size();
+  SupersededCounts counts;
+  for (const std::string& name : *names) {
+    const bool is_log_tail = name.starts_with(kv::unconfirmed_entries_prefix);
+    ++(is_log_tail ? counts.log_tail_count : counts.history_count);
+  }
+  return counts;
 }
 
 }  // namespace hivegraph::cluster

@@ -69,11 +69,18 @@ class DataDirectory {
   // `cluster`, or whose node is still a member, because it can be the last copy of its data.
   absl::Status remove_retired_stores(const ClusterView& cluster) const;
 
+  struct SupersededCounts {
+    uint64_t history_count = 0;  // Replicas and stores, which hold committed writes.
+    // Ends of logs that were not known to be committed. A crash of all nodes also leaves them, and
+    // their node cannot distinguish that from an undetected rollback of another node's disk.
+    uint64_t log_tail_count = 0;
+  };
+
   // The subdirectory `superseded` holds histories that have given way to another. Only an operator
   // removes them. See kv::StoreOptions::write_superseded_file.
   absl::Status write_superseded_file(std::string_view replica_name, std::string_view file_name,
                                      std::string_view payload) const;
-  absl::StatusOr<size_t> count_superseded_histories() const;
+  absl::StatusOr<SupersededCounts> count_superseded_histories() const;
 
   NodeId get_node_id() const { return identity_.node; }
   NodeId get_predecessor() const { return identity_.predecessor; }

@@ -98,6 +98,9 @@ Task<> Discovery::contact_join_addresses() {
     if (busy_addresses_.insert(address).second) {
       spawn_task(contact_address(address), [this, &address](const auto& response) {
         const absl::Status& result = response.status();
+        if (result.ok() && response->has_retired_stores) {
+          retired_store_holders_.insert(response->node.client_address);
+        }
         if (!result.ok() && !absl::IsUnavailable(result)) {
           log_warning("cannot join through {}: {}", address, result.ToString());
         }
@@ -145,7 +148,8 @@ ResultTask<DiscoveryResponse> Discovery::serve_discovery(NodeId source, Discover
   co_await join_cluster(source, request.cluster_id);
   DiscoveryResponse response{
       .node = context_.self,
-      .cluster_id = cache_.is_member() ? cache_.get_view()->cluster_id : chosen_cluster_id_};
+      .cluster_id = cache_.is_member() ? cache_.get_view()->cluster_id : chosen_cluster_id_,
+      .has_retired_stores = node_files_.directory.has_retired_stores()};
   if (response.cluster_id != 0) co_return response;
   if (request.peer_address.empty() && !std::exchange(was_contacted_by_member_, true)) {
     log_warning(

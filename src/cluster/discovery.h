@@ -35,6 +35,7 @@ struct DiscoveryResponse {
   // These two are set only for a request with a token.
   std::vector<std::string> known_addresses;
   ClusterProposal accepted_proposal;
+  bool has_retired_stores = false;
 };
 
 inline constexpr PeerMethod<ClusterProposal, bool> propose_method{message_types::propose_cluster,
@@ -79,6 +80,10 @@ class Discovery {
 
   // Says what an operator should do about a node without a cluster. Thread-safe.
   std::string describe_missing_cluster() const;
+  // The client addresses of the nodes at join addresses that have reported a retired store.
+  const absl::btree_set<std::string>& get_retired_store_holders() const {
+    return retired_store_holders_;
+  }
 
  private:
   ResultTask<DiscoveryResponse> serve_discovery(NodeId source, DiscoveryRequest request);
@@ -100,6 +105,7 @@ class Discovery {
   Gossip& gossip_;
   absl::btree_set<std::string> known_addresses_;
   absl::btree_set<std::string> busy_addresses_;  // Join addresses that were contacted just now.
+  absl::btree_set<std::string> retired_store_holders_;
   uint64_t token_ = 0;  // Not persisted: after a restart, no earlier token is valid.
   ClusterProposal proposal_;
   rpc::ClusterId chosen_cluster_id_ = 0;  // The cache can hold part of its metadata.

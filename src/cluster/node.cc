@@ -345,10 +345,13 @@ class ClusterNode final : public Node {
   // A status request must not wait for the disk.
   Task<> count_superseded_histories_periodically() {
     while (true) {
-      const auto count = co_await run_job(components_->node_files.executor, reactor_, [this] {
+      const auto counts = co_await run_job(components_->node_files.executor, reactor_, [this] {
         return directory_.count_superseded_histories();
       });
-      if (count.ok()) components_->context.superseded_history_count = *count;
+      if (counts.ok()) {
+        components_->context.superseded_history_count = counts->history_count;
+        components_->context.superseded_log_tail_count = counts->log_tail_count;
+      }
       co_await sleep_for(reactor_, superseded_history_poll_interval);
     }
   }

@@ -24,7 +24,8 @@ struct NodeContext {
   std::atomic<Slowness> slowness = Slowness::None;
   DiskHeadroom disk_headroom;
   std::atomic<uint64_t> superseded_history_count = 0;  // See DataDirectory.
-  bool was_data_directory_empty = false;               // When this process started.
+  uint64_t superseded_log_tail_count = 0;
+  bool was_data_directory_empty = false;  // When this process started.
   // The store was restored, so its cache of the metadata can be newer than the metadata shard.
   bool has_restored_cache = false;
 };

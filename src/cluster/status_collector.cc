@@ -134,6 +134,19 @@ bool keeps_majority(const ShardReport& shard, const RemainingNodes& nodes,
   });
 }
 
+void copy_node_state(const ClusterView& view, const ReplicaReport& report, NodeStatus& node) {
+  node.is_starting = report.is_starting;
+  node.unreachable_peers = report.unreachable_peers;
+  node.is_stopping = report.is_stopping;
+  node.slowness = report.slowness;
+  node.superseded_history_count = report.superseded_history_count;
+  node.superseded_log_tail_count = report.superseded_log_tail_count;
+  node.has_replaced_missing_store = report.was_data_directory_empty &&
+                                    std::ranges::any_of(view.nodes, [&](const NodeRecord& other) {
+                                      return other.is_replaced && node.record.replaces(other);
+                                    });
+}
+
 }  // namespace
 
 ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& directory,
@@ -205,16 +218,7 @@ ClusterStatus summarize_reports(const ClusterView& view, const ChangePage& direc
   for (NodeStatus& node : status.nodes) {
     node.damaged_replica_count = damaged_replica_counts[node.record.id];
     node.replaying_replica_count = replaying_replica_counts[node.record.id];
-    if (!node.is_live) continue;
-    node.is_starting = reports.at(node.record.id).is_starting;
-    node.unreachable_peers = reports.at(node.record.id).unreachable_peers;
-    node.is_stopping = reports.at(node.record.id).is_stopping;
-    node.slowness = reports.at(node.record.id).slowness;
-    node.superseded_history_count = reports.at(node.record.id).superseded_history_count;
-    node.has_replaced_missing_store = reports.at(node.record.id).was_data_directory_empty &&
-                                      std::ranges::any_of(view.nodes, [&](const NodeRecord& other) {
-                                        return other.is_replaced && node.record.replaces(other);
-                                      });
+    if (node.is_live) copy_node_state(view, reports.at(node.record.id), node);
   }
   return status;
 }
@@ -293,7 +297,8 @@ ResultTask<ReplicaReport> StatusCollector::create_report() {
                           context_.is_stopping,
                           std::string(shard_ids.view()),
                           std::move(unreachable_peers),
-                          context_.was_data_directory_empty};
+                          context_.was_data_directory_empty,
+                          context_.superseded_log_tail_count};
 }
 
 Task<ReplicaReports> StatusCollector::query_directly(std::vector<NodeId> nodes) {

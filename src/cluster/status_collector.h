@@ -27,6 +27,7 @@ struct ReplicaReport {
   std::optional<std::string> packed_shard_ids;
   std::vector<NodeId> unreachable_peers;  // See NodeStatus.
   bool was_data_directory_empty = false;
+  uint64_t superseded_log_tail_count = 0;
 };
 
 using ReplicaReports = absl::btree_map<NodeId, ReplicaReport>;  // Of the nodes that answered.

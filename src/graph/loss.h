@@ -31,6 +31,11 @@ struct Loss {
   bool has_accepted_writes = false;
   // Only with the legacy phases: the loss with `id` is of another range, and this one is intact.
   bool is_legacy_remote = false;
+  // The writes up to this version began before the loss was recorded, so the range can have
+  // committed and lost them. It refuses only later ones. Versions follow cluster time, which has
+  // reached the range from the other nodes by then. The earlier writes have had their intents since
+  // before any repair began, so a repair reads their outcomes.
+  uint64_t max_lost_version = 0;
 
   bool needs_repair() const { return phase > LossPhase::Repaired; }
 

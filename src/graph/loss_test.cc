@@ -194,6 +194,137 @@ TEST_F(LossTest, NewLeaderKeepsAnAcknowledgedAddWhoseCommitWasLost) {
   expect_edge_time(edge, time_ms);
 }
 
+// The parameters are whether the write is an add, whether the leaders of its intents change, and
+// whether it expires before the reverse shard returns.
+class LostCommitTest : public LossTest,
+                       public testing::WithParamInterface<std::tuple<bool, bool, bool>> {
+ protected:
+  // The reverse leader acknowledges the write directly, and then loses it. No intent learns of it.
+  void commit_and_lose_write() {
+    const auto [is_add, changes_leaders, expires] = GetParam();
+    if (!is_add) add_settled_edge();
+    const std::string earlier_state(find_owner(Reverse).machine->save_state());
+    const Rows earlier_rows = erase_section(Section(edge.get_reverse_list()));
+    packed_rows.insert(earlier_rows.begin(), earlier_rows.end());
+
+    // A copy of the Commit with another attempt ID commits, and its sender ignores the reply.
+    request_filter = [this, is_first_commit = true](const kv::ReceivedRequest& request) mutable {
+      if (is_step(request, WriteStep::Commit) && std::exchange(is_first_commit, false)) {
+        std::string message(request.message);
+        store_value(message.data(), UINT64_MAX);
+        find_owner(Reverse).receive_request(request.request.responder.address, message);
+      }
+      return !is_step(request, WriteStep::Commit) && !is_step(request, WriteStep::Query);
+    };
+    GraphService& service =
+        get_service(static_cast<size_t>(find_owner(Index).route.leader) % node_count);
+    if (is_add) {
+      service.add_edge(edge, time_ms, "kept", get_deadline(), store_result(result_));
+    } else {
+      service.remove_edge(edge, get_deadline(), store_result(result_));
+    }
+    ASSERT_TRUE(wait_for_result(result_).value());
+
+    erase_section(Section(edge.get_reverse_list()));
+    packed_rows.insert(earlier_rows.begin(), earlier_rows.end());
+    replace_leader(find_owner(Reverse), earlier_state);
+    simulation.run_for(expires ? 20s : 1s);
+    report_loss(Reverse);
+    if (changes_leaders) {
+      for (const SectionKind kind : {Index, Forward}) replace_leader(find_owner(kind));
+    }
+  }
+
+  void resume_requests() {
+    request_filter = nullptr;
+    resend_requests(find_owner(Reverse));
+    simulation.run_for(10s);
+  }
+
+  void expect_write_after_repair() {
+    const bool is_add = std::get<0>(GetParam());
+    EXPECT_EQ(get_edge(edge), is_add ? StoredEdge({time_ms, "kept"}) : std::nullopt);
+    EXPECT_EQ(scan_list(edge.get_forward_list()).size(), is_add ? 1 : 0);
+    repair_edge(RepairAction::FollowIndex);
+    expect_edge_time(edge, is_add ? std::optional(time_ms) : std::nullopt);
+  }
+
+  PendingResult<bool> result_;
+};
+
+TEST_P(LostCommitTest, SplitListKeepsTheAcknowledgedWrite) {
+  commit_and_lose_write();
+  resume_requests();
+  expect_write_after_repair();
+}
+
+TEST_P(LostCommitTest, UndividedListKeepsTheAcknowledgedWrite) {
+  merge_with_next(find_owner(Index));
+  ASSERT_EQ(&find_owner(Index), &find_owner(Forward));
+  simulation.run_for(10ms);
+  commit_and_lose_write();
+  resume_requests();
+  expect_write_after_repair();
+}
+
+TEST_P(LostCommitTest, IndexKeepsTheAcknowledgedWriteIfBothLinksHaveALoss) {
+  const bool is_add = std::get<0>(GetParam());
+  const std::string forward_state(find_owner(Forward).machine->save_state());
+  commit_and_lose_write();
+  replace_leader(find_owner(Forward), forward_state);
+  report_loss(Forward);
+  replace_leader(find_owner(Index));
+  resume_requests();
+  EXPECT_EQ(get_edge(edge).has_value(), is_add);
+}
+
+TEST_P(LostCommitTest, ForwardLinkKeepsTheAcknowledgedWriteIfTheIndexHasALoss) {
+  commit_and_lose_write();
+  report_loss(Index);
+  resume_requests();
+  EXPECT_EQ(scan_list(edge.get_forward_list()).size(), std::get<0>(GetParam()) ? 1 : 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Resends, LostCommitTest,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
+TEST_F(LossTest, CopyOfEveryShardAbortsAnExpiredWriteBeforeTheLossRecordsApply) {
+  request_filter = [](const kv::ReceivedRequest& request) {
+    return !is_step(request, WriteStep::Commit) && !is_step(request, WriteStep::Query);
+  };
+  EXPECT_TRUE(absl::IsUnknown(add_edge(edge, time_ms).status()));
+  simulation.run_for(10s);
+  report_loss(Reverse);
+  request_filter = nullptr;
+  for (const SectionKind kind : {Index, Forward}) {
+    find_owner(kind).is_log_paused = true;
+    report_loss(kind);
+  }
+  simulation.run_for(1s);
+  for (const SectionKind kind : {Index, Forward}) find_owner(kind).is_log_paused = false;
+  simulation.run_for(1s);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(LossTest, RefusedRemovalOfALostLinkHasNoEffectAfterItsFenceExpires) {
+  add_settled_edge();
+  erase_section(Section(edge.get_reverse_list()));
+  report_loss(Reverse);
+  request_filter = [](const kv::ReceivedRequest& request) {
+    return !is_step(request, WriteStep::Refuse);
+  };
+  expect_refusal(remove_edge(edge));
+
+  // The forward link keeps its intent, and asks for the outcome only after the expiry.
+  request_filter = [](const kv::ReceivedRequest&) { return false; };
+  simulation.run_for(20s);
+  request_filter = nullptr;
+  replace_leader(find_owner(Forward));
+  simulation.run_for(1s);
+  EXPECT_NE(get_edge(edge), std::nullopt);
+  EXPECT_EQ(scan_list(edge.get_forward_list()).size(), 1);
+}
+
 TEST_F(LossTest, RepairFollowsTheIndexOrRestoresIt) {
   const auto lose_forward_list = [this] {
     simulation.run_for(1s);

@@ -69,6 +69,9 @@ enum class Outcome : uint8_t {
   // Not applied: a copy of the edge has an unrepaired loss, or the reverse link of a restore is
   // absent. After a Prepare, Commit or Veto, no duplicate applies either.
   Refused,
+  // The write has expired and its reverse link is not in the requested state, but the range of that
+  // link can have committed the write and lost it.
+  Lost,
 };
 
 struct WriteHeader {
@@ -87,7 +90,7 @@ struct WriteHeader {
   uint64_t version = 0;
   ClusterTime expiry;
 
-  // Only the writes of a repair can change a range with an unrepaired loss.
+  // A range with an unrepaired loss refuses no write of a repair.
   bool is_client_write() const { return is_repair == 0 && is_restore == 0 && overrides_loss == 0; }
 };
 

@@ -170,7 +170,7 @@ TEST_F(DivergentHistoryTest, WriteStaysOnDiskAlthoughItsHolderDoesNotKnowThatItC
 
   ASSERT_TRUE(wait_until_healthy(10s));
   EXPECT_TRUE(has_superseded_value(0, "acknowledged"));
-  EXPECT_GT(get_status().nodes[0].superseded_history_count, 0);
+  EXPECT_GT(get_status().nodes[0].superseded_log_tail_count, 0);
 }
 
 TEST_F(DivergentHistoryTest, SnapshotReplacesNoHistoryWithoutSavingIt) {

@@ -62,7 +62,10 @@ TEST_F(StoppingNodeTest, ReportsNoSupersededHistoryAfterOneNodeHasStoppedFirst) 
   start_node(0);
   ASSERT_TRUE(wait_until_healthy(60s));
   simulation_.run_for(3s);
-  for (const NodeStatus& node : get_status().nodes) EXPECT_EQ(node.superseded_history_count, 0);
+  for (const NodeStatus& node : get_status().nodes) {
+    EXPECT_EQ(node.superseded_history_count, 0);
+    EXPECT_EQ(node.superseded_log_tail_count, 0);
+  }
   expect_all_keys("next value");
 }
 

@@ -56,7 +56,8 @@ absl::StatusOr<Metadata> replay_replica(const kv::StoredReplica& replica,
 }
 
 absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context,
-                                               const NodeFiles& node_files) {
+                                               const NodeFiles& node_files,
+                                               std::string_view other_nodes) {
   ASSIGN_OR_RETURN(const auto paths, node_files.directory.list_retired_stores());
   std::map<rpc::ClusterId, Metadata> newest_by_cluster;
   for (const std::string& path : paths) {
@@ -81,9 +82,9 @@ absl::StatusOr<Metadata> read_retired_metadata(const NodeContext& context,
         "node {} has retired stores of {} clusters; move all but one cluster's out of {}",
         context.self.client_address, newest_by_cluster.size(), context.options.data_directory));
   }
-  return absl::FailedPreconditionError(
-      fmt::format("node {} belongs to no cluster and has no retired store of one",
-                  context.self.client_address));
+  return absl::FailedPreconditionError(fmt::format(
+      "node {} belongs to no cluster and has no retired store of one; use the address of {}",
+      context.self.client_address, other_nodes));
 }
 
 }  // namespace
@@ -103,9 +104,15 @@ absl::Status rebuild_metadata_file(FileSystem& file_system, const DataDirectory&
 
 StatusTask resume_retired_cluster(NodeContext& context, PeerClient& peer_client,
                                   NodeFiles& node_files, Discovery& discovery) {
+  absl::btree_set<std::string> holders = discovery.get_retired_store_holders();
+  holders.erase(context.self.client_address);
+  const std::string other_nodes =
+      holders.empty() ? "a member, or of a node with a retired store"
+                      : fmt::format("a node with a retired store: {}", fmt::join(holders, ", "));
   CO_ASSIGN_OR_RETURN(const Metadata metadata,
-                      co_await run_job(node_files.executor, context.reactor,
-                                       [&] { return read_retired_metadata(context, node_files); }));
+                      co_await run_job(node_files.executor, context.reactor, [&] {
+                        return read_retired_metadata(context, node_files, other_nodes);
+                      }));
   discovery.resume_cluster(metadata);
   const MonotonicTime deadline = context.reactor.get_time() + join_timeout;
   std::vector<NodeRecord> nodes = metadata.create_view().nodes;

@@ -234,7 +234,7 @@ Outcome CommandApplier::prepare_link(const PrepareHeader& header, const StepEdge
   if (const auto recorded = state_.outcomes.find_outcome(fence)) return get_fence_reply(*recorded);
   if (header.expiry < expiry_watermark_) return Outcome::Expired;
   if (header.flags.is_client_write() &&
-      state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Forward)) {
+      state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Forward, header.version)) {
     return refuse_step(fence);
   }
   if (state_.seals.is_sealed(section)) return Outcome::Busy;
@@ -267,7 +267,7 @@ Outcome CommandApplier::commit_link(const CommitHeader& header, const StepEdge& 
   const bool is_restore = header.flags.is_restore != 0;
   if (header.mode == CommitMode::Veto || (is_restore && edge.is_present == 0) ||
       (header.flags.is_client_write() &&
-       state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Reverse))) {
+       state_.loss_set.refuses_write(id, record.time_ms, SectionKind::Reverse, header.version))) {
     return refuse_step(fence);
   }
   if (state_.seals.is_sealed(section)) return Outcome::Busy;
@@ -347,8 +347,10 @@ void CommandApplier::update_loss(const LossUpdate& update) {
   LossSet& loss_set = state_.loss_set;
   if (update.converts_legacy_losses) return legacy::convert_losses(loss_set);
   if (update.loss.phase != LossPhase::Repaired) {
+    Loss loss = update.loss;
+    loss.max_lost_version = get_version_after(expiry_watermark_);
     // A recovery can apply the command to a part of the range that it was proposed for.
-    loss_set = LossSet{{update.loss}}.select_losses(range_);
+    loss_set = LossSet{{loss}}.select_losses(range_);
     state_.shard.record_loss();
   } else {
     loss_set.advance_phase(LossPhase::Inherited, update.loss);

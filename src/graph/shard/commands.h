@@ -81,7 +81,7 @@ struct WriteFlags {
   uint8_t is_traced : 1 = 0;  // Reserved.
   uint8_t reserved : 3 = 0;
 
-  // Only the writes of a repair can change a range with an unrepaired loss.
+  // A range with an unrepaired loss refuses no write of a repair.
   bool is_client_write() const { return is_repair == 0 && is_restore == 0 && overrides_loss == 0; }
 };
 

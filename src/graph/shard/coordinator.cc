@@ -51,6 +51,16 @@ WriteStep choose_unchanged_step(const Intent& intent, WriteStep answered_step) {
                                                         : WriteStep::Confirm;
 }
 
+// `loss` is the unrepaired loss of the reverse link, or null. With one, the link proves nothing.
+Outcome decide_expired_commit(const CommitHeader& header, bool is_present, const Loss* loss) {
+  const bool is_in_requested_state = is_present == (header.flags.is_add != 0);
+  if (loss != nullptr && header.flags.is_client_write()) {
+    if (header.version > loss->max_lost_version) return Outcome::Aborted;
+    if (!is_in_requested_state) return Outcome::Lost;
+  }
+  return is_in_requested_state ? Outcome::Unchanged : Outcome::Aborted;
+}
+
 // A step can be in flight twice, and the first reply advances the intent.
 bool is_awaiting_reply(const Intent* intent, WriteStep step) {
   return intent != nullptr && intent->requested_step == step &&
@@ -98,7 +108,6 @@ Coordinator::Coordinator(ShardState& state, LeaderContext& context)
 
 void Coordinator::resume_intents() {
   for (Intent* intent : state_.intents.list_intents()) {
-    last_inherited_id_ = intent->id;
     if (intent->phase == IntentPhase::Committed) {
       confirm_intents(std::array{intent});
     } else {
@@ -372,11 +381,12 @@ void Coordinator::defer_expired_commit(std::string command, const kv::Responder&
     const CommitHeader& header = commit.get_header();
     for (size_t index = 0; index < outcomes.size(); ++index) {
       if (outcomes[index] != Outcome::Expired) continue;
-      const std::optional<bool> is_present =
-          observer_.has_reverse_link(header.type, commit.get_edge(index).get_record());
+      const EdgeRecord record = commit.get_edge(index).get_record();
+      const std::optional<bool> is_present = observer_.has_reverse_link(header.type, record);
       if (!is_present) continue;
-      const bool has_committed = *is_present == (header.flags.is_add != 0);
-      outcomes[index] = has_committed ? Outcome::Unchanged : Outcome::Aborted;
+      const Loss* loss = state_.loss_set.find_unrepaired_loss(record.get_edge(header.type),
+                                                              record.time_ms, SectionKind::Reverse);
+      outcomes[index] = decide_expired_commit(header, *is_present, loss);
     }
     if (contains(outcomes, Outcome::Expired)) {
       return defer_expired_commit(std::move(command), responder, std::move(outcomes));
@@ -434,12 +444,7 @@ void Coordinator::report_outcome(Intent& intent, Outcome outcome) {
 std::string_view Coordinator::encode_step(WriteStep step, IntentSpan intents) {
   ByteBuffer& buffer = context_.request_buffer;
   buffer.clear();
-  WriteHeader header = make_step_header(step, *intents.front(), intents.size());
-  // An earlier leader can have acknowledged the write before the reverse shard lost its commit. A
-  // refusal would undo it here too.
-  if (step == WriteStep::Commit && intents.front()->id <= last_inherited_id_)
-    header.overrides_loss = 1;
-  buffer.append_value(header);
+  buffer.append_value(make_step_header(step, *intents.front(), intents.size()));
   for (const Intent* intent : intents) {
     buffer.append_value(EdgeRecord{intent->edge.source, intent->edge.target, intent->time_ms});
   }
@@ -588,6 +593,9 @@ void Coordinator::handle_step_reply(const StepRequest& request, std::string_view
       case Outcome::Aborted:
         propose_outcome(*intent, WriteStep::Abort);
         break;
+      case Outcome::Lost:
+        finalize_lost_write(*intent);
+        break;
       case Outcome::WrongShard:
         misrouted.push_back(intent);
         break;
@@ -661,9 +669,31 @@ void Coordinator::record_commit(Intent& intent) {
 // The presence of the reverse link shows the outcome only if no later write of the link has begun,
 // and only applying the command to the intent proves that.
 void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
+  if (!intent.records.link) send_step(step, std::array{&intent});
+  propose_local_outcome(intent, step);
+}
+
+// The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
+// An intent from before a loss of its own range is no evidence. It follows the reverse link, which
+// keeps a copy of a whole cluster consistent, and leaves a forward link in another shard to decide
+// for itself.
+void Coordinator::finalize_lost_write(Intent& intent) {
+  const SectionKind kind = intent.records.index_entry ? SectionKind::Index : SectionKind::Forward;
+  const auto follows_intent = [&](const Loss& loss) {
+    return intent.version <= loss.max_lost_version &&
+           loss.range.contains(intent.get_key(kind).view());
+  };
+  if (state_.shard.has_unrecorded_loss() ||
+      std::ranges::any_of(state_.loss_set.losses, follows_intent)) {
+    propose_local_outcome(intent, WriteStep::Abort);
+  } else {
+    propose_outcome(intent, WriteStep::Confirm);
+  }
+}
+
+void Coordinator::propose_local_outcome(Intent& intent, WriteStep step) {
   intent.phase = IntentPhase::Finalizing;
   const std::array intents{&intent};
-  if (!intent.records.link) send_step(step, intents);
   ByteBuffer command;
   append_command(WriteCommand(encode_step(step, intents)), /*is_retry=*/false, command);
   propose_step({command.data(), command.size()}, nullptr);

@@ -96,6 +96,8 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   void confirm_earlier_removals(const PrepareCommand& prepare);
   void record_commit(Intent& intent);
   void propose_outcome(Intent& intent, WriteStep step);
+  void propose_local_outcome(Intent& intent, WriteStep step);
+  void finalize_lost_write(Intent& intent);
   void propose_confirmations();
 
   void schedule_retry();
@@ -107,7 +109,6 @@ class Coordinator : public std::enable_shared_from_this<Coordinator> {
   ShardState& state_;
   LeaderContext& context_;
   ByteBuffer confirmations_;  // A ConfirmIntents command that waits for the next entry, or empty.
-  IntentId last_inherited_id_{};  // The intents up to it are from before this leader served.
   MonotonicTime confirmation_deadline_;
   MonotonicTime stall_check_time_ = MonotonicTime::max();
   bool has_intents_to_retry_ = false;

@@ -14,10 +14,16 @@ struct LossSet {
   std::vector<Loss> losses;  // Disjoint, in key order.
 
   bool needs_repair() const { return std::ranges::any_of(losses, &Loss::needs_repair); }
-  // Whether clients may not change the copy of `edge` in the section of `kind`.
-  bool refuses_write(const EdgeId& edge, uint64_t time_ms, SectionKind kind) const {
-    return needs_repair() && find_loss(losses, get_edge_key(edge, time_ms, kind).view(),
-                                       LossPhase::Unrepaired) != nullptr;
+  // Returns the Unrepaired loss of the copy of `edge` in the section of `kind`, or null.
+  const Loss* find_unrepaired_loss(const EdgeId& edge, uint64_t time_ms, SectionKind kind) const {
+    if (!needs_repair()) return nullptr;
+    return find_loss(losses, get_edge_key(edge, time_ms, kind).view(), LossPhase::Unrepaired);
+  }
+  // Whether a client's write with `version` may not change that copy.
+  bool refuses_write(const EdgeId& edge, uint64_t time_ms, SectionKind kind,
+                     uint64_t version = UINT64_MAX) const {
+    const Loss* loss = find_unrepaired_loss(edge, time_ms, kind);
+    return loss != nullptr && version > loss->max_lost_version;
   }
 
   // Returns the parts of the losses that lie in `range`.

@@ -23,8 +23,8 @@ absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engi
 
 Task<> save_unconfirmed_entries(const StoreContext& context, ReplicaRecord record) {
   const raft::Position last_position = record.raft.entries.back().position;
-  const std::string name =
-      fmt::format("entries-{}-{}-{}", record.name.shard, last_position.term, last_position.index);
+  const std::string name = fmt::format("{}{}-{}-{}", unconfirmed_entries_prefix, record.name.shard,
+                                       last_position.term, last_position.index);
   log_warning(
       "shard {}: keeping entries that an election without this node has replaced as superseded/{}",
       record.name.shard, name);

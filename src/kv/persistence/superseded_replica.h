@@ -6,6 +6,9 @@
 
 namespace hivegraph::kv {
 
+// The start of the names that save_unconfirmed_entries() uses.
+inline constexpr std::string_view unconfirmed_entries_prefix = "entries-";
+
 // Passes the keys that `engine` holds for `replica`, and then its records, to
 // `options.write_superseded_file`. Omits damaged key ranges. Can be repeated. Blocks.
 absl::Status save_superseded_replica(const StoredReplica& replica, storage::Engine& engine,

@@ -35,6 +35,7 @@ Json describe_node(const cluster::NodeStatus& node) {
           {"damaged_replica_count", node.damaged_replica_count},
           {"replaced_missing_store", node.has_replaced_missing_store},
           {"superseded_history_count", node.superseded_history_count},
+          {"superseded_log_tail_count", node.superseded_log_tail_count},
           {"leader_count", node.leader_count},
           {"size_bytes", node.size_bytes},
           {"requests_per_second", node.requests_per_second}};
@@ -64,6 +65,10 @@ std::vector<std::string> list_warnings(const cluster::ClusterStatus& status) {
             fmt::format("keeps {} superseded histories, whose acknowledged writes the cluster may "
                         "lack; inspect superseded/ in its data directory, then move them away",
                         node.superseded_history_count));
+    warn_if(node.superseded_log_tail_count > 0,
+            fmt::format("keeps {} replaced log tails as superseded/entries-*; delete them unless "
+                        "a disk was rolled back, because only then were their writes acknowledged",
+                        node.superseded_log_tail_count));
     warn_if(node.damaged_replica_count > 0,
             fmt::format("has {} damaged replicas", node.damaged_replica_count));
   }

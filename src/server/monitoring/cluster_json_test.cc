@@ -29,5 +29,13 @@ TEST(ClusterJsonTest, IsReplicatedButNotHealthyWithADueRepairOrASupersededHistor
   }
 }
 
+TEST(ClusterJsonTest, IsHealthyWithAWarningAboutASupersededLogTail) {
+  const Json report =
+      describe_cluster({.nodes = {{.is_live = true, .superseded_log_tail_count = 1}}});
+  EXPECT_EQ(report.at("healthy"), true);
+  EXPECT_EQ(report.at("condition"), "healthy");
+  EXPECT_EQ(report.at("warnings").size(), 1);
+}
+
 }  // namespace
 }  // namespace hivegraph::server

@@ -90,7 +90,7 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
       {"free_disk_bytes", sample.process.free_disk_bytes, "Free space of its file system."},
       {"disk_full", sample.is_disk_full, "1 while its shards refuse new data."},
       {"superseded_histories", sample.superseded_history_count,
-       "Entries of superseded/, whose writes the cluster may lack."},
+       "Replicas and stores in superseded/, whose writes the cluster may lack."},
       {"slow", sample.is_slow, "1 while the node is too slow to lead shards."},
       {"tls_certificate_expiry_timestamp_seconds",
        static_cast<uint64_t>(sample.certificate_expiry_time.time_since_epoch() / 1s),
