@@ -43,6 +43,14 @@ BloomFilter::BloomFilter(std::string_view block) {
   probe_count_ = probe_count;
 }
 
+void BloomFilter::prefetch_block(std::string_view block, uint64_t hash) {
+  BloomFilter filter;
+  filter.lines_ = block.data();
+  filter.line_count_ = block.size() / line_size_bytes;
+  filter.prefetch_line(hash);
+  __builtin_prefetch(block.data() + (filter.line_count_ * line_size_bytes));
+}
+
 bool BloomFilter::may_contain(uint64_t hash) const {
   constexpr uint32_t golden_ratio = 0x9e3779b9;
   const char* line = find_line(hash);

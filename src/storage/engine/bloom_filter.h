@@ -16,6 +16,8 @@ class BloomFilter {
   // An empty `block`, or one of another format, matches every key.
   explicit BloomFilter(std::string_view block = {});
 
+  // Requests the memory that BloomFilter(block).may_contain(hash) reads, and reads none of it.
+  static void prefetch_block(std::string_view block, uint64_t hash);
   void prefetch_line(uint64_t hash) const { __builtin_prefetch(find_line(hash)); }
   bool may_contain(uint64_t hash) const;
 

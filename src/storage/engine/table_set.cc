@@ -9,9 +9,9 @@ std::string_view ResidentBlocks::find_block(BlockHandle handle) const {
   return {bytes_.data() + (handle.offset - offset_), handle.size_bytes};
 }
 
-BloomFilter Table::find_filter(std::string_view key) const {
-  if (!filter_blocks) return BloomFilter();
-  return BloomFilter(filter_blocks->find_block(metadata->filter.find_partition(key)));
+std::string_view Table::find_filter_block(std::string_view key) const {
+  if (!filter_blocks) return {};
+  return filter_blocks->find_block(metadata->filter.find_partition(key));
 }
 
 TableSet::TableSet(std::vector<Table> tables)
@@ -21,7 +21,8 @@ TableSet::TableSet(std::vector<Table> tables)
     if (table.index_blocks) indexes_by_path_[table.path] = table.index_blocks.get();
     const bool is_filter_sufficient = table.metadata && table.metadata->range_deletions.empty() &&
                                       table.metadata->filter.get_handles().size() == 1;
-    candidates.push_back({is_filter_sufficient ? table.find_filter("") : BloomFilter(), &table});
+    candidates.push_back({BloomFilter(is_filter_sufficient ? table.find_filter_block("") : ""),
+                          &table, is_filter_sufficient});
   }
   std::ranges::sort(candidates, {}, [](const Candidate& candidate) -> std::string_view {
     return candidate.table->smallest_key;
@@ -53,18 +54,26 @@ TableSet::Cursor::Cursor(const TableSet& tables, std::string_view key)
   remaining_candidates_ =
       tables
           .segment_candidates_[std::ranges::upper_bound(start_keys, key) - start_keys.begin() - 1];
-  for (const Candidate& candidate : remaining_candidates_) candidate.filter.prefetch_line(hash_);
+  for (const auto& [filter, table, is_filter_sufficient] : remaining_candidates_) {
+    if (is_filter_sufficient) {
+      filter.prefetch_line(hash_);
+    } else {
+      BloomFilter::prefetch_block(filter_blocks_.emplace_back(table->find_filter_block(key)),
+                                  hash_);
+    }
+  }
 }
 
 const Table* TableSet::Cursor::find_next_table() {
   while (!remaining_candidates_.empty()) {
-    const auto& [filter, table] = remaining_candidates_.front();
+    const auto& [filter, table, is_filter_sufficient] = remaining_candidates_.front();
     remaining_candidates_ = remaining_candidates_.subspan(1);
+    const std::string_view block = is_filter_sufficient ? "" : filter_blocks_[next_filter_index_++];
     if (!filter.may_contain(hash_) || key_ < table->smallest_key || key_ > table->largest_key) {
       continue;
     }
     const bool has_rows = !table->metadata || !table->metadata->index.get_handles().empty();
-    has_filter_match_ = has_rows && table->find_filter(key_).may_contain(hash_);
+    has_filter_match_ = has_rows && BloomFilter(block).may_contain(hash_);
     if (has_filter_match_) return table;
     // A range deletion matters only if an older table can hold the key.
     if (table->metadata->find_deletion_sequence(key_)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <boost/align/aligned_allocator.hpp>
 
 #include <memory>
@@ -32,8 +33,8 @@ class ResidentBlocks {
 
 // A table of a database, and the parts of it that are in memory. Any pointer can be null.
 struct Table {
-  // Matches every key if the filter is not in memory.
-  BloomFilter find_filter(std::string_view key) const;
+  // Returns an empty view, whose filter matches every key, if the filter is not in memory.
+  std::string_view find_filter_block(std::string_view key) const;
 
   std::string path;
   uint64_t size_bytes = 0;
@@ -52,6 +53,7 @@ class TableSet {
   struct Candidate {
     BloomFilter filter;  // Excludes most keys without touching the table's other memory.
     const Table* table;
+    bool is_filter_sufficient;  // Otherwise `filter` matches every key.
   };
 
  public:
@@ -69,6 +71,9 @@ class TableSet {
     std::string_view key_;
     uint64_t hash_;
     std::span<const Candidate> remaining_candidates_;
+    // Of the candidates without a sufficient filter, found together so that their misses overlap.
+    absl::InlinedVector<std::string_view, 16> filter_blocks_;
+    size_t next_filter_index_ = 0;
     bool has_filter_match_ = false;
   };
 
