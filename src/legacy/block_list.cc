@@ -5,6 +5,8 @@
 #include <array>
 #include <string>
 
+#include "base/prefetch.h"
+
 namespace hivegraph::graph::legacy {
 namespace {
 
@@ -34,6 +36,9 @@ size_t count_links_below(const Section& section, std::string_view bytes, Link li
   // First pages and new edges need no search.
   if (end == 0 || rank == 0) return 0;
   if (is_below(end - 1)) return end;
+  // The search would otherwise take its cache misses one after another. A directory can be too
+  // long for that, and a block cannot.
+  if (stride == link_size_bytes) prefetch_bytes(bytes.data(), bytes.size());
   size_t begin = 0;
   while (begin < end) {
     const size_t middle = (begin + end) / 2;
