@@ -75,6 +75,10 @@ class BlockFormat final : public kv::PackedRowFormat {
     const size_t row_count = std::min(*found_count, limit);
     const bool is_index = list.get_section().get_kind() == SectionKind::Index;
     char* row = output.extend(row_count * get_row_size_bytes(is_index));
+    if (is_newest_first && !is_index) {
+      for (const LinkSpan span : spans) row = store_reversed_complement(row, span.get_bytes());
+      return row_count;
+    }
     if (is_newest_first) {
       for (const LinkSpan span : spans) {
         for (size_t end = span.size(); end > 0; --end)

@@ -26,6 +26,19 @@ thread_local ByteBuffer row_buffer;
 
 }  // namespace
 
+char* store_reversed_complement(char* destination, std::string_view source) {
+  if (source.empty()) return destination;
+  const size_t last_offset = source.size() - sizeof(uint64_t);
+  const auto store_word = [&](size_t offset) {
+    return store_value(
+        destination + offset,
+        ~__builtin_bswap64(load_value<uint64_t>(source.data() + last_offset - offset)));
+  };
+#pragma clang loop unroll_count(4)
+  for (size_t offset = 0; offset < last_offset; offset += sizeof(uint64_t)) store_word(offset);
+  return store_word(last_offset);  // It can overlap the previous word.
+}
+
 Key get_row_key(const Section& section, Link link) {
   LinkSuffix suffix;
   store_suffix(suffix.data(), section.get_sort_key(link));

@@ -29,6 +29,11 @@ inline Link load_suffix(const char* source) {
           VertexId{~__builtin_bswap64(load_value<uint64_t>(source + 6))}};
 }
 
+// Converts stored links to their suffixes in the opposite order, or suffixes to stored links. A
+// suffix has the complemented bytes of its stored link in reverse, so both are the same operation.
+// `destination` must not overlap `source`. Returns the address that follows the output.
+char* store_reversed_complement(char* destination, std::string_view source);
+
 // Returns the link of the index entry whose suffix and value start at `source`.
 inline Link load_index_entry(const char* source) {
   return {load_value<uint64_t>(source + link_size_bytes - 2) >> 16, load_suffix(source).neighbor};

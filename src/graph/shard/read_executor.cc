@@ -118,10 +118,7 @@ ReadResult ReadExecutor::send_empty_reply() {
 }
 
 char* ReadExecutor::StoredPage::store_links(char* output) const {
-  for (size_t end = suffixes.size(); end > 0; end -= link_size_bytes) {
-    output = store_link(output, load_suffix(suffixes.data() + end - link_size_bytes));
-  }
-  return output;
+  return store_reversed_complement(output, suffixes);
 }
 
 bool ReadExecutor::find_page(const SectionRows& list, StoredPage& page) const {
