@@ -24,6 +24,8 @@ SMALL_THRESHOLDS = {
     "dead-node-timeout-ms": 15000,
     "slow-request-ms": 5000,  # Keeps the logs readable.
 }
+# These can leave a history in superseded/, which makes `healthy` false until an operator moves it.
+SUPERSEDING_FAULTS = ("old disk", "corrupt disk")
 
 
 class RecordedRun:
@@ -70,7 +72,10 @@ class RecordedRun:
                 node.restart()
 
     def wait_for_recovery(self) -> None:
-        """Starts the stopped processes. The cluster must then become healthy unaided."""
+        """Starts the stopped processes. The cluster must then become healthy unaided.
+
+        After one of SUPERSEDING_FAULTS, it need only become replicated.
+        """
         self.start_stopped_nodes()
         self.log_event("waiting for recovery")
         wait_until(self._is_healthy, "every node reports health", RECOVERY_TIMEOUT_SECONDS)
@@ -78,10 +83,12 @@ class RecordedRun:
 
     def _is_healthy(self) -> bool:
         addresses = {node.address for node in self.nodes}
+        can_supersede = any(self.totals[f"faults: {name}"] for name in SUPERSEDING_FAULTS)
+        condition = "replicated" if can_supersede else "healthy"
         for node in self.nodes:
             assert node.is_running(), f"{node.name} exited:\n{node.read_log()[-2000:]}"
             status = node.query_json("ADMIN.STATUS")
-            if not status or not status["replicated"]:
+            if not status or not status[condition]:
                 return False
             if addresses - {entry["address"] for entry in status["nodes"] if entry["live"]}:
                 return False
