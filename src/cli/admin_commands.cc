@@ -1,6 +1,8 @@
 #include <absl/strings/escaping.h>
 #include <fmt/format.h>
 
+#include <regex>
+#include <set>
 #include <thread>
 
 #include "base/status.h"
@@ -60,6 +62,7 @@ absl::Status run_init(const AdminOptions& options) {
 // Returns the first status whose field `condition` is true, or the last one before the timeout.
 Json wait_for_status(client::Client& client, const char* condition, Duration timeout) {
   const auto deadline = std::chrono::steady_clock::now() + timeout;
+  std::set<std::string> printed_warnings;
   for (std::string last_error; std::chrono::steady_clock::now() < deadline;) {
     try {
       Json status = fetch_report(client, {"ADMIN.STATUS"});
@@ -68,11 +71,11 @@ Json wait_for_status(client::Client& client, const char* condition, Duration tim
         return status;
       }
       // Without a message, the wait for a step that only an operator takes would look like a hang.
-      if (const Json warnings = status.value("warnings", Json::array());
-          status.value("replicated", false) &&
-          std::exchange(last_error, warnings.dump()) != warnings.dump()) {
-        for (const Json& warning : warnings) {
-          fmt::print(stderr, "waiting: {}\n", warning.get<std::string>());
+      for (const std::string& warning : status.value("warnings", std::vector<std::string>())) {
+        static const std::regex count(" [0-9]+ ");  // A warning is not repeated for a new count.
+        if (status.value("replicated", false) &&
+            printed_warnings.insert(std::regex_replace(warning, count, " ")).second) {
+          fmt::print(stderr, "waiting: {}\n", warning);
         }
       }
       // An outdated address can belong to another cluster, which can be healthy.
