@@ -40,6 +40,14 @@ On `Lost`, an intent in an intact range is confirmed, and the repair writes the 
 a copy of a whole cluster stays consistent. The simulator found that this must include a loss whose record has not applied yet. The index of a split list cannot know that the forward link was prepared, so an unacknowledged
 write can leave those two different. The repair then asks for `--keep` or `--drop`.
 
+At first an intent was aborted only if it preceded its own range's loss. Seven of 5,600 new seeds then had a one-sided edge after a copy of
+all disks, whose ranges record and end their losses at different times. Aborting on every `Lost` passed them, but undid acknowledged writes
+again. Now any loss of the intent's range, even a repaired one, makes it abort. So a range that was once restored can still undo an acknowledged
+write whose reverse link a later restore loses, as every range did before.
+
+**Open.** Seed 27024771: after a recovery an edge had neither link, and a refused removal created its forward link. The undo is blind, so the
+index probably had an entry from a `Lost` add. Aborting on every `Lost` passes that seed.
+
 The bound needs no wall clock, but the recording leader must have heard the cluster time of the write's index shard. A restored majority waits for
 every member, and `shard recover` surveys every running node. A flag for resent requests would not need that. It would also mark writes that began
 during a repair, and one that expired behind the scan would stay one-sided without a report.

@@ -674,17 +674,16 @@ void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
 }
 
 // The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
-// An intent from before a loss of its own range is no evidence. It follows the reverse link, which
-// keeps a copy of a whole cluster consistent, and leaves a forward link in another shard to decide
-// for itself.
+// An intent in a range that has ever had a loss follows the reverse link, and leaves a forward link
+// in another shard to decide for itself. That keeps a copy of a whole cluster consistent, although
+// its ranges record and end their losses at different times.
 void Coordinator::finalize_lost_write(Intent& intent) {
   const SectionKind kind = intent.records.index_entry ? SectionKind::Index : SectionKind::Forward;
-  const auto follows_intent = [&](const Loss& loss) {
-    return intent.version <= loss.max_lost_version &&
-           loss.range.contains(intent.get_key(kind).view());
+  const auto covers_intent = [&](const Loss& loss) {
+    return loss.range.contains(intent.get_key(kind).view());
   };
   if (state_.shard.has_unrecorded_loss() ||
-      std::ranges::any_of(state_.loss_set.losses, follows_intent)) {
+      std::ranges::any_of(state_.loss_set.losses, covers_intent)) {
     propose_local_outcome(intent, WriteStep::Abort);
   } else {
     propose_outcome(intent, WriteStep::Confirm);
