@@ -116,3 +116,20 @@ them, changes no result, because every read clips again.
 killed, once their change files were ingested. Without them it refused the incomplete lists. That run
 checked each list against its header and the files against the rows, but not against the fixtures'
 expected edges, which need the log's tail too.
+
+## Moving the key-value layer onto it
+
+| Today | SliceStore |
+|---|---|
+| RowAdapter | `ShardRows` (a RowReader) and `apply_batch`; `set_role` on election, or before a planned transfer |
+| LoadWaiters | after nullopt: `is_damaged()`, else `wait_for_load(cb)`; repeat the operation inside cb |
+| Checkpointer | `is_checkpoint_due()`, `write_checkpoint(capture)`; `set_state` for changed replicas inside capture; tombstones and lineage in `reactor_state` (`redistribute_reactor_state` for a changed reactor count). Refusing log gaps is kv's job. |
+| Apply pause | `is_overloaded()`: hold proposals and follower apply. It stays true on a full disk (`is_waiting_for_space()`): let removals through. |
+| Snapshot sender/receiver | `create_snapshot`, `SnapshotEncoder`/`SnapshotDecoder` on executors, `install_slices`, checkpoint, then acknowledge |
+| Remnants, verify, backup | `split_at` + `remove_shard`; `scan_snapshot`; `scan_rows` for KV.SCAN and vertex enumeration |
+| Memory controller | `set_memory_limit` (still needed: RSS exceeds the accounting by 2-7 MiB at 32 MiB) |
+| Degrees | use `count_rows(range, CountCursor&)`; the RowReader form can be postponed by continual removals |
+| Prefetch hook | `ShardRows::prefetch_keys` (0.3 us per operation) |
+
+After a retry misses, call `wait_for_load()` in the same callback, and start new operations in another. Each awaited read must reach
+`CoreScheduler::record_read_wait`, which the slow-node detector uses.
