@@ -1,1 +1,3 @@
-add_layer(legacy DEPENDS hivegraph_graph hivegraph_slices TEST_DEPENDS hivegraph_simulated_runtime)
+add_layer(legacy
+  DEPENDS hivegraph_cluster hivegraph_graph hivegraph_slices external_rocksdb
+  TEST_DEPENDS hivegraph_simulated_runtime)

@@ -1,14 +1,20 @@
 // The graph commands of store versions 1 to 6, and their translation.
 //
-// Those versions read rows during apply, so their commands hold no observations. The replicas of a
-// killed cluster have applied different prefixes of such a log, and none can know whether its tail
-// has committed. So each replica translates a command when it applies it: it reads the rows that
-// the old code read, and applies the current command with those observations. The rows and the
-// state then equal those of a replica that applied the command before the upgrade.
+// Those versions read rows during apply, so their commands hold no observations. The translation
+// applies a command edge by edge, reads the rows that the old code read, and returns current
+// commands with those observations. It depends only on the replicated state, so it is equal on all
+// replicas. Applying it gives the rows of a replica that applied the command before the upgrade.
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "graph/write_messages.h"
-#include "kv/stored_format.h"
+#include "storage/rows.h"
+
+namespace hivegraph::graph {
+struct ShardState;
+}  // namespace hivegraph::graph
 
 namespace hivegraph::graph::legacy {
 
@@ -51,8 +57,16 @@ struct CommandHeader {
 };
 static_assert(sizeof(CommandHeader) == 32 && sizeof(EdgeRecord) == 24);
 
-// A kv::LegacyCommandApplier for a GraphStateMachine. Each edge is one step.
-kv::LegacyProgress apply_graph_command(kv::StateMachine& machine, std::string_view command,
-                                       storage::RowReader& rows, storage::MutationBatch& batch);
+// Rows that a translation reads and changes.
+class MutableRows : public storage::RowReader {
+ public:
+  virtual void apply_batch(const storage::MutationBatch& batch) = 0;
+};
+
+// Applies `command` to `state` and `rows`, and appends its translation to `output`. It skips the
+// edges that ShardState::legacy_progress counts, and the translation then lacks those. Returns
+// false, with the command partly applied, if `rows` cannot read a row.
+[[nodiscard]] bool translate_graph_command(std::string_view command, ShardState& state,
+                                           MutableRows& rows, std::vector<std::string>& output);
 
 }  // namespace hivegraph::graph::legacy

@@ -1,13 +1,15 @@
 #include "legacy/key_value_commands.h"
 
+#include <array>
+
 #include "base/codec.h"
 #include "kv/key_value_state_machine.h"
 
 namespace hivegraph::kv::legacy {
-namespace {
 
-std::optional<std::string> translate_command(const StoredCommand& stored,
-                                             storage::RowReader& rows) {
+std::optional<std::string> translate_key_value_command(std::string_view command,
+                                                       storage::RowReader& rows) {
+  const auto stored = decode_trusted<StoredCommand>(command);
   const auto& [operation, key, value, expected_value] = stored.write;
   if (operation == StoredCommand::Operation::RecordLoss) {
     return KeyValueCommand::format_command(
@@ -21,16 +23,6 @@ std::optional<std::string> translate_command(const StoredCommand& stored,
   const KeyValueWrite write{operations.at(static_cast<size_t>(operation)), key, value,
                             expected_value};
   return observe_write({stored.expiry, stored.nonce, write}, rows);
-}
-
-}  // namespace
-
-LegacyProgress apply_key_value_command(StateMachine& machine, std::string_view command,
-                                       storage::RowReader& rows, storage::MutationBatch& batch) {
-  const auto translation = translate_command(decode_trusted<StoredCommand>(command), rows);
-  if (!translation) return LegacyProgress::Blocked;
-  machine.apply_command(*translation, /*responder=*/nullptr, batch);
-  return LegacyProgress::Finished;
 }
 
 }  // namespace hivegraph::kv::legacy

@@ -1,7 +1,13 @@
 // The KV commands of store versions 1 to 6, and their translation. See graph_commands.h.
 #pragma once
 
-#include "kv/stored_format.h"
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/types.h"
+#include "storage/rows.h"
 
 namespace hivegraph::kv::legacy {
 
@@ -21,8 +27,8 @@ struct StoredCommand {
   Write write;
 };
 
-// A LegacyCommandApplier for the result of create_key_value_state_machine().
-LegacyProgress apply_key_value_command(StateMachine& machine, std::string_view command,
-                                       storage::RowReader& rows, storage::MutationBatch& batch);
+// Returns the current command, or nullopt if its condition needs a row that `rows` cannot read.
+std::optional<std::string> translate_key_value_command(std::string_view command,
+                                                       storage::RowReader& rows);
 
 }  // namespace hivegraph::kv::legacy
