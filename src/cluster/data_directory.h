@@ -89,7 +89,7 @@ class DataDirectory {
   std::string describe_missing_cluster() const;
 
   std::string get_path(std::string_view name) const;
-  std::string get_engine_path() const { return get_path("engine"); }
+  std::string get_slice_path() const { return get_path("slices"); }
   std::string get_log_path() const { return get_path("log"); }
 
  private:

@@ -3,8 +3,6 @@
 #include <array>
 
 #include "base/logging.h"
-#include "cluster/metadata.h"
-#include "cluster/record_file.h"
 
 namespace hivegraph::cluster {
 namespace {
@@ -41,29 +39,16 @@ absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, Local
   return absl::OkStatus();
 }
 
-// Returns whether the cached cluster version admits releases that note no loss after a restore.
-bool may_have_unnoted_losses(FileSystem& file_system, const DataDirectory& directory) {
-  constexpr rpc::ClusterVersion loss_term_version = 5;
-  const auto page =
-      read_record_file<ChangePage>(file_system, directory.get_path(metadata_file_name));
-  return page.ok() && std::ranges::any_of(page->changes, [](const auto& change) {
-           return change->settings && change->settings->cluster_version < loss_term_version;
-         });
-}
-
 absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& directory,
                                               const NodeOptions& options) {
   RETURN_IF_ERROR(directory.open_store(generate_node_id(runtime)));
+  if (options.convert_store) RETURN_IF_ERROR(options.convert_store(runtime, directory, options));
   LocalStore store;
   ASSIGN_OR_RETURN(store.progress, ProgressFiles::open_files(runtime.get_file_system(), directory));
-  ASSIGN_OR_RETURN(store.engine, options.open_engine(directory.get_engine_path()));
   storage::LogOptions log_options = options.log;
   log_options.directory = directory.get_log_path();
-  kv::StoreOptions store_options = options.store;
-  store_options.presumes_losses_of_copy =
-      may_have_unnoted_losses(runtime.get_file_system(), directory);
-  ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, *store.engine, log_options,
-                                                     directory.get_path("changes"), store_options));
+  ASSIGN_OR_RETURN(store.stores, kv::open_node_store(runtime, directory.get_slice_path(),
+                                                     log_options, options.store));
   RETURN_IF_ERROR(detect_copy(runtime, directory, store));
   return store;
 }

@@ -13,7 +13,6 @@ struct LocalStore {
   ProgressFiles progress;
   // The files may lack what this node once acknowledged, so the replicas need a quarantine.
   bool is_copy = false;
-  std::unique_ptr<storage::Engine> engine;
   std::unique_ptr<kv::NodeStore> stores;
 };
 

@@ -9,7 +9,6 @@
 #include "cluster/node_record.h"
 #include "kv/store_options.h"
 #include "rpc/cluster_version.h"
-#include "storage/engine.h"
 #include "storage/log.h"
 
 namespace hivegraph::cluster {
@@ -25,10 +24,7 @@ struct KeySpacePolicy {
   std::function<std::string(const KeyRange& range)> get_spread_group;
 };
 
-// Opens or creates the engine in `directory`. Returns DataLoss if its files are damaged.
-using EngineFactory =
-    std::function<absl::StatusOr<std::unique_ptr<storage::Engine>>(const std::string& directory)>;
-
+class DataDirectory;
 struct MetadataChange;
 using SharedChange = std::shared_ptr<const MetadataChange>;
 
@@ -56,7 +52,11 @@ struct NodeOptions {
 
   kv::StoreOptions store;   // The node adds the metadata key space.
   storage::LogOptions log;  // The node sets the directory.
-  EngineFactory open_engine;
+  // Optional. Converts a store of an earlier format version, after DataDirectory::open_store() and
+  // before anything else reads it. DataLoss retires the store. Blocks.
+  std::function<absl::Status(Runtime& runtime, DataDirectory& directory,
+                             const NodeOptions& options)>
+      convert_store;
   std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
   std::vector<std::string> initial_names;             // The name registry of a new cluster.
   // Returns an equal object. Simulated nodes use it to share the memory of their routes.

@@ -1,2 +1,2 @@
-add_layer(kv DEPENDS hivegraph_raft hivegraph_rpc hivegraph_storage hivegraph_trace
+add_layer(kv DEPENDS hivegraph_raft hivegraph_rpc hivegraph_slices hivegraph_trace
   TEST_DEPENDS hivegraph_simulated_runtime)

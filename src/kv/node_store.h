@@ -6,8 +6,8 @@
 #include "kv/routing/router.h"
 #include "kv/shard_admin.h"
 #include "kv/store_options.h"
+#include "kv/store_statistics.h"
 #include "runtime/task.h"
-#include "storage/engine.h"
 #include "storage/log.h"
 
 namespace hivegraph::kv {
@@ -15,30 +15,6 @@ namespace hivegraph::kv {
 struct ForcedRecovery;
 struct RetiredStore;
 struct StoredReplica;
-
-struct StoreStatistics {
-  size_t replica_count = 0;
-  size_t leader_count = 0;
-  size_t damaged_replica_count = 0;  // Those that await a snapshot.
-  uint64_t detected_damage_count = 0;
-  uint64_t scrubbed_bytes = 0;
-  uint64_t scrub_pass_count = 0;
-  size_t raft_log_size_bytes = 0;
-  uint64_t retained_log_size_bytes = 0;  // On disk.
-  uint64_t received_log_bytes = 0;       // From the retained logs of leaders.
-  uint64_t election_count = 0;           // Elections won.
-  uint64_t split_count = 0;
-  uint64_t merge_count = 0;
-  uint64_t installed_snapshot_count = 0;
-  uint64_t checkpoint_count = 0;
-  uint64_t partial_checkpoint_count = 0;
-  uint64_t refused_request_count = 0;
-  storage::CacheStatistics cache;
-};
-
-// Returns an error if one of `new_nodes` must not receive a replica of `shard`.
-using ValidateMembers =
-    std::function<Task<absl::Status>(ShardDescriptor shard, std::vector<NodeId> new_nodes)>;
 
 // The replicas of one reactor. Use it on that reactor only.
 class Store {
@@ -78,7 +54,7 @@ class Store {
   virtual void drain_leaders(Callback<> on_drained) = 0;
 
   // Returns the replicas that overlap `ranges` or that can be in a merge, except damaged ones whose
-  // history has given way to another. The engine can lack their latest changes.
+  // history has given way to another.
   virtual RetiredStore export_replicas(const std::vector<KeyRange>& ranges) = 0;
   // Likewise, with a snapshot of their keys. Omits those that are applying entries.
   virtual Task<RetiredStore> create_replica_snapshot(KeyRange range) = 0;
@@ -124,14 +100,12 @@ class NodeStore {
   virtual Store& get_store(size_t reactor_index) = 0;
 };
 
-// Reads the checkpoints, their files in `change_directory` and the log. Blocks. Returns DataLoss if
-// any is damaged. Damage that a store finds later affects only the replica that owns the keys, but
-// damage to its local records stops the runtime with DataLoss. Destroy the result before the engine
-// and the endpoints.
+// Reads the manifests in `slice_directory`, and the log. Blocks. Returns DataLoss if either is
+// damaged. Damage that a store finds later affects only the replica that owns the rows. Destroy the
+// result after the runtime has stopped, and before the endpoints.
 absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
-                                                           storage::Engine& engine,
+                                                           const std::string& slice_directory,
                                                            const storage::LogOptions& log_options,
-                                                           const std::string& change_directory,
                                                            StoreOptions options);
 
 }  // namespace hivegraph::kv

@@ -6,6 +6,7 @@
 #include "base/types.h"
 #include "raft/types.h"
 #include "rpc/endpoint.h"
+#include "storage/rows.h"
 #include "trace/trace.h"
 
 namespace hivegraph::kv {
@@ -37,11 +38,12 @@ struct Request {
   Priority priority = Priority::Interactive;
   // An earlier attempt has an unknown outcome. That attempt can also arrive after this one.
   bool is_retry = false;
-  // For a read: the commit index at some time after the read arrived. It covers every command
-  // applied before that, even those of an entry that is still blocked, so it can exceed the applied
+  // For a read: the commit index at some time after the read arrived. It can exceed the applied
   // index.
   raft::Index read_index = 0;
   MonotonicTime deadline = MonotonicTime::max();  // For a read.
+  // For a read, or null. It starts empty, and keeps its value while the read waits for loads.
+  storage::CountCursor* count_cursor = nullptr;
 };
 
 }  // namespace hivegraph::kv

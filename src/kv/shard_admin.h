@@ -9,6 +9,7 @@
 #include "kv/descriptor.h"
 #include "kv/routing/router.h"
 #include "raft/term_history.h"
+#include "runtime/task.h"
 
 namespace hivegraph::kv {
 
@@ -89,5 +90,9 @@ std::vector<ReplicaId> list_voter_replicas(const raft::Configuration& configurat
 // An operation can still complete after its deadline.
 void send_admin_request(Router& router, std::string_view key, const AdminRequest& request,
                         MonotonicTime deadline, Callback<absl::StatusOr<ShardStatus>> on_done);
+
+// Returns an error if one of `new_nodes` must not receive a replica of `shard`.
+using ValidateMembers =
+    std::function<Task<absl::Status>(ShardDescriptor shard, std::vector<NodeId> new_nodes)>;
 
 }  // namespace hivegraph::kv

@@ -118,11 +118,6 @@ class StateMachine {
   virtual void apply_command(std::string_view command, const Responder* responder,
                              storage::MutationBatch& batch) = 0;
 
-  // How many steps of a command of store versions 1 to 6 have been applied. See stored_format.h.
-  virtual uint32_t get_applied_step_count() const { return 0; }
-  // For a recovery whose log ends in such a command: its applied steps stay, and the next
-  // command starts at its first step.
-  virtual void abandon_command() {}
   // Whether the effect of a command on one key never depends on another key. A recovery can then
   // replay a log exactly without some of the keys that it writes. Otherwise it stops there.
   virtual bool has_independent_keys() const { return false; }

@@ -5,26 +5,29 @@
 
 #include "kv/routing/split_multiple.h"
 #include "kv/state_machine.h"
-#include "kv/stored_format.h"
+#include "slices/store_options.h"
+
+namespace hivegraph::slices {
+class SliceStore;
+}  // namespace hivegraph::slices
 
 namespace hivegraph::kv {
 
 // Memory sizes and rates are those of the whole node; its reactors get equal shares.
 struct StoreOptions {
   std::map<char, StateMachineFactory> key_spaces;  // By the first byte of their keys.
-  // Likewise, for those that have packed rows, and those whose commands changed in store version 7.
-  std::map<char, std::shared_ptr<const PackedRowFormat>> packed_row_formats;
-  std::map<char, LegacyCommandApplier> legacy_command_appliers;
 
-  // Optional hints for a cache that the data exceeds. Given a key that is not worth warming, the
-  // second returns a greater one up to which none is. It runs on any thread.
-  storage::KeyGroup (*get_key_group)(std::string_view key) = nullptr;
-  std::optional<std::string> (*skip_rarely_read_keys)(std::string_view key) = nullptr;
+  // The initial memory of the slice stores.
+  size_t memory_bytes = 512 * mebibyte;
+  // Optional. The receiver may change the store's memory limit, on its reactor, until the node
+  // stops. The limit can reach the reactor's share of `max_memory_bytes`, if that is more.
+  std::function<void(Reactor& reactor, slices::SliceStore& store)> on_store_created;
+  size_t max_memory_bytes = 0;
+  // For each reactor. The node replaces its memory, scrub interval and prefault executor.
+  slices::SliceStoreOptions slice_store;
+  // Rewrites and snapshots wait while they would leave less free space than this.
+  uint64_t rewrite_reserve_bytes = 64 * mebibyte;
 
-  // The initial capacity, from which the limits of dirty values derive.
-  size_t cache_size_bytes = 512 * mebibyte;
-  // Optional. The receiver may change the cache's capacity, on its reactor, until the node stops.
-  std::function<void(Reactor& reactor, storage::Cache& cache)> on_cache_created;
   // A start replays a longer log offline, which requires the next function.
   size_t max_recovered_log_bytes = SIZE_MAX;
   // Passes a new runtime with one reactor to `start`, and keeps the result until that runtime has
@@ -36,8 +39,8 @@ struct StoreOptions {
   // How long the entries that a member lacks are kept on disk. It then needs a snapshot.
   Duration log_retention = 30min;
 
-  // A partial checkpoint starts after at most this much log, which bounds the work of a restart. A
-  // full one starts if a change has waited `checkpoint_interval` for either.
+  // A checkpoint starts after at most this much log, which bounds the work of a restart, or once a
+  // change has waited `checkpoint_interval`.
   size_t checkpoint_log_size_bytes = 128 * mebibyte;
   Duration checkpoint_interval = 30s;
   Duration scrub_interval = 24h;
@@ -56,8 +59,6 @@ struct StoreOptions {
                              std::string_view payload)>
       write_superseded_file =
           [](auto...) { return absl::FailedPreconditionError("write_superseded_file is not set"); };
-  // Sets Shard::has_presumed_loss() for every stored replica, if the store has ever been a copy.
-  bool presumes_losses_of_copy = false;
 };
 
 }  // namespace hivegraph::kv

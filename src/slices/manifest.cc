@@ -79,7 +79,8 @@ void append_shard(ByteBuffer& output, const ShardImage& shard) {
   append_varints(output, shard.id, shard.lane, shard.log_position, shard.is_damaged);
   output.append_string(shard.range.start);
   output.append_string(shard.range.end);
-  output.append_string(*shard.state);
+  output.append_value(static_cast<uint32_t>(shard.state.size()));
+  for (const auto chunk : shard.state.Chunks()) output.append({chunk.data(), chunk.size()});
   for (const std::vector<SliceImage>& slices : shard.slices) {
     append_varints(output, slices.size());
     for (const SliceImage& slice : slices) {
@@ -102,7 +103,7 @@ ShardImage read_shard(ByteReader& input, const FilesById& files) {
   read_varints(input, shard.id, shard.lane, shard.log_position, shard.is_damaged);
   shard.range.start = input.read_string();
   shard.range.end = input.read_string();
-  shard.state = std::make_shared<const std::string>(input.read_string());
+  shard.state = std::string(input.read_string());
   for (std::vector<SliceImage>& slices : shard.slices) {
     for (uint64_t count = read_varint(input); count > 0 && input.ok(); --count) {
       SliceImage slice{.range = {slices.empty() ? shard.range.start : slices.back().range.end,

@@ -92,6 +92,7 @@ class PageCache {
   PageUsage create_frequent_usage() const { return {time_, PageUsage::max_hit_count}; }
   // The sum of the sizes of all hits.
   uint64_t get_accessed_bytes() const { return accessed_bytes_; }
+  uint64_t get_hit_count() const { return access_count_; }
   uint64_t get_eviction_count() const { return eviction_count_; }
 
  private:
@@ -158,7 +159,7 @@ class PageCache {
   size_t large_page_bytes_ = 0;
 
   uint32_t time_ = 0;  // Advances with accesses and insertions.
-  uint32_t access_count_ = 0;
+  uint64_t access_count_ = 0;
   uint64_t accessed_bytes_ = 0;
   // A page that was accessed since the previous epoch began is evicted only as a last resort,
   // because an operation that is waiting for other pages may need it again.

@@ -143,15 +143,20 @@ bool is_page_missing(const OpenSlice& open, uint32_t page) {
 
 }  // namespace
 
+void ShardRows::begin_miss() {
+  has_missed_ = true;
+  loader_.begin_miss();
+}
+
 void ShardRows::begin_page_miss() {
   ++core_.metrics.miss_count;
-  loader_.begin_miss();
+  begin_miss();
 }
 
 ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrder order,
                                auto visit) {
   if (is_damaged_) [[unlikely]] {
-    loader_.begin_miss();
+    begin_miss();
     return ScanEnd::Missed;
   }
   const SliceList& slices = slices_[family];
@@ -173,7 +178,7 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
     if (!span_bounds.is_empty()) {
       core_.record_slice_read(slice);
       if (!slice.open) [[unlikely]] {
-        loader_.begin_miss();
+        begin_miss();
         loader_.request_opening(slices[index]);
         return record_miss();
       }
@@ -190,6 +195,19 @@ ScanEnd ShardRows::visit_spans(RowFamily family, const KeyBounds& bounds, KeyOrd
     }
   }
   return ScanEnd::EndOfRange;
+}
+
+ShardRows::KeyHint ShardRows::create_hint(std::string_view key, bool is_read) const {
+  const bool is_packed =
+      key.size() == packed_prefix_size_bytes || key.size() == packed_key_size_bytes;
+  return {this, is_packed ? RowFamily::Packed : RowFamily::General, is_read, key};
+}
+
+void ShardRows::prefetch_rows(std::span<const std::string_view> keys) {
+  if (keys.size() < 2) return;
+  absl::InlinedVector<KeyHint, max_overlapped_hint_count> hints;
+  for (const std::string_view key : keys) hints.push_back(create_hint(key, /*is_read=*/true));
+  prefetch_keys(hints);
 }
 
 void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
@@ -231,14 +249,14 @@ void ShardRows::prefetch_keys(std::span<const KeyHint> hints) {
 std::optional<std::string_view> ShardRows::find_row(std::string_view key) {
   if (!is_damaged_ && !KeyBounds{range_.start, range_.end}.contains(key)) return std::string_view();
   if (is_damaged_) {
-    loader_.begin_miss();
+    begin_miss();
     return std::nullopt;
   }
   const SliceList& slices = slices_[RowFamily::General];
   const std::shared_ptr<Slice>& slice = slices[find_slice(slices, key)];
   core_.record_slice_read(*slice);
   if (!slice->open) {
-    loader_.begin_miss();
+    begin_miss();
     loader_.request_opening(slice);
     return std::nullopt;
   }
@@ -349,11 +367,11 @@ void ShardRows::request_scan_pages(const PageSpan& span, uint32_t page, KeyOrder
 
 std::optional<uint64_t> ShardRows::count_rows(const storage::PackedRange& range) {
   CountCursor cursor;
-  return count_rows(range, cursor);
+  return continue_count(range, cursor);
 }
 
-std::optional<uint64_t> ShardRows::count_rows(const storage::PackedRange& range,
-                                              CountCursor& cursor) {
+std::optional<uint64_t> ShardRows::continue_count(const storage::PackedRange& range,
+                                                  CountCursor& cursor) {
   return count_range(RowFamily::Packed, PackedBounds(range).get_bounds(), CountMode::Exact, cursor);
 }
 

@@ -81,10 +81,6 @@ void ShardRows::set_role(ShardRole role) {
   core_.schedule_usage_update();
 }
 
-void ShardRows::set_state(std::string state) {
-  state_ = std::make_shared<const std::string>(std::move(state));
-}
-
 void ShardRows::apply_batch(const storage::MutationBatch& batch) {
   const KeyBounds bounds{range_.start, range_.end};
   size_t added_bytes = 0;

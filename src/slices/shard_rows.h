@@ -17,11 +17,7 @@ enum class ShardRole : uint8_t {
   Leader,    // Opens its slices and prefetches their pages.
 };
 
-// The progress of a count across its misses.
-struct CountCursor {
-  std::string resume_key;
-  uint64_t row_count = 0;
-};
+using storage::CountCursor;
 
 struct KeySample {
   std::string key;
@@ -58,8 +54,8 @@ class ShardRows final : public storage::RowReader {
   void set_role(ShardRole role);
 
   // Each later checkpoint and snapshot includes the state.
-  void set_state(std::string state);
-  const std::string& get_state() const { return *state_; }
+  void set_state(absl::Cord state) { state_ = std::move(state); }
+  const absl::Cord& get_state() const { return state_; }
 
   // A damaged shard answers no read. It keeps its files until it is replaced or removed.
   bool is_damaged() const { return is_damaged_; }
@@ -71,14 +67,14 @@ class ShardRows final : public storage::RowReader {
   std::optional<size_t> read_rows(const storage::PackedRange& range, KeyOrder order, size_t limit,
                                   ByteBuffer& output) override;
   // Needs an instant at which no page of the range has new deltas and is uncached. Continual writes
-  // all over a long range can postpone that, but not the result of the overload with a cursor.
+  // all over a long range can postpone that, but not the result of continue_count().
   std::optional<uint64_t> count_rows(const storage::PackedRange& range) override;
-  // Continues at `cursor`, which the caller keeps across misses. Like a paged scan, it counts each
-  // row as of some instant between the first call and the last.
-  std::optional<uint64_t> count_rows(const storage::PackedRange& range, CountCursor& cursor);
+  std::optional<uint64_t> continue_count(const storage::PackedRange& range,
+                                         CountCursor& cursor) override;
   std::optional<uint64_t> estimate_row_count(const storage::PackedRange& range) override;
   std::optional<std::vector<storage::RowSample>> sample_rows(const storage::PackedRange& range,
                                                              size_t max_count) override;
+  void prefetch_rows(std::span<const std::string_view> keys) override;
 
   enum class ScanEnd : uint8_t { EndOfRange, EndedBySink, Missed };
   // After a miss, `sink` has received the first rows, so the caller can resume after the last one.
@@ -95,10 +91,14 @@ class ShardRows final : public storage::RowReader {
     bool is_read;
     std::string_view key;  // For a range of packed rows, its prefix suffices.
   };
+  // Takes a key of the size of a packed key, or of its prefix, to be of the packed family.
+  KeyHint create_hint(std::string_view key, bool is_read) const;
   // Loads what those operations need into the processor's cache. One operation makes five dependent
   // cache misses, and this overlaps those of several. It changes nothing and starts no disk read.
   static void prefetch_keys(std::span<const KeyHint> hints);
 
+  // Returns whether a read of this shard has missed since the previous call.
+  bool take_miss() { return std::exchange(has_missed_, false); }
   // Runs `on_loaded` in a later callback, once the loads of the store's last miss have ended, or
   // when memory permits a retry. It runs even if this shard has been damaged, replaced or destroyed
   // by then. If the retry misses, call this again within `on_loaded`: that identifies the
@@ -149,18 +149,20 @@ class ShardRows final : public storage::RowReader {
   ScanEnd count_span(const PageSpan& span, CountMode mode, CountCursor& cursor,
                      size_t& resolve_budget);
   void request_count_pages(const PageSpan& span, uint32_t page, CountMode mode);
+  void begin_miss();
   void begin_page_miss();
 
   StoreCore& core_;
   SliceLoader& loader_;
   ByFamily<SliceList> slices_;  // In key order. They cover `range_` exactly.
   bool is_damaged_ = false;
+  bool has_missed_ = false;
   ShardRole role_ = ShardRole::Follower;
   size_t merge_work_ = 0;  // Deltas that reads have merged since the last fold.
   const ShardId id_;
   Lane lane_{};
   KeyRange range_;
-  std::shared_ptr<const std::string> state_;
+  absl::Cord state_;
   uint64_t recovered_log_position_ = 0;
 };
 

@@ -153,7 +153,8 @@ absl::Status SliceDirectory::redistribute_shards() {
     Manifest& manifest = recovered_manifests_[index];
     manifest.log_position = min_log_position;
     if (options_.redistribute_reactor_state) {
-      manifest.reactor_state = options_.redistribute_reactor_state(old_manifests, index);
+      ASSIGN_OR_RETURN(manifest.reactor_state,
+                       options_.redistribute_reactor_state(old_manifests, index, reactor_count));
     }
   }
   return absl::OkStatus();

@@ -21,7 +21,8 @@ struct SliceDirectoryOptions {
   uint64_t disk_reserve_bytes = 64 * mebibyte;
   // If the reactor count has changed, returns the reactor state of each new reactor, given all the
   // old manifests. It may be null only if every reactor state is empty.
-  std::function<std::string(std::span<const Manifest> old_manifests, size_t reactor_index)>
+  std::function<absl::StatusOr<std::string>(std::span<const Manifest> old_manifests,
+                                            size_t reactor_index, size_t reactor_count)>
       redistribute_reactor_state;
   FileSystem* file_system = nullptr;  // Null selects that of the runtime.
 };

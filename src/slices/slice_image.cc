@@ -5,7 +5,7 @@
 namespace hivegraph::slices {
 
 ShardImage create_empty_image(ShardId id, Lane lane, const KeyRange& range) {
-  ShardImage image{id, lane, range, std::make_shared<const std::string>()};
+  ShardImage image{id, lane, range};
   if (range.start < range.end) {
     for (std::vector<SliceImage>& slices : image.slices) slices.push_back({.range = range});
   }

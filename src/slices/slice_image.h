@@ -1,6 +1,8 @@
 // Immutable descriptions of stored rows. Copying one is cheap, and keeps its files from deletion.
 #pragma once
 
+#include <absl/strings/cord.h>
+
 #include <array>
 #include <memory>
 #include <string>
@@ -74,8 +76,8 @@ struct SliceImage {
 struct ShardImage {
   ShardId id{};
   Lane lane{};
-  KeyRange range;                            // Empty for a replica that has state but no rows.
-  std::shared_ptr<const std::string> state;  // The owner's opaque bytes. Never null.
+  KeyRange range;    // Empty for a replica that has state but no rows.
+  absl::Cord state;  // The owner's opaque bytes.
   // Set by recovery: the image reflects the shard's log records before this position.
   uint64_t log_position = 0;
   bool is_damaged = false;

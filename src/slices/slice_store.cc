@@ -39,18 +39,18 @@ absl::StatusOr<uint64_t> write_delta_file(SliceDirectory& directory, Manifest& m
 }  // namespace
 
 SliceStore::SliceStore(Reactor& reactor, SliceDirectory& directory,
-                       const SliceStoreOptions& options)
+                       const SliceStoreOptions& options, Manifest manifest)
     : core_(reactor, directory, options),
       loader_(core_),
       maintenance_(core_),
       prefetcher_(core_, loader_) {
-  Manifest manifest = directory.take_manifest(reactor.get_index());
   recovered_state_ = {manifest.log_position, std::move(manifest.reactor_state)};
   for (ShardImage& image : manifest.shards) add_shard(std::move(image));
   core_.on_usage_updated = [this] {
     core_.reactor.get_scheduler().set_backlog(WorkClass::Compaction, core_.get_backlog());
     maintenance_.wake_worker();
     prefetcher_.wake_worker();
+    if (on_usage_changed_) on_usage_changed_();
   };
   set_memory_limit(options.memory_bytes);
 }
@@ -189,11 +189,6 @@ bool SliceStore::is_checkpoint_due() const {
   return core_.obsolete_bytes > 0 &&
          (core_.obsolete_bytes >= max_obsolete_bytes || is_waiting_for_space() ||
           core_.reactor.get_time() >= core_.first_obsolete_time + max_obsolete_age);
-}
-
-bool SliceStore::is_overloaded() const {
-  return core_.usage.unsaved_bytes >= 4 * core_.limits.get_unsaved_limit_bytes() ||
-         core_.get_backlog() >= 1;
 }
 
 void SliceStore::set_damage_handler(Callback<ShardId, const absl::Status&> on_damage) {

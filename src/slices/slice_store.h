@@ -36,7 +36,11 @@ struct CheckpointState {
 class SliceStore {
  public:
   // Starts with the shards that `directory` has recovered for this reactor, as followers.
-  SliceStore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options);
+  SliceStore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options)
+      : SliceStore(reactor, directory, options, directory.take_manifest(reactor.get_index())) {}
+  // For an owner that has taken the manifests from `directory` itself.
+  SliceStore(Reactor& reactor, SliceDirectory& directory, const SliceStoreOptions& options,
+             Manifest manifest);
   SliceStore(const SliceStore&) = delete;
 
   const CheckpointState& get_recovered_state() const { return recovered_state_; }
@@ -71,9 +75,18 @@ class SliceStore {
   Task<absl::Status> write_checkpoint(absl::AnyInvocable<CheckpointState()> capture);
   // Whether unsaved deltas or obsolete files call for a checkpoint.
   bool is_checkpoint_due() const;
+  // Whether a checkpoint would save deltas or release files.
+  bool has_unsaved_changes() const {
+    return core_.usage.unsaved_bytes > 0 || core_.obsolete_bytes > 0;
+  }
+  // `on_changed` runs when the results of these calls can have changed. It must not call the store.
+  void set_usage_listener(Callback<> on_changed) { on_usage_changed_ = std::move(on_changed); }
   // Apply never blocks, so memory and deltas are bounded only if the owner writes due checkpoints,
   // and neither proposes nor applies much while this is true.
-  bool is_overloaded() const;
+  bool is_overloaded() const { return has_excess_unsaved_deltas() || get_backlog() >= 1; }
+  bool has_excess_unsaved_deltas() const {
+    return core_.usage.unsaved_bytes >= 4 * core_.limits.get_unsaved_limit_bytes();
+  }
   // 0 while rewrites keep up, and 1 when they lag so far that the store is overloaded.
   double get_backlog() const { return core_.get_backlog(); }
   // Whether rewrites have paused for lack of disk space.
@@ -87,6 +100,7 @@ class SliceStore {
 
   // `memory_bytes` must not exceed that of the options.
   void set_memory_limit(size_t memory_bytes);
+  size_t get_memory_limit_bytes() const { return core_.limits.memory_bytes; }
   // As of the last update of the usage, with the buffers of background work always included.
   size_t get_memory_bytes() const { return core_.get_memory_bytes(); }
   const StoreMetrics& get_metrics() const { return core_.metrics; }
@@ -103,6 +117,7 @@ class SliceStore {
   Maintenance maintenance_;
   Prefetcher prefetcher_;
   CheckpointState recovered_state_;
+  Callback<> on_usage_changed_;
   bool is_checkpoint_running_ = false;
   std::deque<Callback<>> checkpoint_waiters_;
 };

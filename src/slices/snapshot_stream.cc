@@ -59,7 +59,8 @@ absl::StatusOr<std::string> SnapshotEncoder::read_piece() {
       }
     }
   }
-  piece.state = std::string_view(*image_.state).substr(sent_state_bytes_, piece_size_bytes_);
+  const std::string state(image_.state.Subcord(sent_state_bytes_, piece_size_bytes_));
+  piece.state = state;
   const bool has_rows = image_.range.start < image_.range.end;
   std::string chunk_bytes;
   if (piece.state.empty() && has_rows) {
@@ -75,7 +76,7 @@ absl::StatusOr<std::string> SnapshotEncoder::read_piece() {
   }
   sent_state_bytes_ += piece.state.size();
   piece.is_last = is_done_ =
-      sent_state_bytes_ == image_.state->size() && (!has_rows || family_index_ == family_count);
+      sent_state_bytes_ == image_.state.size() && (!has_rows || family_index_ == family_count);
   std::string bytes = encode(piece);
   if (piece.slice_end) base_ = nullptr;  // Not earlier, because the piece refers to its fences.
   ++sequence_;
@@ -179,7 +180,7 @@ absl::Status SnapshotDecoder::add_slice_part(const SnapshotEncoder::Piece& piece
 
 ShardImage SnapshotDecoder::take_image() {
   HIVEGRAPH_CHECK(is_done_, "the snapshot of shard {} is incomplete", image_.id);
-  image_.state = std::make_shared<const std::string>(std::move(state_));
+  image_.state = std::move(state_);
   return std::move(image_);
 }
 

@@ -37,6 +37,12 @@ struct RowSample {
   uint64_t preceding_row_count = 0;  // An estimate of the range's rows with a smaller suffix.
 };
 
+// The progress of a count across its misses.
+struct CountCursor {
+  std::string resume_key;
+  uint64_t row_count = 0;
+};
+
 // Reads the rows of one shard, with every applied batch included. Not thread-safe.
 //
 // No call blocks. One that returns nullopt has started to load what it lacks, and the store tells
@@ -58,6 +64,13 @@ class RowReader {
 
   // Returns the exact number of rows in `range`.
   virtual std::optional<uint64_t> count_rows(const PackedRange& range) = 0;
+  // Continues at `cursor`, which the caller keeps across misses, so continual writes all over a long
+  // range cannot postpone the result. Like a paged scan, it counts each row as of some instant
+  // between the first call and the last.
+  virtual std::optional<uint64_t> continue_count(const PackedRange& range,
+                                                 CountCursor& /*cursor*/) {
+    return count_rows(range);
+  }
 
   // These two use the store's resident metadata in place of the rows, so their results can differ
   // between replicas and must not affect apply.

@@ -14,7 +14,7 @@
 namespace hivegraph::kv {
 
 enum class PayloadKind : uint8_t {
-  LegacyCommands,  // Store versions 1 to 6 logged these, without observations.
+  LegacyCommands,  // Store versions 1 to 6 logged these. Only their conversion reads them.
   Control,
   Commands,
 };

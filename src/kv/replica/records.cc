@@ -1,24 +1,8 @@
 #include "kv/replica/records.h"
 
 #include "base/codec.h"
-#include "storage/patch.h"
 
 namespace hivegraph::kv {
-namespace {
-
-// A compaction holds one block of each input in memory, so a large state is stored in parts. Their
-// keys end with the part's index. Their number is fixed, so every write replaces all of them.
-void put_machine_state(ShardId shard, absl::Cord state, std::map<std::string, absl::Cord>& values) {
-  constexpr size_t part_count = 16;  // Part of the store format.
-  const size_t part_size_bytes = std::max(16 * kibibyte, (state.size() / part_count) + 1);
-  for (size_t index = 0; index < part_count; ++index) {
-    values[make_local_key(LocalKeyKind::StateMachine, shard) + static_cast<char>(index)] =
-        state.Subcord(0, part_size_bytes);
-    state.RemovePrefix(std::min(state.size(), part_size_bytes));
-  }
-}
-
-}  // namespace
 
 void ReplicaRecord::set_state(ShardState new_state, raft::Position position) {
   if (raft.hard_state.term < position.term) {
@@ -31,84 +15,46 @@ void ReplicaRecord::set_state(ShardState new_state, raft::Position position) {
   state = std::move(new_state);
 }
 
-std::string make_local_key(LocalKeyKind kind, ShardId shard) {
-  return std::string{local_key_prefix, static_cast<char>(kind)}.append(view_bytes(shard));
+absl::Cord encode_replica_state(const ReplicaRecord& record, absl::Cord machine_state) {
+  machine_state.Prepend(encode(record));
+  return machine_state;
 }
 
-std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view key) {
-  ByteReader reader(key.substr(1));
-  const auto kind = reader.read_value<LocalKeyKind>();
-  const auto shard = reader.read_value<ShardId>();
-  if (kind == LocalKeyKind::StateMachine) reader.read_value<char>();  // The index of the part.
-  if (!reader.ok() || !reader.empty()) return std::nullopt;
-  return std::pair(kind, shard);
-}
-
-std::string get_change_file_path(const std::string& parent_directory, size_t reactor_index) {
-  return fmt::format("{}/{}", parent_directory, reactor_index);
-}
-
-void LocalWrites::put_record(const ReplicaRecord& record) {
-  values_[make_local_key(LocalKeyKind::Replica, record.name.shard)] = encode(record);
-}
-
-void LocalWrites::put_replica(const ReplicaRecord& record, absl::Cord machine_state) {
-  put_record(record);
-  put_machine_state(record.name.shard, std::move(machine_state), values_);
-}
-
-void LocalWrites::remove_replica(ShardId shard, ReplicaId tombstone) {
-  values_[make_local_key(LocalKeyKind::Replica, shard)].Clear();
-  put_machine_state(shard, {}, values_);
-  values_[make_local_key(LocalKeyKind::Tombstone, shard)] = encode(tombstone);
-}
-
-void LocalWrites::set_copy_flag() {
-  values_[make_local_key(LocalKeyKind::CopyFlag, ShardId{})] = encode(true);
-}
-
-void LocalWrites::put_ancestor(const ShardDescriptor& descriptor) {
-  values_[make_local_key(LocalKeyKind::Ancestor, descriptor.id)] = encode(descriptor);
-}
-
-void LocalWrites::remove_ancestor(ShardId shard) {
-  values_[make_local_key(LocalKeyKind::Ancestor, shard)].Clear();
-}
-
-void LocalWrites::put_change_extents(size_t reactor_index,
-                                     const std::vector<storage::ChangeExtent>& extents) {
-  values_[make_local_key(LocalKeyKind::ChangeExtents, ShardId{reactor_index})] =
-      extents.empty() ? "" : encode(extents);
-}
-
-void LocalWrites::put_value(std::string_view local_key, std::string_view value) {
-  values_[std::string(local_key)] = std::string(value);
-}
-
-void LocalWrites::add_writes(LocalWrites later) {
-  for (auto& [key, value] : later.values_) values_[key] = std::move(value);
-}
-
-absl::Cord LocalWrites::extract_machine_states() {
-  absl::Cord changes;
-  std::erase_if(values_, [&](const auto& row) {
-    const auto& [key, value] = row;
-    if (value.empty() || LocalKeyKind{key[1]} != LocalKeyKind::StateMachine) return false;
-    const auto parsed_key = parse_local_key(key);
-    if (!parsed_key || !dependent_shards_.contains(parsed_key->second)) return false;
-    storage::append_replacement(key, value, changes);
-    return true;
-  });
-  return changes;
-}
-
-absl::Status LocalWrites::commit(storage::BatchWriter& batch) {
-  for (const char prefix : {local_key_prefix, record_copy_prefix}) {
-    for (const auto& [key, value] : values_) {
-      RETURN_IF_ERROR(batch.put(prefix + key.substr(1), std::string(value)));
-    }
+slices::ShardImage create_shard_image(const StoredReplica& replica) {
+  const ReplicaRecord& record = replica.record;
+  const KeyRange range = record.state ? record.state->descriptor.range : KeyRange{};
+  slices::ShardImage image = slices::create_empty_image(record.name.shard, record.name.lane, range);
+  if (record.state && replica.rows.range != KeyRange{}) {
+    HIVEGRAPH_CHECK(replica.rows.range == range, "the rows of shard {} have another range",
+                    record.name.shard);
+    image.slices = replica.rows.slices;
+    image.is_damaged = replica.rows.is_damaged;
   }
-  return batch.commit();
+  image.state = encode_replica_state(record, absl::Cord(replica.machine_state));
+  return image;
+}
+
+absl::StatusOr<StoredReplica> decode_shard_image(slices::ShardImage image) {
+  const std::string state(std::exchange(image.state, {}));
+  ByteReader input(state);
+  StoredReplica replica;
+  read_encoded(input, replica.record);
+  if (!input.ok()) {
+    return absl::InternalError(fmt::format("the record of shard {} is malformed", image.id));
+  }
+  replica.machine_state = input.get_remaining();
+  replica.rows = std::move(image);
+  return replica;
+}
+
+ReplicaId Tombstones::raise(ShardId shard, ReplicaId replica) {
+  ReplicaId& tombstone = replica_ids[shard];
+  return tombstone = std::max(tombstone, replica);
+}
+
+bool Tombstones::covers(const ReplicaName& name) const {
+  const auto tombstone = replica_ids.find(name.shard);
+  return tombstone != replica_ids.end() && name.replica <= tombstone->second;
 }
 
 }  // namespace hivegraph::kv

@@ -1,5 +1,5 @@
-// What a store keeps on disk besides the shards' keys: checkpoint records in the engine, under
-// `local_key_prefix`, and log records.
+// What a store keeps on disk besides the shards' rows: the states in its manifests, and the records
+// of its log.
 #pragma once
 
 #include <absl/strings/cord.h>
@@ -8,14 +8,12 @@
 #include <limits>
 #include <map>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "kv/descriptor.h"
 #include "raft/term_history.h"
-#include "storage/change_file.h"
-#include "storage/engine.h"
+#include "slices/slice_image.h"
 
 namespace hivegraph::kv {
 
@@ -30,17 +28,11 @@ enum class MergePhase : uint8_t {
 // The applied state of a shard, apart from its keys and its state machine's memory.
 struct ShardState {
   ShardDescriptor descriptor;
-  // A cache miss can interrupt an entry. This many commands of the next entry are applied.
-  uint32_t applied_command_count = 0;
   ClusterTime shard_time;
   MergePhase merge_phase = MergePhase::None;
   uint64_t merge_right_epoch = 0;                      // While preparing or aborting.
   raft::Position freeze_position;                      // While frozen.
   std::vector<raft::Position> recent_split_positions;  // Oldest first.
-  // An estimate that may differ between replicas.
-  int64_t size_bytes = 0;
-  int64_t reserved = 0;  // Keeps the stored layout of version 1.
-  bool is_size_measured = true;
   // For a remnant: the epoch and the last log position of the replica from which it was cut.
   uint64_t source_epoch = 0;
   raft::Position source_position;
@@ -49,8 +41,6 @@ struct ShardState {
   std::vector<std::pair<ShardId, raft::TermHistory>> merged_histories;
   ShardId source_shard{};          // The shard of `source_position`. Zero if unknown.
   bool has_presumed_loss = false;  // See Shard. It can differ between the replicas.
-  // Of the applied commands of the next entry, as a storage::MutationBatch. See RowAdapter.
-  std::string pending_mutations;
 };
 
 struct ReplicaName {
@@ -79,55 +69,40 @@ struct LogRecord {
   std::vector<raft::Entry> entries;
 };
 
-// Replaces `local_key_prefix` in the key of each local record's copy. See record_copies.h.
-inline constexpr char record_copy_prefix = local_key_prefix + 1;
-
-enum class LocalKeyKind : char {
-  Ancestor = 'a',      // A ShardDescriptor that ShardLineage has recorded
-  CopyFlag = 'c',      // Present if the store was ever a copy. Its shard ID is zero.
-  Replica = 'r',       // ReplicaRecord
-  StateMachine = 's',  // The result of StateMachine::save_state
-  Tombstone = 't',     // The greatest ReplicaId of the shard that this node has destroyed
-  // Those of one reactor's ChangeFile, whose index replaces the shard ID. It follows all other
-  // keys.
-  ChangeExtents = 'x',
+// A whole replica at one point of its log. It keeps the files of its rows from deletion.
+struct StoredReplica {
+  ReplicaRecord record;
+  std::string machine_state;  // The result of StateMachine::save_state().
+  // Only its slices, range and damage flag count. The range is that of the descriptor, or else the
+  // replica has no rows.
+  slices::ShardImage rows;
 };
+
+// The state of a replica in a manifest: the encoded record, and then the state machine's state.
+absl::Cord encode_replica_state(const ReplicaRecord& record, absl::Cord machine_state);
+// These two convert to and from an element of a manifest. The second returns Internal if the state
+// is malformed.
+slices::ShardImage create_shard_image(const StoredReplica& replica);
+absl::StatusOr<StoredReplica> decode_shard_image(slices::ShardImage image);
 
 // The tombstone of a shard that was merged away, of which no replica can exist again.
 inline constexpr ReplicaId merged_shard_tombstone{std::numeric_limits<uint32_t>::max()};
 
-std::string make_local_key(LocalKeyKind kind, ShardId shard);
-std::optional<std::pair<LocalKeyKind, ShardId>> parse_local_key(std::string_view key);
+// The destroyed replicas, which must never be created again because they have forgotten their
+// votes.
+struct Tombstones {
+  // Marks the shard's replicas up to `replica` as destroyed, and returns the greatest such ID.
+  ReplicaId raise(ShardId shard, ReplicaId replica);
+  bool covers(const ReplicaName& name) const;
 
-std::string get_change_file_path(const std::string& parent_directory, size_t reactor_index);
+  std::map<ShardId, ReplicaId> replica_ids;
+};
 
-// Changes of local records that must reach the engine in one batch.
-class LocalWrites {
- public:
-  void put_replica(const ReplicaRecord& record, absl::Cord machine_state);
-  void put_record(const ReplicaRecord& record);  // Keeps the state of the state machine.
-  void remove_replica(ShardId shard, ReplicaId tombstone);
-  void set_copy_flag();
-  void put_ancestor(const ShardDescriptor& descriptor);
-  void remove_ancestor(ShardId shard);
-  void put_change_extents(size_t reactor_index, const std::vector<storage::ChangeExtent>& extents);
-  void put_value(std::string_view local_key, std::string_view value);
-  // Those of `later` take precedence.
-  void add_writes(LocalWrites later);
-
-  // The shards of a checkpoint that need its change file.
-  void add_dependent_shard(ShardId shard) { dependent_shards_.insert(shard); }
-  const std::set<ShardId>& get_dependent_shards() const { return dependent_shards_; }
-  // Removes the states of their state machines, and returns them as a change list.
-  absl::Cord extract_machine_states();
-
-  // Adds the records and their copies to `batch`, after its replicated keys, and commits it.
-  // Blocks.
-  absl::Status commit(storage::BatchWriter& batch);
-
- private:
-  std::map<std::string, absl::Cord> values_;
-  std::set<ShardId> dependent_shards_;
+// What a manifest holds besides its replicas, encoded by base/codec.h.
+struct ReactorState {
+  Tombstones tombstones;
+  bool is_store_copy = false;                    // Whether the store has ever been a copy.
+  std::map<ShardId, ShardDescriptor> ancestors;  // See ShardLineage.
 };
 
 }  // namespace hivegraph::kv

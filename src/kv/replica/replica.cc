@@ -28,7 +28,7 @@ bool may_have_route_of_lost_merge(const Replica& replica, const RouteTable& rout
 }  // namespace
 
 Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
-                 std::string_view machine_state, storage::CacheGeneration generation)
+                 std::string_view machine_state, slices::ShardRows& rows)
     : context_(context),
       host_(host),
       name_(record.name),
@@ -38,13 +38,13 @@ Replica::Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
       logged_commit_index_(record.raft.commit_index),
       detached_log_(detach_log(record)),
       raft_(host, {name_.replica, context.get_node()}, std::move(record.raft)),
-      applier_(context, *this, name_, raft_, record.state.value_or(ShardState{})),
+      applier_(context, *this, raft_, record.state.value_or(ShardState{}), rows),
       timer_(context.reactor.create_timer([this] {
         timer_deadline_ = MonotonicTime::max();
         if (context_.is_started()) deliver_to_raft([](raft::Raft& raft) { raft.on_deadline(); });
         schedule_processing();
       })) {
-  get_data().set_generation(generation);
+  has_leader_role_ = rows.get_role() == slices::ShardRole::Leader;
   if (!record.state) return;
   if (!context.is_started()) raft_.mark_restarted();
   applier_.set_state_machine(
@@ -71,10 +71,9 @@ Route Replica::get_route() const {
   return {get_descriptor(), leader, leader == NodeId{} ? 0 : raft_.get_hard_state().term};
 }
 
-void Replica::correct_size(int64_t correction_bytes) {
-  applier_.get_state().size_bytes += correction_bytes;
-  applier_.get_state().is_size_measured = true;
-  has_changed_ = true;
+uint64_t Replica::get_size_bytes() const {
+  const slices::ShardSize size = find_rows() ? find_rows()->estimate_size() : slices::ShardSize{};
+  return size.base_bytes + size.delta_bytes;
 }
 
 bool Replica::is_term_confirmation(const raft::Message& message) const {
@@ -84,7 +83,6 @@ bool Replica::is_term_confirmation(const raft::Message& message) const {
 
 void Replica::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
   if (envelope.replicated_index != 0) discard_replicated_entries(envelope.replicated_index);
-  if (envelope.requests_effects) add_effect_subscriber(source.node);
   if (envelope.vote_epoch != 0 && leader_ && is_term_confirmation(envelope.message) &&
       raft_.is_quorum_with(envelope.message.from)) {
     host_.get_read_confirmer().add_witness(*this, source, envelope.vote_epoch);
@@ -192,40 +190,23 @@ void Replica::on_persisted(uint64_t log_sequence, uint64_t write_sequence, Durat
 // leader's pipeline and so bounds the memory of the unapplied entries.
 void Replica::release_persisted_write() {
   if (withheld_write_sequence_ == 0 ||
-      get_catch_up_size_bytes() > context_.get_unapplied_limit_bytes()) {
+      get_unapplied_size_bytes() > context_.get_queue_limit_bytes()) {
     return;
   }
   deliver_to_raft(
       [this](raft::Raft& raft) { raft.on_persisted(std::exchange(withheld_write_sequence_, 0)); });
 }
 
-void Replica::add_effect_subscriber(NodeId node) {
-  if (!raft_.is_leader()) return;
-  // The effects of current entries would displace those that a transfer sends.
-  if (get_retained_log()) [[unlikely]] {
-    const raft::Member* member = raft_.get_configuration().find_member(node);
-    if (!member || raft_.get_match_index(member->peer.replica) < raft_.get_base_index()) return;
-  }
-  applier_.get_effect_sender().add_subscriber(node, context_.reactor.get_time());
-}
-
-void Replica::receive_effects(raft::Position position, EffectsView effects) {
-  applier_.get_effect_receiver().add_effects(position, effects, context_.reactor.get_time(),
-                                             context_.get_queue_limit_bytes());
-  if (has_unapplied_commits()) schedule_processing();
-}
-
-void Replica::receive_retained_effects(raft::Position position, EffectsView effects) {
-  applier_.get_effect_receiver().add_effects(position, effects, context_.reactor.get_time(),
-                                             /*max_size_bytes=*/SIZE_MAX);
-}
-
-void Replica::resume_blocked_work(LoadId load) {
+void Replica::resume_blocked_work() {
   if (has_unapplied_commits() || has_waiting_operation_) schedule_processing();
-  ShardServer* server = find_server();
-  if (server == nullptr) return;
-  if (load != no_load) return server->resume_requests(load);
-  if (server->wake_requests()) schedule_processing();
+}
+
+// Requests wait for their own loads. Any other miss is that of a split or of an operation.
+void Replica::wait_for_missed_rows() {
+  if (!has_apply_backlog_ && !has_waiting_operation_) return;
+  if (slices::ShardRows* rows = find_rows(); rows && rows->take_miss()) {
+    rows->wait_for_load(lifetime_.guard_callback([this] { resume_blocked_work(); }));
+  }
 }
 
 void Replica::prefetch_leader_state() const {
@@ -239,9 +220,9 @@ void Replica::process_events() {
   trace_commits();
   applier_.apply_entries();
   if (!context_.is_started() || is_fenced_) {
-    applier_.prefetch_entries();
     is_scheduled_ = false;
-    return;
+    has_apply_backlog_ = has_unapplied_commits();
+    return wait_for_missed_rows();
   }
   release_persisted_write();
   update_leadership();
@@ -249,7 +230,6 @@ void Replica::process_events() {
   // Whatever was scheduled up to here is covered by this output, except for further commits.
   is_scheduled_ = false;
   flush_raft_output(/*force_log_record=*/is_commit_record_due());
-  applier_.prefetch_entries();
   update_leadership();
   if (applier_.has_new_commits() || (leader_ && leader_->has_ready_work())) {
     schedule_processing();
@@ -257,6 +237,7 @@ void Replica::process_events() {
   if (leader_) discard_replicated_entries(get_replicated_index());
   has_apply_backlog_ = has_unapplied_commits();
   has_waiting_operation_ = leader_ && leader_->has_waiting_operation();
+  wait_for_missed_rows();
   schedule_timer(std::min(raft_.get_deadline(), commit_record_deadline_));
   if (leader_) schedule_timer(leader_->get_deadline());
 }
@@ -268,7 +249,16 @@ void Replica::schedule_timer(MonotonicTime deadline) {
   timer_->schedule_at(deadline);
 }
 
+// The cache survives an election that this replica wins again.
+void Replica::update_role() {
+  const bool has_leader_role =
+      raft_.is_leader() || (has_leader_role_ && raft_.get_leader_node() == NodeId{});
+  if (std::exchange(has_leader_role_, has_leader_role) == has_leader_role) return;
+  find_rows()->set_role(has_leader_role ? slices::ShardRole::Leader : slices::ShardRole::Follower);
+}
+
 void Replica::update_leadership() {
+  update_role();
   if (leader_ && (!raft_.is_leader() || raft_.get_hard_state().term != leader_->get_term())) {
     resign_leadership();
   }
@@ -317,15 +307,11 @@ void Replica::flush_raft_output(bool force_log_record) {
     if (is_term_confirmation(envelope.message)) {
       envelope.vote_epoch = host_.get_read_confirmer().get_vote_epoch();
     }
-    envelope.requests_effects =
-        !raft_.is_leader() && context_.cache.is_full() && find_row_format() != nullptr;
     if (envelope.message.kind == raft::MessageKind::AppendAccepted)
       envelope.sync_us = last_sync_us_;
     host_.send_envelope(envelope);
   }
   if (output.write_sequence != 0 || force_log_record) {
-    if (!output.entries.empty())
-      applier_.on_entries_replaced(output.entries.front().position.index);
     for (const raft::Entry& entry : output.entries) {
       if (entry.kind == raft::EntryKind::Configuration)
         host_.get_read_confirmer().remove_witnesses(name_.shard);
@@ -381,6 +367,10 @@ void Replica::mark_damaged(std::string_view cause) {
   deliver_to_raft([](raft::Raft& raft) { raft.mark_damaged(); });
 }
 
+void Replica::check_rows() {
+  if (find_rows() && find_rows()->is_damaged()) mark_damaged("some of its rows cannot be read");
+}
+
 ReplicaRecord Replica::export_record() {
   if (is_initialized())
     return {name_, log_sequence_, raft_.export_state(get_applied_index()), applier_.get_state()};
@@ -391,23 +381,19 @@ ReplicaRecord Replica::export_record() {
            .commit_index = detached_log_.commit_index}};
 }
 
-void Replica::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
-  if (!has_unsaved_state()) {
-    if (std::exchange(has_changed_, false)) writes.put_record(export_record());
-    return;
-  }
-  discard_changes();
-  if (!dirty_set.is_partial()) applier_.mark_keys_clean();
-  is_in_full_checkpoint_ = !applier_.may_have_dirty_keys();
-  if (!is_in_full_checkpoint_) writes.add_dependent_shard(name_.shard);
-  writes.put_replica(export_record(),
-                     is_initialized() ? get_state_machine().save_state() : absl::Cord());
+StoredReplica Replica::export_replica() {
+  StoredReplica stored{export_record(),
+                       is_initialized() ? std::string(get_state_machine().save_state()) : "",
+                       find_rows()->create_snapshot()};
+  stored.rows.state.Clear();
+  return stored;
 }
 
-void Replica::discard_changes() {
-  applier_.take_unsaved_changes();
-  has_changed_ = false;
-  is_in_full_checkpoint_ = true;
+void Replica::save_changes() {
+  has_changed_ |= applier_.take_unsaved_changes();
+  if (!find_rows() || !std::exchange(has_changed_, false)) return;
+  find_rows()->set_state(encode_replica_state(
+      export_record(), is_initialized() ? get_state_machine().save_state() : absl::Cord()));
 }
 
 ShardServer* Replica::find_server() { return leader_ ? leader_->get_server() : nullptr; }
@@ -428,9 +414,9 @@ void Replica::record_loss() {
 }
 
 storage::RowReader& Replica::get_rows() {
-  RowAdapter& rows = applier_.get_rows();
-  HIVEGRAPH_CHECK(!rows.is_applying(), "shard {} reads rows during apply", name_.shard);
-  return rows;
+  HIVEGRAPH_CHECK(!applier_.is_applying_commands(), "shard {} reads rows during apply",
+                  name_.shard);
+  return *find_rows();
 }
 
 ProposalNumber Replica::propose_command(std::string_view command, const Responder* responder) {
@@ -463,14 +449,6 @@ void Replica::wake_reads() {
 }
 
 void Replica::scan_keys(ScanOptions options, Callback<ScanResult> on_scanned) {
-  if (applier_.get_rows().has_pending_mutations()) {
-    // A scan reads the stored values, which lack those mutations.
-    const size_t size_bytes = options.range.start.size() + options.range.end.size();
-    return defer_write(size_bytes, [this, options = std::move(options),
-                                    on_scanned = std::move(on_scanned)]() mutable {
-      scan_keys(std::move(options), std::move(on_scanned));
-    });
-  }
   options.range.start = std::max(options.range.start, get_descriptor().range.start);
   options.range.end = std::min(options.range.end, get_descriptor().range.end);
   host_.scan_keys(name_.shard, std::move(options),

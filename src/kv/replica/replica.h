@@ -8,6 +8,7 @@
 #include "kv/replica/entry_applier.h"
 #include "kv/replica/raft_envelope.h"
 #include "kv/replica/read_confirmer.h"
+#include "kv/replica/retained_log.h"
 #include "trace/quorum_tracer.h"
 
 namespace hivegraph::kv {
@@ -15,12 +16,6 @@ namespace hivegraph::kv {
 class Leader;
 class Replica;
 class ShardServer;
-
-struct ShardMeasurement {
-  uint64_t epoch = 0;            // Zero if the replica no longer exists.
-  int64_t correction_bytes = 0;  // The actual size less ShardState::size_bytes at that time.
-  std::string median_key;        // Empty if the shard has no keys.
-};
 
 // What a replica needs from the store that holds it.
 class ReplicaHost : public raft::Environment {
@@ -35,7 +30,8 @@ class ReplicaHost : public raft::Environment {
   virtual Replica* find_replica(ShardId shard) = 0;
   // Returns the record that a split's new replica starts from: it may have voted already.
   virtual ReplicaRecord get_uninitialized_record(const ReplicaName& name) = 0;
-  // Destroys `replica` and its keys instead if it has been removed from its group meanwhile.
+  // Frees the shard ID for that replica. Returns false if it has left its group meanwhile.
+  virtual bool claim_split_replica(const ReplicaName& name) = 0;
   virtual void add_split_replica(std::unique_ptr<Replica> replica) = 0;
   virtual void remove_merged_replica(ShardId shard) = 0;
 
@@ -44,9 +40,6 @@ class ReplicaHost : public raft::Environment {
   virtual void publish_route(const Route& route) = 0;
   virtual void send_snapshot(Replica& replica, raft::Peer receiver) = 0;
   virtual void scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) = 0;
-  // Measures the shard in a checkpoint that starts within `max_delay`.
-  virtual void measure_shard(ShardId shard, Duration max_delay,
-                             Callback<ShardMeasurement> on_measured) = 0;
   // Sends `report_node` a checksum of the replica's keys as they are now.
   virtual void report_checksum(Replica& replica, raft::Index index, NodeId report_node) = 0;
 };
@@ -54,8 +47,9 @@ class ReplicaHost : public raft::Environment {
 // One member of a shard's Raft group: it carries out Raft's output and drives its EntryApplier.
 class Replica final : public Shard, private EntryApplier::Owner {
  public:
+  // `rows` must have the range of the descriptor, and stay valid until detach_rows().
   Replica(StoreContext& context, ReplicaHost& host, ReplicaRecord record,
-          std::string_view machine_state, storage::CacheGeneration generation);
+          std::string_view machine_state, slices::ShardRows& rows);
   ~Replica() override;
 
   const ReplicaName& get_name() const { return name_; }
@@ -71,8 +65,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   Route get_route() const;
   // The descriptor has not changed since this index was applied.
   raft::Index get_descriptor_index() const { return descriptor_index_; }
-  uint64_t get_size_bytes() const { return std::max<int64_t>(get_state().size_bytes, 0); }
-  void correct_size(int64_t correction_bytes);
+  // An estimate of the stored bytes, which differs between replicas. Zero after detach_rows().
+  uint64_t get_size_bytes() const;
 
   // Passes `input` the Raft state machine, to which it delivers an event.
   void deliver_to_raft(const auto& input) {
@@ -86,18 +80,15 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void discard_replicated_entries(raft::Index replicated_index);
   // Frees the entries up to `index`, which must be applied, after the retained log has copied them.
   void compact_log(raft::Index index);
-  // Null unless the LogRetainer has set it. It receives each applied entry.
-  std::shared_ptr<RetainedLog>& get_retained_log() { return applier_.get_retained_log(); }
+  // Null unless the LogRetainer has set it. It receives each entry that leaves the memory.
+  std::shared_ptr<RetainedLog>& get_retained_log() { return retained_log_; }
   // For a leader: the last index that every member holds durably.
   raft::Index get_replicated_index() const;
   // `sync_duration` is from the append of the log record.
   void on_persisted(uint64_t log_sequence, uint64_t write_sequence, Duration sync_duration);
   const trace::QuorumTracer& get_quorum_tracer() const { return quorum_tracer_; }
-  void receive_effects(raft::Position position, EffectsView effects);
-  // Unlike the effects of current entries, these are never dropped. The caller bounds their memory.
-  void receive_retained_effects(raft::Position position, EffectsView effects);
-  // `load` has ended. Without one, a checkpoint has finished or the cache accepts loads again.
-  void resume_blocked_work(LoadId load = no_load);
+  // Continues the entries and operations that a load or a pause of applying has blocked.
+  void resume_blocked_work();
 
   void schedule_processing() override {
     if (!std::exchange(is_scheduled_, true)) host_.schedule_replica(name_.shard);
@@ -105,15 +96,10 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void schedule_timer(MonotonicTime deadline) override;
   void process_events();
   size_t get_unapplied_size_bytes() const { return applier_.get_unapplied_size_bytes(); }
-  bool has_long_replay() const { return get_unapplied_size_bytes() > min_long_replay_bytes; }
-  // The part of that size which was committed after the node restarted.
-  size_t get_catch_up_size_bytes() const { return applier_.get_catch_up_size_bytes(); }
-  // Whether entries that were committed before the node restarted are unapplied.
-  bool is_replaying() const { return applier_.is_replaying() && !is_suspended_; }
-  // These two are for the ReplayScheduler. A limit bounds the size of the entries applied in one
-  // reactor iteration. Zero defers them, as long as they all hold commands.
-  bool has_only_commands_to_replay() const { return applier_.has_only_commands_to_replay(); }
-  void set_apply_limit(std::optional<size_t> size_bytes) { applier_.set_apply_limit(size_bytes); }
+  // Whether it is neither suspended nor damaged, and so applies committed entries that remain.
+  bool is_applying() const {
+    return has_unapplied_commits() && !is_suspended_ && !applier_.is_stopped();
+  }
   // Whether a committed split has yet to create its right half. Destroying the replica then would
   // take a voter's data from that half, which this node has not left.
   bool has_unapplied_split() const { return applier_.has_unapplied_split(); }
@@ -130,6 +116,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   bool is_suspended() const { return is_suspended_; }
   // Stops leading and applying until a snapshot has replaced the replica, and deletes nothing.
   void mark_damaged(std::string_view cause);
+  // Marks the replica as damaged if its rows are.
+  void check_rows();
   bool is_damaged() const { return raft_.get_hard_state().is_damaged; }
   // Marks a replica that has left its group and is yet to be destroyed.
   void mark_obsolete() { is_obsolete_ = true; }
@@ -142,18 +130,16 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // serves nor takes part in Raft, and only applies the entries that it knows to be committed.
   bool fence_if_superseded();
   bool is_fenced() const { return is_fenced_; }
-  // False if its keys and state are still those that it was created with from the engine.
-  bool has_applied_entries() const { return applier_.has_applied_entries(); }
 
   ReplicaRecord export_record();
-  // Adds the replica to a checkpoint if it has changed since the last full one.
-  void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
-  void discard_changes();
-  // False if it has applied nothing since its creation or the start of the last full checkpoint.
-  // No later checkpoint then writes its keys or its state machine's state.
-  bool has_unsaved_state() const {
-    return applier_.has_unsaved_changes() || (has_applied_entries() && !is_in_full_checkpoint_);
-  }
+  // Returns the replica as of its applied index. Copies no row. Invalid after detach_rows().
+  StoredReplica export_replica();
+  // For a checkpoint. Gives the rows the record and the state machine's state, if they changed.
+  void save_changes();
+  // Null after detach_rows().
+  slices::ShardRows* find_rows() const { return applier_.find_rows(); }
+  // For a suspended replica whose rows are removed or replaced. No later checkpoint includes it.
+  void detach_rows() { applier_.detach_rows(); }
 
   // Among hundreds of replicas, few are in the CPU cache. These start loading the state that a
   // read, an input of Raft and process_events() use. Only the last reads the object itself.
@@ -167,10 +153,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   }
   void prefetch_applier_state() const { prefetch_range(&applier_, &watched_nodes_); }
   void prefetch_leader_state() const;
-  const EffectReceiver& get_effect_receiver() { return applier_.get_effect_receiver(); }
-  ShardData& get_data() { return applier_.get_rows().get_data(); }
-  // Null if the key space has no packed rows.
-  const PackedRowFormat* find_row_format() { return applier_.get_rows().find_format(); }
 
   // Shard
   Reactor& get_reactor() override { return context_.reactor; }
@@ -203,7 +185,6 @@ class Replica final : public Shard, private EntryApplier::Owner {
   ShardServer& get_server();
   // Whether `message` shows that its sender is in this replica's term and counts toward a quorum.
   bool is_term_confirmation(const raft::Message& message) const;
-  void add_effect_subscriber(NodeId node);
   // Returns true once the uncommitted entries are saved, and otherwise starts to save them.
   bool ensure_uncommitted_entries_saved();
   // Whether the log must record the commit index now, although Raft has nothing to write.
@@ -213,6 +194,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Half of a replica's inputs are acknowledgments that commit nothing, and need no processing.
   void on_acknowledgment(raft::Index previous_commit_index);
   void update_leadership();
+  void update_role();
+  void wait_for_missed_rows();
   void resign_leadership();
   // With `force_log_record`, logs the commit index even if Raft has nothing to write.
   void flush_raft_output(bool force_log_record = false);
@@ -224,6 +207,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Defined in replica_control.cc.
   void apply_configuration(raft::Configuration configuration) override;
   Progress apply_control(const ControlCommand& command) override;
+  Progress prepare_forced_split(std::string_view key);
   Progress apply_split(const ControlCommand& command);
   Progress apply_merge(const ControlCommand& command);
 
@@ -240,7 +224,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // As of the last process_events(). Reading their sources would take a cache miss.
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
-  bool is_in_full_checkpoint_ = false;  // Its last saved state needs no change file.
+  bool has_leader_role_ = false;  // That of the rows.
   uint32_t last_sync_us_ = 0;
   trace::QuorumTracer quorum_tracer_;
   MonotonicTime timer_deadline_ = MonotonicTime::max();
@@ -252,6 +236,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   raft::Index logged_commit_index_;
   MonotonicTime commit_record_deadline_ = MonotonicTime::max();
   const DetachedLog detached_log_;
+  std::shared_ptr<RetainedLog> retained_log_;
   raft::Raft raft_;
   EntryApplier applier_;
   std::unique_ptr<Timer> timer_;

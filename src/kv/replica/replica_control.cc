@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "kv/replica/forced_recovery.h"
 #include "kv/replica/replica.h"
+#include "slices/slice_store.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t max_recent_split_count = 64;
 constexpr size_t max_merged_history_count = 8;
 constexpr Duration merge_poll_interval = 1ms;
+// No replica has this ID. The rows of a removed right half have it until the split returns.
+constexpr ShardId discarded_shard{UINT64_MAX};
 
 }  // namespace
 
@@ -69,17 +72,24 @@ Progress Replica::apply_control(const ControlCommand& command) {
   return Progress::Done;
 }
 
+// No leader has observed the rows for this split, so it is the only entry whose apply reads them.
+Progress Replica::prepare_forced_split(std::string_view key) {
+  const std::optional<std::string> command = get_state_machine().prepare_split(key, *find_rows());
+  if (!command) return Progress::Blocked;
+  storage::MutationBatch batch;
+  if (!command->empty()) get_state_machine().apply_command(*command, /*responder=*/nullptr, batch);
+  find_rows()->apply_batch(batch);
+  return Progress::Done;
+}
+
 Progress Replica::apply_split(const ControlCommand& command) {
-  if (applier_.get_rows().add_boundary(get_state_machine(), command.split_key,
-                                       command.is_split_prepared) == Progress::Blocked) {
+  if (!command.is_split_prepared && prepare_forced_split(command.split_key) == Progress::Blocked) {
     return Progress::Blocked;
   }
   ShardState& state = applier_.get_state();
   ShardState left_state = state;
   const bool is_forced_recovery = state.descriptor.epoch == unassigned_epoch;
   if (!is_forced_recovery) ++left_state.descriptor.epoch;
-  left_state.size_bytes /= 2;
-  left_state.is_size_measured = false;
   ShardState right_state = left_state;
   left_state.descriptor.range.end = command.split_key;
   right_state.descriptor.range.start = command.split_key;
@@ -105,17 +115,24 @@ Progress Replica::apply_split(const ControlCommand& command) {
     record.raft.hard_state.is_quarantined =
         hard_state.is_quarantined || hard_state.vote_floor.index >= get_applying_index();
   }
-  auto right = std::make_unique<Replica>(context_, host_, std::move(record), "",
-                                         get_data().get_generation());
-  right->applier_.inherit_applied_entries();
+  const bool is_claimed = host_.claim_split_replica(record.name);
+  slices::ShardRows& right_rows = context_.slice_store.split_at(
+      name_.shard, command.split_key, is_claimed ? command.right_shard : discarded_shard);
+  auto right = std::make_unique<Replica>(context_, host_, std::move(record), "", right_rows);
   get_state_machine().split(command.split_key, right->get_state_machine());
   log_debug("shard {}: split off shard {}", name_.shard, command.right_shard);
   ++context_.statistics.split_count;
   state = std::move(left_state);
   on_descriptor_changed();
-  if (raft_.is_leader()) right->raft_.campaign();
   // Recovery must replay this split before it can use the right half's log records.
   if (context_.is_started()) flush_raft_output(/*force_log_record=*/true);
+  context_.router.update_route(right->get_route());
+  if (!is_claimed) {
+    right->suspend();
+    context_.slice_store.remove_shard(discarded_shard);
+    return Progress::Done;
+  }
+  if (raft_.is_leader()) right->raft_.campaign();
   host_.add_split_replica(std::move(right));
   return Progress::Done;
 }
@@ -124,6 +141,7 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   ShardState& state = applier_.get_state();
   Replica* right = host_.find_replica(command.right_shard);
   // Every replica of the right shard acknowledged its Freeze entry before the merge committed.
+  if (right) right->check_rows();
   if (!right || right->is_damaged() || !right->raft_.contains_position(command.freeze_position)) {
     mark_damaged(fmt::format("shard {}, which it must absorb, is damaged or lacks entry {}",
                              command.right_shard, command.freeze_position.index));
@@ -137,12 +155,7 @@ Progress Replica::apply_merge(const ControlCommand& command) {
     schedule_timer(context_.reactor.get_time() + merge_poll_interval);
     return Progress::Blocked;
   }
-  get_data().set_generation(
-      std::max(get_data().get_generation(), right->get_data().get_generation()));
   state.shard_time = std::max(state.shard_time, right->get_state().shard_time);
-  if (applier_.get_rows().remove_boundary(right->get_descriptor().range) == Progress::Blocked) {
-    return Progress::Blocked;
-  }
   get_state_machine().merge(right->get_state_machine());
 
   log_debug("shard {}: merged shard {}", name_.shard, command.right_shard);
@@ -159,10 +172,11 @@ Progress Replica::apply_merge(const ControlCommand& command) {
   for (const auto& [shard, history] : right->get_state().merged_histories)
     add_history(shard, history);
   add_history(command.right_shard, right->raft_.get_committed_history());
-  state.size_bytes += right->get_state().size_bytes;
-  state.is_size_measured &= right->get_state().is_size_measured;
   state.merge_phase = MergePhase::None;
   on_descriptor_changed();
+  right->suspend();
+  right->detach_rows();
+  context_.slice_store.merge_shards(name_.shard, command.right_shard);
   host_.remove_merged_replica(command.right_shard);
   return Progress::Done;
 }

@@ -14,7 +14,6 @@ namespace message_types {
 inline constexpr rpc::MessageType raft{32};             // See RaftTransport
 inline constexpr rpc::MessageType replica_removed{33};  // ReplicaName, after the commit
 inline constexpr rpc::MessageType checksum_report{35};  // ChecksumReport
-inline constexpr rpc::MessageType effects{36};          // EffectsMessage
 }  // namespace message_types
 
 // A replica's progress toward an index of its log, and toward its checksum at that index.

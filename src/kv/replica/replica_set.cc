@@ -1,6 +1,27 @@
 #include "kv/replica/replica_set.h"
 
+#include "kv/replica/forced_recovery.h"
+#include "slices/slice_store.h"
+
 namespace hivegraph::kv {
+
+Replica& ReplicaSet::create_replica(StoredReplica stored) {
+  slices::ShardRows& rows = context_.slice_store.install_slices(create_shard_image(stored));
+  return start_replica(std::move(stored), rows);
+}
+
+Replica& ReplicaSet::start_replica(StoredReplica stored, slices::ShardRows& rows) {
+  // State or entries from a retired store can be ahead of every running node's cluster time, and
+  // the shard rejects each write whose expiry precedes its shard time.
+  context_.endpoint.observe_cluster_time(get_max_cluster_time(stored.record));
+  Replica& replica = add_replica(std::make_unique<Replica>(
+      context_, host_, std::move(stored.record), stored.machine_state, rows));
+  // An election would change the position by which a recovery ranks a remnant.
+  if (replica.is_initialized() && replica.get_descriptor().epoch == unassigned_epoch) {
+    replica.fence_if_superseded();
+  }
+  return replica;
+}
 
 Replica& ReplicaSet::add_replica(std::unique_ptr<Replica> replica) {
   Replica& added = *replica;
@@ -13,6 +34,8 @@ Replica& ReplicaSet::add_replica(std::unique_ptr<Replica> replica) {
     replicas_by_start_.emplace(range.start, &added);
   }
   added.schedule_processing();
+  // The store reports no damage that it found before the replica existed.
+  if (context_.is_started()) added.check_rows();
   return added;
 }
 
@@ -21,8 +44,43 @@ void ReplicaSet::erase_replica(ShardId shard) {
   if (!replica) return;
   replica->suspend();
   if (replica->is_initialized()) replicas_by_start_.erase(replica->get_descriptor().range.start);
+  const bool has_rows = replica->find_rows() != nullptr;
   replicas_by_hash_.erase(shard);
   replicas_.erase(shard);
+  if (has_rows) context_.slice_store.remove_shard(shard);
+}
+
+void ReplicaSet::begin_replacement(ReplicaReplacement& replacement) {
+  for (const StoredReplica& stored : replacement.new_replicas) {
+    const ReplicaName& name = stored.record.name;
+    if (find_replica(name.shard)) continue;
+    create_replica({.record = {name}}).suspend();
+    replacement.old_replicas.push_back({name.shard});
+  }
+  for (const auto& [shard, tombstone] : replacement.old_replicas) {
+    Replica* replica = find_replica(shard);
+    HIVEGRAPH_CHECK(replica && replica->is_suspended() && replica->find_rows(),
+                    "shard {} cannot be replaced", shard);
+    replica->detach_rows();
+    context_.slice_store.remove_shard(shard);
+    if (tombstone != ReplicaId{}) get_tombstones().raise(shard, tombstone);
+  }
+  for (StoredReplica& stored : replacement.new_replicas) {
+    const ShardId shard = stored.record.name.shard;
+    HIVEGRAPH_CHECK(!context_.slice_store.find_shard(shard), "shard {} is not replaced", shard);
+    context_.slice_store.install_slices(create_shard_image(stored));
+    stored.rows = {};
+  }
+}
+
+std::vector<Replica*> ReplicaSet::finish_replacement(ReplicaReplacement replacement) {
+  for (const auto& [shard, tombstone] : replacement.old_replicas) erase_replica(shard);
+  std::vector<Replica*> replicas;
+  for (StoredReplica& stored : replacement.new_replicas) {
+    slices::ShardRows& rows = *context_.slice_store.find_shard(stored.record.name.shard);
+    replicas.push_back(&start_replica(std::move(stored), rows));
+  }
+  return replicas;
 }
 
 Replica* ReplicaSet::find_preceding_replica(const std::string& end_key) const {
@@ -52,29 +110,6 @@ std::vector<Replica*> ReplicaSet::list_replicas() const {
 Replica* ReplicaSet::find_next_replica(const std::string& key) const {
   const auto entry = replicas_by_start_.upper_bound(key);
   return entry == replicas_by_start_.end() ? nullptr : entry->second;
-}
-
-void ReplicaSet::erase_merged_replica(ShardId shard) {
-  erase_replica(shard);
-  tombstones_.raise(shard, merged_shard_tombstone);
-  merged_shards_.push_back(shard);
-}
-
-void ReplicaSet::save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set) {
-  for (const auto& [shard, replica] : replicas_) replica->save_changes(writes, dirty_set);
-  for (const ShardId shard : std::exchange(merged_shards_, {})) {
-    writes.remove_replica(shard, merged_shard_tombstone);
-  }
-}
-
-ReplicaId Tombstones::raise(ShardId shard, ReplicaId replica) {
-  ReplicaId& tombstone = replica_ids_[shard];
-  return tombstone = std::max(tombstone, replica);
-}
-
-bool Tombstones::covers(const ReplicaName& name) const {
-  const auto tombstone = replica_ids_.find(name.shard);
-  return tombstone != replica_ids_.end() && name.replica <= tombstone->second;
 }
 
 }  // namespace hivegraph::kv

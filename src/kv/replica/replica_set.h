@@ -11,26 +11,38 @@
 
 namespace hivegraph::kv {
 
-// The destroyed replicas, which must never be created again because they have forgotten their
-// votes.
-class Tombstones {
- public:
-  // Marks the shard's replicas up to `replica` as destroyed, and returns the greatest such ID.
-  ReplicaId raise(ShardId shard, ReplicaId replica);
-  bool covers(const ReplicaName& name) const;
+// A change of a reactor's replicas that no log record describes. It becomes durable atomically.
+struct ReplicaReplacement {
+  struct OldReplica {
+    ShardId shard{};
+    ReplicaId tombstone{};  // Zero if the replica is not destroyed for good.
+  };
 
- private:
-  absl::flat_hash_map<ShardId, ReplicaId> replica_ids_;
+  // These must be suspended. They include each existing replica whose ID a new one has, or whose
+  // range it overlaps.
+  std::vector<OldReplica> old_replicas;
+  // Their rows must be in synced files of this node's directory, or come from its replicas.
+  std::vector<StoredReplica> new_replicas;
 };
 
-// Owns the replicas of one reactor. The ranges of the initialized ones never overlap.
+// Owns the replicas of one reactor, and keeps one shard of the slice store for each. The ranges of
+// the initialized ones never overlap.
 class ReplicaSet {
  public:
-  explicit ReplicaSet(Tombstones tombstones) : tombstones_(std::move(tombstones)) {}
+  ReplicaSet(StoreContext& context, ReplicaHost& host, ReactorState reactor_state)
+      : context_(context), host_(host), reactor_state_(std::move(reactor_state)) {}
 
+  // For a replica that is uninitialized or already durable. See also Checkpointer.
+  Replica& create_replica(StoredReplica stored);
+  // For one that has its rows.
   Replica& add_replica(std::unique_ptr<Replica> replica);
-  void erase_replica(ShardId shard);  // Does nothing if there is none.
-  void erase_merged_replica(ShardId shard);
+  // Also removes the rows, unless they are detached. Does nothing if there is no such replica.
+  void erase_replica(ShardId shard);
+
+  // Makes every later checkpoint save the new replicas in place of the old ones. Suspended replicas
+  // hold the IDs of both until finish_replacement(), which requires such a checkpoint.
+  void begin_replacement(ReplicaReplacement& replacement);
+  std::vector<Replica*> finish_replacement(ReplicaReplacement replacement);
 
   Replica* find_replica(ShardId shard) const {
     const auto entry = replicas_by_hash_.find(shard);
@@ -45,17 +57,20 @@ class ReplicaSet {
   // Returns the first initialized replica whose range starts after `key`, or null.
   Replica* find_next_replica(const std::string& key) const;
 
-  Tombstones& get_tombstones() { return tombstones_; }
-
-  // Adds the changed replicas, and the removal of the merged ones, to a checkpoint.
-  void save_changes(LocalWrites& writes, const storage::DirtySet& dirty_set);
+  // Each checkpoint saves it.
+  ReactorState& get_reactor_state() { return reactor_state_; }
+  const ReactorState& get_reactor_state() const { return reactor_state_; }
+  Tombstones& get_tombstones() { return reactor_state_.tombstones; }
 
  private:
+  Replica& start_replica(StoredReplica stored, slices::ShardRows& rows);
+
+  StoreContext& context_;
+  ReplicaHost& host_;
   absl::btree_map<ShardId, std::unique_ptr<Replica>> replicas_;  // Its order is deterministic.
   absl::flat_hash_map<ShardId, Replica*> replicas_by_hash_;
   absl::btree_map<std::string, Replica*> replicas_by_start_;
-  Tombstones tombstones_;
-  std::vector<ShardId> merged_shards_;  // Since the last checkpoint.
+  ReactorState reactor_state_;
 };
 
 }  // namespace hivegraph::kv

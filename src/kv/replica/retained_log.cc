@@ -18,9 +18,6 @@ RetainedEntries RetainedBlockReader::read_entries(size_t size_bytes) {
     entry.position = position_ = {reader_.read_value<raft::Term>(), position_.index + 1};
     read_encoded(reader_, entry.kind);
     read_encoded(reader_, entry.payload);
-    std::optional<EffectsView> effects;
-    read_encoded(reader_, effects);
-    if (effects) result.effects.emplace_back(entry.position, *effects);
   }
   HIVEGRAPH_CHECK(reader_.ok(), "malformed entry {} in a retained log", position_.index);
   return result;
@@ -29,8 +26,7 @@ RetainedEntries RetainedBlockReader::read_entries(size_t size_bytes) {
 RetainedLog::RetainedLog(storage::Spool& spool, const raft::Raft& raft, MonotonicTime now)
     : spool_(spool), start_time_(now), base_(raft.get_base_position()), last_position_(base_) {}
 
-void RetainedLog::append_entries(const raft::Raft& raft, raft::Index index,
-                                 std::optional<EffectsView> effects) {
+void RetainedLog::append_entries(const raft::Raft& raft, raft::Index index) {
   while (last_position_.index < index && !is_abandoned_) {
     if (open_block_.empty()) open_block_.append_value(last_position_);
     const raft::Entry& entry = raft.get_entry(last_position_.index + 1);
@@ -38,7 +34,6 @@ void RetainedLog::append_entries(const raft::Raft& raft, raft::Index index,
     open_block_.append_value(entry.position.term);
     append_encoded(open_block_, entry.kind);
     append_encoded(open_block_, entry.payload);
-    append_encoded(open_block_, entry.position.index == index ? effects : std::nullopt);
     if (open_block_.size() >= block_size_bytes) close_block();
   }
 }

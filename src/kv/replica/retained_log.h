@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "raft/raft.h"
@@ -8,17 +7,10 @@
 
 namespace hivegraph::kv {
 
-// The contents of an EntryEffects.
-struct EffectsView {
-  std::string_view observations;  // Only store versions 1 to 6 logged any, and nothing uses them.
-  std::string_view changes;
-};
-
 // Consecutive entries of a RetainedLog.
 struct RetainedEntries {
   raft::Position previous_position;
   std::vector<raft::Entry> entries;
-  std::vector<std::pair<raft::Position, EffectsView>> effects;  // Of some of the entries.
 };
 
 // Decodes one block of a RetainedLog.
@@ -28,7 +20,7 @@ class RetainedBlockReader {
       : reader_(block), position_(reader_.read_value<raft::Position>()) {}
 
   bool is_at_end() const { return reader_.empty(); }
-  // Returns about `size_bytes` of entries. Their effects point into the block.
+  // Returns about `size_bytes` of entries.
   RetainedEntries read_entries(size_t size_bytes);
 
  private:
@@ -36,9 +28,9 @@ class RetainedBlockReader {
   raft::Position position_;  // Of the last entry read.
 };
 
-// The applied entries of one replica that another member still lacks, with their effects. They are
-// stored in blocks of a spool, so reading them does not read other shards' entries. Losing them
-// costs a snapshot. See journal/catch-up.md.
+// The applied entries of one replica that another member still lacks. They are stored in blocks of
+// a spool, so reading them does not read other shards' entries. Losing them costs a snapshot.
+// See journal/catch-up.md.
 class RetainedLog {
  public:
   struct Excerpt {
@@ -49,10 +41,8 @@ class RetainedLog {
   // The first entry will follow the base of `raft`.
   RetainedLog(storage::Spool& spool, const raft::Raft& raft, MonotonicTime now);
 
-  // Appends the missing entries of `raft` up to `index`, which must be applied or being applied.
-  // `effects` are those of entry `index`.
-  void append_entries(const raft::Raft& raft, raft::Index index,
-                      std::optional<EffectsView> effects = std::nullopt);
+  // Appends the missing entries of `raft` up to `index`, which must be applied.
+  void append_entries(const raft::Raft& raft, raft::Index index);
   // Moves the newest entries from memory to the spool.
   void close_block();
   // Returns about `size_bytes` of blocks, of which the first holds entry `previous_index` + 1.

@@ -5,22 +5,8 @@
 
 namespace hivegraph::kv {
 
-// A replay cannot wait, and can add the three quarters that were dirty before the restart.
-bool StoreContext::is_cache_too_dirty() const {
-  const storage::CacheStatistics& usage = cache.get_statistics();
-  return usage.dirty_bytes + usage.checkpoint_bytes >
-         get_reactor_share(options.cache_size_bytes) / 4 * (is_replaying() ? 1 : 3);
-}
-
 Task<> StoreContext::run_storage_job(Executor& executor,
                                      absl::AnyInvocable<absl::Status()> job) const {
-  if (&executor == &commit_executor) {
-    job = [this, commit = std::move(job)]() mutable {
-      const absl::ReaderMutexLock lock(commit_mutex.get());
-      if (commit_status.ok()) commit_status = commit();
-      return commit_status;
-    };
-  }
   co_await await_callback([&](auto on_success) {
     executor.submit(std::move(job), reactor,
                     [this, on_success = std::move(on_success)](const absl::Status& status) mutable {
@@ -28,21 +14,6 @@ Task<> StoreContext::run_storage_job(Executor& executor,
                       runtime.request_stop(status);
                     });
   });
-}
-
-Task<absl::Status> StoreContext::run_read_job(Executor& executor,
-                                              std::optional<WorkClass> work_class,
-                                              absl::AnyInvocable<absl::Status()> job) {
-  absl::Status status;
-  const auto read_keys = [&] {
-    status = std::exchange(job, nullptr)();
-    return absl::IsDataLoss(status) ? absl::OkStatus() : status;
-  };
-  Task<> task = work_class ? run_background_job(executor, *work_class, read_keys)
-                           : run_storage_job(executor, read_keys);
-  co_await std::move(task);
-  if (!status.ok()) on_damaged_read();
-  co_return status;
 }
 
 Task<> StoreContext::run_background_job(Executor& executor, WorkClass work_class,
@@ -53,8 +24,7 @@ Task<> StoreContext::run_background_job(Executor& executor, WorkClass work_class
     const WorkScope scope(scheduler, work_class);
     return job();
   });
-  // A finished checkpoint must be published at once, and starts no further job.
-  if (work_class != WorkClass::Checkpoint) co_await scheduler.wait_for_turn(work_class);
+  co_await scheduler.wait_for_turn(work_class);
 }
 
 std::optional<Route> StoreContext::find_route(std::string_view key) const {
