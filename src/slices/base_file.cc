@@ -9,6 +9,7 @@ namespace {
 
 // The pages of a run that follow this many are tail pages.
 constexpr size_t head_page_count = 16;
+constexpr size_t min_large_row_bytes = kibibyte;
 constexpr size_t shard_builder_buffer_bytes = 256 * kibibyte;
 
 bool have_equal_prefixes(std::string_view left, std::string_view right) {
@@ -61,7 +62,12 @@ void BaseWriter::add_page(std::string_view bytes, PageEntry entry) {
   table_.add_page(entry);
   ++page_count_;
   row_count_ += entry.row_count;
+  row_bytes_ += bytes.size();
   size_bytes_ += size_bytes;
+  if (size_bytes >= entry.row_count * min_large_row_bytes) {
+    ++large_page_count_;
+    large_page_bytes_ += size_bytes;
+  }
 }
 
 absl::Status BaseWriter::write_buffered_pages() {
@@ -75,6 +81,9 @@ absl::Status BaseWriter::finish(SliceImage& slice) {
   ASSIGN_OR_RETURN(slice.page_table, file_.append_extent(table_.get_bytes()));
   slice.base_bytes = size_bytes_;
   slice.base_row_count = row_count_;
+  slice.base_row_bytes = row_bytes_;
+  slice.large_page_count = large_page_count_;
+  slice.large_page_bytes = large_page_bytes_;
   slice.fence_bytes = table_.get_fence_bytes();
   return file_.finish().status();
 }

@@ -66,6 +66,9 @@ class BaseWriter {
   ByteBuffer buffer_;
   uint32_t page_count_ = 0;
   uint64_t row_count_ = 0;
+  uint64_t row_bytes_ = 0;
+  uint64_t large_page_count_ = 0;
+  uint64_t large_page_bytes_ = 0;
   uint64_t size_bytes_ = 0;
 };
 

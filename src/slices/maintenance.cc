@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "base/logging.h"
+#include "runtime/paced_job.h"
 #include "slices/rewrite.h"
 #include "slices/shard_rows.h"
 #include "slices/snapshot_stream.h"
@@ -32,7 +33,8 @@ double get_gain_ratio(const Slice& slice, uint64_t gained_bytes) {
 Maintenance::Maintenance(StoreCore& core)
     : core_(core),
       signal_(core.reactor),
-      sweep_timer_(core.reactor.create_timer([this] { sweep_slices(); })) {
+      sweep_timer_(core.reactor.create_timer([this] { sweep_slices(); })),
+      pass_end_time_(core.reactor.get_time() + core.options.scrub_interval) {
   sweep_timer_->schedule_after(sweep_interval);
   core_.reactor.post([this] { spawn_task(run_worker()); });
 }
@@ -42,12 +44,21 @@ void Maintenance::sweep_slices() {
   const bool has_long_wait = !previous_wait_token_.expired();
   if (!has_long_wait) close_idle_followers();
   mark_slices_in_sparse_files();
+  count_scrub_pass();
   core_.update_usage();
   if (!has_long_wait) {
     core_.decay_reservations();
     previous_wait_token_ = std::exchange(core_.wait_token, std::make_shared<const bool>());
   }
   sweep_timer_->schedule_after(sweep_interval);
+}
+
+void Maintenance::count_scrub_pass() {
+  const MonotonicTime now = core_.reactor.get_time();
+  const auto is_unverified = [&](const Slice& slice) { return slice.scrub_time < pass_end_time_; };
+  if (now < pass_end_time_ || find_best_slice(is_unverified)) return;
+  ++core_.metrics.scrub_pass_count;
+  pass_end_time_ = now + core_.options.scrub_interval;
 }
 
 void Maintenance::close_idle_followers() {
@@ -184,7 +195,10 @@ std::shared_ptr<Slice> Maintenance::choose_due_rewrite() const {
         (now >= slice.deletion_rewrite_time || is_waiting_for_space())) {
       gained_bytes = std::max(gained_bytes, deleted_bytes);
     }
-    if (image.delta_bytes > core_.limits.max_slice_delta_bytes ||
+    if (now >= slice.large_row_rewrite_time) {
+      gained_bytes = std::max(gained_bytes, estimate_replaced_large_bytes(image));
+    }
+    if (slice.is_rewrite_requested || image.delta_bytes > core_.limits.max_slice_delta_bytes ||
         (image.delta_bytes > 0 &&
          slice.skipped_work >
              min_skipped_work + count_blocks(image.base_bytes) * max_skipped_work_per_block)) {
@@ -240,14 +254,11 @@ Task<absl::Status> Maintenance::scrub_slice(std::shared_ptr<Slice> slice) {
   SnapshotEncoder encoder(core_.directory, std::move(image), core_.limits.batch_bytes);
   absl::Status status;
   while (status.ok() && !encoder.is_done() && !slice->is_retired()) {
-    co_await core_.reactor.get_scheduler().wait_for_turn(WorkClass::Maintenance);
-    status = co_await run_job(core_.directory.get_background_executor(), core_.reactor, [&] {
-      const Duration start_time = core_.reactor.read_thread_cpu_time();
-      absl::Status read_status = encoder.read_piece().status();
-      core_.reactor.get_scheduler().add_usage(WorkClass::Maintenance,
-                                              core_.reactor.read_thread_cpu_time() - start_time);
-      return read_status;
-    });
+    const absl::StatusOr<std::string> piece =
+        co_await run_paced_job(core_.directory.get_background_executor(), core_.reactor,
+                               WorkClass::Maintenance, [&] { return encoder.read_piece(); });
+    status = piece.status();
+    if (piece.ok()) core_.metrics.scrubbed_bytes += piece->size();
   }
   core_.report_error(status, slice.get());
   ++core_.metrics.scrub_count;

@@ -21,6 +21,7 @@ class Maintenance {
   // Returns false if no job is due.
   Task<bool> run_next_job();
   void sweep_slices();
+  void count_scrub_pass();
   void close_idle_followers();
   void mark_slices_in_sparse_files();
 
@@ -35,6 +36,7 @@ class Maintenance {
   StoreCore& core_;
   WorkSignal signal_;
   std::unique_ptr<Timer> sweep_timer_;
+  MonotonicTime pass_end_time_;  // The current pass covers the scrubs that are due before it.
   uint64_t read_count_at_last_sweep_ = 0;
   std::weak_ptr<const bool> previous_wait_token_;
   // After a failure, rewrites pause until the first time, or the second if they would free space.

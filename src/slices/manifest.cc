@@ -86,8 +86,9 @@ void append_shard(ByteBuffer& output, const ShardImage& shard) {
     for (const SliceImage& slice : slices) {
       output.append_string(slice.range.end);
       append_varints(output, slice.is_clipped, slice.base_bytes, slice.base_row_count,
-                     slice.fence_bytes, slice.delta_bytes, slice.deletion_count,
-                     slice.deletion_bytes);
+                     slice.base_row_bytes, slice.large_page_count, slice.large_page_bytes,
+                     slice.fence_bytes, slice.delta_bytes, slice.put_count, slice.put_bytes,
+                     slice.deletion_count, slice.deletion_bytes);
       append_extent(output, slice.page_table);
       append_varints(output, slice.chunks.size());
       for (const DeltaChunk& chunk : slice.chunks) {
@@ -109,8 +110,9 @@ ShardImage read_shard(ByteReader& input, const FilesById& files) {
       SliceImage slice{.range = {slices.empty() ? shard.range.start : slices.back().range.end,
                                  std::string(input.read_string())}};
       read_varints(input, slice.is_clipped, slice.base_bytes, slice.base_row_count,
-                   slice.fence_bytes, slice.delta_bytes, slice.deletion_count,
-                   slice.deletion_bytes);
+                   slice.base_row_bytes, slice.large_page_count, slice.large_page_bytes,
+                   slice.fence_bytes, slice.delta_bytes, slice.put_count, slice.put_bytes,
+                   slice.deletion_count, slice.deletion_bytes);
       slice.page_table = read_extent(input, files);
       for (uint64_t chunk_count = read_varint(input); chunk_count > 0 && input.ok();
            --chunk_count) {

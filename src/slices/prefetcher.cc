@@ -6,6 +6,9 @@ namespace hivegraph::slices {
 namespace {
 
 constexpr uint32_t max_step_page_count = 64;
+// Guarantees about a fifth of the core. A busy reactor has no spare time, but each prefetched page
+// spares it a load that costs several times as much.
+constexpr double prefetch_backlog = 0.6;
 
 bool should_read_page(const OpenSlice& open, uint32_t page, PrefetchStage stage) {
   if (!open.index.needs_base_page(page) || open.pages->peek_page(page) != nullptr) return false;
@@ -27,6 +30,7 @@ PrefetchStage get_next_stage(PrefetchStage stage, RowFamily family) {
 
 Prefetcher::Prefetcher(StoreCore& core, SliceLoader& loader)
     : core_(core), loader_(loader), signal_(core.reactor) {
+  core_.reactor.get_scheduler().set_backlog(WorkClass::Warming, prefetch_backlog);
   core_.reactor.post([this] { spawn_task(run_worker()); });
 }
 

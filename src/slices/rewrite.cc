@@ -7,6 +7,7 @@ namespace hivegraph::slices {
 namespace {
 
 constexpr Duration deletion_rewrite_delay = 3min;
+constexpr uint64_t min_freed_large_bytes = 64 * kibibyte;
 
 uint64_t estimate_output_bytes(const SliceImage& image) {
   const uint64_t added_bytes = image.delta_bytes - image.deletion_bytes;
@@ -170,7 +171,15 @@ Task<absl::Status> Rewrite::open_outputs() {
 void Rewrite::publish_outputs() {
   PrefetchStage prefetch_stage = PrefetchStage::Done;
   uint64_t last_read_number = 0;
+  uint64_t input_bytes = 0;
+  bool expected_large_rows = false;
+  MonotonicTime large_row_time = MonotonicTime::min();
+  Duration large_row_delay{};
   for (const auto& input : inputs_) {
+    input_bytes += input->image.base_bytes;
+    expected_large_rows |= estimate_replaced_large_bytes(input->image) > 0;
+    large_row_time = std::max(large_row_time, input->large_row_rewrite_time);
+    large_row_delay = std::max(large_row_delay, input->large_row_rewrite_delay);
     prefetch_stage = std::min(prefetch_stage, input->prefetch_stage);
     last_read_number = std::max(last_read_number, input->last_read_number);
     core_.record_obsolete_bytes(input->image.base_bytes + input->image.delta_bytes);
@@ -180,7 +189,16 @@ void Rewrite::publish_outputs() {
   for (const auto& output : outputs_) output_bytes += output->image.base_bytes;
   const bool has_shrunk_as_expected =
       output_bytes <= expected_bytes_ + expected_bytes_ / 8 + block_size_bytes;
+  if (expected_large_rows && now >= large_row_time) {
+    const bool has_shrunk = output_bytes < input_bytes / 8 * 7;
+    large_row_delay = has_shrunk ? 0s
+                                 : std::min(std::max(2 * large_row_delay, deletion_rewrite_delay),
+                                            core_.options.scrub_interval);
+    large_row_time = now + large_row_delay;
+  }
   for (const auto& output : outputs_) {
+    output->large_row_rewrite_time = large_row_time;
+    output->large_row_rewrite_delay = large_row_delay;
     output->prefetch_stage = prefetch_stage;
     output->last_read_number = last_read_number;
     output->scrub_time = now + core_.options.scrub_interval;
@@ -195,6 +213,15 @@ void Rewrite::publish_outputs() {
 uint64_t estimate_deleted_bytes(const SliceImage& image) {
   if (image.deletion_count >= image.base_row_count) return image.base_bytes;
   return image.base_bytes * image.deletion_count / image.base_row_count;
+}
+
+uint64_t estimate_replaced_large_bytes(const SliceImage& image) {
+  if (image.large_page_count == 0) return 0;
+  const uint64_t page_count =
+      std::min(image.put_count + image.deletion_count, image.large_page_count);
+  const uint64_t replaced_bytes = image.large_page_bytes * page_count / image.large_page_count;
+  const uint64_t freed_bytes = replaced_bytes - std::min(replaced_bytes, image.put_bytes);
+  return freed_bytes > (image.base_bytes / 4) + min_freed_large_bytes ? freed_bytes : 0;
 }
 
 bool would_shrink(const SliceImage& image) {

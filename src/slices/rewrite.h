@@ -9,6 +9,10 @@ namespace hivegraph::slices {
 // Estimates the bytes of the base that the slice's deletions have made obsolete.
 uint64_t estimate_deleted_bytes(const SliceImage& image);
 
+// Returns what a rewrite would free if each delta had replaced a large row, or zero if that is less
+// than a quarter of the base.
+uint64_t estimate_replaced_large_bytes(const SliceImage& image);
+
 // Whether the output of a rewrite would be smaller than the base.
 bool would_shrink(const SliceImage& image);
 

@@ -1,4 +1,4 @@
-// The changes of a shard. shard_reads.cc has its reads.
+// The changes of a shard. shard_reads.cc has its reads, and shard_size.cc its size estimates.
 #include "slices/shard_rows.h"
 
 #include <absl/strings/escaping.h>
@@ -60,17 +60,6 @@ void ShardRows::close_slices() {
   core_.schedule_usage_update();
 }
 
-ShardSize ShardRows::estimate_size() const {
-  ShardSize size;
-  for (const SliceList& slices : slices_) {
-    for (const auto& slice : slices) {
-      size.base_bytes += slice->image.base_bytes;
-      size.delta_bytes += slice->image.delta_bytes;
-    }
-  }
-  return size;
-}
-
 size_t ShardRows::get_slice_count() const {
   return slices_[RowFamily::Packed].size() + slices_[RowFamily::General].size();
 }
@@ -79,6 +68,15 @@ void ShardRows::set_role(ShardRole role) {
   if (std::exchange(role_, role) == role) return;
   if (role == ShardRole::Follower) close_slices();
   core_.schedule_usage_update();
+}
+
+bool ShardRows::is_warm() const {
+  const auto is_prefetched = [&](const std::shared_ptr<Slice>& slice) {
+    return slice->prefetch_stage == PrefetchStage::Done || !core_.options.prefetches_pages;
+  };
+  return role_ == ShardRole::Leader && std::ranges::all_of(slices_, [&](const SliceList& slices) {
+           return std::ranges::all_of(slices, is_prefetched);
+         });
 }
 
 void ShardRows::apply_batch(const storage::MutationBatch& batch) {

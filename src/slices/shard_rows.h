@@ -27,6 +27,10 @@ struct KeySample {
 struct ShardSize {
   uint64_t base_bytes = 0;
   uint64_t delta_bytes = 0;
+  // The logical size, which does not depend on how well the pages compress. A delta does not tell
+  // whether its row existed, and a split does not read, so it can be off by `uncertain_bytes`.
+  uint64_t row_bytes = 0;
+  uint64_t uncertain_bytes = 0;
 };
 
 // The rows and the opaque state of one replica. Its SliceStore owns it. Not thread-safe, and no
@@ -46,12 +50,17 @@ class ShardRows final : public storage::RowReader {
   const KeyRange& get_range() const { return range_; }
   // Of the manifest from which the shard was recovered. It reflects the log records before it.
   uint64_t get_recovered_log_position() const { return recovered_log_position_; }
+  // Takes time in proportion to the number of slices.
   ShardSize estimate_size() const;
+  // Rewrites the slices that make the size uncertain, soon.
+  void request_rewrites();
   size_t get_slice_count() const;
 
   ShardRole get_role() const { return role_; }
   // To prepare a planned transfer, make the shard a leader before it serves.
   void set_role(ShardRole role);
+  // Whether the shard is a leader whose prefetch has ended.
+  bool is_warm() const;
 
   // Each later checkpoint and snapshot includes the state.
   void set_state(absl::Cord state) { state_ = std::move(state); }
@@ -83,6 +92,8 @@ class ShardRows final : public storage::RowReader {
   // Returns up to `max_count` ascending keys that divide the rows in `bounds` about evenly.
   std::optional<std::vector<KeySample>> sample_keys(RowFamily family, const KeyBounds& bounds,
                                                     size_t max_count);
+  // Returns a key that about halves ShardSize::row_bytes, or an empty one if none divides the rows.
+  std::optional<std::string> find_median_key();
 
   // A key that a read is about to start at, or that a batch is about to change.
   struct KeyHint {

@@ -6,8 +6,9 @@ namespace {
 // Gives `image` the part `numerator / denominator` of its parent's estimates.
 void scale_estimates(SliceImage& image, uint64_t numerator, uint64_t denominator) {
   // `delta_bytes` and `deletion_bytes` stay, because opening either half reads all the chunks.
-  for (uint64_t* estimate :
-       {&image.base_bytes, &image.base_row_count, &image.fence_bytes, &image.deletion_count}) {
+  for (uint64_t* estimate : {&image.base_bytes, &image.base_row_count, &image.base_row_bytes,
+                             &image.large_page_count, &image.large_page_bytes, &image.fence_bytes,
+                             &image.put_count, &image.put_bytes, &image.deletion_count}) {
     *estimate = (*estimate * numerator + denominator - 1) / denominator;
   }
 }
@@ -40,8 +41,8 @@ void Slice::append_delta(const Delta& delta) {
   open_chunk.resize(open_chunk.size() + size_bytes);
   delta.encode_to(open_chunk.data() + open_chunk.size() - size_bytes);
   image.delta_bytes += size_bytes;
-  image.deletion_count += delta.is_deletion ? 1 : 0;
-  image.deletion_bytes += delta.is_deletion ? size_bytes : 0;
+  ++(delta.is_deletion ? image.deletion_count : image.put_count);
+  (delta.is_deletion ? image.deletion_bytes : image.put_bytes) += size_bytes;
   if (open) open->add_delta(delta);
   if (tails.empty()) return;
   std::erase_if(tails, [](const auto& tail) { return tail.expired(); });

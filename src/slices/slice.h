@@ -95,6 +95,11 @@ struct Slice {
   MonotonicTime scrub_time = MonotonicTime::max();
   // Deletions do not trigger a rewrite before this, because earlier ones named absent rows.
   MonotonicTime deletion_rewrite_time = MonotonicTime::min();
+  // Likewise for deltas that may have replaced large rows. The delay doubles each time they had
+  // not.
+  MonotonicTime large_row_rewrite_time = MonotonicTime::min();
+  Duration large_row_rewrite_delay{};
+  bool is_rewrite_requested = false;
   bool needs_resave = false;
   PrefetchStage prefetch_stage = PrefetchStage::Open;
 };

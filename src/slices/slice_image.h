@@ -66,8 +66,14 @@ struct SliceImage {
   // These describe only `range`. A split makes them estimates.
   uint64_t base_bytes = 0;
   uint64_t base_row_count = 0;
+  uint64_t base_row_bytes = 0;  // `base_bytes` without the padding of its pages.
+  // The pages whose rows average a kibibyte or more. One delta can make most of one obsolete.
+  uint64_t large_page_count = 0;
+  uint64_t large_page_bytes = 0;
   uint64_t fence_bytes = 0;
   uint64_t delta_bytes = 0;
+  uint64_t put_count = 0;
+  uint64_t put_bytes = 0;
   uint64_t deletion_count = 0;
   uint64_t deletion_bytes = 0;  // A part of `delta_bytes`.
 };

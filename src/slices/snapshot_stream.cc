@@ -23,6 +23,9 @@ struct SliceEnd {
   RowFamily family{};
   KeyRange range;
   bool is_clipped = false;
+  uint64_t base_row_bytes = 0;
+  uint64_t put_count = 0;
+  uint64_t put_bytes = 0;
   uint64_t deletion_count = 0;
   uint64_t deletion_bytes = 0;
 };
@@ -68,8 +71,9 @@ absl::StatusOr<std::string> SnapshotEncoder::read_piece() {
     const SliceImage& slice = image_.slices[family][slice_index_];
     RETURN_IF_ERROR(read_slice_part(slice, piece, chunk_bytes));
     if (page_ == end_page_ && chunk_index_ == slice.chunks.size()) {
-      piece.slice_end = {family, slice.range, slice.is_clipped, slice.deletion_count,
-                         slice.deletion_bytes};
+      piece.slice_end = {
+          family,          slice.range,     slice.is_clipped,     slice.base_row_bytes,
+          slice.put_count, slice.put_bytes, slice.deletion_count, slice.deletion_bytes};
       slice_index_ = (slice_index_ + 1) % image_.slices[family].size();
       family_index_ += slice_index_ == 0 ? 1 : 0;
     }
@@ -138,8 +142,7 @@ absl::Status SnapshotDecoder::add_piece(std::string_view bytes) {
         "snapshot piece {} does not follow the {} pieces received", piece->sequence, sequence_));
   }
   if (const std::optional<SnapshotHeader>& header = piece->header) {
-    ASSIGN_OR_RETURN(reservation_,
-                     directory_.reserve_space(header->size_bytes, /*may_use_reserve=*/false));
+    ASSIGN_OR_RETURN(reservation_, directory_.reserve_space(header->size_bytes, may_use_reserve_));
     image_ = {header->id, header->lane, header->range};
   }
   state_ += piece->state;
@@ -172,6 +175,9 @@ absl::Status SnapshotDecoder::add_slice_part(const SnapshotEncoder::Piece& piece
   base_writer_.reset();
   slice_.range = piece.slice_end->range;
   slice_.is_clipped = piece.slice_end->is_clipped;
+  slice_.base_row_bytes = piece.slice_end->base_row_bytes;
+  slice_.put_count = piece.slice_end->put_count;
+  slice_.put_bytes = piece.slice_end->put_bytes;
   slice_.deletion_count = piece.slice_end->deletion_count;
   slice_.deletion_bytes = piece.slice_end->deletion_bytes;
   image_.slices[piece.slice_end->family].push_back(std::exchange(slice_, {}));

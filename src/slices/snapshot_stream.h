@@ -45,7 +45,9 @@ class SnapshotEncoder {
 // Writes the files of a snapshot. Destroying it before take_image() discards them.
 class SnapshotDecoder {
  public:
-  explicit SnapshotDecoder(SliceDirectory& directory) : directory_(directory) {}
+  // See SliceDirectory::reserve_space(). The first piece reserves the space of the whole shard.
+  explicit SnapshotDecoder(SliceDirectory& directory, bool may_use_reserve = false)
+      : directory_(directory), may_use_reserve_(may_use_reserve) {}
 
   // Returns InvalidArgument, and changes nothing, if the piece is damaged or not the next one of
   // this snapshot. After any other error the decoder must be discarded.
@@ -59,6 +61,7 @@ class SnapshotDecoder {
   absl::Status add_slice_part(const SnapshotEncoder::Piece& piece);
 
   SliceDirectory& directory_;
+  const bool may_use_reserve_;
   ShardImage image_;
   std::string state_;
   uint64_t sequence_ = 0;

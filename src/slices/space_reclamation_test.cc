@@ -1,6 +1,4 @@
 // The disk space of deleted and overwritten rows returns.
-#include <gtest/gtest-spi.h>
-
 #include "slices/rewrite.h"
 #include "slices/testing/store_fixture.h"
 
@@ -54,14 +52,11 @@ TEST_F(SpaceReclamationTest, DeletingLargeValuesFreesSpace) {
   EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
 }
 
-// Expected failure: small puts reach no threshold of a rewrite, whatever they replace.
 TEST_F(SpaceReclamationTest, OverwritingLargeValuesFreesSpace) {
   change_values(install_values(large_values), large_values, "v");
-  const uint64_t disk_bytes = get_settled_disk_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(disk_bytes, 2 * mebibyte), "disk_bytes");
+  EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
 }
 
-// Expected failure: a deletion is assumed to remove a row of the slice's average size.
 TEST_F(SpaceReclamationTest, DeletingLargeValuesAmongSmallOnesFreesSpace) {
   ShardBuilder builder(*node.directory, whole_range, StoreLimits(node.options).slice);
   for (size_t index = 0; index < large_values.row_count; ++index) {
@@ -75,8 +70,17 @@ TEST_F(SpaceReclamationTest, DeletingLargeValuesAmongSmallOnesFreesSpace) {
   }
   change_values(get_store().install_slices(builder.finish(first_id, {}, "").value()), large_values,
                 "");
-  const uint64_t disk_bytes = get_settled_disk_bytes();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(disk_bytes, 2 * mebibyte), "disk_bytes");
+  EXPECT_LT(get_settled_disk_bytes(), 2 * mebibyte);
+}
+
+TEST_F(SpaceReclamationTest, SmallRowsBesideLargeOnesCauseEverFewerRewrites) {
+  ShardRows& shard = install_values({16, 8, 64 * kibibyte});
+  for (int minute = 0; minute < 100; ++minute) {
+    for (int index = 0; index < 16; ++index) put_value(shard, "counter", "v");
+    node.simulation.run_for(1min);
+  }
+  // After 0, 3, 9, 21, 45 and 93 minutes.
+  EXPECT_EQ(get_metrics().rewrite_count, 6);
 }
 
 }  // namespace

@@ -61,6 +61,8 @@ struct StoreMetrics {
   uint64_t rewrite_count = 0;
   uint64_t resave_count = 0;
   uint64_t scrub_count = 0;
+  uint64_t scrubbed_bytes = 0;
+  uint64_t scrub_pass_count = 0;  // In each, every slice has been scrubbed or written.
   uint64_t checkpoint_count = 0;
   uint64_t written_base_bytes = 0;
   uint64_t written_delta_bytes = 0;
