@@ -17,7 +17,8 @@ namespace hivegraph {
 enum class WorkClass : uint8_t {
   Checkpoint,
   Compaction,
-  Transfer,     // Snapshots, and log entries for a lagging replica.
+  Transfer,  // Of log entries to a lagging replica.
+  Snapshot,
   Warming,      // Of the cache.
   Bulk,         // Scans and loads that a client has requested.
   Eviction,     // And defragmentation of the cache.

@@ -71,6 +71,8 @@ class SliceDirectory {
   // Blocks.
   absl::Status delete_unreferenced_files();
 
+  // Blocks.
+  absl::StatusOr<DiskSpace> get_space() const { return file_system_.get_space(options_.path); }
   // Keeps concurrent writers from counting the same free space, until it is destroyed.
   using SpaceReservation = std::shared_ptr<void>;
   // Returns ResourceExhausted if the space would come from the disk reserve, unless

@@ -6,8 +6,8 @@
 
 namespace hivegraph::kv {
 
-// Bounds the key scans of one reactor. A running scan holds copies of unsaved values and its
-// result, and a waiting one only its request.
+// Bounds the key scans of one reactor. A running scan holds its result, and a waiting one only its
+// request.
 class ScanQueue {
  public:
   ScanQueue(Reactor& reactor, size_t max_running_count, size_t max_queued_bytes)

@@ -2,13 +2,14 @@
 
 #include "kv/disk_reserve.h"
 #include "kv/replica/store_context.h"
+#include "slices/slice_directory.h"
 
 namespace hivegraph::kv {
 
 // Whether `size_bytes` fit on the disk beside its reserve divided by `reserve_divisor`. Blocks.
 inline bool has_free_space(const StoreContext& context, uint64_t size_bytes,
                            uint64_t reserve_divisor) {
-  const auto space = context.runtime.get_file_system().get_space(context.change_directory);
+  const auto space = context.directory.get_space();
   // Some file systems report no size.
   if (!space.ok() || space->capacity_bytes == 0) return true;
   const uint64_t reserve_bytes =

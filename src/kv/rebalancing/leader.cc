@@ -21,7 +21,7 @@ Leader::Leader(StoreContext& context, ReplicaHost& host, Replica& replica)
       replica_(replica),
       term_(replica.get_raft().get_hard_state().term),
       operations_(context, replica, [this] { update_serving(); }),
-      split_controller_(host, operations_),
+      split_controller_(operations_),
       admin_handler_(operations_, split_controller_) {}
 
 void Leader::receive_request(const ReceivedRequest& received) {

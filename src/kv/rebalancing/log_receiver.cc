@@ -5,7 +5,7 @@
 namespace hivegraph::kv {
 namespace {
 
-constexpr size_t step_size_bytes = 6 * kibibyte;
+constexpr size_t step_size_bytes = 16 * kibibyte;
 constexpr Duration max_chunk_interval = 200ms;
 constexpr Duration poll_interval = 1ms;
 // A stalled transfer fails, so that its sender can run others meanwhile.
@@ -38,6 +38,10 @@ Task<absl::Status> LogReceiver::receive_chunk(std::string request) {
   const auto chunk = decode_trusted<LogChunk>(request);
   last_shard_ = chunk.shard;
   last_chunk_time_ = context_.reactor.get_time();
+  // Unlike a snapshot, the log must outpace the writes, so it has a guaranteed share. A reactor
+  // that leads nothing has the time that its leaders would take.
+  const bool has_leaders = std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader);
+  context_.reactor.get_scheduler().set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
   for (const std::string_view block : chunk.blocks) {
     for (RetainedBlockReader reader(block); !reader.is_at_end();) {
       CO_RETURN_IF_ERROR(co_await wait_until([this] { return has_free_memory(); }));
@@ -71,21 +75,18 @@ absl::Status LogReceiver::deliver_entries(const LogChunk& chunk, RetainedBlockRe
   if (replica->get_raft().needs_snapshot(last_position)) {
     return absl::FailedPreconditionError("the receiving replica has rejected the entries");
   }
-  for (const auto& [position, effects] : retained.effects) {
-    replica->receive_retained_effects(position, effects);
-  }
   replica->process_events();  // Within the step, whose processor time the scheduler measures.
   applying_shards_.insert(chunk.shard);
   return absl::OkStatus();
 }
 
-// A small entry and its effects occupy several times the size of its payload.
+// A small entry occupies several times the size of its payload.
 bool LogReceiver::has_free_memory() {
   size_t unapplied_bytes = 0;
   absl::erase_if(applying_shards_, [&](ShardId shard) {
     const Replica* replica = replicas_.find_replica(shard);
     if (!replica || !replica->has_unapplied_commits()) return true;
-    unapplied_bytes += replica->get_catch_up_size_bytes();
+    unapplied_bytes += replica->get_unapplied_size_bytes();
     return false;
   });
   return unapplied_bytes < context_.get_request_limit_bytes();

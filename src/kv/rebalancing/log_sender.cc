@@ -14,20 +14,14 @@ constexpr size_t discard_interval_bytes = 4 * mebibyte;
 Task<absl::StatusOr<raft::Index>> send_retained_log(const Transfer& transfer, raft::Index index) {
   RetainedLog& log = *transfer.log;
   size_t undiscarded_bytes = 0;
-  // Raft sends no effects, so this continues past its base to the newest retained entry.
-  for (bool has_sent_newest = false;;) {
+  while (true) {
     CO_ASSIGN_OR_RETURN(Replica* const replica, transfer.find_sender());
-    const bool has_next_entry =
-        !log.is_abandoned() && log.get_base().index <= index && index < log.get_last_index();
-    if (index >= replica->get_raft().get_base_index() && (has_sent_newest || !has_next_entry)) {
-      co_return index;
-    }
-    if (!has_next_entry) {
+    if (index >= replica->get_raft().get_base_index()) co_return index;
+    if (log.is_abandoned() || index < log.get_base().index || index >= log.get_last_index()) {
       co_return absl::NotFoundError(fmt::format("entry {} is no longer retained", index + 1));
     }
     const RetainedLog::Excerpt excerpt =
         log.get_excerpt(index, transfer.context.options.snapshot_chunk_size_bytes);
-    has_sent_newest = excerpt.last_index == log.get_last_index();
     const auto blocks = co_await log.read_excerpt(excerpt);
     if (!blocks.ok()) {
       log_warning("shard {}: discarding the retained log: {}", transfer.sender.shard,

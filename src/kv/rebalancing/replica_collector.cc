@@ -21,11 +21,6 @@ bool has_member(const raft::Configuration& configuration, raft::Peer peer) {
 }  // namespace
 
 Task<> ReplicaCollector::check_periodically() {
-  co_await sleep_for(reactor_, 1ms);  // The replicas first compute their backlogs.
-  // A node that has been down for long must not replay the replicas that others have rebuilt.
-  for (Replica* replica : replicas_.list_replicas()) {
-    if (replica->is_initialized() && replica->has_long_replay()) check_replica(*replica);
-  }
   for (size_t round = 0;; ++round) {
     co_await sleep_for(reactor_, check_interval);
     const std::vector<Replica*> replicas = replicas_.list_replicas();

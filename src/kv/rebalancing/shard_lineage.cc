@@ -24,23 +24,18 @@ bool has_applied_all_earlier_splits(Replica& replica) {
 void ShardLineage::record_replica(Replica& replica) {
   if (!has_applied_all_earlier_splits(replica)) return;
   const ShardDescriptor& current = replica.get_descriptor();
-  ShardDescriptor& ancestor =
-      ancestors_.try_emplace(replica.get_name().shard, current).first->second;
+  ShardDescriptor& ancestor = replicas_.get_reactor_state()
+                                  .ancestors.try_emplace(replica.get_name().shard, current)
+                                  .first->second;
   // A shard that has outgrown that range has absorbed every shard that had split off from it.
   if (current.range.end > ancestor.range.end) ancestor = current;
-}
-
-void ShardLineage::save_replica(Replica& replica, LocalWrites& writes) {
-  record_replica(replica);
-  const auto ancestor = ancestors_.find(replica.get_name().shard);
-  if (ancestor != ancestors_.end()) writes.put_ancestor(ancestor->second);
 }
 
 bool ShardLineage::is_newer_than_restore(const ShardDescriptor& descriptor) {
   for (Replica* replica : replicas_.list_overlapping_replicas(descriptor.range)) {
     record_replica(*replica);
   }
-  return std::ranges::any_of(ancestors_, [&](const auto& entry) {
+  return std::ranges::any_of(replicas_.get_reactor_state().ancestors, [&](const auto& entry) {
     const ShardDescriptor& ancestor = entry.second;
     // A remnant belongs to no group, so it has caught up with nothing. Stores can have saved one.
     return ancestor.epoch != unassigned_epoch && ancestor.id != descriptor.id &&

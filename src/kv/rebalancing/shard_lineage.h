@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "kv/replica/replica_set.h"
 
 namespace hivegraph::kv {
@@ -13,25 +11,19 @@ namespace hivegraph::kv {
 // applied those, a newer shard that starts inside its range comes from a later split.
 class ShardLineage {
  public:
-  ShardLineage(const ReplicaSet& replicas, absl::btree_map<ShardId, ShardDescriptor> ancestors,
-               bool is_store_copy)
-      : replicas_(replicas), ancestors_(std::move(ancestors)), is_store_copy_(is_store_copy) {}
+  explicit ShardLineage(ReplicaSet& replicas) : replicas_(replicas) {}
 
   // Whether the store has ever been a copy, in which case new replicas are quarantined.
-  bool is_store_copy() const { return is_store_copy_; }
+  bool is_store_copy() const { return replicas_.get_reactor_state().is_store_copy; }
 
-  // Adds what `replica` proves to the `writes` that destroy it or replace it with a snapshot.
-  void save_replica(Replica& replica, LocalWrites& writes);
+  // Keeps what `replica` proves, before it is destroyed or replaced. ReactorState::ancestors has
+  // the earliest descriptor of each shard that is known to have been current after the restore.
+  void record_replica(Replica& replica);
 
   bool is_newer_than_restore(const ShardDescriptor& descriptor);
 
  private:
-  void record_replica(Replica& replica);
-
-  const ReplicaSet& replicas_;
-  // The earliest descriptor of each shard that is known to have been current after the restore.
-  absl::btree_map<ShardId, ShardDescriptor> ancestors_;
-  const bool is_store_copy_;
+  ReplicaSet& replicas_;
 };
 
 }  // namespace hivegraph::kv

@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "base/containers.h"
 #include "kv/replica/transfer_protocol.h"
+#include "slices/shard_rows.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -13,17 +14,17 @@ constexpr Duration transfer_catch_up_timeout = 1s;
 constexpr raft::Index max_transfer_lag_entry_count = 16;
 // Placement starts no other action for the shard meanwhile, so it then gets a partly cold leader.
 constexpr Duration warming_timeout = 20s;
-constexpr Duration warming_poll_interval = 50ms;
+constexpr Duration warming_poll_interval = 20ms;
 constexpr Duration warming_call_timeout = 1s;
 
-// Starts the warming unless `node` is the leader. Returns true also if `node` does not answer.
+// Starts or continues the prefetch on `node`. Returns true also if `node` does not answer.
 Task<bool> poll_warming(OperationRunner& runner, NodeId node) {
   return runner.await_result<bool>([&runner, node](Callback<bool> on_result) {
     StoreContext& context = runner.get_context();
     const ReplicaName& name = runner.get_replica().get_name();
-    const WarmingRequest request{name.shard, /*is_successor=*/node != context.get_node()};
-    context.endpoint.call({node, name.lane}, message_types::warming_request, encode(request),
-                          warming_call_timeout, rpc::Channel::Bulk,
+    context.endpoint.call({node, name.lane}, message_types::warming_request,
+                          encode(WarmingRequest{name.shard}), warming_call_timeout,
+                          rpc::Channel::Bulk,
                           [on_result = std::move(on_result)](const auto& response) mutable {
                             on_result(!response.ok() || decode_trusted<bool>(*response));
                           });
@@ -97,7 +98,7 @@ Task<absl::Status> validate_new_members(OperationRunner& runner, std::vector<Nod
 Task<> warm_successor(OperationRunner& runner, NodeId node) {
   const StoreContext& context = runner.get_context();
   // After a cold start, waiting would only prolong the imbalance and warm the shard twice.
-  if (!co_await poll_warming(runner, context.get_node())) co_return;
+  if (node == context.get_node() || !runner.get_replica().find_rows()->is_warm()) co_return;
   const MonotonicTime deadline = context.reactor.get_time() + warming_timeout;
   while (!co_await poll_warming(runner, node) && context.reactor.get_time() < deadline) {
     co_await runner.sleep_for(warming_poll_interval);

@@ -3,12 +3,15 @@
 #include "base/codec.h"
 #include "base/logging.h"
 #include "kv/rebalancing/free_space.h"
+#include "kv/rebalancing/transfer.h"
 #include "kv/transfer_weight.h"
+#include "runtime/paced_job.h"
 
 namespace hivegraph::kv {
 namespace {
 
-constexpr size_t max_transfer_count = max_incoming_transfer_weight / max_transfer_weight;
+// Most of their time is spent in writes and syncs.
+constexpr size_t write_thread_count = 4;
 constexpr Duration expiry_interval = 5s;
 constexpr Duration warning_interval = 1min;
 
@@ -36,17 +39,6 @@ bool commit_logged_splits(Replica& receiver, const ShardState& received) {
   return receiver.has_unapplied_split();
 }
 
-// A failed write stops the node, so snapshots leave half of the reserve to the log and checkpoints.
-// One that shrinks `replaced_bytes` of replicas may be all that can free the disk, and leaves less.
-// The first chunk needs space for the whole shard. Blocks.
-bool has_disk_space(const StoreContext& context, const SnapshotChunk& chunk,
-                    const SnapshotHeader& header, int64_t replaced_bytes) {
-  const uint64_t size_bytes =
-      std::max(chunk.header ? chunk.header->state.size_bytes : 0, std::ssize(chunk.rows));
-  const uint64_t reserve_divisor = header.state.size_bytes < replaced_bytes / 8 * 7 ? 16 : 2;
-  return has_free_space(context, size_bytes, reserve_divisor);
-}
-
 // Only one entry names a new shard, so that shard's snapshot proves the entry committed.
 void commit_creating_split(Replica& parent, ShardId right_shard) {
   const raft::Raft& log = parent.get_raft();
@@ -62,23 +54,23 @@ void commit_creating_split(Replica& parent, ShardId right_shard) {
 }  // namespace
 
 SnapshotReceiver::SnapshotReceiver(StoreContext& context, ReplicaSet& replicas,
-                                   ReplicaReplacer& replacer, ReplicaCollector& collector,
-                                   CacheWarmer& warmer)
+                                   ReplicaReplacer& replacer, ReplicaCollector& collector)
     : context_(context),
       replicas_(replicas),
       replacer_(replacer),
       collector_(collector),
-      warmer_(warmer),
-      write_executor_(
-          context.runtime.create_executor("snapshot-write", 1, Runtime::JobPriority::Background)),
+      write_executor_(context.runtime.create_executor("snapshot-write", write_thread_count,
+                                                      Runtime::JobPriority::Foreground)),
       expiry_timer_(context.reactor.create_timer([this] { discard_transfers(ShardId{}); })) {}
 
 absl::Status SnapshotReceiver::check_offer(const TransferOffer& offer) {
   RETURN_IF_ERROR(check_installation({.receiver = offer.receiver, .state = offer.state}).status());
-  const size_t other_count = std::ranges::count_if(transfers_, [&](const auto& entry) {
-    return entry.second.header.state.descriptor.id != offer.state.descriptor.id;
-  });
-  if (other_count < max_transfer_count) return absl::OkStatus();
+  size_t weight = get_transfer_weight(offer.size_bytes);
+  for (const auto& [id, transfer] : transfers_) {
+    if (transfer.header.state.descriptor.id == offer.state.descriptor.id) continue;
+    weight += get_transfer_weight(transfer.header.size_bytes);
+  }
+  if (weight <= max_incoming_transfer_weight) return absl::OkStatus();
   return absl::ResourceExhaustedError("too many snapshots are being received");
 }
 
@@ -96,43 +88,57 @@ Task<absl::Status> SnapshotReceiver::receive_chunk(std::string request) {
   if (chunk.sequence < transfer.next_sequence) co_return absl::OkStatus();
   ++transfer.next_sequence;
 
-  transfer.machine_state.append(chunk.machine_state);
-  if (chunk.header && chunk.is_last) {
-    transfer.rows.rows = chunk.rows;
-  } else if (!chunk.rows.empty()) {
-    if (!transfer.rows.batch) transfer.rows.batch = context_.engine.create_batch();
-    transfer.is_writing = true;
-    const ShardDescriptor& shard = transfer.header.state.descriptor;
-    int64_t replaced_bytes = 0;
-    for (const Replica* replica : replicas_.list_overlapping_replicas(shard.range)) {
-      replaced_bytes += replica->get_state().size_bytes;
-    }
-    bool has_space = false;
-    co_await context_.run_background_job(write_executor_, WorkClass::Transfer, [&] {
-      has_space = has_disk_space(context_, chunk, transfer.header, replaced_bytes);
-      return has_space ? put_rows(chunk.rows, *transfer.rows.batch) : absl::OkStatus();
-    });
-    transfer.is_writing = false;
-    if (!has_space) {
-      if (context_.reactor.get_time() >= next_warning_time_) {
-        next_warning_time_ = context_.reactor.get_time() + warning_interval;
-        log_warning("shard {}: the disk has no space for its snapshot", shard.id);
-      }
-      discard_transfers(shard.id);
-      co_return absl::ResourceExhaustedError("the receiver is short of disk space");
-    }
-  }
+  transfer.is_writing = true;
+  const absl::Status status =
+      co_await run_paced_job(write_executor_, context_.reactor, WorkClass::Snapshot,
+                             [&] { return write_chunk(chunk, transfer); });
+  transfer.is_writing = false;
   const MonotonicTime now = context_.reactor.get_time();
+  if (!status.ok()) {
+    // That error concerns the bytes that were sent, and not this node's disk.
+    if (!absl::IsInvalidArgument(status)) context_.directory.stop_if_fatal(status);
+    if (now >= next_warning_time_) {
+      next_warning_time_ = now + warning_interval;
+      log_warning("shard {}: discarding its snapshot: {}", transfer.header.state.descriptor.id,
+                  status.ToString());
+    }
+    transfers_.erase(entry);
+    co_return status;
+  }
   transfer.expiry_time = now + get_resumption_timeout(now - transfer.start_time) + expiry_interval;
-  if (!chunk.is_last) co_return absl::OkStatus();
-  co_return co_await finish_transfer(std::move(transfers_.extract(entry).mapped()));
+  if (!transfer.decoder.is_done()) co_return absl::OkStatus();
+  Task<absl::Status> installation =
+      finish_transfer(std::move(transfer.header), transfer.decoder.take_image());
+  transfers_.erase(entry);
+  co_return co_await std::move(installation);
 }
 
 absl::Status SnapshotReceiver::begin_transfer(uint64_t transfer_id, const SnapshotHeader& header) {
-  RETURN_IF_ERROR(check_offer({.receiver = header.receiver, .state = header.state}));
+  RETURN_IF_ERROR(check_offer(
+      {.receiver = header.receiver, .state = header.state, .size_bytes = header.size_bytes}));
   discard_transfers(header.state.descriptor.id);
-  transfers_[transfer_id] = {header, context_.reactor.get_time()};
+  uint64_t replaced_bytes = 0;
+  for (Replica* replica : replicas_.list_overlapping_replicas(header.state.descriptor.range)) {
+    replaced_bytes += estimate_snapshot_bytes(*replica);
+  }
+  const bool frees_space = header.size_bytes < replaced_bytes / 8 * 7;
+  transfers_.emplace(transfer_id,
+                     Transfer{header, context_.reactor.get_time(), frees_space,
+                              slices::SnapshotDecoder(context_.directory, frees_space)});
   expiry_timer_->schedule_after(expiry_interval);
+  return absl::OkStatus();
+}
+
+// A failed write of the log stops the node, so snapshots leave it half of the reserve, or less if
+// they free space. The first chunk needs space for the whole shard.
+absl::Status SnapshotReceiver::write_chunk(const SnapshotChunk& chunk, Transfer& transfer) const {
+  if (!has_free_space(context_, chunk.header ? chunk.header->size_bytes : 0,
+                      /*reserve_divisor=*/transfer.frees_space ? 16 : 2)) {
+    return absl::ResourceExhaustedError("the disk has no space for its snapshot");
+  }
+  for (const std::string_view piece : chunk.pieces) {
+    RETURN_IF_ERROR(transfer.decoder.add_piece(piece));
+  }
   return absl::OkStatus();
 }
 
@@ -169,30 +175,16 @@ absl::StatusOr<std::vector<Replica*>> SnapshotReceiver::check_installation(
   return others;
 }
 
-Task<absl::Status> SnapshotReceiver::finish_transfer(Transfer transfer) {
-  absl::StatusOr<std::vector<Replica*>> merged_replicas = check_installation(transfer.header);
-  const ShardId shard = transfer.header.state.descriptor.id;
-  Replica* receiver = replicas_.find_replica(shard);
-  if (merged_replicas.ok() && receiver->get_raft().needs_snapshot(transfer.header.position)) {
-    const bool should_warm = !transfer.header.is_sender_cache_full;
-    co_await replacer_.install_snapshot(*receiver, *merged_replicas, std::move(transfer.header),
-                                        std::move(transfer.machine_state),
-                                        std::move(transfer.rows));
-    // The leader sends entries only after the response.
-    if (should_warm) {
-      co_await warmer_.warm_shard(shard, Runtime::JobPriority::Background);
-    } else {
-      warmer_.mark_uncached(shard);
-    }
-    co_return absl::OkStatus();
-  }
+Task<absl::Status> SnapshotReceiver::finish_transfer(SnapshotHeader header,
+                                                     slices::ShardImage image) {
+  CO_ASSIGN_OR_RETURN(std::vector<Replica*> merged_replicas, check_installation(header));
+  Replica& receiver = *replicas_.find_replica(header.state.descriptor.id);
   // Installing a position that the log contains would drop acknowledged entries.
-  discard_batch(std::move(transfer.rows.batch));
-  co_return merged_replicas.status();
-}
-
-void SnapshotReceiver::discard_batch(std::shared_ptr<storage::BatchWriter> batch) {
-  write_executor_.submit([batch = std::move(batch)] {});  // Removing its file blocks.
+  if (receiver.get_raft().needs_snapshot(header.position)) {
+    co_await replacer_.install_snapshot(receiver, std::move(merged_replicas), std::move(header),
+                                        std::move(image));
+  }
+  co_return absl::OkStatus();
 }
 
 void SnapshotReceiver::discard_transfers(ShardId shard) {
@@ -200,7 +192,6 @@ void SnapshotReceiver::discard_transfers(ShardId shard) {
     Transfer& transfer = entry->second;
     if (!transfer.is_writing && (transfer.header.state.descriptor.id == shard ||
                                  context_.reactor.get_time() >= transfer.expiry_time)) {
-      discard_batch(std::move(transfer.rows.batch));
       entry = transfers_.erase(entry);
     } else {
       ++entry;

@@ -2,16 +2,16 @@
 
 #include <map>
 
-#include "kv/persistence/cache_warmer.h"
 #include "kv/rebalancing/replica_collector.h"
+#include "slices/snapshot_stream.h"
 
 namespace hivegraph::kv {
 
-// Stages incoming snapshots in engine batches, and installs each after its last chunk.
+// Writes incoming snapshots to new files, and installs each after its last chunk.
 class SnapshotReceiver {
  public:
   SnapshotReceiver(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer,
-                   ReplicaCollector& collector, CacheWarmer& warmer);
+                   ReplicaCollector& collector);
 
   // Returns why a snapshot would be refused now, which spares the leader from taking it.
   absl::Status check_offer(const TransferOffer& offer);
@@ -21,18 +21,20 @@ class SnapshotReceiver {
   struct Transfer {
     SnapshotHeader header;
     MonotonicTime start_time;
+    // A snapshot that shrinks the node's replicas may be all that can free its disk.
+    bool frees_space = false;
+    slices::SnapshotDecoder decoder;
     MonotonicTime expiry_time;
     uint64_t next_sequence = 0;
     bool is_writing = false;
-    ReplacementRows rows;
-    std::string machine_state;
   };
 
   absl::Status begin_transfer(uint64_t transfer_id, const SnapshotHeader& header);
-  Task<absl::Status> finish_transfer(Transfer transfer);
+  // Blocks.
+  absl::Status write_chunk(const SnapshotChunk& chunk, Transfer& transfer) const;
+  Task<absl::Status> finish_transfer(SnapshotHeader header, slices::ShardImage image);
   // Returns the other replicas that the snapshot supersedes, or why it cannot be installed now.
   absl::StatusOr<std::vector<Replica*>> check_installation(const SnapshotHeader& header);
-  void discard_batch(std::shared_ptr<storage::BatchWriter> batch);
   // Discards the transfers that have timed out, and those of `shard`.
   void discard_transfers(ShardId shard);
 
@@ -40,7 +42,6 @@ class SnapshotReceiver {
   ReplicaSet& replicas_;
   ReplicaReplacer& replacer_;
   ReplicaCollector& collector_;
-  CacheWarmer& warmer_;
   Executor& write_executor_;
   std::map<uint64_t, Transfer> transfers_;
   std::unique_ptr<Timer> expiry_timer_;

@@ -1,27 +1,30 @@
 #include "kv/rebalancing/snapshot_sender.h"
 
 #include "base/codec.h"
+#include "runtime/paced_job.h"
+#include "slices/slice_store.h"
+#include "slices/snapshot_stream.h"
 
 namespace hivegraph::kv {
 namespace {
 
 constexpr Duration retry_interval = 100ms;
 
-// Consumes and returns whole rows of about `size_bytes`.
-std::string_view take_first_rows(ByteReader& rows, size_t size_bytes) {
-  const std::string_view all_rows = rows.get_remaining();
-  const auto get_taken_size = [&] { return all_rows.size() - rows.get_remaining().size(); };
-  while (!rows.empty() && get_taken_size() < size_bytes) {
-    rows.read_string();
-    rows.read_string();
+// Returns `chunk` with the next pieces, encoded. A small shard fits in one chunk. Blocks.
+absl::StatusOr<std::string> encode_next_chunk(slices::SnapshotEncoder& encoder, SnapshotChunk chunk,
+                                              size_t chunk_size_bytes) {
+  std::vector<std::string> pieces;
+  for (size_t size_bytes = 0; !encoder.is_done() && size_bytes < chunk_size_bytes / 2;) {
+    ASSIGN_OR_RETURN(pieces.emplace_back(), encoder.read_piece());
+    size_bytes += pieces.back().size();
   }
-  return all_rows.substr(0, get_taken_size());
+  chunk.pieces = {pieces.begin(), pieces.end()};
+  return encode(chunk);
 }
 
-Task<absl::Status> send_chunk(const Transfer& transfer, const SnapshotChunk& chunk,
+Task<absl::Status> send_chunk(const Transfer& transfer, std::string_view request,
                               MonotonicTime start_time) {
   Reactor& reactor = transfer.context.reactor;
-  const std::string request = encode(chunk);
   std::optional<MonotonicTime> deadline;
   while (true) {
     const auto response = co_await transfer.call_receiver(message_types::snapshot_chunk, request);
@@ -34,45 +37,36 @@ Task<absl::Status> send_chunk(const Transfer& transfer, const SnapshotChunk& chu
 
 }  // namespace
 
-Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer, ShardScanner& scanner) {
+Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer) {
   StoreContext& context = transfer.context;
   CO_ASSIGN_OR_RETURN(Replica* const replica, transfer.find_sender());
-  const ReplicaSnapshot snapshot = co_await scanner.create_snapshot(*replica);
-  const std::optional<ShardState>& state = snapshot.record.state;
-  if (!state || !state->descriptor.configuration.find_member(transfer.receiver.replica)) {
+  if (!replica->get_descriptor().configuration.find_member(transfer.receiver.replica)) {
     co_return absl::FailedPreconditionError("the snapshot precedes the receiver's addition");
   }
-
-  const raft::Position position = snapshot.record.raft.base;
-  const MonotonicTime start_time = context.reactor.get_time();
-  const size_t chunk_size_bytes = context.options.snapshot_chunk_size_bytes;
-  KeyRange remaining_range = state->descriptor.range;
-  std::string_view remaining_state = snapshot.machine_state;
+  // Nothing suspends until the rows, the state machine and the position have been captured.
+  raft::PersistentState log = replica->export_record().raft;
   SnapshotChunk chunk{
       .transfer_id = context.reactor.generate_random(),
-      .header = SnapshotHeader{transfer.receiver.replica, position, *state, context.cache.is_full(),
-                               snapshot.record.raft.term_starts}};
-  // Each scan seeks in every sorted run and starts its readahead anew, so it covers several chunks.
-  const size_t scan_size_bytes =
-      std::max(chunk_size_bytes, context.get_queue_limit_bytes() / 8 * 7);
-  ByteReader unsent_rows("");
-  for (ByteBuffer rows; !chunk.is_last; ++chunk.sequence) {
-    if (unsent_rows.empty() && remaining_range.start != remaining_range.end) {
-      CO_RETURN_IF_ERROR(co_await context.run_read_job(
-          transfer.read_executor, WorkClass::Transfer,
-          [&] { return read_first_rows(*snapshot.rows, scan_size_bytes, remaining_range, rows); }));
-      unsent_rows = ByteReader(rows.view());
+      .header = SnapshotHeader{transfer.receiver.replica, log.base, replica->get_state(),
+                               estimate_snapshot_bytes(*replica), std::move(log.term_starts)}};
+  log.entries = {};
+  slices::ShardImage image = replica->find_rows()->create_snapshot();
+  image.state = replica->get_state_machine().save_state();
+
+  const size_t chunk_size_bytes = context.options.snapshot_chunk_size_bytes;
+  slices::SnapshotEncoder encoder(context.directory, std::move(image), chunk_size_bytes);
+  const MonotonicTime start_time = context.reactor.get_time();
+  for (; !encoder.is_done(); ++chunk.sequence, chunk.header.reset()) {
+    const absl::StatusOr<std::string> request =
+        co_await run_paced_job(transfer.read_executor, context.reactor, WorkClass::Snapshot,
+                               [&] { return encode_next_chunk(encoder, chunk, chunk_size_bytes); });
+    if (!request.ok()) {
+      context.slice_store.report_read_error(transfer.sender.shard, request.status());
+      co_return request.status();
     }
-    chunk.rows = take_first_rows(unsent_rows, chunk_size_bytes);
-    if (unsent_rows.empty() && remaining_range.start == remaining_range.end) {
-      chunk.machine_state = remaining_state.substr(0, chunk_size_bytes);
-      remaining_state.remove_prefix(chunk.machine_state.size());
-      chunk.is_last = remaining_state.empty();
-    }
-    CO_RETURN_IF_ERROR(co_await send_chunk(transfer, chunk, start_time));
-    chunk.header.reset();
+    CO_RETURN_IF_ERROR(co_await send_chunk(transfer, *request, start_time));
   }
-  co_return position.index;
+  co_return log.base.index;
 }
 
 }  // namespace hivegraph::kv

@@ -1,12 +1,14 @@
 #include "kv/rebalancing/split_controller.h"
 
+#include "slices/shard_rows.h"
+
 namespace hivegraph::kv {
 namespace {
 
 constexpr Duration load_window = 1s;
 constexpr size_t max_sampled_key_count = 64;
-// The checkpoint for a size that is merely unknown can wait, so that a burst of splits shares one.
-constexpr Duration size_refresh_delay = 3s;
+// An estimate reads the counters of every slice, which is too slow for each entry.
+constexpr Duration size_check_interval = 50ms;
 // Shards merge well below the thresholds at which they split, so that the two do not alternate.
 constexpr int merge_threshold_divisor = 4;
 // Bursts recur, and a merge can move three replicas that the next split moves back. So a shard that
@@ -15,20 +17,19 @@ constexpr int merge_delay_per_split_duration = 60;
 
 }  // namespace
 
-SplitController::SplitController(ReplicaHost& host, OperationRunner& runner)
-    : host_(host),
-      runner_(runner),
+SplitController::SplitController(OperationRunner& runner)
+    : runner_(runner),
       options_(runner.get_context().options),
       replica_(runner.get_replica()),
       size_limit_bytes_(compute_size_limit_bytes()),
       window_start_time_(replica_.get_reactor().get_time()) {}
 
-int64_t SplitController::compute_size_limit_bytes() const {
+uint64_t SplitController::compute_size_limit_bytes() const {
   const Router& router = runner_.get_context().router;
   const size_t multiple =
       compute_split_multiple(router.get_routes().get_interval_count(), router.get_router_count(),
                              options_.max_split_multiple);
-  return static_cast<int64_t>(options_.split_size_bytes * multiple);
+  return options_.split_size_bytes * multiple;
 }
 
 void SplitController::update_load() {
@@ -83,24 +84,54 @@ std::string SplitController::choose_load_split_key() {
 bool SplitController::can_split() {
   if (replica_.get_state_machine().should_defer_split()) return false;
   return runner_.list_lagging_nodes().empty() ||
-         replica_.get_state().size_bytes > 2 * get_split_size_bytes();
+         replica_.get_size_bytes() > 2 * get_split_size_bytes();
 }
 
 void SplitController::start_due_operation() {
-  const ShardState& state = replica_.get_state();
-  if (!state.is_size_measured && !is_refreshing_size_) spawn_task(refresh_size());
   if (!requested_key_.empty()) {
     std::string key = std::exchange(requested_key_, "");
-    if (can_split()) runner_.start_operation(split_at(std::move(key)));
-  } else if (state.size_bytes > get_split_size_bytes() && !is_refreshing_size_ && can_split()) {
-    runner_.start_operation(split_if_oversized());
+    if (can_split()) return runner_.start_operation(split_at(std::move(key)));
+  }
+  if (size_check_index_ == replica_.get_applied_index()) return;
+  const MonotonicTime now = replica_.get_reactor().get_time();
+  if (now >= next_size_check_time_) {
+    next_size_check_time_ = now + size_check_interval;
+    if (is_oversized() && can_split()) {
+      retry_size_bytes_ = replica_.get_size_bytes() * 3 / 2;
+      runner_.start_operation(split_shard(""));
+    }
+  }
+  if (size_check_index_ != replica_.get_applied_index()) {
+    replica_.schedule_timer(next_size_check_time_);
   }
 }
 
+// Deltas that overwrite rows count as growth until a rewrite has folded them. The margin lets at
+// least a quarter of the limit be written between two rewrites that this requests.
+bool SplitController::is_oversized() {
+  slices::ShardRows& rows = *replica_.find_rows();
+  const slices::ShardSize size = rows.estimate_size();
+  const uint64_t limit_bytes = get_split_size_bytes();
+  if (size.row_bytes <= limit_bytes) {
+    size_check_index_ = replica_.get_applied_index();
+    return false;
+  }
+  if (size.row_bytes > size.uncertain_bytes + (limit_bytes / 4 * 3)) return true;
+  rows.request_rewrites();
+  return false;
+}
+
 Task<absl::Status> SplitController::split_shard(std::string key) {
-  if (key.empty()) key = co_await measure_size(0s);
+  if (key.empty()) key = co_await find_median_key();
   if (key.empty()) key = replica_.get_descriptor().range.start;
   co_return co_await split_at(replica_.get_state_machine().choose_split_key(key));
+}
+
+Task<std::string> SplitController::find_median_key() {
+  std::optional<std::string> key;
+  co_await runner_.wait_until(
+      [&] { return (key = replica_.find_rows()->find_median_key()).has_value(); });
+  co_return key.value_or("");
 }
 
 Task<absl::Status> SplitController::split_at(std::string key) {
@@ -131,39 +162,17 @@ Task<absl::Status> SplitController::split_at(std::string key) {
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> SplitController::split_if_oversized() {
-  const std::string median_key = co_await measure_size(0s);
-  const int64_t size_bytes = replica_.get_state().size_bytes;
-  // The margin keeps an estimate that is slightly too high from causing repeated measurements.
-  if (median_key.empty() || size_bytes < get_split_size_bytes() / 8 * 7) co_return absl::OkStatus();
-  retry_size_bytes_ = size_bytes * 3 / 2;
-  co_return co_await split_shard(median_key);
-}
-
-Task<std::string> SplitController::measure_size(Duration max_delay) {
-  // Two corrections that are relative to one estimate must not both apply.
-  const uint64_t measurement_id = ++last_measurement_id_;
-  auto measurement = co_await runner_.await_result<ShardMeasurement>([&](auto on_measured) {
-    host_.measure_shard(replica_.get_name().shard, max_delay, std::move(on_measured));
-  });
-  if (measurement.epoch != replica_.get_descriptor().epoch) co_return "";
-  if (measurement_id == last_measurement_id_) replica_.correct_size(measurement.correction_bytes);
-  co_return std::move(measurement.median_key);
-}
-
-Task<void> SplitController::refresh_size() {
-  is_refreshing_size_ = true;
-  co_await measure_size(size_refresh_delay);
-  is_refreshing_size_ = false;
-}
-
 uint64_t SplitController::get_merge_limit_bytes() {
   update_load();
-  if (!replica_.get_state().is_size_measured || window_start_time_ <= earliest_merge_time_) {
+  if (window_start_time_ <= earliest_merge_time_) return 0;
+  const uint64_t limit_bytes = size_limit_bytes_ / merge_threshold_divisor;
+  slices::ShardRows& rows = *replica_.find_rows();
+  const slices::ShardSize size = rows.estimate_size();
+  if (size.uncertain_bytes > limit_bytes / 4) {
+    if (size.row_bytes < size.uncertain_bytes + limit_bytes) rows.request_rewrites();
     return 0;
   }
-  return replica_.get_state_machine().get_merge_limit_bytes(size_limit_bytes_ /
-                                                            merge_threshold_divisor);
+  return replica_.get_state_machine().get_merge_limit_bytes(limit_bytes);
 }
 
 }  // namespace hivegraph::kv

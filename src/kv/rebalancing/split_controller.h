@@ -12,7 +12,7 @@ namespace hivegraph::kv {
 // sustained load that a key divides.
 class SplitController {
  public:
-  SplitController(ReplicaHost& host, OperationRunner& runner);
+  explicit SplitController(OperationRunner& runner);
 
   // Returns true if update_load() should run soon, even if the replica has no other work.
   bool record_request(std::string_view key) {
@@ -36,27 +36,25 @@ class SplitController {
   static constexpr uint64_t sample_interval = 7;
   static constexpr uint64_t update_interval = 64;
 
-  int64_t compute_size_limit_bytes() const;
-  int64_t get_split_size_bytes() const { return std::max(size_limit_bytes_, retry_size_bytes_); }
+  uint64_t compute_size_limit_bytes() const;
+  uint64_t get_split_size_bytes() const { return std::max(size_limit_bytes_, retry_size_bytes_); }
   void sample_key(std::string_view key);
   std::string choose_load_split_key();
   bool can_split();
   Task<absl::Status> split_at(std::string key);
-  Task<absl::Status> split_if_oversized();
-  // Corrects the size estimate and returns the median key.
-  Task<std::string> measure_size(Duration max_delay);
-  Task<void> refresh_size();
+  bool is_oversized();
+  // Returns an empty key if none divides the rows.
+  Task<std::string> find_median_key();
 
-  ReplicaHost& host_;
   OperationRunner& runner_;
   const StoreOptions& options_;
   Replica& replica_;
 
   std::string requested_key_;
-  bool is_refreshing_size_ = false;
-  uint64_t last_measurement_id_ = 0;
-  int64_t size_limit_bytes_;
-  int64_t retry_size_bytes_ = 0;  // Nonzero while the shard has no permitted split key.
+  raft::Index size_check_index_ = 0;  // The applied index at which the size was within its limit.
+  MonotonicTime next_size_check_time_;
+  uint64_t size_limit_bytes_;
+  uint64_t retry_size_bytes_ = 0;  // Nonzero while the shard has no permitted split key.
 
   MonotonicTime window_start_time_;
   uint64_t request_count_ = 0;

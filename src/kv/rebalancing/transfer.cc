@@ -1,5 +1,7 @@
 #include "kv/rebalancing/transfer.h"
 
+#include "slices/shard_rows.h"
+
 namespace hivegraph::kv {
 namespace {
 
@@ -39,10 +41,10 @@ Task<absl::StatusOr<std::string>> Transfer::call_receiver(rpc::MessageType type,
   co_return response;
 }
 
-// A transfer restores redundancy and must outpace the writes, so it always has a backlog. A reactor
-// that is catching up leads nothing, and so has the time that its leaders would take.
-void update_transfer_backlog(StoreContext& context, bool has_leaders) {
-  context.reactor.get_scheduler().set_backlog(WorkClass::Transfer, has_leaders ? 0.6 : 1);
+uint64_t estimate_snapshot_bytes(Replica& replica) {
+  if (!replica.find_rows()) return 0;
+  const slices::ShardSize size = replica.find_rows()->estimate_size();
+  return size.base_bytes + size.delta_bytes;
 }
 
 }  // namespace hivegraph::kv

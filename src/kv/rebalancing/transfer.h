@@ -9,7 +9,6 @@ namespace hivegraph::kv {
 struct Transfer {
   StoreContext& context;
   const ReplicaSet& replicas;
-  // Not the bulk executor, whose threads pause within jobs that have a small share of the core.
   Executor& read_executor;
   MonotonicTime& next_send_time;  // Shared by the transfers of a reactor.
   ReplicaName sender;
@@ -24,7 +23,7 @@ struct Transfer {
                                                   std::string_view request) const;
 };
 
-// Sets the share of the core that the reactor's transfers are guaranteed.
-void update_transfer_backlog(StoreContext& context, bool has_leaders);
+// What a snapshot of `replica` would send, apart from its state.
+uint64_t estimate_snapshot_bytes(Replica& replica);
 
 }  // namespace hivegraph::kv

@@ -1,7 +1,6 @@
 #include "kv/rebalancing/transfer_receiver.h"
 
 #include "base/codec.h"
-#include "kv/rebalancing/transfer.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -21,12 +20,10 @@ void set_chunk_handler(rpc::Endpoint& endpoint, rpc::MessageType type, auto& rec
 }  // namespace
 
 TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
-                                   ReplicaReplacer& replacer, ReplicaCollector& collector,
-                                   CacheWarmer& warmer)
-    : context_(context),
-      replicas_(replicas),
-      log_receiver_(context, replicas),
-      snapshot_receiver_(context, replicas, replacer, collector, warmer) {
+                                   ReplicaReplacer& replacer, ReplicaCollector& collector)
+    : log_receiver_(context, replicas),
+      snapshot_receiver_(context, replicas, replacer, collector),
+      warmer_(context.reactor, replicas) {
   context.endpoint.set_call_handler(
       message_types::transfer_offer,
       [this](rpc::Address, std::string_view request, rpc::CallResponder respond) {
@@ -34,10 +31,8 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
       });
   context.endpoint.set_call_handler(
       message_types::warming_request,
-      [&warmer](rpc::Address, std::string_view request, rpc::CallResponder respond) {
-        const auto [shard, is_successor] = decode_trusted<WarmingRequest>(request);
-        if (is_successor) warmer.prepare_for_leadership(shard);
-        respond(encode(warmer.is_warm(shard)));
+      [this](rpc::Address, std::string_view request, rpc::CallResponder respond) {
+        respond(encode(warmer_.answer_request(decode_trusted<WarmingRequest>(request))));
       });
   set_chunk_handler(context.endpoint, message_types::log_chunk, log_receiver_,
                     received_chunk_count_);
@@ -48,8 +43,6 @@ TransferReceiver::TransferReceiver(StoreContext& context, ReplicaSet& replicas,
 absl::StatusOr<std::string> TransferReceiver::answer_offer(const TransferOffer& offer) {
   const TransferStart start{log_receiver_.find_start_index(offer)};
   if (!start.log_index) RETURN_IF_ERROR(snapshot_receiver_.check_offer(offer));
-  update_transfer_backlog(context_,
-                          std::ranges::any_of(replicas_.list_replicas(), &Replica::get_leader));
   return encode(start);
 }
 

@@ -2,6 +2,7 @@
 
 #include "kv/rebalancing/log_receiver.h"
 #include "kv/rebalancing/snapshot_receiver.h"
+#include "kv/rebalancing/successor_warmer.h"
 
 namespace hivegraph::kv {
 
@@ -9,7 +10,7 @@ namespace hivegraph::kv {
 class TransferReceiver {
  public:
   TransferReceiver(StoreContext& context, ReplicaSet& replicas, ReplicaReplacer& replacer,
-                   ReplicaCollector& collector, CacheWarmer& warmer);
+                   ReplicaCollector& collector);
 
   bool is_catching_up(ShardId shard) const { return log_receiver_.is_catching_up(shard); }
   // Of the snapshots and logs of all shards.
@@ -18,10 +19,9 @@ class TransferReceiver {
  private:
   absl::StatusOr<std::string> answer_offer(const TransferOffer& offer);
 
-  StoreContext& context_;
-  const ReplicaSet& replicas_;
   LogReceiver log_receiver_;
   SnapshotReceiver snapshot_receiver_;
+  SuccessorWarmer warmer_;
   uint64_t received_chunk_count_ = 0;
 };
 

@@ -8,17 +8,15 @@
 
 namespace hivegraph::kv {
 
-TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
-                               LogRetainer& retainer)
+TransferSender::TransferSender(StoreContext& context, ReplicaSet& replicas, LogRetainer& retainer)
     : context_(context),
       replicas_(replicas),
-      scanner_(scanner),
       retainer_(retainer),
+      // The reactor paces its jobs.
       read_executor_(
-          context.runtime.create_executor("snapshot-read", 2, Runtime::JobPriority::Background)) {}
+          context.runtime.create_executor("snapshot-read", 2, Runtime::JobPriority::Foreground)) {}
 
 void TransferSender::add_transfer(Replica& replica, raft::Peer receiver) {
-  update_transfer_backlog(context_, /*has_leaders=*/true);
   queued_transfers_.push_back({context_, replicas_, read_executor_, next_send_time_,
                                replica.get_name(), replica.get_raft().get_hard_state().term,
                                receiver, retainer_.start_retention(replica)});
@@ -30,13 +28,13 @@ void TransferSender::start_transfers() {
   while (!queued_transfers_.empty() && running_weight_ < max_outgoing_transfer_weight) {
     const Transfer transfer = queued_transfers_.front();
     queued_transfers_.pop_front();
-    const Replica* replica = transfer.find_sender().value_or(nullptr);
+    Replica* const replica = transfer.find_sender().value_or(nullptr);
     if (!replica) {
       --transfer.log->transfer_count;
       continue;
     }
     const size_t weight =
-        get_transfer_weight(replica->get_size_bytes() + transfer.log->get_spooled_bytes());
+        get_transfer_weight(estimate_snapshot_bytes(*replica) + transfer.log->get_spooled_bytes());
     running_weight_ += weight;
     spawn_task(run_transfer(transfer), [=, this](const absl::StatusOr<raft::Index>& index) {
       running_weight_ -= weight;
@@ -60,7 +58,8 @@ Task<absl::StatusOr<raft::Index>> TransferSender::run_transfer(Transfer transfer
                                       ? replica->get_raft().get_base_position()
                                       : transfer.log->get_base();
   const std::string offer =
-      encode(TransferOffer{transfer.receiver.replica, log_base, replica->get_state()});
+      encode(TransferOffer{transfer.receiver.replica, log_base, replica->get_state(),
+                           estimate_snapshot_bytes(*replica)});
   CO_ASSIGN_OR_RETURN(const std::string response,
                       co_await transfer.call_receiver(message_types::transfer_offer, offer));
   std::optional<raft::Index> index = decode_trusted<TransferStart>(response).log_index;
@@ -68,7 +67,7 @@ Task<absl::StatusOr<raft::Index>> TransferSender::run_transfer(Transfer transfer
     CO_ASSIGN_OR_RETURN(Replica* const sender, transfer.find_sender());
     // The log can have been abandoned while the transfer was queued.
     retainer_.start_retention(*sender)->renew_pin(context_.reactor.get_time());
-    const absl::StatusOr<raft::Index> snapshot_index = co_await send_snapshot(transfer, scanner_);
+    const absl::StatusOr<raft::Index> snapshot_index = co_await send_snapshot(transfer);
     // A receiver that always fails must not fill this node's disk.
     if (!snapshot_index.ok() && transfer.log->transfer_count == 1) transfer.log->release_pin();
     CO_ASSIGN_OR_RETURN(index, snapshot_index);

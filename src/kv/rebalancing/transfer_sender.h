@@ -3,7 +3,6 @@
 #include <deque>
 
 #include "kv/persistence/log_retainer.h"
-#include "kv/persistence/shard_scanner.h"
 #include "kv/rebalancing/transfer.h"
 
 namespace hivegraph::kv {
@@ -11,8 +10,7 @@ namespace hivegraph::kv {
 // Runs the transfers of a reactor's leaders, a few at a time.
 class TransferSender {
  public:
-  TransferSender(StoreContext& context, ReplicaSet& replicas, ShardScanner& scanner,
-                 LogRetainer& retainer);
+  TransferSender(StoreContext& context, ReplicaSet& replicas, LogRetainer& retainer);
 
   // Reports the result to the replica's Raft if it still leads in the same term.
   void add_transfer(Replica& replica, raft::Peer receiver);
@@ -24,7 +22,6 @@ class TransferSender {
 
   StoreContext& context_;
   ReplicaSet& replicas_;
-  ShardScanner& scanner_;
   LogRetainer& retainer_;
   Executor& read_executor_;
   std::deque<Transfer> queued_transfers_;

@@ -72,8 +72,7 @@ Route Replica::get_route() const {
 }
 
 uint64_t Replica::get_size_bytes() const {
-  const slices::ShardSize size = find_rows() ? find_rows()->estimate_size() : slices::ShardSize{};
-  return size.base_bytes + size.delta_bytes;
+  return find_rows() ? find_rows()->estimate_size().row_bytes : 0;
 }
 
 bool Replica::is_term_confirmation(const raft::Message& message) const {
@@ -250,9 +249,14 @@ void Replica::schedule_timer(MonotonicTime deadline) {
 }
 
 // The cache survives an election that this replica wins again.
+void Replica::set_successor(bool is_successor) {
+  is_successor_ = is_successor;
+  if (!is_suspended_) update_role();
+}
+
 void Replica::update_role() {
-  const bool has_leader_role =
-      raft_.is_leader() || (has_leader_role_ && raft_.get_leader_node() == NodeId{});
+  const bool has_leader_role = raft_.is_leader() || is_successor_ ||
+                               (has_leader_role_ && raft_.get_leader_node() == NodeId{});
   if (std::exchange(has_leader_role_, has_leader_role) == has_leader_role) return;
   find_rows()->set_role(has_leader_role ? slices::ShardRole::Leader : slices::ShardRole::Follower);
 }

@@ -65,7 +65,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   Route get_route() const;
   // The descriptor has not changed since this index was applied.
   raft::Index get_descriptor_index() const { return descriptor_index_; }
-  // An estimate of the stored bytes, which differs between replicas. Zero after detach_rows().
+  // An estimate of the logical size, which differs between replicas. Zero after detach_rows().
   uint64_t get_size_bytes() const;
 
   // Passes `input` the Raft state machine, to which it delivers an event.
@@ -138,6 +138,8 @@ class Replica final : public Shard, private EntryApplier::Owner {
   void save_changes();
   // Null after detach_rows().
   slices::ShardRows* find_rows() const { return applier_.find_rows(); }
+  // A follower that is about to lead prefetches and keeps its pages as a leader does.
+  void set_successor(bool is_successor);
   // For a suspended replica whose rows are removed or replaced. No later checkpoint includes it.
   void detach_rows() { applier_.detach_rows(); }
 
@@ -224,6 +226,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // As of the last process_events(). Reading their sources would take a cache miss.
   bool has_apply_backlog_ = false;
   bool has_waiting_operation_ = false;
+  bool is_successor_ = false;
   bool has_leader_role_ = false;  // That of the rows.
   uint32_t last_sync_us_ = 0;
   trace::QuorumTracer quorum_tracer_;

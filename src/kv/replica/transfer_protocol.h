@@ -24,8 +24,7 @@ struct SnapshotHeader {
   ReplicaId receiver{};
   raft::Position position;
   ShardState state;
-  // The receiver's data will then probably exceed its cache too, so warming would be wasted.
-  bool is_sender_cache_full = false;
+  uint64_t size_bytes = 0;                  // An estimate of the stored rows.
   std::vector<raft::Position> term_starts;  // See raft::TermHistory.
 };
 
@@ -33,6 +32,7 @@ struct TransferOffer {
   ReplicaId receiver{};
   raft::Position log_base;  // The leader can send the entries after it.
   ShardState state;         // That of a snapshot which the leader would take now.
+  uint64_t size_bytes = 0;  // Likewise.
 };
 
 struct TransferStart {
@@ -44,9 +44,8 @@ struct SnapshotChunk {
   uint64_t transfer_id = 0;
   uint64_t sequence = 0;                 // Counts from zero. A repeated chunk has no effect.
   std::optional<SnapshotHeader> header;  // In the first chunk.
-  std::string_view rows;                 // Length-prefixed keys and values, in key order.
-  std::string_view machine_state;        // The next part of it.
-  bool is_last = false;
+  // The next results of slices::SnapshotEncoder, whose image has the state of the state machine.
+  std::vector<std::string_view> pieces;
 };
 
 // How long both sides wait to resume a snapshot that was interrupted after `elapsed`. Waiting
@@ -64,10 +63,10 @@ struct LogChunk {
   std::vector<std::string_view> blocks;  // See RetainedBlockReader.
 };
 
-// From a leader that plans to hand over. The response tells whether the replica's cache is warm.
+// From a leader that plans to hand over. The response tells whether the replica has prefetched its
+// pages.
 struct WarmingRequest {
   ShardId shard{};
-  bool is_successor = false;  // Otherwise the request has no effect.
 };
 
 // From a leader whose followers no longer need the retained log.
