@@ -39,6 +39,15 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} refuses requests"}
+      - alert: HivegraphStorageBehind
+        expr: avg_over_time(hivegraph_engine_overloaded[5m]) > 0.2
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Writes wait for the checkpoints or rewrites of {{ $labels.instance }}; check its disk"}
+      - alert: HivegraphRewritesPaused
+        expr: avg_over_time(hivegraph_engine_waiting_for_space[2m]) > 0.5
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} lacks the disk space for rewrites, so its writes will stall"}
       - alert: HivegraphLatencyHigh
         expr: >
           histogram_quantile(0.99, sum by (command, le) (rate(

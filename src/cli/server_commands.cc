@@ -99,9 +99,9 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
   add_quantity("--log-retention-ms", store.log_retention, 1ms,
                "Keep the entries that an absent replica lacks on disk for this long");
   add_quantity("--checkpoint-interval-ms", store.checkpoint_interval, 1ms,
-               "Write changes to the storage engine after this time");
+               "Save changes and release the log after this time");
   add_quantity("--checkpoint-log-mib", store.checkpoint_log_size_bytes, mebibyte,
-               "Write changes to the storage engine after this much log");
+               "Save changes and release the log after this much log");
   add_quantity("--scrub-interval-ms", store.scrub_interval, 1ms,
                "Check all stored data for damage once in this time");
   add_quantity("--slow-request-ms", options.slow_request_threshold, 1ms,
@@ -111,15 +111,17 @@ void add_tuning_options(CLI::App& command, ServerOptions& options) {
                   "Whether replicas move and shards merge automatically")
       ->default_str("true")
       ->group("Tuning");
-  const auto store_engine = [&options](const std::string& name) {
-    options.uses_page_engine = name == "pages";
+}
+
+// Earlier releases had these options. --help omits them.
+void add_removed_options(CLI::App& command) {
+  const auto reject_engine = [](const std::string& /*name*/) {
+    throw CLI::ValidationError(
+        "--engine",
+        "there is now one storage engine, to which `server` converts an earlier store "
+        "at startup. Remove the option, or the key `engine` from the --config file");
   };
-  command
-      .add_option_function<std::string>("--engine", store_engine,
-                                        "Storage engine of a new store; pages is experimental")
-      ->check(CLI::IsMember({"rocksdb", "pages"}))
-      ->default_str("rocksdb")
-      ->group("Tuning");
+  command.add_option_function<std::string>("--engine", reject_engine)->expected(0, 1)->group("");
 }
 
 void add_server_command(CLI::App& app) {
@@ -142,6 +144,7 @@ void add_server_command(CLI::App& app) {
       ->check(CLI::ExistingFile);
   add_security_options(command, *options);
   add_tuning_options(command, *options);
+  add_removed_options(command);
 }
 
 void add_user_command(CLI::App& app) {

@@ -28,15 +28,16 @@ constexpr Duration lock_retry_interval = 20ms;
 
 double convert_to_seconds(const timeval& time) { return time.tv_sec + (time.tv_usec * 1e-6); }
 
-uint64_t measure_directory_size(const std::string& directory) {
-  uint64_t total_bytes = 0;
+void add_file_sizes(const std::filesystem::path& data_directory, ProcessUsage& usage) {
+  const std::string slice_prefix = data_directory / "store/slices/";
   std::error_code error;
-  for (std::filesystem::recursive_directory_iterator entry(directory, error), end; entry != end;
-       entry.increment(error)) {
+  for (std::filesystem::recursive_directory_iterator entry(data_directory, error), end;
+       entry != end; entry.increment(error)) {
     const uint64_t size_bytes = entry->file_size(error);
-    if (!error) total_bytes += size_bytes;
+    if (error) continue;
+    usage.used_disk_bytes += size_bytes;
+    if (entry->path().native().starts_with(slice_prefix)) usage.engine_disk_bytes += size_bytes;
   }
-  return total_bytes;
 }
 
 bool is_loopback_address(const addrinfo& address) {
@@ -62,11 +63,12 @@ ProcessUsage measure_process_usage(const std::string& data_directory) {
   getrusage(RUSAGE_SELF, &usage);
   std::error_code error;
   const uint64_t free_bytes = std::filesystem::space(data_directory, error).available;
-  return {.user_cpu_seconds = convert_to_seconds(usage.ru_utime),
-          .system_cpu_seconds = convert_to_seconds(usage.ru_stime),
-          .resident_bytes = measure_resident_bytes(),
-          .used_disk_bytes = measure_directory_size(data_directory),
-          .free_disk_bytes = error ? 0 : free_bytes};
+  ProcessUsage result{.user_cpu_seconds = convert_to_seconds(usage.ru_utime),
+                      .system_cpu_seconds = convert_to_seconds(usage.ru_stime),
+                      .resident_bytes = measure_resident_bytes(),
+                      .free_disk_bytes = error ? 0 : free_bytes};
+  add_file_sizes(data_directory, result);
+  return result;
 }
 
 std::string get_host_name() {

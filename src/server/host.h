@@ -14,6 +14,7 @@ struct ProcessUsage {
   double system_cpu_seconds = 0;
   uint64_t resident_bytes = 0;
   uint64_t used_disk_bytes = 0;
+  uint64_t engine_disk_bytes = 0;  // The part that is in the directory of the slices.
   uint64_t free_disk_bytes = 0;
 };
 

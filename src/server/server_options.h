@@ -25,10 +25,6 @@ struct ServerOptions {
   // Turn it on if the disk is mounted by other means than /etc/fstab. See
   // journal/missing-mounts.md.
   bool requires_store = false;
-  // For a new store. The page engine gains throughput and tail latency when the data exceeds the
-  // memory. It is off because its format can change and its file never shrinks. Turn it on only for
-  // data that can be loaded again. See journal/page-engine.md.
-  bool uses_page_engine = false;
   cluster::NodeOptions node{.peer_listen_address = "127.0.0.1:7500"};
   graph::GraphOptions graph;
   UserMap users;  // Read from `users_path`.

@@ -5,6 +5,10 @@
 
 #include <nlohmann/json.hpp>
 
+#include <algorithm>
+#include <cmath>
+#include <span>
+
 #include "server/commands/commands.h"
 
 namespace hivegraph::server {
@@ -12,16 +16,64 @@ namespace {
 
 // A name that ends in "_total" is a counter, and any other a gauge.
 struct Metric {
+  // How the values of the reactors give that of the node.
+  enum class Aggregation : uint8_t { Sum, Maximum };
+
   std::string_view name;
   uint64_t value;
   std::string_view help;
+  Aggregation aggregation = Aggregation::Sum;
 };
+
+std::vector<Metric> list_engine_metrics(const kv::StoreStatistics& store) {
+  const slices::StoreMetrics& counters = store.engine_metrics;
+  const slices::StoreUsage& usage = store.engine_usage;
+  constexpr auto maximum = Metric::Aggregation::Maximum;
+  return {
+      {"cache_bytes", store.cache_bytes, "Memory of the cached pages."},
+      {"cache_capacity_bytes", store.cache_capacity_bytes, "Memory that the cache may use now."},
+      {"cache_hits_total", store.cache_hit_count, "Pages found in the cache."},
+      {"cache_loads_total", counters.loaded_page_count, "Pages read from disk for a request."},
+      {"cache_preloads_total", counters.prefetched_page_count, "Pages read to warm the cache."},
+      {"cache_evictions_total", store.cache_eviction_count, "Pages evicted for lack of memory."},
+      {"load_waits_total", counters.miss_count, "Reads that waited for the disk."},
+      {"open_slices", usage.open_slice_count, "Slices whose page table and deltas are in memory."},
+      {"open_slice_bytes", usage.open_bytes, "Memory of their page tables and indexed deltas."},
+      {"slice_opens_total", counters.opened_slice_count, "Page tables and deltas read from disk."},
+      {"slice_evictions_total", counters.closed_slice_count, "Slices closed for lack of memory."},
+      {"folded_pages_total", counters.folded_page_count,
+       "Pages merged with their deltas in memory."},
+      {"base_bytes", usage.base_bytes, "Estimated size of the replicas' bases."},
+      {"delta_bytes", usage.delta_bytes, "Size of the deltas that await a rewrite."},
+      {"unsaved_delta_bytes", usage.unsaved_bytes, "Memory of the deltas that await a checkpoint."},
+      {"checkpoints_total", counters.checkpoint_count, "Checkpoints written."},
+      {"rewrites_total", counters.rewrite_count, "Merges of deltas into new bases."},
+      {"delta_resaves_total", counters.resave_count, "Slices whose deltas were saved again."},
+      {"scrubbed_bytes_total", counters.scrubbed_bytes, "Stored bytes checked for damage."},
+      {"scrub_passes_total", counters.scrub_pass_count,
+       "Complete checks of one reactor's replicas."},
+      {"engine_memory_bytes", store.engine_memory_bytes, "Memory of the engine, with its cache."},
+      {"engine_committed_bytes_total", counters.written_delta_bytes,
+       "Bytes of delta files written."},
+      {"engine_manifest_bytes_total", counters.written_manifest_bytes,
+       "Bytes of manifests written."},
+      {"engine_compacted_bytes_total", counters.written_base_bytes, "Bytes written by rewrites."},
+      {"rewrite_backlog_percent", static_cast<uint64_t>(std::lround(100 * store.backlog)),
+       "How far the most delayed reactor's rewrites lag. At 100, its writes wait.", maximum},
+      {"engine_overloaded", store.is_overloaded,
+       "1 while the writes of a reactor wait for a checkpoint or for rewrites.", maximum},
+      {"engine_waiting_for_space", store.is_waiting_for_space,
+       "1 while rewrites pause for lack of disk space.", maximum},
+      {"engine_busy", !store.is_engine_idle, "1 while a rewrite, scrub or prefetch is due.",
+       maximum},
+  };
+}
 
 std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
   const FrontendStatistics& frontend = sample.frontend;
   const kv::StoreStatistics& store = sample.store;
   const graph::GraphStatistics& graph = sample.graph;
-  return {
+  std::vector<Metric> metrics = {
       {"connected_clients", frontend.connection_count, "Open client connections."},
       {"client_memory_bytes", frontend.request_memory_bytes + frontend.input_memory_bytes,
        "Memory of client requests, replies and input buffers."},
@@ -40,8 +92,6 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
        "Shards led here that await `verify --repair`."},
       {"damaged_replicas", store.damaged_replica_count, "Damaged replicas that await a snapshot."},
       {"damage_detections_total", store.detected_damage_count, "Replicas found to be damaged."},
-      {"scrubbed_bytes_total", store.scrubbed_bytes, "Stored bytes checked for damage."},
-      {"scrub_passes_total", store.scrub_pass_count, "Complete checks of one reactor's replicas."},
       {"raft_log_bytes", store.raft_log_size_bytes, "Memory of Raft entries."},
       {"retained_log_bytes", store.retained_log_size_bytes,
        "Disk space of the entries that absent or lagging replicas lack."},
@@ -50,16 +100,7 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
       {"splits_total", store.split_count, "Shard splits."},
       {"merges_total", store.merge_count, "Shard merges."},
       {"installed_snapshots_total", store.installed_snapshot_count, "Snapshots received."},
-      {"checkpoints_total", store.checkpoint_count, "Checkpoints written."},
-      {"partial_checkpoints_total", store.partial_checkpoint_count, "Partial checkpoints written."},
       {"shard_refusals_total", store.refused_request_count, "Requests refused by a full shard."},
-      {"cache_bytes", store.cache.used_bytes, "Memory of the cache."},
-      {"cache_capacity_bytes", store.cache.capacity_bytes, "Memory that the cache may use now."},
-      {"cache_preloads_total", store.cache.preload_count, "Values read to warm the cache."},
-      {"cache_patches_total", store.cache.patch_count, "Changes applied without a load."},
-      {"cache_dirty_bytes", store.cache.dirty_bytes, "Cached changes that await a checkpoint."},
-      {"cache_hits_total", store.cache.hit_count, "Keys found in the cache."},
-      {"cache_loads_total", store.cache.load_count, "Keys loaded from the storage engine."},
       {"coalesced_reads_total", graph.coalesced_read_count, "Reads that shared a fetch."},
       {"relayed_fetches_total", graph.relayed_fetch_count, "Fetches sent through a relay."},
       {"relay_timeouts_total", graph.relay_timeout_count, "Fetches that a relay did not answer."},
@@ -68,17 +109,20 @@ std::vector<Metric> list_reactor_metrics(const ReactorSample& sample) {
       {"delayed_writes_total", graph.delayed_write_count,
        "Writes queued behind another write or a stalled shard."},
   };
+  std::ranges::copy(list_engine_metrics(store), std::back_inserter(metrics));
+  return metrics;
 }
 
 std::vector<Metric> list_node_metrics(const NodeSample& sample) {
-  std::vector<Metric> totals = list_reactor_metrics({});
-  for (const ReactorSample& reactor : sample.reactors) {
+  std::vector<Metric> totals = list_reactor_metrics(sample.reactors.front());
+  for (const ReactorSample& reactor : std::span(sample.reactors).subspan(1)) {
     const std::vector<Metric> metrics = list_reactor_metrics(reactor);
     for (size_t index = 0; index < totals.size(); ++index) {
-      totals[index].value += metrics[index].value;
+      uint64_t& total = totals[index].value;
+      const auto [name, value, help, aggregation] = metrics[index];
+      total = aggregation == Metric::Aggregation::Sum ? total + value : std::max(total, value);
     }
   }
-  const storage::EngineStatistics& engine = sample.engine;
   const rpc::TransportStatistics& transport = sample.transport;
   const std::initializer_list<Metric> node_metrics = {
       {"serving", sample.is_serving, "1 while the node serves."},
@@ -103,11 +147,8 @@ std::vector<Metric> list_node_metrics(const NodeSample& sample) {
       {"peer_sent_batches_total", transport.sent_batch_count, "Batches that carried them."},
       {"peer_sent_bytes_total", transport.sent_size_bytes, "Bytes sent to peers."},
       {"peer_received_bytes_total", transport.received_size_bytes, "Bytes received from peers."},
-      {"engine_disk_bytes", engine.disk_size_bytes, "Size of the storage engine's files."},
-      {"engine_memory_bytes", engine.memory_bytes, "Memory of the storage engine."},
-      {"engine_sorted_runs", engine.sorted_run_count, "Sorted runs that a load may consult."},
-      {"engine_committed_bytes_total", engine.committed_bytes, "Bytes added to the engine."},
-      {"engine_compacted_bytes_total", engine.compacted_bytes, "Bytes written by compactions."},
+      {"engine_disk_bytes", sample.process.engine_disk_bytes,
+       "Size of the base, delta and manifest files."},
   };
   totals.insert(totals.end(), node_metrics);
   return totals;

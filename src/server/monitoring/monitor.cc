@@ -94,10 +94,8 @@ uint64_t NodeSample::get_remaining_capacity_percent() const {
   return std::lround(100 * (1 - utilization));
 }
 
-Monitor::Monitor(Runtime& runtime, const storage::RocksDbEngine& engine, std::string data_directory,
-                 size_t memory_limit_bytes)
+Monitor::Monitor(Runtime& runtime, std::string data_directory, size_t memory_limit_bytes)
     : executor_(runtime.create_executor("monitor", 1, Runtime::JobPriority::Foreground)),
-      engine_(engine),
       data_directory_(std::move(data_directory)),
       memory_limit_bytes_(memory_limit_bytes),
       start_time_(runtime.get_reactor(0).get_time()) {}
@@ -161,7 +159,6 @@ Task<NodeSample> Monitor::sample_node(Services& services) {
                     .memory_limit_bytes = memory_limit_bytes_,
                     .certificate_expiry_time = certificate_expiry_time_,
                     .reload_failure_count = reload_failure_count_,
-                    .engine = engine_.get_statistics(),
                     .transport = services.node.get_transport_statistics()};
   for (const auto& [reactor_services, frontend] : reactors_) {
     Reactor& reactor = reactor_services->reactor;

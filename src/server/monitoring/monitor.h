@@ -11,7 +11,6 @@
 #include "server/monitoring/cluster_json.h"
 #include "server/monitoring/top.h"
 #include "server/services.h"
-#include "storage/rocksdb_engine.h"
 
 namespace hivegraph::server {
 
@@ -43,7 +42,6 @@ struct NodeSample {
   WallTime certificate_expiry_time;
   uint64_t reload_failure_count = 0;
   ProcessUsage process;
-  storage::EngineStatistics engine;
   rpc::TransportStatistics transport;
   std::vector<ReactorSample> reactors;
 
@@ -77,8 +75,7 @@ struct NodeTraffic {
 // One for each node. It is set up before the runtime runs, and then usable on every reactor.
 class Monitor {
  public:
-  Monitor(Runtime& runtime, const storage::RocksDbEngine& engine, std::string data_directory,
-          size_t memory_limit_bytes);
+  Monitor(Runtime& runtime, std::string data_directory, size_t memory_limit_bytes);
 
   // Also answers the other nodes' requests for this node's traffic on that reactor.
   void add_reactor(Services& services, Frontend& frontend);
@@ -96,7 +93,6 @@ class Monitor {
   Task<NodeTraffic> measure_traffic(Services& services);
 
   Executor& executor_;
-  const storage::RocksDbEngine& engine_;
   const std::string data_directory_;
   const size_t memory_limit_bytes_;
   const MonotonicTime start_time_;

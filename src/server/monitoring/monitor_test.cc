@@ -1,10 +1,8 @@
 #include "server/monitoring/monitor.h"
 
 #include <gtest/gtest.h>
-#include <unistd.h>
 
 #include <deque>
-#include <filesystem>
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
@@ -81,17 +79,10 @@ class MonitorTest : public testing::Test {
     cluster::NodeOptions options{.data_directory = "/data"};
     options.peer_listen_address = options.peer_address = "node:1";
     options.log.segment_size_bytes = 64 * kibibyte;
-    options.open_engine = [this](const std::string& directory) {
-      return simulation::open_memory_engine(runtime_.get_file_system(), directory);
-    };
     node_ = cluster::open_node(runtime_, options).value();
     for (size_t index = 0; index < reactor_count; ++index) add_reactor(index);
   }
-  ~MonitorTest() override {
-    runtime_.crash();
-    engine_.reset();
-    std::filesystem::remove_all(directory_);
-  }
+  ~MonitorTest() override { runtime_.crash(); }
 
   void add_reactor(size_t index) {
     Reactor& reactor = runtime_.get_reactor(index);
@@ -111,13 +102,10 @@ class MonitorTest : public testing::Test {
   const Reactor* running_reactor_ = nullptr;
   std::deque<InlineReactor> reactors_;
   InlineJobRuntime monitor_runtime_{runtime_};
-  const std::string directory_ = fmt::format("{}monitor_test.{}", testing::TempDir(), getpid());
-  std::unique_ptr<storage::RocksDbEngine> engine_ =
-      storage::open_rocksdb_engine({directory_}).value();
   Authenticator authenticator_{runtime_, {}};
   graph::GraphNode graph_{reactor_count, {}};
   std::unique_ptr<cluster::Node> node_;
-  Monitor monitor_{monitor_runtime_, *engine_, directory_, /*memory_limit_bytes=*/0};
+  Monitor monitor_{monitor_runtime_, /*data_directory=*/"", /*memory_limit_bytes=*/0};
   NodeClientState client_state_;
   std::deque<Services> services_;
   std::deque<Frontend> frontends_;
