@@ -56,7 +56,7 @@ def print_timeline(seconds: Sequence[Any]) -> None:
 def measure_cold_start(driver: Driver, cluster: Cluster) -> Measurement:
     """Times count from the start of the processes."""
     cluster.kill_nodes(range(cluster.layout.node_count))
-    evict_files(cluster.directory, "*")
+    evict_files(cluster.directory)
     start_time = time.time()
     cluster.start_nodes(driver.options.memory_mib)
     serving_seconds = time.time() - start_time

@@ -55,13 +55,14 @@ def compute_run_figures(run: Any, monitor: ResourceMonitor, data_bytes: float) -
         "server_cores": get_increase("cpu_seconds") / seconds,
         "server_cpu_us_per_operation": 1e6 * get_per_operation("cpu_seconds"),
         "cache_loads_per_operation": get_per_operation("cache_loads_total"),
+        "cache_preloads_per_operation": get_per_operation("cache_preloads_total"),
         "disk_read_bytes_per_operation": get_per_operation("read_bytes"),
         "peer_messages_per_operation": get_per_operation("peer_sent_messages_total"),
         "peer_bytes_per_operation": get_per_operation("peer_sent_bytes_total"),
         "written_bytes_per_write_and_replica": divide_counts(
             get_per_operation("write_bytes"), write_share * REPLICA_COUNT
         ),
-        "compacted_disk_ratio": get_increase("engine_compacted_bytes_total") / data_bytes,
+        "rewritten_disk_ratio": get_increase("engine_compacted_bytes_total") / data_bytes,
         "election_count": round(get_increase("elections_total"), 0),
         "snapshot_count": round(get_increase("installed_snapshots_total"), 0),
         "resident_mib": peak.resident_bytes / MEBIBYTE,

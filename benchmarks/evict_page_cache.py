@@ -1,8 +1,7 @@
 #!/usr/bin/env python3
-"""Evicts a cluster's table files from the page cache repeatedly, until it is interrupted."""
+"""Evicts a cluster's files from the page cache repeatedly, until it is interrupted."""
 
 import argparse
-import fnmatch
 import os
 import time
 from contextlib import suppress
@@ -11,10 +10,10 @@ from pathlib import Path
 INTERVAL_SECONDS = 0.2
 
 
-def evict_files(directory: Path, pattern: str) -> None:
+def evict_files(directory: Path) -> None:
     for parent, _, names in os.walk(directory):
-        for name in fnmatch.filter(names, pattern):
-            # A compaction can remove the file at any time, and a socket cannot be opened.
+        for name in names:
+            # A server can remove the file at any time, and a socket cannot be opened.
             with suppress(OSError), Path(parent, name).open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
@@ -27,7 +26,7 @@ def main() -> None:
         parser.error(f"directory {directory} does not exist")
     with suppress(KeyboardInterrupt):
         while True:
-            evict_files(directory, "*.sst")
+            evict_files(directory)
             time.sleep(INTERVAL_SECONDS)
 
 

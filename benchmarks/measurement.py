@@ -24,6 +24,8 @@ from deployment import (
 )
 from time_breakdown import record_profiles
 
+# The last is that of Kvrocks, and of Hivegraph up to store version 6.
+DATA_FILE_PATTERNS = ("*.base", "*.deltas", "*.sst")
 # Where each search starts, which affects only its number of steps.
 INITIAL_RATES_PER_CORE = {"hivegraph": 80_000, "valkey": 45_000, "kvrocks": 6000, "mariadb": 2500}
 FOREIGN_DATA_FLAG = "--allow-foreign-data"
@@ -87,7 +89,7 @@ def run_driver(
 
 
 def measure_disk_bytes(directory: Path, *du_options: str) -> int:
-    # du exits non-zero, but still prints the total, if a compaction deletes a file meanwhile.
+    # du exits non-zero, but still prints the total, if a server deletes a file meanwhile.
     command = ["du", "--summarize", "--block-size=1", *du_options, str(directory)]
     return int(subprocess.run(command, capture_output=True, check=False).stdout.split()[0])
 
@@ -97,12 +99,13 @@ def load_graph(options: argparse.Namespace, layout: Layout, deployment: Deployme
     deployment.wait_for_replicas()
     copy_count = summary["edge_count"] * REPLICA_COUNT
     total_bytes = measure_disk_bytes(deployment.directory)
-    table_bytes = total_bytes - measure_disk_bytes(deployment.directory, "--exclude=*.sst")
+    exclusions = (f"--exclude={pattern}" for pattern in DATA_FILE_PATTERNS)
+    data_bytes = total_bytes - measure_disk_bytes(deployment.directory, *exclusions)
     result = LoadResult(summary["edge_count"] / summary["seconds"], total_bytes / copy_count)
     print(f"Load: {summary['edge_count']} edges at {result.edges_per_second:.0f} edges/s")
     print(
         f"Disk right after the load: {result.bytes_per_edge:.1f} bytes per edge per replica with"
-        f" logs, {max(0, table_bytes) / copy_count:.1f} in sorted tables",
+        f" logs, {max(0, data_bytes) / copy_count:.1f} in data files",
         flush=True,
     )
     return result

@@ -60,7 +60,6 @@ def time_page_ms(connection: Any, vertex: int) -> float:
 
 
 def choose_cached_vertices(client: redis.Redis) -> list[int]:
-    """Can take seconds, because listing vertices makes their shards checkpoint."""
     vertices = sample_vertices(client, partition_count=32, count_per_partition=2)
     for vertex in vertices:
         client.execute_command(*PAGE_COMMAND, vertex)

@@ -53,7 +53,7 @@ def measure_files(directory: Path) -> tuple[int, int]:
     for parent, _, names in os.walk(directory):
         for name in names:
             paths.append(Path(parent, name))
-            # A compaction can remove a file at any time. fincore then fails, but lists the others.
+            # A server can remove a file at any time. fincore then fails, but lists the others.
             with suppress(FileNotFoundError):
                 disk_bytes += 512 * paths[-1].stat().st_blocks
     for index in range(0, len(paths), FINCORE_BATCH_SIZE):

@@ -183,11 +183,11 @@ def measure_store(
         figures = load_graph(store, driver, monitor)
     if driver is None or options.load_memory_mib:
         store.stop_servers()
-        evict_files(directory, "*")
+        evict_files(directory)
         driver = Driver(options, layout, store.start_servers(options.memory_mib))
     if options.evict:
         cleanup.enter_context(
-            repeat_in_background(lambda: evict_files(directory, "*"), INTERVAL_SECONDS)
+            repeat_in_background(lambda: evict_files(directory), INTERVAL_SECONDS)
         )
     driver.warm_caches()
     report, mode_figures = store.run_measurement(driver)

@@ -48,4 +48,7 @@ def test_loads_checks_and_reuses_data_directory(tmp_path):
     for result in (loaded, reused):
         assert result["report"]["runs"][-1]["checked_page_count"] > 0
         assert result["figures"]["server_cpu_us_per_operation"] > 0
+        for name in ("cache_loads_per_operation", "rewritten_disk_ratio"):
+            assert result["figures"][name] >= 0  # A missing counter gives NaN.
+        assert result["figures"]["peak_disk_ratio"] > 0
         assert result["figures"]["peak_memory_mib"] >= result["figures"]["resident_mib"] > 0
