@@ -47,7 +47,6 @@ test-races: build-fault-tools
 	$(CONFIGURE) -B build-tsan -DHIVEGRAPH_SANITIZERS=thread
 	ninja -C build-tsan -j $(JOBS) hivegraph
 	HIVEGRAPH_BINARY=build-tsan/hivegraph \
-		TSAN_OPTIONS=suppressions=$(CURDIR)/tests/faults/race_suppressions.txt \
 		$(FAULT_PYTEST) -m quick
 
 test-sanitizers: install-test-tools $(NODE_MODULES)

@@ -1,6 +1,6 @@
 """A checked load of random writes to many `like` edges.
 
-The recorder's lists are too busy to be evicted, and too small to delay a write-back.
+The recorder's lists are too busy to be evicted, and too small to cause a rewrite.
 """
 
 import random

@@ -16,7 +16,7 @@ TOOL_DIRECTORY = REPOSITORY_ROOT / "build"
 SETTING_NAMES = (
     "disk_delay_microseconds",
     "clock_offset_seconds",
-    "compaction_microseconds_per_mib",
+    "rewrite_microseconds_per_mib",
     "is_direct_io_refused",
     "is_log_sync_skipped",
     "delayed_access_count",
@@ -63,8 +63,8 @@ class FaultyNode(Node):
     def set_clock_offset(self, offset_seconds: int) -> None:
         self.write_setting("clock_offset_seconds", offset_seconds)
 
-    def set_compaction_delay(self, seconds_per_mib: float) -> None:
-        self.write_setting("compaction_microseconds_per_mib", round(seconds_per_mib * 1e6))
+    def set_rewrite_delay(self, seconds_per_mib: float) -> None:
+        self.write_setting("rewrite_microseconds_per_mib", round(seconds_per_mib * 1e6))
 
     def limit_free_space(self, free_bytes: int | None) -> None:
         """None restores the volume's original size."""

@@ -110,10 +110,18 @@ extern "C" int link(const char* source, const char* target) noexcept {
 }
 
 extern "C" int rename(const char* source, const char* target) noexcept {
+  static std::atomic<int64_t> backup_count = 0;
   const bool replaces_file = access(target, F_OK) == 0;
+  // The link keeps the replaced file, with its inode, so that the rename can be undone.
+  const std::string backup_path = get_control_path("replaced-") + std::to_string(getpid()) + '-' +
+                                  std::to_string(++backup_count);
+  const bool has_backup =
+      replaces_file && call_original<link>("link", target, backup_path.c_str()) == 0;
   const int result = call_original<rename>("rename", source, target);
   if (result == 0 && !replaces_file) {
     append_to_journal("rename\t" + resolve_path(target) + '\t' + resolve_path(source));
+  } else if (result == 0 && has_backup) {
+    append_to_journal("replace\t" + resolve_path(target) + '\t' + backup_path);
   }
   return result;
 }

@@ -4,10 +4,16 @@ import os
 import shutil
 import subprocess
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from faulty_cluster import TOOL_DIRECTORY
 from harness import Node
+
+
+class DirectoryChange(NamedTuple):
+    event: str  # "create", "rename" to a new name, or "replace".
+    path: Path
+    old_path: Path | None = None  # The source of a rename, or a link to the replaced file.
 
 
 class FileFaults:
@@ -58,21 +64,23 @@ class FileFaults:
     def count_faults(self) -> int:
         return sum(event == "fault" for event, _ in self._read_journal())
 
-    def list_unsynced_changes(self) -> list[list[Path]]:
-        """Returns the new path of each creation, and the new and the old path of each rename."""
-        changes: list[list[Path]] = []
+    def list_unsynced_changes(self) -> list[DirectoryChange]:
+        changes: list[DirectoryChange] = []
         for event, paths in self._read_journal():
             if event == "sync":
-                changes = [change for change in changes if change[0].parent != paths[0]]
+                changes = [change for change in changes if change.path.parent != paths[0]]
             elif event != "fault":
-                changes.append(paths)
+                changes.append(DirectoryChange(event, *paths))
         return changes
 
-    def lose_unsynced_changes(self) -> None:
-        """Removes the new names, but keeps all deletions and replacements, as POSIX allows."""
-        for path, *old_paths in reversed(self.list_unsynced_changes()):
-            if old_paths and path.exists():
-                path.rename(old_paths[0])
+    def lose_unsynced_changes(self, *, undoes_replacements: bool = False) -> None:
+        """Removes the new names, but keeps all deletions, as POSIX allows."""
+        for event, path, old_path in reversed(self.list_unsynced_changes()):
+            if event == "replace":
+                if undoes_replacements:
+                    old_path.rename(path)
+            elif old_path and path.exists():
+                path.rename(old_path)
             elif path.is_dir():
                 shutil.rmtree(path)
             else:

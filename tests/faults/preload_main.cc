@@ -4,10 +4,8 @@
 // initialization.
 #include <fcntl.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
 #include <unistd.h>
 
-#include <array>
 #include <atomic>
 #include <cerrno>
 #include <cstdarg>
@@ -16,7 +14,7 @@
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
-#include <string_view>
+#include <string>
 
 #include "original_call.h"
 #include "undo_journal.h"
@@ -30,7 +28,7 @@ using hivegraph::faults::UndoJournal;
 struct Settings {
   std::atomic<int64_t> disk_delay_microseconds;
   std::atomic<int64_t> clock_offset_seconds;
-  std::atomic<int64_t> compaction_microseconds_per_mib;
+  std::atomic<int64_t> rewrite_microseconds_per_mib;  // Delays the writes of base files.
   std::atomic<int64_t> is_direct_io_refused;  // For an emulation that loses only the page cache.
   std::atomic<int64_t> is_log_sync_skipped;   // For a control run, which must lose data.
   // The server increments these, which shows that a fault has taken effect.
@@ -63,9 +61,12 @@ void delay_disk_access() {
   usleep(delay);
 }
 
+std::filesystem::path get_descriptor_path(int descriptor) {
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
+}
+
 bool is_log_file(int descriptor) {
-  const auto path = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(descriptor));
-  return path.parent_path().filename() == "log";
+  return get_descriptor_path(descriptor).parent_path().filename() == "log";
 }
 
 int record_sync(int descriptor, int result) {
@@ -73,15 +74,11 @@ int record_sync(int descriptor, int result) {
   return result;
 }
 
-bool is_compaction_thread() {
-  std::array<char, 16> name{};
-  prctl(PR_GET_NAME, name.data());
-  return std::string_view(name.data()) == "compaction";
-}
-
-void delay_compaction(size_t size_bytes) {
-  const int64_t delay = get_settings().compaction_microseconds_per_mib;
-  if (delay > 0 && is_compaction_thread()) usleep(delay * size_bytes >> 20);
+void delay_rewrite(int descriptor, size_t size_bytes) {
+  const int64_t delay = get_settings().rewrite_microseconds_per_mib;
+  if (delay == 0 || get_descriptor_path(descriptor).extension() != ".base") return;
+  ++get_settings().delayed_access_count;
+  usleep(delay * size_bytes >> 20);
 }
 
 }  // namespace
@@ -89,13 +86,12 @@ void delay_compaction(size_t size_bytes) {
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): glibc uses reserved names.
 extern "C" ssize_t pwrite(int descriptor, const void* bytes, size_t size_bytes, off_t offset) {
   delay_disk_access();
-  delay_compaction(size_bytes);
+  delay_rewrite(descriptor, size_bytes);
   UndoJournal(descriptor).record_write(size_bytes, offset);
   return call_original<pwrite>("pwrite", descriptor, bytes, size_bytes, offset);
 }
 
 extern "C" ssize_t write(int descriptor, const void* bytes, size_t size_bytes) {
-  delay_compaction(size_bytes);
   UndoJournal(descriptor).record_write(size_bytes, std::nullopt);
   return call_original<write>("write", descriptor, bytes, size_bytes);
 }

@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from itertools import product
 
 import pytest
 import redis
@@ -12,7 +13,7 @@ from harness import Cluster, execute_pipeline, wait_until
 
 @pytest.mark.parametrize(
     ("call", "path_part"),
-    [("read", ".sst$"), ("sync", ".sst$"), ("sync", "/MANIFEST-"), ("create", ".sst$")],
+    [*product(["read", "sync", "create"], [".base$", ".deltas$"]), ("sync", "/manifest-")],
 )
 def test_node_with_blocked_engine_loses_its_leaders_and_returns(
     create_cluster: Callable[..., Cluster], call: str, path_part: str
@@ -39,6 +40,7 @@ def test_node_with_blocked_engine_loses_its_leaders_and_returns(
 
     faults.set_rule(call, "block", path_part)
     wait_until(write_and_check_log, "the node has disconnected")
+    assert faults.count_faults() > 0
     wait_until(try_writes, "the other nodes lead")
     # These exceed what the node could apply without a checkpoint.
     for _ in range(100):
@@ -59,7 +61,7 @@ def test_blocked_checkpoints_that_delay_no_request_stop_no_node(
     cluster.initialize()
     client = cluster.connect()
     for faults in all_faults:
-        faults.set_rule("sync", "block", ".sst$")
+        faults.set_rule("sync", "block", ".deltas$")
     for source in range(1, 200):
         client.execute_command("EDGE.ADD", "follow", source, 0)
         time.sleep(0.1)

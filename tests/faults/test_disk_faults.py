@@ -137,41 +137,43 @@ def test_node_exits_on_a_full_disk_and_keeps_its_data(start_run):
         assert {entry["id"] for entry in node.query_json("ADMIN.STATUS")["nodes"]} == node_ids
 
 
-def trigger_low_space_compaction(node) -> bool:
-    """Waits for the compaction to start. Returns False if the node exits for lack of space."""
-    message = "of tables; compacting them"
-    initial_count = node.read_log().count(message)
+def wait_for_low_space_rewrite(node, seconds_per_mib: float) -> bool:
+    """Returns once a slowed rewrite is writing, or False if the node exits for lack of space."""
     node.limit_free_space(100 * 2**20)  # Under twice the size of the cold edges.
+    initial_count = node.read_setting("delayed_access_count")
+    node.set_rewrite_delay(seconds_per_mib)
     wait_until(
-        lambda: node.read_log().count(message) > initial_count or not node.is_running(),
-        f"{node.name} compacts its tables",
+        lambda: node.read_setting("delayed_access_count") > initial_count or not node.is_running(),
+        f"{node.name} rewrites a slice",
     )
     return node.is_running()
 
 
-def test_kills_during_compactions_on_a_nearly_full_disk(start_run):
+def test_kills_during_rewrites_on_a_nearly_full_disk(start_run):
     with start_run() as run, write_cold_edges(run):
         for node in run.nodes[::2] * 4:
-            run.totals["low_space_compactions"] += trigger_low_space_compaction(node)
+            run.totals["low_space_rewrites"] += wait_for_low_space_rewrite(
+                node, seconds_per_mib=0.05
+            )
             run.sleep_between(*run.random.choice([(0, 0.1), (0.1, 2)]))
             with kill_nodes(run, [node]):
                 node.limit_free_space(None)
+                node.set_rewrite_delay(seconds_per_mib=0)
             run.wait_for_recovery()
         assert run.cluster.run_json("verify")["findings"] == []
-    assert run.totals["low_space_compactions"] > 0
+    assert run.totals["low_space_rewrites"] > 0
 
 
-def test_sigterm_cancels_a_full_compaction(start_run):
-    """The delay makes a compaction of the cold edges last over 20 s."""
+def test_sigterm_cancels_a_rewrite(start_run):
+    """The delay makes the rewrite of a slice of 7 MiB last over 20 s."""
     with start_run() as run, write_cold_edges(run):
         for node in run.nodes[::2] * 2:
-            node.set_compaction_delay(seconds_per_mib=1)
-            assert trigger_low_space_compaction(node)
+            assert wait_for_low_space_rewrite(node, seconds_per_mib=3)
             node.limit_free_space(None)
             run.sleep_between(0, 4)
             start_time = time.monotonic()
             with terminate_nodes(run, [node]):
                 assert time.monotonic() - start_time < 10
-                node.set_compaction_delay(seconds_per_mib=0)
+                node.set_rewrite_delay(seconds_per_mib=0)
             run.wait_for_recovery()
         assert run.cluster.run_json("verify")["findings"] == []

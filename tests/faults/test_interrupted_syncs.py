@@ -18,15 +18,14 @@ from harness import (
     run_program,
     wait_until,
 )
-
-ENGINES = ["rocksdb", "pages"]
+from store_files import list_data_files
 
 
 class SingleNodeStore:
     """A running node, its faults and the values that it has acknowledged."""
 
-    def __init__(self, create_cluster: Callable[..., Cluster], engine: str) -> None:
-        arguments = [f"--engine={engine}", "--checkpoint-log-mib=1"]
+    def __init__(self, create_cluster: Callable[..., Cluster]) -> None:
+        arguments = ["--checkpoint-log-mib=1"]
         self.cluster = create_cluster(1, thread_count=1, server_arguments=arguments)
         self.node: Node = self.cluster.nodes[0]
         self.faults = FileFaults(self.node)
@@ -66,24 +65,13 @@ class SingleNodeStore:
 
 
 @pytest.mark.quick
-@pytest.mark.parametrize(
-    ("engine", "path_part"),
-    [
-        ("rocksdb", "/MANIFEST-"),
-        ("rocksdb", "/engine$"),
-        ("rocksdb", ".sst$"),
-        ("rocksdb", "/ENGINE_SEQUENCE$"),
-        ("rocksdb", "/changes/"),
-        ("pages", "/engine/manifest"),
-        ("pages", "/engine/pages$"),
-        ("pages", "/engine$"),
-    ],
-)
-@pytest.mark.parametrize("skipped_call_count", [0, 1])  # A commit syncs the manifest twice.
-def test_failed_sync_of_checkpoint_loses_nothing(
-    create_cluster: Callable[..., Cluster], engine: str, path_part: str, skipped_call_count: int
+@pytest.mark.parametrize("path_part", ["/manifest-", "/slices$", ".deltas$", ".base$"])
+# A checkpoint syncs the manifest and the directory twice each.
+@pytest.mark.parametrize("skipped_call_count", [0, 1])
+def test_failed_sync_of_checkpoint_or_rewrite_loses_nothing(
+    create_cluster: Callable[..., Cluster], path_part: str, skipped_call_count: int
 ) -> None:
-    store = SingleNodeStore(create_cluster, engine)
+    store = SingleNodeStore(create_cluster)
     store.write_values(batch_count=30)
     store.faults.set_rule("sync", "fail", path_part, skipped_call_count=skipped_call_count)
     store.write_until_exit()
@@ -92,34 +80,27 @@ def test_failed_sync_of_checkpoint_loses_nothing(
 
 
 @pytest.mark.quick
-# The second sync of the log's directory follows the rename of a new segment.
-@pytest.mark.parametrize(
-    ("directory_name", "skipped_call_count"),
-    [("changes", 0), ("log", 0), ("log", 1), ("engine", 0)],
-)
+# The second sync of a directory follows the rename of a new segment or manifest.
+@pytest.mark.parametrize("directory_name", ["log", "slices"])
+@pytest.mark.parametrize("skipped_call_count", [0, 1])
 def test_start_syncs_directory_changes_of_killed_process(
     create_cluster: Callable[..., Cluster], directory_name: str, skipped_call_count: int
 ) -> None:
-    store = SingleNodeStore(create_cluster, "rocksdb")
+    store = SingleNodeStore(create_cluster)
     store.write_values(batch_count=1)
     store.faults.set_rule(
         "sync", "kill", f"/store/{directory_name}$", skipped_call_count=skipped_call_count
     )
     store.write_until_exit()
     inherited_changes = store.faults.list_unsynced_changes()
-    assert directory_name in [change[0].parent.name for change in inherited_changes]
+    assert directory_name in [change.path.parent.name for change in inherited_changes]
 
     # The next process stops as soon as it reads its log.
     store.faults.set_rule("read", "kill", ".segment$")
     store.faults.launch_node()
     store.node.process.wait(timeout=60)
     store.faults.clear_rule()
-    # The engine reuses the names in its staging directory, and relies on none of them.
-    assert not [
-        change
-        for change in store.faults.list_unsynced_changes()
-        if change in inherited_changes and "staging" not in change[0].parts[-2:]
-    ]
+    assert set(inherited_changes).isdisjoint(store.faults.list_unsynced_changes())
     store.restart_and_check()
     store.write_values(batch_count=30)
     store.node.kill()
@@ -127,12 +108,12 @@ def test_start_syncs_directory_changes_of_killed_process(
     store.restart_and_check()
 
 
-@pytest.mark.parametrize("engine", ENGINES)
+@pytest.mark.parametrize("undoes_replacements", [False, True])
 @pytest.mark.parametrize("action", ["kill", "fail"])
 def test_power_loss_at_each_sync_of_a_start_loses_nothing(
-    create_cluster: Callable[..., Cluster], engine: str, action: str
+    create_cluster: Callable[..., Cluster], action: str, undoes_replacements: bool
 ) -> None:
-    store = SingleNodeStore(create_cluster, engine)
+    store = SingleNodeStore(create_cluster)
     for sync_index in itertools.count():
         store.write_values(batch_count=12)
         store.node.kill()
@@ -142,11 +123,37 @@ def test_power_loss_at_each_sync_of_a_start_loses_nothing(
         has_started = store.node.is_running()
         store.node.kill()
         store.faults.clear_rule()
-        store.faults.lose_unsynced_changes()
+        store.faults.lose_unsynced_changes(undoes_replacements=undoes_replacements)
         store.restart_and_check()
         if has_started:
             break
     assert sync_index > 10
+
+
+def test_power_loss_at_each_sync_of_checkpoints_and_rewrites_loses_nothing(
+    create_cluster: Callable[..., Cluster],
+) -> None:
+    """40 syncs span several checkpoints, a rewrite and the deletion of its input."""
+    store = SingleNodeStore(create_cluster)
+    lost_changes = set()
+    for sync_index in range(40):
+        store.faults.set_rule("sync", "kill", "/store/slices", skipped_call_count=sync_index)
+        store.write_until_exit()
+        for change in store.faults.list_unsynced_changes():
+            lost_changes.add((change.event, change.path.suffix))
+        store.faults.lose_unsynced_changes(undoes_replacements=True)
+        store.restart_and_check()
+    assert {("create", ".deltas"), ("create", ".base"), ("replace", "")} <= lost_changes
+
+
+def test_failed_deletion_loses_nothing(create_cluster: Callable[..., Cluster]) -> None:
+    store = SingleNodeStore(create_cluster)
+    store.faults.set_rule("remove", "fail", ".deltas$")
+    store.write_until_exit()
+    assert store.node.process.returncode == 1
+    oldest_path = list_data_files(store.node, [".deltas"])[0]
+    store.restart_and_check()
+    assert not oldest_path.exists()
 
 
 @pytest.mark.quick
@@ -158,7 +165,7 @@ def test_server_syncs_ancestors_that_an_operator_created(
     node.data_directory /= "volume/data"
     script = "import os, sys; os.makedirs(sys.argv[1])"
     run_program(sys.executable, "-c", script, node.data_directory, env=faults.environment)
-    assert [node.data_directory] in faults.list_unsynced_changes()
+    assert node.data_directory in [change.path for change in faults.list_unsynced_changes()]
     node.start()
     node.cluster.initialize(replica_count=1)
     node.kill()

@@ -1,4 +1,4 @@
-"""A node restarts with less memory than the process that wrote its log and change files."""
+"""A node restarts with less memory than the process that wrote its log and deltas."""
 
 import secrets
 import struct
@@ -9,8 +9,8 @@ from itertools import product
 
 from harness import Cluster, execute_pipeline, wait_until
 from known_issues import detect_known_issue, expect_known_issue
+from store_files import find_data_files, overwrite_content
 from test_memory import MEMORY_MIB, read_memory_mib
-from test_partial_recovery import list_tables, overwrite_value
 
 PROPERTIES = bytes(20_000)
 TARGET = 10**6
@@ -61,7 +61,7 @@ class LargeNode:
         return read_memory_mib(self.node, "VmHWM")
 
 
-def test_change_files_are_ingested_within_lower_limit(
+def test_deltas_are_read_within_lower_limit(
     create_cluster: Callable[..., Cluster],
 ) -> None:
     large_node = LargeNode(create_cluster, thread_count=1, checkpoint_log_mib=24)
@@ -71,9 +71,14 @@ def test_change_files_are_ingested_within_lower_limit(
     while large_node.client.info()["checkpoints_total"] < checkpoint_count + 3:
         large_node.add_edges(batch_count=1)
         time.sleep(0.2)
-    change_files = (large_node.node.data_directory / "store/changes").iterdir()
-    assert max(path.stat().st_size for path in change_files) > 100 * 2**20
-    assert large_node.measure_restart_mib() <= MEMORY_MIB
+    # A reactor under the lower limit keeps less than a third of this indexed.
+    assert large_node.client.info()["delta_bytes"] > 24 * 2**20
+    large_node.measure_restart_mib()
+    client = large_node.node.connect()
+    for start in range(0, large_node.edge_count, 100):
+        commands = [("EDGE.GET", "follow", start + offset, TARGET) for offset in range(100)]
+        assert [reply[1] for reply in execute_pipeline(client, commands)] == [PROPERTIES] * 100
+    assert read_memory_mib(large_node.node, "VmHWM") <= MEMORY_MIB
 
 
 def test_log_is_replayed_within_lower_limit(create_cluster: Callable[..., Cluster]) -> None:
@@ -153,12 +158,9 @@ def test_lagging_replica_is_recovered_within_limit(create_cluster: Callable[...,
         execute_pipeline(client, [("KV.PUT", "key", PROPERTIES)] * 20)
     value = secrets.token_urlsafe(600)
     client.execute_command("KV.PUT", "key", value)
-    wait_until(
-        lambda: any(value[:16].encode() in path.read_bytes() for path in list_tables(cluster)),
-        "a table holds the value",
-    )
+    wait_until(lambda: find_data_files(damaged_node, value.encode()), "a file holds the value")
     lost_node.kill()
-    overwrite_value(list_tables(cluster), value)
+    overwrite_content(find_data_files(damaged_node, value.encode()), value.encode())
     wait_until(lambda: "awaits a snapshot" in damaged_node.read_log(), "the replica is damaged")
     lagging_node.start()
     cluster.recover_shards()

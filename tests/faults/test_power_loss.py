@@ -53,7 +53,7 @@ def test_only_synced_writes_stay_on_a_majority_of_disks(tmp_path, skips_log_sync
 
 
 def test_power_losses_with_data_beyond_the_cache(start_run, seed):
-    """Checkpoints, compactions and snapshots are interrupted, also just after a process crash."""
+    """Checkpoints, rewrites and snapshots are interrupted, also just after a process crash."""
     options = {"memory_mib": 128, "server_options": {"checkpoint-log-mib": 1 + seed % 3}}
     with (
         start_run(**get_run_options(seed), records_unsynced_writes=True, **options) as run,

@@ -18,7 +18,12 @@ from random_schedule import (
 from shard_churn import churn_shards
 
 ROUND_COUNT = 10
-STORAGE_COUNTERS = ("partial_checkpoints_total", "cache_patches_total", "cache_preloads_total")
+STORAGE_COUNTERS = (
+    "checkpoints_total",
+    "rewrites_total",
+    "cache_loads_total",
+    "cache_preloads_total",
+)
 
 
 def test_random_faults(start_run, seed):
@@ -42,13 +47,13 @@ def inject_rounds_with_cold_edges(run):
                 sample_storage_counters(run)
                 restart_repeatedly(run)
             run.wait_for_recovery()
-            # Only a checksum reveals a follower that has applied a patch incorrectly.
+            # Only a checksum reveals a follower that has lost or misplaced a delta.
             assert run.cluster.run_json("verify")["findings"] == []
         sample_storage_counters(run)
 
 
 def test_faults_with_data_beyond_the_cache(start_run, seed):
-    """Restarts and snapshots meet partial checkpoints, and followers patch evicted lists."""
+    """Restarts and snapshots meet checkpoints and rewrites, and leaders load evicted pages."""
     options = {"memory_mib": 128, "server_options": {"checkpoint-log-mib": 1 + seed % 3}}
     with start_run(**get_run_options(seed), **options) as run:
         inject_rounds_with_cold_edges(run)
@@ -56,7 +61,7 @@ def test_faults_with_data_beyond_the_cache(start_run, seed):
 
 
 def test_faults_with_long_replays(start_run, seed):
-    """Checkpoints are rare, so a restarted node warms its cache and defers its followers."""
+    """Checkpoints are rare, so a restarted node replays megabytes of log for each shard."""
     server_options = {"checkpoint-log-mib": 32, "checkpoint-interval-ms": 30000}
     with start_run(**get_run_options(seed), server_options=server_options) as run:
         inject_rounds_with_cold_edges(run)
@@ -89,21 +94,21 @@ def import_edges_under_faults(run, edges):
         future.result()
 
 
-def wait_for_partial_checkpoints(node, checkpoint_count):
+def wait_for_checkpoints(node, checkpoint_count):
     def read_count():
-        return node.try_command("INFO")["partial_checkpoints_total"]
+        return node.try_command("INFO")["checkpoints_total"]
 
     final_count = read_count() + checkpoint_count
-    description = f"{node.name} has written {checkpoint_count} partial checkpoints"
+    description = f"{node.name} has written {checkpoint_count} checkpoints"
     wait_until(lambda: read_count() >= final_count, description, timeout_seconds=180)
 
 
-def test_faults_with_postponed_write_backs(start_run, seed):
-    """Small changes keep large values dirty for more than a cycle of 16 partial checkpoints."""
+def test_faults_with_deltas_over_imported_lists(start_run, seed):
+    """The deltas of small changes span many checkpoints before a rewrite folds them."""
     server_options = {
         "checkpoint-log-mib": 1,
         "checkpoint-interval-ms": 30000,
-        "split-link-count": 8192,  # A split would force a full checkpoint.
+        "split-link-count": 8192,  # A split would cause a rewrite.
     }
     with start_run(**get_run_options(seed), server_options=server_options) as run:
         edges = {edge: (run.random.getrandbits(40), b"") for edge in product(range(700), repeat=2)}
@@ -113,7 +118,9 @@ def test_faults_with_postponed_write_backs(start_run, seed):
         import_edges_under_faults(run, edges)
         with write_cold_edges(run, changing_edges, property_sizes=[0], constant_edges=edges):
             for inject_faults in (restart_repeatedly, inject_minority_fault, kill_majority):
-                wait_for_partial_checkpoints(run.nodes[0], 30 * run.cluster.thread_count)
+                wait_for_checkpoints(run.nodes[0], 30 * run.cluster.thread_count)
+                sample_storage_counters(run)
                 inject_faults(run)
                 run.wait_for_recovery()
             assert run.cluster.run_json("verify")["findings"] == []
+    assert run.totals["rewrites_total"] > 0

@@ -1,115 +1,148 @@
-"""Damage to change files and replica records that their second copies should cover."""
+"""Damage to one copy in a manifest or in the layout file, which the other copy should cover."""
 
+import secrets
 import time
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from file_faults import FileFaults
-from harness import Cluster
-from test_partial_recovery import (
-    ClusterFactory,
-    add_edges_and_kill,
-    check_edges,
-    list_tables,
-    recover_shards,
-    start_cluster,
-)
+from harness import Cluster, Node, execute_pipeline, wait_until
+from store_files import get_layout_path, list_manifests, overwrite_bytes
+
+BLOCK_SIZE_BYTES = 4096
+SOURCE_PROPERTIES = [secrets.token_hex(500).encode() for _ in range(30)]
+TARGETS = range(100)
+
+# A start renames the manifests, so the tests look their file up again.
+FileFinder = Callable[[Node], Path]
 
 
-def damage_newest_table(cluster: Cluster, key_prefix: bytes) -> None:
-    path = max(path for path in list_tables(cluster) if key_prefix in path.read_bytes()[:16])
-    with path.open("r+b") as file:
-        file.write(b"?" * 16)
+def get_manifest_path(node: Node) -> Path:
+    [path] = list_manifests(node)
+    return path
 
 
-def test_node_starts_from_the_copy_of_an_unreadable_change_file(
-    create_cluster: ClusterFactory,
+for_each_file = pytest.mark.parametrize("find_file", [get_manifest_path, get_layout_path])
+
+
+@pytest.fixture
+def node(create_cluster: Callable[..., Cluster]) -> Node:
+    """The only node, which has saved edges and is killed."""
+    cluster = create_cluster(1, thread_count=1, server_arguments=["--checkpoint-log-mib=1"])
+    cluster.start()
+    cluster.initialize(replica_count=1)
+    client = cluster.connect()
+    for source, properties in enumerate(SOURCE_PROPERTIES):
+        execute_pipeline(
+            client,
+            [("EDGE.ADD", "follow", source, target, "PROPS", properties) for target in TARGETS],
+        )
+    wait_until(lambda: client.info()["engine_committed_bytes_total"], "a checkpoint has deltas")
+    cluster.nodes[0].kill()
+    return cluster.nodes[0]
+
+
+def check_edges(node: Node) -> None:
+    node.cluster.wait_until_healthy()
+    client = node.connect()
+    for source, properties in enumerate(SOURCE_PROPERTIES):
+        replies = execute_pipeline(
+            client, [("EDGE.GET", "follow", source, target) for target in TARGETS]
+        )
+        assert [reply[1] for reply in replies] == [properties] * len(TARGETS)
+    node.cluster.run("verify")
+
+
+def damage_copy(path: Path, copy_index: int) -> None:
+    """Destroys the whole first block of the copy, which must share no block with the other."""
+    overwrite_bytes(path, copy_index * path.stat().st_size // 2, BLOCK_SIZE_BYTES)
+
+
+@for_each_file
+def test_node_starts_from_the_second_copy_if_the_first_is_unreadable(
+    node: Node, find_file: FileFinder
 ) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster)
-    [node] = cluster.nodes
     faults = FileFaults(node)
-    faults.set_rule("read", "fail", "/changes/0$")
-    try:
-        node.start()
-        cluster.run("status", "--wait-replicated", "--timeout=20")
-    finally:
-        assert node.is_running() or "changes/0': Input/output error" not in node.read_log()
+    faults.set_rule("read", "fail", f"/{find_file(node).name}$", offset=0)
+    node.start()
     assert faults.count_faults() > 0
-    check_edges(cluster, properties_by_source)
+    check_edges(node)
 
 
-@pytest.mark.parametrize("is_restarted", [True, False])
-def test_damaged_record_copies_are_rewritten(
-    create_cluster: ClusterFactory, is_restarted: bool
+@for_each_file
+def test_node_starts_from_the_first_copy_of_a_truncated_file(
+    node: Node, find_file: FileFinder
 ) -> None:
-    cluster = start_cluster(
-        create_cluster, 1, "--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"
-    )
-    [node] = cluster.nodes
-    node.connect().execute_command("KV.PUT", "key", "value")
+    path = find_file(node)
+    with path.open("r+b") as file:
+        file.truncate(path.stat().st_size // 2)
+    node.start()
+    assert "store is unusable" not in node.read_log()
+    check_edges(node)
+
+
+@for_each_file
+def test_start_replaces_a_damaged_copy(node: Node, find_file: FileFinder) -> None:
+    for copy_index in (0, 1, 0):
+        damage_copy(find_file(node), copy_index)
+        node.start()
+        assert "store is unusable" not in node.read_log()
+        check_edges(node)
+        node.kill()
+    assert node.read_log().count("using the second copy") >= 2
+
+
+@for_each_file
+def test_running_node_replaces_a_damaged_copy(node: Node, find_file: FileFinder) -> None:
+    node.extra_arguments = ["--checkpoint-interval-ms=300", "--scrub-interval-ms=1000"]
+    node.start()
+    check_edges(node)
     time.sleep(3)
     node.pause()
     node.wait_until_paused()
-    damage_newest_table(cluster, b"yr")
+    damage_copy(find_file(node), 1)
     node.resume()
-    if is_restarted:
-        node.restart()
     for index in range(20):
         node.connect().execute_command("KV.PUT", index, "value")
         time.sleep(0.5)
     node.kill()
-    damage_newest_table(cluster, b"xr")
+    damage_copy(find_file(node), 0)
+    node.start()
+    assert "store is unusable" not in node.read_log()
+    check_edges(node)
+
+
+@for_each_file
+def test_retired_store_is_recovered_from_the_second_copy(node: Node, find_file: FileFinder) -> None:
+    damage_copy(find_file(node), 0)
     (node.data_directory / "store/invalid").write_text("damaged")
     node.start()
-    assert recover_shards(cluster) == 0
-    assert node.connect().execute_command("KV.GET", "key") == b"value"
+    assert "store is unusable" in node.read_log()
+    node.cluster.recover_shards()
+    check_edges(node)
 
 
-def test_change_file_with_bad_sector_is_not_reused(create_cluster: ClusterFactory) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster)
-    [node] = cluster.nodes
+@for_each_file
+def test_file_with_bad_sector_is_not_reused(node: Node, find_file: FileFinder) -> None:
     faults = FileFaults(node)
-    faults.fail_sector(node.data_directory / "store/changes/0", offset=-1)
+    faults.fail_sector(find_file(node), offset=0)
     node.start()
+    fault_count = faults.count_faults()
     node.restart()
-    assert faults.count_faults() > 0
+    assert faults.count_faults() == fault_count > 0
     assert "are unreadable" not in node.read_log()
-    check_edges(cluster, properties_by_source)
+    check_edges(node)
 
 
-def test_transient_read_error_in_both_change_files_keeps_store(
-    create_cluster: ClusterFactory,
-) -> None:
-    cluster = start_cluster(create_cluster, 1, "--checkpoint-log-mib=1")
-    properties_by_source = add_edges_and_kill(cluster)
-    [node] = cluster.nodes
+@for_each_file
+def test_transient_read_error_in_both_copies_keeps_store(node: Node, find_file: FileFinder) -> None:
     faults = FileFaults(node)
-    faults.set_rule("read", "fail", "/changes/0")
+    faults.set_rule("read", "fail", f"/{find_file(node).name}$")
     faults.launch_node()
     assert node.process.wait(timeout=60) == 1
+    assert faults.count_faults() >= 2
     faults.clear_rule()
     node.start()
     assert "store is unusable" not in node.read_log()
-    check_edges(cluster, properties_by_source)
-
-
-def test_page_engine_stores_record_copies_in_separate_pages(create_cluster: ClusterFactory) -> None:
-    cluster = start_cluster(create_cluster, 1, "--engine=pages", "--checkpoint-interval-ms=200")
-    [node] = cluster.nodes
-    node.connect().execute_command("KV.PUT", "key", "value")
-    time.sleep(3)
-    node.kill()
-    path = node.data_directory / "store/engine/pages"
-    # Matches the first row of each page that starts with a replica's record, and no run index.
-    content = bytearray(path.read_bytes())
-    offsets = [
-        offset for offset in range(0, len(content), 4096) if b"xr" in content[offset : offset + 8]
-    ]
-    for offset in offsets:
-        content[offset + 16] ^= 0xFF
-    path.write_bytes(content)
-    node.start()
-    assert "store is unusable" in node.read_log()
-    assert recover_shards(cluster) == 0
-    assert node.connect().execute_command("KV.GET", "key") == b"value"
+    check_edges(node)

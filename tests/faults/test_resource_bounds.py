@@ -1,11 +1,13 @@
 """Memory and the log stay bounded under overload, behind a slow engine and across restarts."""
 
 import random
+import re
 import struct
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 import redis
@@ -20,6 +22,11 @@ OVERWRITES = [("KV.PUT", f"key{index}", LARGE_VALUE) for index in range(10)]  # 
 def measure_log_mib(node: Node) -> int:
     segment_size_mib = 8
     return segment_size_mib * len(list(node.data_directory.glob("store/log/*.segment")))
+
+
+def count_read_bytes(node: Node) -> int:
+    """Covers files, and not sockets."""
+    return int(re.search(r"rchar: (\d+)", Path(f"/proc/{node.process.pid}/io").read_text())[1])
 
 
 def start_only_node(cluster: Cluster) -> Node:
@@ -108,9 +115,10 @@ def test_log_stays_bounded_while_checkpoint_is_blocked(
             execute_pipeline(client, OVERWRITES)
 
     def write_until_refused() -> None:
-        faults.set_rule("sync", "block", ".sst$")
+        faults.set_rule("sync", "block", ".deltas$")
         with pytest.raises(redis.ResponseError):
             overwrite_values()
+        assert faults.count_faults() > 0
         assert measure_log_mib(node) <= MEMORY_MIB
 
     write_until_refused()
@@ -148,9 +156,10 @@ def test_long_keys_with_common_prefix_are_evicted(
     assert read_memory_mib(node, "VmHWM") <= MEMORY_MIB
 
 
-def test_vertex_page_ends_after_large_properties(create_cluster: Callable[..., Cluster]) -> None:
+def test_vertex_scan_does_not_read_large_properties(create_cluster: Callable[..., Cluster]) -> None:
     cluster = create_cluster(1, thread_count=1, server_arguments=["--checkpoint-interval-ms=200"])
-    client = start_only_node(cluster).connect()
+    node = start_only_node(cluster)
+    client = node.connect()
     sources = list(range(8))
     for source in sources:  # Each has 6 MB of properties.
         execute_pipeline(
@@ -160,17 +169,19 @@ def test_vertex_page_ends_after_large_properties(create_cluster: Callable[..., C
                 for index in range(200)
             ],
         )
-    wait_until(
-        lambda: (
-            client.info()["cache_dirty_bytes"] == 0 and client.info()["engine_disk_bytes"] > 48e6
-        ),
-        "the properties are in tables",
-    )
+
+    def has_saved_properties() -> bool:
+        metrics = client.info()
+        is_idle = not (metrics["unsaved_delta_bytes"] or metrics["engine_busy"])
+        return is_idle and metrics["engine_disk_bytes"] > 48e6
+
+    wait_until(has_saved_properties, "the properties are in files")
+    initial_read_bytes = count_read_bytes(node)
     cursor, vertices = b"0", []
     while True:
         cursor, page = client.execute_command("EDGE.VERTICES", "follow", "OUT", cursor)
-        assert len(page) <= struct.calcsize("<Q")
         vertices += [vertex for (vertex,) in struct.iter_unpack("<Q", page)]
         if int(cursor) == 0:
             break
     assert sorted(vertices) == sources
+    assert count_read_bytes(node) - initial_read_bytes < 6e6

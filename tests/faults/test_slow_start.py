@@ -2,8 +2,13 @@
 
 from collections.abc import Callable
 
+import pytest
+import redis
 from file_faults import FileFaults
-from harness import Cluster, execute_pipeline, scan_list, wait_until
+from harness import Cluster, Node, scan_list, wait_until
+from store_files import list_data_files
+
+FIRST_TARGET = 0x0123_4567_89AB_CDEF
 
 
 def test_sigterm_ends_node_that_is_reading_its_log(create_cluster: Callable[..., Cluster]) -> None:
@@ -25,40 +30,45 @@ def test_sigterm_ends_node_that_is_reading_its_log(create_cluster: Callable[...,
     assert node.connect().execute_command("KV.GET", "key") == b"value"
 
 
-def test_shard_is_unavailable_until_its_leader_has_replayed(
-    create_cluster: Callable[..., Cluster],
-) -> None:
+@pytest.fixture
+def killed_node(create_cluster: Callable[..., Cluster]) -> Node:
+    """The only node. One edge of vertex 1 is in a delta file, and another only in the log."""
     cluster = create_cluster(1, thread_count=1)
     [node] = cluster.nodes
     node.extra_arguments = ["--checkpoint-interval-ms=100"]
     cluster.start()
     cluster.initialize(replica_count=1)
-    # The replay of an edge write loads its list, unlike that of a key. The padding keeps the list's
-    # block out of the table's end, which a start reads.
-    first_target = 0x0123_4567_89AB_CDEF
-    stored_target = first_target.to_bytes(8, "little")
-    execute_pipeline(
-        node.connect(),
-        [("EDGE.ADD", "follow", 1, first_target), ("KV.PUT", "padding", bytes(200_000))],
-    )
-    engine = node.data_directory / "store/engine"
-    wait_until(
-        lambda: any(stored_target in table.read_bytes() for table in engine.glob("*.sst")),
-        "a checkpoint has written the list",
-    )
+    node.connect().execute_command("EDGE.ADD", "follow", 1, FIRST_TARGET)
+    wait_until(lambda: list_data_files(node), "a checkpoint has written the list")
     node.extra_arguments = []
     node.stop()
     node.start()
     cluster.wait_until_healthy()
-    wait_until(lambda: node.connect().info()["checkpoints_total"], "the replay has ended")
     node.connect().execute_command("EDGE.ADD", "follow", 1, 2)
     node.kill()
-    [table] = [table for table in engine.glob("*.sst") if stored_target in table.read_bytes()]
-    faults = FileFaults(node)
-    faults.set_rule("read", "block", f"/{table.name}$", offset=0)
-    node.start()
+    return node
+
+
+def test_shard_is_unavailable_until_its_leader_has_replayed(killed_node: Node) -> None:
+    cluster = killed_node.cluster
+    faults = FileFaults(killed_node)
+    faults.set_rule("read", "block", ".segment$")
+    faults.launch_node()
     assert cluster.run("status", "--wait-healthy", "--timeout=6", check=False).returncode == 1
     assert faults.count_faults() > 0
     faults.clear_rule()
     cluster.wait_until_healthy()
-    assert set(map(int, scan_list(node.connect(), "OUT", 1))) == {first_target, 2}
+    assert set(map(int, scan_list(killed_node.connect(), "OUT", 1))) == {FIRST_TARGET, 2}
+
+
+def test_replay_reads_no_data_file_and_reads_wait_for_theirs(killed_node: Node) -> None:
+    faults = FileFaults(killed_node)
+    faults.set_rule("read", "block", ".deltas$")
+    killed_node.start()
+    killed_node.cluster.wait_until_healthy()
+    with pytest.raises(redis.ResponseError):
+        scan_list(killed_node.connect(), "OUT", 1)
+    assert faults.count_faults() > 0
+    faults.clear_rule()
+    killed_node.cluster.wait_until_healthy()
+    assert set(map(int, scan_list(killed_node.connect(), "OUT", 1))) == {FIRST_TARGET, 2}

@@ -1,16 +1,18 @@
-"""Restarts from change files and patches in RocksDB, which the simulator replaces."""
+"""Restarts from bases, deltas and the log on a real file system."""
 
 import random
+from collections import Counter
 
 import pytest
 from edge_files import HUB_ID, export_edges, import_edges
 from harness import execute_pipeline
 
 VERTICES = range(1000, 6000)
+STORAGE_COUNTERS = ("checkpoints_total", "rewrites_total")
 
 
 def generate_new_edges(generator, existing_edges):
-    """Their properties exceed the smallest cache, so followers patch evicted lists."""
+    """Their properties exceed the smallest cache, and the deltas that a slice may have."""
     edges = {}
     while len(edges) < 4000:
         source, target = generator.choices(VERTICES, k=2)
@@ -21,18 +23,15 @@ def generate_new_edges(generator, existing_edges):
 
 
 @pytest.mark.release_only
-@pytest.mark.parametrize(
-    ("memory_mib", "required_metric"),
-    [(128, "cache_patches_total"), (1024, "partial_checkpoints_total")],
-)
-def test_keeps_edges_when_all_nodes_are_killed(start_cluster, memory_mib, required_metric):
+@pytest.mark.parametrize("memory_mib", [128, 1024])
+def test_keeps_edges_when_all_nodes_are_killed(start_cluster, memory_mib):
     cluster = start_cluster(
         memory_mib=memory_mib,
         server_arguments=["--checkpoint-log-mib=2", "--split-link-count=2000"],
     )
     generator = random.Random(1)
     expected_edges = {}
-    metric_sum = 0
+    totals = Counter()
     for _ in range(4):
         new_edges = generate_new_edges(generator, expected_edges)
         import_edges(cluster, "follow", new_edges)
@@ -43,12 +42,14 @@ def test_keeps_edges_when_all_nodes_are_killed(start_cluster, memory_mib, requir
         for edge in removed_edges:
             del expected_edges[edge]
 
-        metric_sum += sum(node.connect().info()[required_metric] for node in cluster.nodes)
+        for node in cluster.nodes:
+            metrics = node.connect().info()
+            totals.update({name: metrics[name] for name in STORAGE_COUNTERS})
         for node in cluster.nodes:
             node.kill()
         cluster.start()
         cluster.wait_until_healthy()
 
-    assert metric_sum > 0
+    assert all(totals[name] > 0 for name in STORAGE_COUNTERS), totals
     assert export_edges(cluster, "follow") == expected_edges
     assert cluster.run_json("verify")["findings"] == []

@@ -5,6 +5,13 @@ import shutil
 import pytest
 import redis
 from harness import execute_pipeline, wait_until
+from store_files import (
+    DATA_SUFFIXES,
+    SLICE_DIRECTORY,
+    find_data_files,
+    overwrite_content,
+    wait_until_stored,
+)
 
 
 @pytest.fixture
@@ -17,17 +24,10 @@ def node(start_cluster):
     return cluster.nodes[0]
 
 
-def list_tables(node):
-    return set(node.data_directory.glob("store/engine/*.sst"))
-
-
-def write_to_table(node, key, value):
-    """Writes a key and waits until a checkpoint has put it into a table."""
+def write_to_file(node, key, value):
+    """Writes a key and waits until a checkpoint has saved it."""
     node.connect().execute_command("KV.PUT", key, value)
-    return wait_until(
-        lambda: [path for path in list_tables(node) if value in path.read_bytes()],
-        f"a table holds {key}",
-    )[0]
+    wait_until(lambda: find_data_files(node, value), f"a file holds {key}")
 
 
 def list_shared_paths(directory):
@@ -39,7 +39,9 @@ def read_files(directory):
 
 
 def test_new_and_existing_files_are_private(node):
-    write_to_table(node, "key", b"secret value")
+    write_to_file(node, "key", b"secret value")
+    wait_until_stored(node, b"secret value", ".base")
+    write_to_file(node, "key", b"later value")
     node.stop()
     assert list_shared_paths(node.data_directory) == []
 
@@ -54,7 +56,7 @@ def test_foreign_files_keep_their_content_and_permissions(node):
     node.stop()
     paths = [
         node.data_directory / directory / "notes.txt"
-        for directory in ("", "store/changes", "store/engine", "store/engine/staging", "store/log")
+        for directory in ("", "store", SLICE_DIRECTORY, "store/log")
     ]
     for path in paths:
         path.write_text("notes")
@@ -67,7 +69,7 @@ def test_foreign_files_keep_their_content_and_permissions(node):
 
 
 def test_node_leaves_directory_that_is_mounted_after_its_start(node):
-    write_to_table(node, "key", b"mounted value")
+    write_to_file(node, "key", b"mounted value")
     node.stop()
     expected_files = read_files(node.data_directory)
     disk = node.data_directory.rename(node.data_directory.with_name("disk"))
@@ -84,7 +86,7 @@ def test_node_leaves_directory_that_is_mounted_after_its_start(node):
 
 
 def test_copy_in_two_passes_opens_with_its_obsolete_files(node):
-    write_to_table(node, "key", b"first value")
+    write_to_file(node, "key", b"first value")
     node.stop()
     target = shutil.copytree(node.data_directory, node.data_directory.with_name("target"))
     node.start()
@@ -106,7 +108,8 @@ def test_copy_in_two_passes_opens_with_its_obsolete_files(node):
     assert node.connect().execute_command("KV.GET", "key") == b"second value"
 
 
-def test_damaged_table_block_fails_its_keys_and_keeps_the_store(node):
+@pytest.mark.parametrize("suffix", DATA_SUFFIXES)
+def test_damaged_block_fails_its_keys_and_keeps_the_store(node, suffix):
     node.cluster.server_arguments = ["--checkpoint-interval-ms", 2000]
     node.restart()
     node.cluster.wait_until_healthy()
@@ -114,13 +117,12 @@ def test_damaged_table_block_fails_its_keys_and_keeps_the_store(node):
     node.connect().execute_command("EDGE.ADD", "follow", 1, 2)
     commands = [("KV.PUT", f"key{index:02}", value) for index, value in enumerate(values)]
     execute_pipeline(node.connect(), commands)
-    write_to_table(node, "last", b"last value")
+    path = wait_until_stored(node, values[20], suffix)
     node.stop()
-    (table,) = (path for path in list_tables(node) if values[20] in path.read_bytes())
-    table.write_bytes(table.read_bytes().replace(values[20], b"X" + values[20][1:]))
+    overwrite_content([path], values[20])
 
     node.start()
-    wait_until(lambda: "has a damaged block" in node.read_log(), "the node finds the damage")
+    wait_until(lambda: "is damaged" in node.read_log(), "the node finds the damage")
     assert node.connect().execute_command("EDGE.EXISTS", "follow", "OUT", 1, 2) == [1]
     with pytest.raises(redis.ResponseError):
         node.connect().execute_command("KV.GET", "key20")

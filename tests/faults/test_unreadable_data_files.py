@@ -1,20 +1,15 @@
-"""Failed reads of tables stop a node and damage nothing."""
+"""Failed reads of base and delta files stop a node and damage nothing."""
 
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 from file_faults import FileFaults
 from harness import Cluster, Node, execute_pipeline, wait_until
 from known_issues import detect_known_issue, expect_known_issue
+from store_files import DATA_SUFFIXES, find_data_files, wait_until_stored
 
 VALUES = {f"key{index:04}": f"value{index:04}".encode() * 100 for index in range(2000)}
 SELECTED_VALUE = VALUES["key1000"]
-
-
-def find_selected_tables(node: Node) -> list[Path]:
-    tables = node.data_directory.glob("store/engine/*.sst")
-    return [table for table in tables if SELECTED_VALUE in table.read_bytes()]
 
 
 def check_values(cluster: Cluster) -> None:
@@ -24,26 +19,26 @@ def check_values(cluster: Cluster) -> None:
     cluster.run("verify")
 
 
-@pytest.fixture
-def stopped_node(create_cluster: Callable[..., Cluster]) -> Node:
-    """One of three nodes, whose tables hold VALUES."""
+@pytest.fixture(params=DATA_SUFFIXES)
+def stopped_node(create_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Node:
+    """One of three nodes, which has SELECTED_VALUE in one kind of file."""
     arguments = ["--checkpoint-interval-ms=200", "--scrub-interval-ms=2000"]
     cluster = create_cluster(3, thread_count=1, server_arguments=arguments)
     cluster.start()
     cluster.initialize()
     execute_pipeline(cluster.connect(), [("KV.PUT", *row) for row in VALUES.items()])
     node = cluster.nodes[0]
-    wait_until(lambda: find_selected_tables(node), "a checkpoint has written the value")
+    wait_until_stored(node, SELECTED_VALUE, request.param)
     node.stop()
     return node
 
 
 @expect_known_issue("an unreadable sector stops its node, and costs the whole store")
 def test_replica_with_bad_sector_is_replaced(stopped_node: Node) -> None:
-    [table] = find_selected_tables(stopped_node)
-    offset = table.read_bytes().index(SELECTED_VALUE)
+    [path] = find_data_files(stopped_node, SELECTED_VALUE)
+    offset = path.read_bytes().index(SELECTED_VALUE)
     faults = FileFaults(stopped_node)
-    faults.set_rule("read", "fail", f"/{table.name}$", offset=offset)
+    faults.set_rule("read", "fail", f"/{path.name}$", offset=offset)
     faults.launch_node()
     wait_until(
         lambda: not stopped_node.is_running() or "awaits a snapshot" in stopped_node.read_log(),
@@ -60,14 +55,16 @@ def test_replica_with_bad_sector_is_replaced(stopped_node: Node) -> None:
 def test_temporary_read_failure_records_no_damage(
     stopped_node: Node, fails_all_reads: bool
 ) -> None:
-    [table] = find_selected_tables(stopped_node)
-    offset = -1 if fails_all_reads else table.read_bytes().index(SELECTED_VALUE)
+    [path] = find_data_files(stopped_node, SELECTED_VALUE)
+    offset = -1 if fails_all_reads else path.read_bytes().index(SELECTED_VALUE)
     faults = FileFaults(stopped_node)
     stopped_node.start()
     stopped_node.cluster.wait_until_healthy()
-    faults.set_rule("read", "fail", ".sst$", offset=offset)
+    faults.set_rule("read", "fail", f"{path.suffix}$", offset=offset)
     assert stopped_node.process.wait(timeout=60) == 1
+    assert faults.count_faults() > 0
     faults.clear_rule()
-    assert not (stopped_node.data_directory / "store/engine/DAMAGED_RANGES").exists()
     stopped_node.start()
     check_values(stopped_node.cluster)
+    assert "damaged" not in stopped_node.read_log()
+    assert stopped_node.connect().info()["installed_snapshots_total"] == 0

@@ -1,4 +1,4 @@
-"""Change files must not take the disk space that writes, the log and compactions need."""
+"""Deltas and replaced bases must not take the disk space that writes and the log need."""
 
 import secrets
 from contextlib import closing
@@ -8,7 +8,7 @@ from faulty_cluster import FaultyCluster
 from harness import execute_pipeline
 
 
-def test_change_files_leave_disk_reserve_free(tmp_path: Path) -> None:
+def test_obsolete_files_leave_disk_reserve_free(tmp_path: Path) -> None:
     """Overwrites 40 MiB of values on a disk with 600 MiB of free space."""
     options = {"checkpoint-log-mib": 48}
     with closing(FaultyCluster(tmp_path, 1, options, memory_mib=2048)) as cluster:
@@ -23,5 +23,6 @@ def test_change_files_leave_disk_reserve_free(tmp_path: Path) -> None:
             execute_pipeline(
                 client, [("KV.PUT", key, secrets.token_urlsafe(3 * 2**14)) for key in keys]
             )
-        assert client.info()["partial_checkpoints_total"] > 0
+        assert client.info()["rewrites_total"] > 0
+        assert "rewrites pause" not in node.read_log()
         assert "the disk is full" not in node.read_log()
