@@ -42,7 +42,6 @@ absl::Status detect_copy(Runtime& runtime, const DataDirectory& directory, Local
 absl::StatusOr<LocalStore> open_current_store(Runtime& runtime, DataDirectory& directory,
                                               const NodeOptions& options) {
   RETURN_IF_ERROR(directory.open_store(generate_node_id(runtime)));
-  if (options.convert_store) RETURN_IF_ERROR(options.convert_store(runtime, directory, options));
   LocalStore store;
   ASSIGN_OR_RETURN(store.progress, ProgressFiles::open_files(runtime.get_file_system(), directory));
   storage::LogOptions log_options = options.log;

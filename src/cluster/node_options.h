@@ -24,7 +24,6 @@ struct KeySpacePolicy {
   std::function<std::string(const KeyRange& range)> get_spread_group;
 };
 
-class DataDirectory;
 struct MetadataChange;
 using SharedChange = std::shared_ptr<const MetadataChange>;
 
@@ -52,11 +51,6 @@ struct NodeOptions {
 
   kv::StoreOptions store;   // The node adds the metadata key space.
   storage::LogOptions log;  // The node sets the directory.
-  // Optional. Converts a store of an earlier format version, after DataDirectory::open_store() and
-  // before anything else reads it. DataLoss retires the store. Blocks.
-  std::function<absl::Status(Runtime& runtime, DataDirectory& directory,
-                             const NodeOptions& options)>
-      convert_store;
   std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
   std::vector<std::string> initial_names;             // The name registry of a new cluster.
   // Returns an equal object. Simulated nodes use it to share the memory of their routes.

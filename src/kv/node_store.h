@@ -12,7 +12,7 @@
 
 namespace hivegraph::kv {
 
-struct ForcedRecovery;
+struct PreparedRecovery;
 struct RetiredStore;
 struct StoredReplica;
 
@@ -56,14 +56,8 @@ class Store {
   // Returns the replicas that overlap `ranges` or that can be in a merge, except damaged ones whose
   // history has given way to another.
   virtual RetiredStore export_replicas(const std::vector<KeyRange>& ranges) = 0;
-  // Likewise, with a snapshot of their keys. Omits those that are applying entries.
-  virtual Task<RetiredStore> create_replica_snapshot(KeyRange range) = 0;
-  // Creates `recovery.shards` from the local replica, which they replace, or else from `retired`,
-  // which must include `recovery.entries` and outlive the call. Completes once they are durable. An
-  // error changes nothing, except that with Aborted the intact keys can have become remnants, from
-  // which a later call can recover.
-  virtual void recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
-                               Callback<absl::Status> on_done) = 0;
+  // Installs the replicas of a forced recovery. Completes once they are durable.
+  virtual void recover_replica(PreparedRecovery recovery, Callback<absl::Status> on_done) = 0;
   // Gives the router `routes`. The local replicas that they supersede never serve again, and the
   // other leaders drop their leader-only state. Returns whether any replica is superseded.
   virtual bool fence_replicas(const std::vector<Route>& routes) = 0;
@@ -84,6 +78,7 @@ class NodeStore {
   virtual ~NodeStore() = default;
 
   virtual storage::Log& get_log() = 0;
+  virtual slices::SliceDirectory& get_slice_directory() = 0;
   // The greatest stamp among the recovered entries and checkpoints.
   virtual ClusterTime get_recovered_time() const = 0;
   // The other nodes that hold replicas of the recovered shards.

@@ -9,6 +9,7 @@ namespace hivegraph::kv {
 namespace {
 
 constexpr Duration poll_interval = 5ms;
+constexpr Duration replay_poll_interval = 1ms;
 constexpr Duration drain_timeout = 2s;
 
 bool is_needed_for_election(raft::MessageKind kind) {
@@ -16,62 +17,63 @@ bool is_needed_for_election(raft::MessageKind kind) {
   return kind == PreVote || kind == Vote || kind == ReportRequest;
 }
 
+slices::SliceStoreOptions create_slice_store_options(const NodeResources& resources) {
+  // A cache with huge pages can exceed its capacity by three of them.
+  constexpr size_t min_huge_page_memory_bytes = 128 * mebibyte;
+  const StoreOptions& node_options = resources.options;
+  const size_t reactor_count = resources.runtime.get_reactor_count();
+  slices::SliceStoreOptions options = node_options.slice_store;
+  options.memory_bytes =
+      std::max(node_options.memory_bytes, node_options.max_memory_bytes) / reactor_count;
+  options.scrub_interval = node_options.scrub_interval;
+  if (node_options.on_store_created &&
+      node_options.memory_bytes / reactor_count >= min_huge_page_memory_bytes) {
+    options.prefault_executor =
+        &resources.runtime.create_executor("prefault", 1, Runtime::JobPriority::Background);
+  }
+  return options;
+}
+
 }  // namespace
 
 ReactorStore::ReactorStore(const NodeResources& resources, Reactor& reactor,
                            rpc::Endpoint& endpoint, RecoveredState recovered)
     : router_(reactor, endpoint),
-      cache_(resources.runtime, reactor, resources.engine, resources.load_executor,
-             resources.options.cache_size_bytes / resources.runtime.get_reactor_count(),
-             [this] { load_waiters_.resume_refused_waiters(); }),
-      load_waiters_(reactor, cache_,
-                    [this](ShardId shard, LoadId load) {
-                      if (Replica* replica = replicas_.find_replica(shard))
-                        replica->resume_blocked_work(load);
-                    }),
-      context_{
-          resources,
-          reactor,
-          endpoint,
-          router_,
-          cache_,
-          load_waiters_,
-          resources.runtime.create_executor("checkpoint", 1, Runtime::JobPriority::Background)},
+      slice_store_(reactor, resources.directory, create_slice_store_options(resources), {}),
+      context_{resources, reactor, endpoint, router_, slice_store_},
       transport_(reactor, endpoint, resources.runtime.get_reactor_count(),
                  std::bind_front(&ReactorStore::receive_envelopes, this)),
-      replicas_(std::move(recovered.tombstones)),
+      replicas_(context_, *this, std::move(recovered.reactor_state)),
       dispatcher_(context_, replicas_),
-      replica_scheduler_(reactor, replicas_, cache_,
+      replica_scheduler_(reactor, replicas_,
                          [this] { checkpointer_.on_changes(log_batcher_.flush_records()); }),
-      damage_monitor_(context_, replicas_),
       checkpointer_(context_, replicas_),
-      scanner_(context_, replicas_, checkpointer_),
-      warmer_(context_, replicas_),
-      replay_scheduler_(context_, replicas_, checkpointer_, warmer_),
-      lineage_(replicas_, std::move(recovered.ancestors), recovered.has_copy_flag),
+      scanner_(context_, replicas_),
+      lineage_(replicas_),
       replacer_(context_, *this, replicas_, checkpointer_, lineage_),
       collector_(reactor, router_, *this, replicas_, replacer_, context_.get_node()),
       log_retainer_(context_, replicas_),
-      transfer_sender_(context_, replicas_, scanner_, log_retainer_),
-      transfer_receiver_(context_, replicas_, replacer_, collector_, warmer_),
-      log_batcher_(reactor, resources.log, context_.effect_log, resources.options.cache_size_bytes,
-                   replicas_, log_retainer_) {
-  for (auto& [shard, items] : recovered.effect_items) {
-    context_.effect_log.add_recovered_items(shard, std::move(items));
-  }
+      transfer_sender_(context_, replicas_, log_retainer_),
+      transfer_receiver_(context_, replicas_, replacer_, collector_),
+      log_batcher_(reactor, resources.log, replicas_, log_retainer_) {
+  slice_store_.set_memory_limit(context_.get_reactor_share(context_.options.memory_bytes));
+  if (context_.options.on_store_created) context_.options.on_store_created(reactor, slice_store_);
+  slice_store_.set_damage_handler([this](ShardId, const absl::Status&) {
+    // The shard can have split since the read that found the damage.
+    for (Replica* replica : replicas_.list_replicas()) replica->check_rows();
+  });
   for (auto& [shard, stored] : recovered.replicas) {
     if (stored.record.state) {
-      Replica& replica = replacer_.add_replica(std::move(stored.record), stored.machine_state);
-      replica.set_apply_limit(0);
-      router_.update_route(replica.get_route());
+      router_.update_route(replicas_.create_replica(std::move(stored)).get_route());
     } else {
+      slice_store_.install_slices(create_shard_image(stored));
       unclaimed_records_.emplace(shard, std::move(stored.record));
     }
   }
+  if (context_.is_offline) reactor.post([this] { spawn_task(replay_offline()); });
   const auto set_handler = [&](rpc::MessageType type, auto method) {
     endpoint.set_message_handler(type, std::bind_front(method, this));
   };
-  set_handler(message_types::effects, &ReactorStore::receive_effects);
   set_handler(message_types::replica_removed, &ReactorStore::receive_removal);
   set_handler(message_types::checksum_report, &ReactorStore::receive_checksum);
   endpoint.add_peer_listener(std::bind_front(&ReactorStore::on_peer_event, this));
@@ -81,27 +83,34 @@ void ReactorStore::start(Callback<> on_started) {
   spawn_task(start_replicas(), std::move(on_started));
 }
 
+Task<> ReactorStore::wait_for_replay() {
+  while (std::ranges::any_of(replicas_.list_replicas(), &Replica::is_applying)) {
+    co_await sleep_for(context_.reactor, replay_poll_interval);
+  }
+}
+
+Task<> ReactorStore::replay_offline() {
+  co_await wait_for_replay();
+  co_await checkpointer_.save_and_stop();
+}
+
+// Apply reads no row, so even a replica whose rows are damaged replays its whole log first.
 Task<> ReactorStore::start_replicas() {
-  co_await replay_scheduler_.replay_control_entries();
+  co_await wait_for_replay();
+  log_debug("reactor {} has replayed its log", context_.reactor.get_index());
   for (auto& [shard, record] : std::exchange(unclaimed_records_, {})) {
     if (record.raft.commit_index != 0) {
       log_error("shard {}: its split cannot be replayed, so the replica awaits a snapshot", shard);
     }
-    replacer_.add_replica(std::move(record));
+    replicas_.create_replica({std::move(record)});
   }
-  context_.phase = StorePhase::ReplayingCommands;
-  spawn_task(collector_.check_periodically());
-  spawn_task(damage_monitor_.check_periodically());
-  co_await replay_scheduler_.replay_urgent_commands();
-  spawn_task(finish_replay());
-}
-
-Task<> ReactorStore::finish_replay() {
-  co_await replay_scheduler_.replay_remaining_commands();
   context_.phase = StorePhase::Running;
-  // Starts a partial checkpoint, which releases the replayed log.
-  checkpointer_.on_changes(context_.get_reactor_share(context_.options.checkpoint_log_size_bytes) +
-                           1);
+  for (Replica* replica : replicas_.list_replicas()) {
+    replica->check_rows();
+    replica->deliver_to_raft([](raft::Raft& raft) { raft.ensure_leader(); });
+  }
+  spawn_task(collector_.check_periodically());
+  spawn_task(checkpointer_.wait_for_checkpoint(0s));  // It releases the replayed log.
 }
 
 void ReactorStore::create_initial_replicas(const std::vector<ShardDescriptor>& descriptors,
@@ -137,9 +146,8 @@ std::optional<ShardStatus> ReactorStore::describe_replica(Replica& replica) {
   status.is_stalled = leader ? leader->is_stalled() : replica.get_raft().is_leader();
   if (is_remnant(replica)) status.last_position = replica.get_state().source_position;
   status.source_epoch = replica.get_state().source_epoch;
-  const ShardId shard = replica.get_name().shard;
   status.is_recovering =
-      context_.is_replaying() || warmer_.is_cold(shard) || transfer_receiver_.is_catching_up(shard);
+      !context_.is_started() || transfer_receiver_.is_catching_up(replica.get_name().shard);
   return status;
 }
 
@@ -190,18 +198,11 @@ Task<> ReactorStore::wait_until_drained() {
 }
 
 RetiredStore ReactorStore::export_replicas(const std::vector<KeyRange>& ranges) {
-  return export_recovery_sources(context_.engine, replicas_, ranges);
+  return export_recovery_sources(replicas_, ranges);
 }
 
-Task<RetiredStore> ReactorStore::create_replica_snapshot(KeyRange range) {
-  return export_with_snapshot(context_.engine, replicas_, checkpointer_, std::move(range));
-}
-
-void ReactorStore::recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
-                                   Callback<absl::Status> on_done) {
-  spawn_task(retired ? replacer_.recover_retired_replica(recovery, *retired)
-                     : replacer_.recover_local_replica(recovery),
-             std::move(on_done));
+void ReactorStore::recover_replica(PreparedRecovery recovery, Callback<absl::Status> on_done) {
+  spawn_task(replacer_.recover_replica(std::move(recovery)), std::move(on_done));
 }
 
 std::vector<ShardDescriptor> ReactorStore::list_unconfirmed_shards() {
@@ -245,7 +246,18 @@ bool ReactorStore::fence_replicas(const std::vector<Route>& routes) {
 StoreStatistics ReactorStore::get_statistics() const {
   StoreStatistics statistics = context_.statistics;
   statistics.retained_log_size_bytes = log_retainer_.get_disk_size_bytes();
-  statistics.cache = cache_.get_statistics();
+  statistics.engine_metrics = slice_store_.get_metrics();
+  statistics.engine_usage = slice_store_.get_usage();
+  statistics.engine_memory_bytes = slice_store_.get_memory_bytes();
+  const slices::PageCache& cache = slice_store_.get_cache();
+  statistics.cache_bytes = cache.get_used_bytes();
+  statistics.cache_capacity_bytes = cache.get_capacity_bytes();
+  statistics.cache_hit_count = cache.get_hit_count();
+  statistics.cache_eviction_count = cache.get_eviction_count();
+  statistics.backlog = slice_store_.get_backlog();
+  statistics.is_overloaded = slice_store_.is_overloaded();
+  statistics.is_waiting_for_space = slice_store_.is_waiting_for_space();
+  statistics.is_engine_idle = slice_store_.is_idle();
   for (Replica* replica : replicas_.list_replicas()) {
     statistics.replica_count += replica->is_initialized() ? 1 : 0;
     statistics.leader_count += replica->get_leader() ? 1 : 0;
@@ -267,24 +279,29 @@ ReplicaRecord ReactorStore::get_uninitialized_record(const ReplicaName& name) {
     record = unclaimed_records_.at(name.shard);
   }
   if (record.name.replica == name.replica) return record;
-  return {.name = name, .raft = {.hard_state = {.is_quarantined = lineage_.is_store_copy()}}};
+  return {.name = name, .raft = {.hard_state = {.is_quarantined = replicas_.get_reactor_state().is_store_copy}}};
 }
 
-void ReactorStore::add_split_replica(std::unique_ptr<Replica> replica) {
-  const ReplicaName name = replica->get_name();
-  router_.update_route(replica->get_route());
+bool ReactorStore::claim_split_replica(const ReplicaName& name) {
   const Replica* existing = find_replica(name.shard);
   const auto unclaimed = unclaimed_records_.find(name.shard);
   if (replicas_.get_tombstones().covers(name) ||
-      (existing && existing->get_name().replica != name.replica) ||
+      (existing && (existing->is_suspended() || existing->get_name().replica != name.replica)) ||
       (unclaimed != unclaimed_records_.end() && unclaimed->second.name.replica != name.replica)) {
-    replica->suspend();
-    replacer_.discard_range(replica->get_descriptor().range);
-    return;
+    return false;
   }
-  unclaimed_records_.erase(name.shard);
+  if (unclaimed_records_.erase(name.shard) > 0) slice_store_.remove_shard(name.shard);
   replicas_.erase_replica(name.shard);
+  return true;
+}
+
+void ReactorStore::add_split_replica(std::unique_ptr<Replica> replica) {
   replicas_.add_replica(std::move(replica));
+}
+
+void ReactorStore::remove_merged_replica(ShardId shard) {
+  replicas_.erase_replica(shard);
+  replicas_.get_tombstones().raise(shard, merged_shard_tombstone);
 }
 
 void ReactorStore::publish_route(const Route& route) {
@@ -300,11 +317,6 @@ void ReactorStore::scan_keys(ShardId shard, ScanOptions options, Callback<ScanRe
              [on_scanned = std::move(on_scanned)](std::optional<ScanResult> result) mutable {
                if (result) on_scanned(*std::move(result));
              });
-}
-
-void ReactorStore::measure_shard(ShardId shard, Duration max_delay,
-                                 Callback<ShardMeasurement> on_measured) {
-  spawn_task(scanner_.measure_shard(shard, max_delay), std::move(on_measured));
 }
 
 void ReactorStore::report_checksum(Replica& replica, raft::Index index, NodeId report_node) {
@@ -323,25 +335,20 @@ void ReactorStore::receive_envelopes(rpc::Address source, std::span<RaftEnvelope
     Replica* replica = find_replica(envelope.shard);
     if (!replica) continue;
     replica->prefetch_raft_state();
-    if (envelope.message.is_request() || envelope.requests_effects)
-      replica->prefetch_applier_state();
+    if (envelope.message.is_request()) replica->prefetch_applier_state();
     if (!envelope.message.is_request()) replica->get_raft().prefetch_leader_state();
   }
   for (RaftEnvelope& envelope : envelopes) receive_envelope(source, envelope);
 }
 
 void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope) {
-  if (!context_.is_started()) [[unlikely]] {
-    if (envelope.message.kind == raft::MessageKind::Append) {
-      replay_scheduler_.record_remote_leader(envelope.shard);
-    }
+  if (!context_.is_started()) [[unlikely]]
     return;
-  }
   const ReplicaName name{envelope.shard, envelope.message.to.replica, envelope.lane};
   Replica* replica = find_replica(name.shard);
   if (!replica) {
     if (!envelope.message.is_request() || replicas_.get_tombstones().covers(name)) return;
-    replica = &replacer_.add_replica(get_uninitialized_record(name));
+    replica = &replicas_.create_replica({get_uninitialized_record(name)});
   }
   const ReplicaId local_replica = replica->get_name().replica;
   if (local_replica == name.replica) [[likely]] {
@@ -357,12 +364,6 @@ void ReactorStore::receive_envelope(rpc::Address source, RaftEnvelope& envelope)
     // A node joins a group again only after its earlier replica's removal has been committed.
     replacer_.destroy_replica(*replica, local_replica);
   }
-}
-
-void ReactorStore::receive_effects(rpc::Address /*source*/, std::string_view message) {
-  const auto [shard, position, effects] = parse_effects_message(message);
-  Replica* replica = find_replica(shard);
-  if (context_.is_started() && replica) replica->receive_effects(position, effects);
 }
 
 void ReactorStore::receive_removal(rpc::Address /*source*/, std::string_view message) {
@@ -382,7 +383,7 @@ ReplicaProgress ReactorStore::get_progress(ShardId shard, raft::Index index) {
   const raft::Index applied_index = replica ? replica->get_applied_index() : 0;
   if (applied_index >= index) return {index, running_checksums_.contains(shard)};
   // The shard's transfer can be queued behind those of other shards.
-  return {applied_index + transfer_receiver_.get_received_chunk_count(), context_.is_replaying()};
+  return {applied_index + transfer_receiver_.get_received_chunk_count(), !context_.is_started()};
 }
 
 void ReactorStore::receive_checksum(rpc::Address source, std::string_view message) {

@@ -3,15 +3,17 @@
 #include <set>
 #include <vector>
 
-#include "kv/persistence/damage_monitor.h"
+#include "kv/node_store.h"
+#include "kv/persistence/checkpointer.h"
 #include "kv/persistence/log_batcher.h"
 #include "kv/persistence/recovery.h"
-#include "kv/persistence/replay_scheduler.h"
+#include "kv/persistence/shard_scanner.h"
 #include "kv/rebalancing/transfer_receiver.h"
 #include "kv/rebalancing/transfer_sender.h"
 #include "kv/replica/raft_transport.h"
 #include "kv/replica/replica_scheduler.h"
 #include "kv/replica/request_dispatcher.h"
+#include "slices/slice_store.h"
 
 namespace hivegraph::kv {
 
@@ -37,14 +39,12 @@ class ReactorStore final : public Store, private ReplicaHost {
   void set_leadership_avoided(bool is_avoided) override { is_leadership_avoided_ = is_avoided; }
   void drain_leaders(Callback<> on_drained) override;
   RetiredStore export_replicas(const std::vector<KeyRange>& ranges) override;
-  Task<RetiredStore> create_replica_snapshot(KeyRange range) override;
-  void recover_replica(const ForcedRecovery& recovery, const RetiredStore* retired,
-                       Callback<absl::Status> on_done) override;
+  void recover_replica(PreparedRecovery recovery, Callback<absl::Status> on_done) override;
   bool fence_replicas(const std::vector<Route>& routes) override;
   std::vector<ShardDescriptor> list_unconfirmed_shards() override;
   void confirm_shards(const std::vector<ShardDescriptor>& shards) override;
   StoreStatistics get_statistics() const override;
-  uint64_t get_lookup_count() const override { return cache_.get_statistics().hit_count; }
+  uint64_t get_lookup_count() const override { return slice_store_.get_cache().get_hit_count(); }
 
  private:
   // ReplicaHost
@@ -54,14 +54,13 @@ class ReactorStore final : public Store, private ReplicaHost {
   ReadConfirmer& get_read_confirmer() override { return dispatcher_.get_read_confirmer(); }
   Replica* find_replica(ShardId shard) override { return replicas_.find_replica(shard); }
   ReplicaRecord get_uninitialized_record(const ReplicaName& name) override;
+  bool claim_split_replica(const ReplicaName& name) override;
   void add_split_replica(std::unique_ptr<Replica> replica) override;
-  void remove_merged_replica(ShardId shard) override { replicas_.erase_merged_replica(shard); }
+  void remove_merged_replica(ShardId shard) override;
   bool is_draining() const override { return is_draining_; }
   void publish_route(const Route& route) override;
   void send_snapshot(Replica& replica, raft::Peer receiver) override;
   void scan_keys(ShardId shard, ScanOptions options, Callback<ScanResult> on_scanned) override;
-  void measure_shard(ShardId shard, Duration max_delay,
-                     Callback<ShardMeasurement> on_measured) override;
   void report_checksum(Replica& replica, raft::Index index, NodeId report_node) override;
 
   // raft::Environment
@@ -73,7 +72,6 @@ class ReactorStore final : public Store, private ReplicaHost {
 
   void receive_envelopes(rpc::Address source, std::span<RaftEnvelope> envelopes);
   void receive_envelope(rpc::Address source, RaftEnvelope& envelope);
-  void receive_effects(rpc::Address source, std::string_view message);
   void receive_removal(rpc::Address source, std::string_view message);
   void receive_checksum(rpc::Address source, std::string_view message);
   void on_peer_event(NodeId node, rpc::PeerEvent event);
@@ -81,23 +79,20 @@ class ReactorStore final : public Store, private ReplicaHost {
   // Returns nullopt if the replica holds no data.
   std::optional<ShardStatus> describe_replica(Replica& replica);
   ReplicaProgress get_progress(ShardId shard, raft::Index index);
+  Task<> wait_for_replay();
+  Task<> replay_offline();
   Task<> start_replicas();
-  Task<> finish_replay();
   Task<> wait_until_drained();
 
   Router router_;
-  storage::Cache cache_;
-  LoadWaiters load_waiters_;
+  slices::SliceStore slice_store_;
   StoreContext context_;
   RaftTransport transport_;
   ReplicaSet replicas_;
   RequestDispatcher dispatcher_;
   ReplicaScheduler replica_scheduler_;
-  DamageMonitor damage_monitor_;
   Checkpointer checkpointer_;
   ShardScanner scanner_;
-  CacheWarmer warmer_;
-  ReplayScheduler replay_scheduler_;
   ShardLineage lineage_;
   ReplicaReplacer replacer_;
   ReplicaCollector collector_;

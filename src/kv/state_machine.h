@@ -132,7 +132,6 @@ class StateMachine {
 
   // Returns the command that must directly precede a split at `key`, after all commands proposed so
   // far. It is empty if there is none, and nullopt until a load has ended or an entry has applied.
-  // A split that no serving leader proposed calls it on each replica instead.
   virtual std::optional<std::string> prepare_split(std::string_view /*key*/,
                                                    storage::RowReader& /*rows*/) {
     return "";

@@ -21,15 +21,14 @@ MemoryBudget divide_memory(size_t memory_mib, size_t reactor_count, bool uses_tl
       (total_bytes / 100 * 80) - program_bytes - (reactor_count * reactor_overhead_bytes);
   const auto get_share = [&](size_t percent) { return usable_bytes / 100 * percent; };
   MemoryBudget budget{
-      .engine_bytes = std::max(get_share(15), 16 * mebibyte),
       .raft_log_bytes = std::min(get_share(10), 1024 * mebibyte),
       .transport_bytes = std::min(get_share(5), 256 * mebibyte),
       .client_bytes = std::min(get_share(10), reactor_count * max_client_bytes_per_reactor),
       .max_connection_count =
           total_bytes / 8 / (uses_tls ? idle_tls_connection_bytes : idle_connection_bytes)};
-  budget.cache_bytes = usable_bytes - budget.engine_bytes - budget.raft_log_bytes -
-                       budget.transport_bytes - (budget.client_bytes / 2 * 3);
-  budget.write_state_bytes = std::max(total_bytes / 12, budget.cache_bytes / 2);
+  budget.store_bytes = usable_bytes - budget.raft_log_bytes - budget.transport_bytes -
+                       (budget.client_bytes / 2 * 3);
+  budget.write_state_bytes = std::max(total_bytes / 12, budget.store_bytes / 5 * 2);
   return budget;
 }
 

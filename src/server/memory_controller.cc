@@ -10,6 +10,7 @@ namespace {
 
 // Page faults limit a thread to about this rate.
 constexpr int64_t max_growth_bytes_per_ms = 2 * mebibyte;
+constexpr int64_t min_growth_bytes = 64 * kibibyte;
 constexpr Duration min_measurement_interval = 4ms;
 constexpr Duration max_measurement_interval = 250ms;
 constexpr Duration reserve_regrowth_duration = 30s;
@@ -25,13 +26,13 @@ MemoryController::MemoryController(Runtime& runtime, size_t limit_bytes)
       reactor_count_(static_cast<int64_t>(runtime.get_reactor_count())),
       reserve_bytes_(compute_reserve_bytes(limit_bytes, runtime.get_reactor_count())),
       target_bytes_(static_cast<int64_t>(limit_bytes) - reserve_bytes_),
-      caches_(runtime.get_reactor_count()) {}
+      stores_(runtime.get_reactor_count()) {}
 
-void MemoryController::add_cache(Reactor& reactor, storage::Cache& cache) {
+void MemoryController::add_store(Reactor& reactor, slices::SliceStore& store) {
   // A sanitizer's allocator holds much memory that no eviction returns.
   if (!can_release_pages() || measure_resident_bytes() == 0) return;
-  min_capacity_bytes_ = static_cast<int64_t>(cache.get_statistics().capacity_bytes / 2);
-  reactor.post([this, &reactor, &cache] { spawn_task(control_cache(reactor, cache)); });
+  min_limit_bytes_ = static_cast<int64_t>(store.get_memory_limit_bytes() / 2);
+  reactor.post([this, &reactor, &store] { spawn_task(control_store(reactor, store)); });
 }
 
 int64_t MemoryController::measure_free_bytes() const {
@@ -40,23 +41,22 @@ int64_t MemoryController::measure_free_bytes() const {
 
 // The allocator's free pages are released before each cut. They would otherwise count as the use
 // of others, and evicting large values would cause further cuts.
-Task<> MemoryController::control_cache(Reactor& reactor, storage::Cache& cache) {
+Task<> MemoryController::control_store(Reactor& reactor, slices::SliceStore& store) {
   bool is_releasing = false;
   while (true) {
     const int64_t free_bytes = measure_free_bytes();
     if (free_bytes < -reserve_bytes_ / 2 &&
-        std::cmp_greater(cache.get_statistics().capacity_bytes, min_capacity_bytes_)) {
+        std::cmp_greater(store.get_memory_limit_bytes(), min_limit_bytes_)) {
       // Blocking the reactor also stops its allocations.
       release_free_pages();
-      resize_cache(reactor, cache, measure_free_bytes());
-      cache.shrink_to_capacity();
+      resize_store(reactor, store, measure_free_bytes());
     } else if (free_bytes >= 0) {
-      resize_cache(reactor, cache, free_bytes);
+      resize_store(reactor, store, free_bytes);
     } else if (free_bytes < -reserve_bytes_ / 8 && !std::exchange(is_releasing, true)) {
       release_executor_.submit([&] {
         release_free_pages();
         reactor.post([&] {
-          resize_cache(reactor, cache, measure_free_bytes());
+          resize_store(reactor, store, measure_free_bytes());
           is_releasing = false;
         });
       });
@@ -68,29 +68,30 @@ Task<> MemoryController::control_cache(Reactor& reactor, storage::Cache& cache) 
   }
 }
 
-// All caches converge to one capacity, so those that need less leave the rest to the others. A
-// cache's size includes what it has yet to return, so repeating a cut does not deepen it.
-void MemoryController::resize_cache(Reactor& reactor, storage::Cache& cache, int64_t free_bytes) {
-  CacheState& state = caches_[reactor.get_index()];
-  const storage::CacheStatistics& statistics = cache.get_statistics();
-  state.size_bytes =
-      static_cast<int64_t>(std::max(cache.get_required_bytes(), statistics.used_bytes));
+// All stores converge to one limit, so those that need less leave the rest to the others.
+void MemoryController::resize_store(Reactor& reactor, slices::SliceStore& store,
+                                    int64_t free_bytes) {
+  StoreState& state = stores_[reactor.get_index()];
+  state.size_bytes = static_cast<int64_t>(store.get_memory_bytes());
   int64_t max_size_bytes = 0;
-  for (const CacheState& other : caches_)
+  for (const StoreState& other : stores_)
     max_size_bytes = std::max(max_size_bytes, other.size_bytes.load());
-  int64_t capacity_bytes = max_size_bytes + (free_bytes / reactor_count_);
+  int64_t limit_bytes = max_size_bytes + (free_bytes / reactor_count_);
 
-  // A full cache grows slowly, so that the next checkpoint or compaction finds the memory that the
+  // A full store grows slowly, so that the next checkpoint or rewrite finds the memory that the
   // last one has used.
-  const Duration elapsed =
-      reactor.get_time() - std::exchange(state.resize_time, reactor.get_time());
-  if (!cache.has_free_space()) {
-    const int64_t growth_bytes =
-        reserve_bytes_ / reactor_count_ * (elapsed / 1ms) / (reserve_regrowth_duration / 1ms);
-    capacity_bytes =
-        std::min(capacity_bytes, static_cast<int64_t>(statistics.capacity_bytes) + growth_bytes);
+  const auto old_limit_bytes = static_cast<int64_t>(store.get_memory_limit_bytes());
+  if (!store.get_cache().has_room_for(old_limit_bytes / 64)) {
+    const int64_t growth_bytes = reserve_bytes_ / reactor_count_ *
+                                 ((reactor.get_time() - state.resize_time) / 1ms) /
+                                 (reserve_regrowth_duration / 1ms);
+    limit_bytes = std::min(limit_bytes, old_limit_bytes + growth_bytes);
   }
-  cache.set_capacity(std::max(capacity_bytes, min_capacity_bytes_));
+  limit_bytes = std::clamp(limit_bytes, min_limit_bytes_, target_bytes_ / reactor_count_);
+  // A new limit costs a pass over all slices.
+  if (limit_bytes >= old_limit_bytes && limit_bytes < old_limit_bytes + min_growth_bytes) return;
+  state.resize_time = reactor.get_time();
+  store.set_memory_limit(limit_bytes);
 }
 
 }  // namespace hivegraph::server

@@ -6,8 +6,6 @@
 
 #include "base/logging.h"
 #include "graph/graph_node.h"
-#include "kv/replica/records.h"
-#include "legacy/store_formats.h"
 #include "runtime/descriptor_budget.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/task.h"
@@ -22,7 +20,6 @@
 #include "server/monitoring/http_routes.h"
 #include "server/monitoring/monitor.h"
 #include "server/upgrade_check.h"
-#include "storage/page_engine.h"
 
 namespace hivegraph::server {
 namespace {
@@ -32,7 +29,7 @@ namespace {
 constexpr std::pair<DrainPhase, Duration> drain_schedule[] = {
     {DrainPhase::AfterReply, 250ms}, {DrainPhase::Idle, 750ms}, {DrainPhase::All, 5s}};
 constexpr Duration drain_poll_interval = 2ms;
-// A reactor replays about 10 MiB a second. See journal/failover.md.
+// A restarted reactor replays its log before it takes part in Raft.
 constexpr size_t max_replay_bytes_per_reactor = 28 * mebibyte;
 
 graph::GraphOptions make_graph_options(const ServerOptions& options, const MemoryBudget& budget) {
@@ -72,7 +69,7 @@ class Server {
       const ImmediateTerminationScope termination_scope;
       ASSIGN_OR_RETURN(node_, cluster::open_node(runtime_, make_node_options()));
     }
-    monitor_.emplace(runtime_, *engine_, resolve_pinned_path(options_.node.data_directory),
+    monitor_.emplace(runtime_, resolve_pinned_path(options_.node.data_directory),
                      options_.memory_mib * mebibyte);
     for (size_t index = 0; index < options_.reactor_count; ++index) add_frontend(index);
     monitor_->set_certificate_expiry_time(runtime_.get_certificate_expiry_time());
@@ -93,7 +90,6 @@ class Server {
     log_info("shutting down in {} ms", options_.shutdown_delay / 1ms);
     Reactor& reactor = runtime_.get_reactor(0);
     co_await sleep_for(reactor, options_.shutdown_delay);
-    engine_->begin_shutdown();
     listener_.reset();
     for (const auto& [phase, timeout] : drain_schedule) {
       for (Frontend& frontend : frontends_) {
@@ -149,60 +145,23 @@ class Server {
     node.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
     node.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                         graph::get_spread_group};
-    node.store.on_cache_created =
-        std::bind_front(&MemoryController::add_cache, &memory_controller_);
+    node.store.on_store_created =
+        std::bind_front(&MemoryController::add_store, &memory_controller_);
     // Only a process with more memory leaves a longer log.
-    node.store.max_recovered_log_bytes = budget_.cache_bytes + budget_.raft_log_bytes;
+    node.store.max_recovered_log_bytes = budget_.store_bytes + budget_.raft_log_bytes;
     node.store.run_temporary_runtime = run_temporary_runtime;
-    legacy::add_store_formats(graph_.get_options(), node.store);
-    node.store.cache_size_bytes = budget_.cache_bytes;
+    node.store.memory_bytes = budget_.store_bytes;
+    node.store.max_memory_bytes = options_.memory_mib * mebibyte;
+    node.store.slice_store.max_open_slice_count = 
+        get_descriptor_budget().max_open_table_count / options_.reactor_count;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
     // Exceeding it resets the connection, so it must hold the largest message.
     node.max_send_queue_size_bytes = std::max(budget_.transport_bytes, rpc::max_message_size_bytes);
     // A restart holds the log since the last checkpoint in memory.
     node.store.checkpoint_log_size_bytes =
-        std::min({node.store.checkpoint_log_size_bytes, budget_.cache_bytes / 2,
+        std::min({node.store.checkpoint_log_size_bytes, budget_.store_bytes / 3,
                   options_.reactor_count * max_replay_bytes_per_reactor});
-    node.open_engine = [this](const std::string& directory) {
-      auto engine = open_engine(directory);
-      // A running node opens only the engines of retired stores.
-      if (engine.ok() && !node_) engine_ = engine->get();
-      return engine;
-    };
     return node;
-  }
-
-  absl::StatusOr<std::unique_ptr<storage::RocksDbEngine>> open_engine(
-      const std::string& directory) {
-    const std::string sequence_path =
-        std::filesystem::path(directory).replace_filename("log") / "ENGINE_SEQUENCE";
-    ASSIGN_OR_RETURN(const auto is_page_engine,
-                     storage::detect_page_engine(runtime_.get_file_system(), directory));
-    if (is_page_engine.value_or(options_.uses_page_engine)) {
-      log_info("{} uses the experimental page engine", directory);
-      return storage::open_page_engine(
-          runtime_, {.directory = directory,
-                     .max_resident_delta_bytes = budget_.cache_bytes / 8,
-                     .uses_async_reads = true,
-                     .uses_background_rewrites = !node_,
-                     .sequence_path = sequence_path,
-                     .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}}});
-    }
-    if (options_.uses_page_engine)
-      log_warning("ignoring --engine pages: {} holds a RocksDB database", directory);
-    std::vector<CoreScheduler*> schedulers(runtime_.get_reactor_count());
-    for (size_t index = 0; index < schedulers.size(); ++index) {
-      schedulers[index] = &runtime_.get_reactor(index).get_scheduler();
-    }
-    return storage::open_rocksdb_engine(
-        {.directory = directory,
-         .memory_bytes = budget_.engine_bytes,
-         .maintenance_delay = 8s,
-         .sequence_path = sequence_path,
-         .schedulers = std::move(schedulers),
-         .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}},
-         // A byte of an index saves far more disk reads than a byte of the cache.
-         .max_borrowed_bytes = budget_.cache_bytes / 4});
   }
 
   void add_frontend(size_t reactor_index) {
@@ -255,7 +214,6 @@ class Server {
   MemoryController memory_controller_;
   Authenticator authenticator_;
   graph::GraphNode graph_;
-  storage::RocksDbEngine* engine_ = nullptr;  // Owned by `node_`.
   std::unique_ptr<cluster::Node> node_;
   std::optional<Monitor> monitor_;
   NodeClientState client_state_;

@@ -35,7 +35,7 @@ class SliceRecoveryTest : public StoreFixture {
 
 TEST_F(SliceRecoveryTest, ChangedReactorCountIsAtomicAtEveryCrashPoint) {
   node.directory_options.redistribute_reactor_state = [](std::span<const Manifest> manifests,
-                                                         size_t /*reactor_index*/) {
+                                                         size_t /*reactor_index*/, size_t /*count*/) {
     return manifests[0].reactor_state;
   };
   ASSERT_EQ(node.restart_node(2), absl::OkStatus());

@@ -5,7 +5,7 @@
 namespace hivegraph::slices {
 namespace {
 
-constexpr size_t min_memory_bytes = 256 * kibibyte;
+constexpr size_t min_memory_bytes = 64 * kibibyte;
 // Obsolete files wait for a checkpoint until they are this old, or this part of the bases.
 constexpr Duration max_obsolete_age = 30s;
 constexpr uint64_t max_obsolete_divisor = 16;

@@ -12,7 +12,6 @@
 #include <string>
 
 #include "simulated_runtime/machine.h"
-#include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/scheduler.h"
 #include "simulated_runtime/simulated_network.h"
 #include "simulated_runtime/simulated_runtime.h"

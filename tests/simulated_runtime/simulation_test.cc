@@ -90,8 +90,9 @@ TEST_F(SimulationTest, OnlyFileLevelRestoreChangesIdentity) {
   EXPECT_EQ(*disk.read_file("marker"), "old");
 }
 
-TEST_F(SimulationTest, EngineMovesWithItsDirectory) {
-  ASSERT_TRUE(open_memory_engine(machine_.disk, "/data/engine").ok());
+TEST_F(SimulationTest, FileMovesWithItsDirectory) {
+  ASSERT_TRUE(machine_.disk.create_directories("/data/engine").ok());
+  ASSERT_TRUE(machine_.disk.write_file("/data/engine/rows", "").ok());
   ASSERT_TRUE(machine_.disk.rename_path("/data", "/old").ok());
   EXPECT_THAT(*machine_.disk.list_directory("/"), ElementsAre("old"));
   EXPECT_THAT(*machine_.disk.list_directory("/old/engine/"), ElementsAre("rows"));

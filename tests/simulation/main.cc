@@ -61,9 +61,8 @@ uint64_t run_seeds(const Options& options, Coverage& coverage) {
     const uint64_t seed = running_seeds.extract(process).mapped();
     if (status == 0) continue;
     ++failed_count;
-    fmt::print("seed {0} FAILED ({1}); replay: hivegraph_simulate --seed {0} --trace{2}\n", seed,
-               WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : "nonzero exit status",
-               SimulatedNode::uses_page_engine ? " --page-engine" : "");
+    fmt::print("seed {0} FAILED ({1}); replay: hivegraph_simulate --seed {0} --trace\n", seed,
+               WIFSIGNALED(status) ? sigdescr_np(WTERMSIG(status)) : "nonzero exit status");
   }
   return failed_count;
 }
@@ -96,8 +95,6 @@ int main(int argument_count, char** arguments) {  // NOLINT(bugprone-exception-e
   app.add_flag("--verbose", options.is_verbose, "Print a summary of each seed");
   app.add_flag("--trace", options.is_tracing, "Print the faults and the nodes' debug logs");
   app.add_flag("--coverage", options.prints_coverage, "Print how many seeds had each event");
-  app.add_flag("--page-engine", hivegraph::simulation::SimulatedNode::uses_page_engine,
-               "Run the page engine instead of the memory engine");
   CLI11_PARSE(app, argument_count, arguments);
 
   hivegraph::set_log_level(options.is_tracing ? LogLevel::Debug : LogLevel::Error);

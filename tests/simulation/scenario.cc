@@ -5,7 +5,13 @@ namespace {
 
 kv::StoreOptions draw_store_options(Scheduler& scheduler) {
   kv::StoreOptions options;
-  options.cache_size_bytes = draw_choice<size_t>(scheduler, {8, 64, 4096}) * kibibyte;
+  options.memory_bytes = draw_choice<size_t>(scheduler, {192, 768, 4096}) * kibibyte;
+  slices::SliceStoreOptions& slice_store = options.slice_store;
+  slice_store.max_slice_bytes = draw_choice<size_t>(scheduler, {8, 16, 1024}) * kibibyte;
+  slice_store.min_delta_budget_bytes = draw_choice<size_t>(scheduler, {1, 8, 64}) * kibibyte;
+  slice_store.max_extra_chunk_count = draw_choice<size_t>(scheduler, {1, 4, 64});
+  slice_store.max_open_slice_count = draw_choice<size_t>(scheduler, {4, 2048, 2048});
+  slice_store.prefetches_pages = scheduler.draw_boolean(0.5);
   options.raft_log_size_bytes = draw_choice<size_t>(scheduler, {16, 128, 4096}) * kibibyte;
   options.checkpoint_log_size_bytes = draw_choice<size_t>(scheduler, {8, 64, 1024}) * kibibyte;
   options.checkpoint_interval = draw_choice<Duration>(scheduler, {200ms, 2s, 30s});

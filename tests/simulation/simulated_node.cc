@@ -1,11 +1,8 @@
 #include "simulation/simulated_node.h"
 
 #include "base/logging.h"
-#include "kv/replica/records.h"
-#include "legacy/store_formats.h"
 #include "server/commands/commands.h"
 #include "simulated_runtime/simulation.h"
-#include "storage/page_engine.h"
 
 namespace hivegraph::simulation {
 namespace {
@@ -44,29 +41,14 @@ cluster::NodeOptions SimulatedNode::make_options() {
   for (size_t index = 0; index < scenario_.node_count; ++index) {
     options.join_addresses.push_back(format_peer_address(get_host_name(index)));
   }
-  options.open_engine = [this](const std::string& directory) { return open_engine(directory); };
   options.store.key_spaces[graph::key_space_prefix] = graph_node_->get_state_machine_factory();
   options.store.key_spaces[kv::user_key_prefix] = kv::create_key_value_state_machine;
   if (machine_.scheduler.draw_boolean(0.3)) options.store.max_recovered_log_bytes = 2 * kibibyte;
   options.store.run_temporary_runtime = run_temporary_runtime;
-  legacy::add_store_formats(scenario_.graph_options, options.store);
   options.key_space_policies[graph::key_space_prefix] = {graph::get_initial_split_keys,
                                                          graph::get_spread_group};
   options.initial_names = {"follow", "like"};
   return options;
-}
-
-absl::StatusOr<std::unique_ptr<storage::Engine>> SimulatedNode::open_engine(
-    const std::string& directory) {
-  if (!uses_page_engine) return open_memory_engine(machine_.disk, directory);
-  return storage::open_page_engine(
-      *runtime_,
-      {.directory = directory,
-       .slice_size_bytes = draw_choice<size_t>(machine_.scheduler, {1, 4, 16}) * kibibyte,
-       .max_resident_delta_bytes = draw_choice<size_t>(machine_.scheduler, {0, 16}) * kibibyte,
-       .uses_background_rewrites = !node_,
-       .sequence_path = directory + "/../log/ENGINE_SEQUENCE",
-       .fixed_boundaries = {{kv::local_key_prefix}, {kv::record_copy_prefix}}});
 }
 
 void SimulatedNode::start_process() {
@@ -167,9 +149,13 @@ void SimulatedNode::add_event_counts() {
     count_event<"received_log_bytes">(store.received_log_bytes);
     count_event<"snapshots">(store.installed_snapshot_count);
     count_event<"damaged replicas">(store.detected_damage_count);
-    count_event<"partial checkpoints">(store.partial_checkpoint_count);
-    count_event<"cache preloads">(store.cache.preload_count);
-    count_event<"cache patches">(store.cache.patch_count);
+    count_event<"checkpoints">(store.checkpoint_count);
+    count_event<"page loads">(store.engine_metrics.loaded_page_count);
+    count_event<"page evictions">(store.cache_eviction_count);
+    count_event<"closed slices">(store.engine_metrics.closed_slice_count);
+    count_event<"folded pages">(store.engine_metrics.folded_page_count);
+    count_event<"rewrites">(store.engine_metrics.rewrite_count);
+    count_event<"resaves">(store.engine_metrics.resave_count);
     const graph::GraphStatistics graph = services.graph.get_statistics();
     count_event<"coalesced reads">(graph.coalesced_read_count);
     count_event<"relayed fetches">(graph.relayed_fetch_count);

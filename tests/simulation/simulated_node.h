@@ -29,8 +29,6 @@ struct Services {
 class SimulatedNode {
  public:
   static constexpr const char* data_directory = "/data";
-  // Replaces the memory engine in all seeds.
-  static inline bool uses_page_engine = false;
   static std::string get_host_name(size_t index) { return fmt::format("node{}", index); }
 
   // Counts the events of each process when it stops.
@@ -61,7 +59,6 @@ class SimulatedNode {
 
  private:
   cluster::NodeOptions make_options();
-  absl::StatusOr<std::unique_ptr<storage::Engine>> open_engine(const std::string& directory);
   void start_frontends();
   void add_event_counts();
   void on_stopped(const absl::Status& reason);

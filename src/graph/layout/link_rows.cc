@@ -85,9 +85,11 @@ std::optional<bool> SectionRows::has_links(const LinkRange& range) const {
   return row_count ? std::optional(*row_count > 0) : std::nullopt;
 }
 
-std::optional<uint64_t> SectionRows::count_links(const LinkRange& range) const {
+std::optional<uint64_t> SectionRows::count_links(const LinkRange& range,
+                                                 storage::CountCursor* cursor) const {
   if (range.empty()) return 0;
-  return reader_.count_rows(SuffixRange(section_, range).view());
+  const SuffixRange rows(section_, range);
+  return cursor ? reader_.continue_count(rows.view(), *cursor) : reader_.count_rows(rows.view());
 }
 
 std::optional<uint64_t> SectionRows::estimate_link_count() const {

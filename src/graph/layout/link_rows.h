@@ -67,7 +67,8 @@ class SectionRows {
   [[nodiscard]] bool read_links(const LinkRange& range, ScanOrder order, size_t limit,
                                 std::vector<Link>& links) const;
   std::optional<bool> has_links(const LinkRange& range = {}) const;
-  std::optional<uint64_t> count_links(const LinkRange& range) const;
+  std::optional<uint64_t> count_links(const LinkRange& range,
+                                      storage::CountCursor* cursor = nullptr) const;
 
   // See storage::RowReader. The samples are newest first.
   std::optional<uint64_t> estimate_link_count() const;

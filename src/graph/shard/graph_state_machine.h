@@ -28,8 +28,6 @@ class GraphStateMachine final : public kv::StateMachine {
   void prefetch_commands(std::span<const std::string_view> commands, ByteBuffer* row_keys) override;
   void apply_command(std::string_view command, const kv::Responder* responder,
                      storage::MutationBatch& batch) override;
-  uint32_t get_applied_step_count() const override { return state_.legacy_progress.edge_index; }
-  void abandon_command() override { state_.legacy_progress = {}; }
 
   absl::Cord save_state() override;
   void load_state(std::string_view state) override;

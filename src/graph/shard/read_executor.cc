@@ -41,6 +41,7 @@ ReadExecutor::ReadExecutor(ShardState& state, Sealer& sealer, GapTracker& gap_tr
       request_suffix_(request.payload.substr(sizeof(ReadRequest))),
       responder_(request.responder),
       read_index_(request.read_index),
+      count_cursor_(request.count_cursor),
       relay_count_(relay_count),
       local_node_(local_node) {}
 
@@ -272,7 +273,9 @@ ReadResult ReadExecutor::merge_pages() {
 }
 
 ReadResult ReadExecutor::count_links(const SectionRows& list) {
-  const std::optional<uint64_t> stored_count = list.count_links(request_.range);
+  // The correction for undecided links is valid only for rows that are counted at the same instant.
+  storage::CountCursor* const cursor = has_undecided_intents() ? nullptr : count_cursor_;
+  const std::optional<uint64_t> stored_count = list.count_links(request_.range, cursor);
   if (!stored_count) return ReadResult::NeedsLoad;
   const UndecidedLinks::Summary undecided = find_undecided_links().summarize_range(request_.range);
   if (undecided.min_log_index <= read_index_) return ReadResult::NeedsOutcome;

@@ -95,6 +95,7 @@ class ReadExecutor {
   std::string_view request_suffix_;  // The bytes that follow `request_`.
   const kv::Responder& responder_;
   raft::Index read_index_;
+  storage::CountCursor* count_cursor_;
   uint8_t relay_count_;
   NodeId local_node_;
   std::optional<ForwardList> loaded_list_;  // Of the last edge that was looked up.

@@ -10,19 +10,9 @@ void LogBatcher::add_record(const LogRecord& record, uint64_t write_sequence) {
   pending_writes_.push_back({record.name, record.log_sequence, write_sequence});
 }
 
-// Effects usually accompany other records, so they cause no sync of their own.
-size_t LogBatcher::flush_effects() {
-  const std::string_view record = effect_log_.get_record();
-  if (record.size() <= min_effect_record_bytes_ * (records_.empty() ? 16 : 1)) return 0;
-  log_.append(reactor_, record, [] {});
-  effect_log_.clear_record();
-  return record.size();
-}
-
 size_t LogBatcher::flush_records() {
-  const size_t effect_bytes = flush_effects();
   const size_t size_bytes = records_.size();
-  if (size_bytes == 0) return effect_bytes;
+  if (size_bytes == 0) return 0;
   log_.append(reactor_, records_.view(),
               [this, count = std::exchange(record_count_, 0), start_time = reactor_.get_time()] {
                 const Duration sync_duration = reactor_.get_time() - start_time;
@@ -31,7 +21,7 @@ size_t LogBatcher::flush_records() {
               });
   records_.clear();
   retainer_.on_entries_logged(size_bytes);
-  return size_bytes + effect_bytes;
+  return size_bytes;
 }
 
 void LogBatcher::complete_writes(size_t write_count, Duration sync_duration) {

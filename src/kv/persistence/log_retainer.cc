@@ -85,7 +85,7 @@ void LogRetainer::limit_raft_logs() {
                                    : share_bytes;
     while (get_size(replica) > limit_bytes &&
            raft.get_base_index() < replica->get_applied_index()) {
-      if (!log && !context_.is_replaying() && context_.options.log_retention > 0s)
+      if (!log && context_.is_started() && context_.options.log_retention > 0s)
         start_retention(*replica);
       replica->compact_log(raft.get_base_index() + 1);
     }

@@ -1,10 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <vector>
 
-#include "kv/replica/load_waiters.h"
+#include "base/lifetime.h"
+#include "slices/shard_rows.h"
 
 namespace hivegraph::kv {
 
@@ -13,21 +12,21 @@ class DeferredWrites {
  public:
   size_t get_size_bytes() const { return size_bytes_; }
 
-  // With `no_load`, the write waits for wake_writes().
-  void add_write(LoadId load, size_t size_bytes, Callback<> retry) {
+  // If a read of `rows` has just missed, the write waits for that load, or else for wake_writes().
+  void add_write(slices::ShardRows& rows, size_t size_bytes, Callback<> retry) {
     size_bytes_ += size_bytes;
-    (load == no_load ? waiting_writes_ : loading_writes_[load])
-        .push_back({size_bytes, std::move(retry)});
-  }
-
-  void resume_writes(LoadId load) {
-    if (auto writes = loading_writes_.extract(load)) retry_writes(std::move(writes.mapped()));
+    Write write{size_bytes, std::move(retry)};
+    if (!rows.take_miss()) return waiting_writes_.push_back(std::move(write));
+    rows.wait_for_load(lifetime_.guard_callback(
+        [this, write = std::move(write)]() mutable { retry_write(write); }));
   }
 
   // Returns whether retry_woken_writes() has work.
   bool wake_writes() { return is_woken_ = !waiting_writes_.empty(); }
+  // In the order of their arrival.
   void retry_woken_writes() {
-    if (std::exchange(is_woken_, false)) retry_writes(std::exchange(waiting_writes_, {}));
+    if (!std::exchange(is_woken_, false)) return;
+    for (Write& write : std::exchange(waiting_writes_, {})) retry_write(write);
   }
 
  private:
@@ -36,18 +35,15 @@ class DeferredWrites {
     Callback<> retry;
   };
 
-  // In the order of their arrival.
-  void retry_writes(std::vector<Write> writes) {
-    for (Write& write : writes) {
-      size_bytes_ -= write.size_bytes;
-      write.retry();
-    }
+  void retry_write(Write& write) {
+    size_bytes_ -= write.size_bytes;
+    write.retry();
   }
 
-  absl::flat_hash_map<LoadId, std::vector<Write>> loading_writes_;
   std::vector<Write> waiting_writes_;
   size_t size_bytes_ = 0;
   bool is_woken_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace hivegraph::kv

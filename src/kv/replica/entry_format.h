@@ -38,8 +38,8 @@ struct ControlCommand {
   uint64_t right_epoch = 0;
   raft::Position freeze_position;
   NodeId report_node{};
-  uint64_t assigned_epoch = 0;     // Also that of the right shard of a forced recovery's Split.
-  bool is_split_prepared = false;  // The leader has logged StateMachine::prepare_split().
+  uint64_t assigned_epoch = 0;  // Also that of the right shard of a forced recovery's Split.
+  std::string split_command;    // Unless empty, the state machine applies it before the split.
 };
 
 struct EntryPayload {

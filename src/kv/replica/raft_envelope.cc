@@ -9,12 +9,11 @@ namespace {
 
 struct Flags {
   uint8_t is_quarantined : 1;
-  uint8_t requests_effects : 1;
   uint8_t has_durable_index : 1;
   uint8_t has_replicated_index : 1;
   uint8_t has_rare_fields : 1;
   uint8_t relation : 2;
-  uint8_t reserved : 1;
+  uint8_t reserved : 2;
 };
 
 }  // namespace
@@ -24,7 +23,6 @@ void append_raft_envelope(ByteBuffer& output, const RaftEnvelope& envelope) {
   const raft::Message& message = envelope.message;
   const raft::Index index = message.position.index;
   const Flags flags{.is_quarantined = message.is_quarantined,
-                    .requests_effects = envelope.requests_effects,
                     .has_durable_index = message.durable_index != 0,
                     .has_replicated_index = envelope.replicated_index != 0,
                     .has_rare_fields = message.report_token != 0 || envelope.vote_epoch != 0 ||
@@ -52,7 +50,6 @@ void read_raft_envelope(ByteReader& input, RaftEnvelope& envelope) {
   const auto flags = input.read_value<Flags>();
   message.is_quarantined = flags.is_quarantined;
   message.relation = static_cast<raft::LogRelation>(flags.relation);
-  envelope.requests_effects = flags.requests_effects;
   read_varints(input, message.kind, envelope.lane, message.from.replica, message.to.replica,
                message.term, message.position.term, index, message.commit_index, message.sequence);
   message.commit_index ^= index;

@@ -13,7 +13,6 @@ struct RaftEnvelope {
   Lane lane{};
   raft::Message message;
   raft::Index replicated_index = 0;  // Every member holds the committed entries up to here.
-  bool requests_effects = false;
   // With a ReadConfirmed that makes its sender a witness; see ReadConfirmer. Otherwise zero.
   uint64_t vote_epoch = 0;
   std::shared_ptr<const ShardDescriptor> descriptor;  // With a pre-vote, for ShardLineage.

@@ -23,7 +23,6 @@ TEST(RaftEnvelopeTest, RoundTripKeepsEveryFieldAndResetsAReusedEnvelope) {
                   .sequence = UINT64_MAX,
                   .entries = {{{2, 7}}, {{9, 8}, raft::EntryKind::Command, raft::Payload()}}},
       .replicated_index = 2000,
-      .requests_effects = true,
       .vote_epoch = 10,
       .descriptor = std::make_shared<ShardDescriptor>(ShardDescriptor{ShardId{11}})};
   ByteBuffer bytes;

@@ -2,6 +2,7 @@
 
 #include "base/containers.h"
 #include "kv/rebalancing/leader.h"
+#include "kv/replica/row_prefetcher.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -72,7 +73,7 @@ bool ReadConfirmer::confirm_read(const ReceivedRequest& received, uint64_t vote_
 }
 
 void ReadConfirmer::execute_reads() {
-  confirmed_reads_.visit_request_groups([&](std::span<ReceivedRequest> requests, auto keys) {
+  confirmed_reads_.visit_request_groups([&](std::span<ReceivedRequest> requests)  {
     for (const ReceivedRequest& received : requests) {
       if (const Group* group = find_group(received.shard)) {
         group->replica->prefetch_read_state();
@@ -80,7 +81,13 @@ void ReadConfirmer::execute_reads() {
         prefetch_state_machine(*group->machine);
       }
     }
-    context_.cache.prefetch(keys);
+    RowPrefetcher prefetcher;
+    for (const ReceivedRequest& received : requests) {
+      if (const Group* group = find_group(received.shard)) {
+        prefetcher.add_key(*group->replica->find_rows(), received.request.key);
+      }
+    }
+    prefetcher.flush_keys();
     for (ReceivedRequest& received : requests) {
       const Group* group = find_group(received.shard);
       if (!group || !group->leader->execute_confirmed_read(received)) on_unconfirmed_(received);

@@ -3,17 +3,20 @@
 #include <deque>
 #include <vector>
 
+#include "base/lifetime.h"
 #include "kv/replica/request_queue.h"
 #include "kv/replica/store_context.h"
+#include "slices/shard_rows.h"
 
 namespace hivegraph::kv {
+
+class Replica;
 
 // A serving leader's linearizable reads. Those of one reactor iteration that the ReadConfirmer
 // cannot confirm share a ReadIndex round.
 class ReadPipeline {
  public:
-  ReadPipeline(StoreContext& context, raft::Raft& raft, StateMachine& machine)
-      : context_(context), raft_(raft), machine_(machine) {}
+  ReadPipeline(StoreContext& context, Replica& replica);
 
   void add_read(const ReceivedRequest& received) { new_reads_.push_request(received); }
   size_t get_size_bytes() const {
@@ -32,15 +35,9 @@ class ReadPipeline {
     return execute_read(received, raft_.get_commit_index());
   }
 
-  // Executes the reads that await `load`. Returns false if there are none.
-  bool resume_reads(LoadId load);
-  // Returns whether there are other blocked reads for execute_reads() to repeat.
+  // Returns whether execute_reads() has blocked reads to repeat. Those that await a load repeat by
+  // themselves.
   bool wake_reads();
-  // The same for the reads that have been blocked for long.
-  bool wake_stalled_reads() {
-    if (!stalled_reads_.empty()) next_repeat_time_ = context_.reactor.get_time();
-    return !stalled_reads_.empty();
-  }
   // When execute_reads() must run even if nothing else happens.
   MonotonicTime get_deadline() const;
 
@@ -58,23 +55,27 @@ class ReadPipeline {
   void execute_batch(const Batch& batch, NodeId follower);
   bool execute_read(ReceivedRequest& received, raft::Index read_index);
   void block_read(const ReceivedRequest& received);
-  void repeat_reads(BlockedReads& reads, trace::Stage stage);
+  void wait_for_load(const ReceivedRequest& received);
+  void repeat_reads(BlockedReads& reads);
 
   StoreContext& context_;
   raft::Raft& raft_;
   StateMachine& machine_;
+  slices::ShardRows& rows_;
+  Replica& replica_;
+  storage::CountCursor count_cursor_;  // Of the executing read, and otherwise empty.
 
   RequestQueue new_reads_;
   std::deque<Batch> batches_;
   size_t batch_size_bytes_ = 0;
   RequestQueue spare_queue_;  // Keeps an executed batch's buffer for reuse.
 
-  absl::flat_hash_map<LoadId, BlockedReads> loading_reads_;  // By the last key that each missed.
-  size_t loading_size_bytes_ = 0;
+  size_t loading_size_bytes_ = 0;  // Of the reads that await a load.
   BlockedReads blocked_reads_;  // Repeated whenever they are woken.
   BlockedReads stalled_reads_;  // Blocked for long, and repeated only periodically.
   bool is_woken_ = false;
   MonotonicTime next_repeat_time_;
+  Lifetime lifetime_;
 };
 
 }  // namespace hivegraph::kv

@@ -200,9 +200,9 @@ void Replica::resume_blocked_work() {
   if (has_unapplied_commits() || has_waiting_operation_) schedule_processing();
 }
 
-// Requests wait for their own loads. Any other miss is that of a split or of an operation.
+// Requests wait for their own loads. Any other miss is that of an operation.
 void Replica::wait_for_missed_rows() {
-  if (!has_apply_backlog_ && !has_waiting_operation_) return;
+  if (!has_waiting_operation_) return;
   if (slices::ShardRows* rows = find_rows(); rows && rows->take_miss()) {
     rows->wait_for_load(lifetime_.guard_callback([this] { resume_blocked_work(); }));
   }
@@ -220,8 +220,7 @@ void Replica::process_events() {
   applier_.apply_entries();
   if (!context_.is_started() || is_fenced_) {
     is_scheduled_ = false;
-    has_apply_backlog_ = has_unapplied_commits();
-    return wait_for_missed_rows();
+    return;
   }
   release_persisted_write();
   update_leadership();

@@ -209,8 +209,7 @@ class Replica final : public Shard, private EntryApplier::Owner {
   // Defined in replica_control.cc.
   void apply_configuration(raft::Configuration configuration) override;
   Progress apply_control(const ControlCommand& command) override;
-  Progress prepare_forced_split(std::string_view key);
-  Progress apply_split(const ControlCommand& command);
+  void apply_split(const ControlCommand& command);
   Progress apply_merge(const ControlCommand& command);
 
   StoreContext& context_;

@@ -35,7 +35,8 @@ Progress Replica::apply_control(const ControlCommand& command) {
   if (raft_.is_leader()) raft_.broadcast_commit_index();
   switch (command.kind) {
     case ControlKind::Split:
-      return apply_split(command);
+      apply_split(command);
+      break;
     case ControlKind::CommitMerge:
       return apply_merge(command);
     case ControlKind::BeginMerge:
@@ -72,19 +73,11 @@ Progress Replica::apply_control(const ControlCommand& command) {
   return Progress::Done;
 }
 
-// No leader has observed the rows for this split, so it is the only entry whose apply reads them.
-Progress Replica::prepare_forced_split(std::string_view key) {
-  const std::optional<std::string> command = get_state_machine().prepare_split(key, *find_rows());
-  if (!command) return Progress::Blocked;
-  storage::MutationBatch batch;
-  if (!command->empty()) get_state_machine().apply_command(*command, /*responder=*/nullptr, batch);
-  find_rows()->apply_batch(batch);
-  return Progress::Done;
-}
-
-Progress Replica::apply_split(const ControlCommand& command) {
-  if (!command.is_split_prepared && prepare_forced_split(command.split_key) == Progress::Blocked) {
-    return Progress::Blocked;
+void Replica::apply_split(const ControlCommand& command) {
+  if (!command.split_command.empty()) {
+    storage::MutationBatch batch;
+    get_state_machine().apply_command(command.split_command, /*responder=*/nullptr, batch);
+    find_rows()->apply_batch(batch);
   }
   ShardState& state = applier_.get_state();
   ShardState left_state = state;
@@ -130,11 +123,10 @@ Progress Replica::apply_split(const ControlCommand& command) {
   if (!is_claimed) {
     right->suspend();
     context_.slice_store.remove_shard(discarded_shard);
-    return Progress::Done;
+    return;
   }
   if (raft_.is_leader()) right->raft_.campaign();
   host_.add_split_replica(std::move(right));
-  return Progress::Done;
 }
 
 Progress Replica::apply_merge(const ControlCommand& command) {

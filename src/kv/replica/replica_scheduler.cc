@@ -11,7 +11,7 @@ constexpr size_t max_entries_per_replica = 2;
 constexpr size_t max_small_entry_size_bytes = kibibyte;
 
 struct DueEntry {
-  StateMachine* machine;
+  Replica* replica;
   std::string_view payload;
 };
 
@@ -55,7 +55,6 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
     replica->prefetch_leader_state();
     if (!replica->has_unapplied_commits() || !replica->is_initialized()) continue;
     prefetch_state_machine(replica->get_state_machine());
-    replica->get_effect_receiver().prefetch_queue();
     const raft::Raft& raft = replica->get_raft();
     const raft::Index applied_index = replica->get_applied_index();
     const raft::Index last_index =
@@ -64,27 +63,23 @@ void ReplicaScheduler::prefetch_replicas(std::span<const ShardId> shards) {
       const raft::Entry& entry = raft.get_entry(index);
       if (entry.kind != raft::EntryKind::Command) continue;
       const std::string_view payload = *entry.payload;
-      entries.push_back({&replica->get_state_machine(), payload});
+      entries.push_back({replica, payload});
       prefetch_range(payload.begin(), payload.substr(0, max_small_entry_size_bytes).end());
     }
   }
 
-  for (Replica* replica : replicas) {
-    if (replica->has_unapplied_commits())
-      cache_.prefetch_changes(replica->get_effect_receiver().get_next_changes());
-  }
-
-  key_bytes_.clear();
   for (const DueEntry& entry : entries) {
     const EntryPayload payload = parse_entry_payload(entry.payload);
     if (payload.kind != PayloadKind::Commands || payload.body.size() > max_small_entry_size_bytes)
       continue;
     parse_commands(payload.body, commands_);
-    entry.machine->prefetch_commands(commands_, &key_bytes_);
+    // Only a leader indexes its deltas by page.
+    const bool has_index = entry.replica->get_leader() != nullptr;
+    entry.replica->get_state_machine().prefetch_commands(
+        commands_, has_index ? &prefetcher_.get_keys() : nullptr);
+    if (has_index) prefetcher_.assign_keys(*entry.replica->find_rows(), /*is_read=*/false);
   }
-  parse_commands(key_bytes_.view(), keys_);
-  for (std::string_view& key : keys_) key = key.substr(0, PackedRowFormat::prefix_size_bytes);
-  cache_.prefetch(keys_);
+  prefetcher_.flush_keys();
 }
 
 }  // namespace hivegraph::kv

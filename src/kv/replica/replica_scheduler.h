@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "kv/replica/replica_set.h"
+#include "kv/replica/row_prefetcher.h"
 
 namespace hivegraph::kv {
 
@@ -11,12 +12,8 @@ namespace hivegraph::kv {
 class ReplicaScheduler {
  public:
   // `on_processed` runs whenever no scheduled replica remains.
-  ReplicaScheduler(Reactor& reactor, const ReplicaSet& replicas, storage::Cache& cache,
-                   Callback<> on_processed)
-      : reactor_(reactor),
-        replicas_(replicas),
-        cache_(cache),
-        on_processed_(std::move(on_processed)) {}
+  ReplicaScheduler(Reactor& reactor, const ReplicaSet& replicas, Callback<> on_processed)
+      : reactor_(reactor), replicas_(replicas), on_processed_(std::move(on_processed)) {}
 
   void schedule_replica(ShardId shard);
 
@@ -26,14 +23,12 @@ class ReplicaScheduler {
 
   Reactor& reactor_;
   const ReplicaSet& replicas_;
-  storage::Cache& cache_;
   Callback<> on_processed_;
   std::vector<ShardId> scheduled_shards_;
 
   // Reused by prefetch_replicas().
   std::vector<std::string_view> commands_;
-  ByteBuffer key_bytes_;
-  std::vector<std::string_view> keys_;
+  BufferedRowPrefetcher prefetcher_;
 };
 
 }  // namespace hivegraph::kv

@@ -59,7 +59,7 @@ void RequestDispatcher::accept_request(const ReceivedRequest& received) {
 
 void RequestDispatcher::dispatch_queued_writes() {
   if (queued_writes_.empty()) return;
-  queued_writes_.visit_request_groups([this](std::span<ReceivedRequest> requests, auto /*keys*/) {
+  queued_writes_.visit_request_groups([this](std::span<ReceivedRequest> requests) {
     for (const ReceivedRequest& received : requests) {
       if (const Replica* replica = replicas_.find_replica(received.shard))
         replica->prefetch_read_state();
@@ -75,11 +75,10 @@ void RequestDispatcher::dispatch_queued_writes() {
       Replica* replica = replicas_.find_replica(received.shard);
       if (!replica || !replica->get_leader() || !replica->get_leader()->get_server()) continue;
       replica->get_leader()->get_server()->prefetch_command_buffer();
-      replica->get_state_machine().prefetch_write(received.request, prefix_bytes_);
+      replica->get_state_machine().prefetch_write(received.request, prefetcher_.get_keys());
+      prefetcher_.assign_keys(*replica->find_rows(), /*is_read=*/true);
     }
-    parse_commands(prefix_bytes_.view(), prefixes_);
-    context_.cache.prefetch(prefixes_);
-    prefix_bytes_.clear();
+    prefetcher_.flush_keys();
     for (const ReceivedRequest& received : requests) dispatch_request(received);
   });
   queued_writes_.clear();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "kv/replica/replica_set.h"
+#include "kv/replica/row_prefetcher.h"
 #include "kv/replica/suspension_detector.h"
 
 namespace hivegraph::kv {
@@ -27,9 +28,8 @@ class RequestDispatcher {
   const ReplicaSet& replicas_;
   ReadConfirmer read_confirmer_;
   // Small writes of this iteration, so that the cache misses of their leaders overlap.
-  ByteBuffer prefix_bytes_;
-  std::vector<std::string_view> prefixes_;
   RequestQueue queued_writes_;
+  BufferedRowPrefetcher prefetcher_;
   SuspensionDetector suspension_detector_;
   RequestQueue deferred_requests_;  // Until `suspension_detector_` has decided.
 };

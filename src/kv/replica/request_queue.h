@@ -48,18 +48,16 @@ class RequestQueue {
     for (ByteReader reader(buffer_.view()); !reader.empty();) visit(read_record(reader));
   }
 
-  // Passes `visit` as many requests at a time as are worth prefetching together, and their keys.
+  // Passes `visit` as many requests at a time as are worth prefetching together.
   void visit_request_groups(const auto& visit) const {
     constexpr size_t group_size = 32;
     boost::container::static_vector<ReceivedRequest, group_size> requests;
-    boost::container::static_vector<std::string_view, group_size> keys;
     const auto visit_group = [&] {
-      visit(std::span(requests.data(), requests.size()), std::span(keys.data(), keys.size()));
+      visit(std::span(requests.data(), requests.size()));
       requests.clear();
-      keys.clear();
     };
     for (ByteReader reader(buffer_.view()); !reader.empty();) {
-      keys.push_back(requests.emplace_back(NextRecord{reader}).request.key);
+      requests.emplace_back(NextRecord{reader});
       if (requests.size() == group_size) visit_group();
     }
     if (!requests.empty()) visit_group();

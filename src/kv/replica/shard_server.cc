@@ -42,7 +42,7 @@ ShardServer::ShardServer(StoreContext& context, Replica& replica)
     : context_(context),
       replica_(replica),
       queue_limit_bytes_(context.get_request_limit_bytes()),
-      reads_(context, replica.get_raft(), replica.get_state_machine()) {}
+      reads_(context, replica) {}
 
 void ShardServer::receive_request(const ReceivedRequest& received) {
   const bool is_read = received.kind == RequestKind::Read;
@@ -87,16 +87,6 @@ bool ShardServer::wake_requests() {
   return reads_.wake_reads() || has_writes;
 }
 
-bool ShardServer::wake_stalled_requests() {
-  const bool has_reads = reads_.wake_stalled_reads();
-  return wake_requests() || has_reads;
-}
-
-void ShardServer::resume_requests(LoadId load) {
-  deferred_writes_.resume_writes(load);
-  if (reads_.resume_reads(load)) replica_.schedule_timer(reads_.get_deadline());
-}
-
 void ShardServer::defer_write(size_t size_bytes, Callback<> retry) {
   size_bytes += deferred_write_overhead_bytes;
   if (is_write_interactive_) {
@@ -106,10 +96,7 @@ void ShardServer::defer_write(size_t size_bytes, Callback<> retry) {
       run_interactive_write([&] { write(); });
     };
   }
-  // The last load can be that of an earlier operation, or of another shard.
-  const LoadId load = context_.load_waiters.take_last_load();
-  const bool is_loading = context_.load_waiters.has_waiter(load, replica_.get_name().shard);
-  deferred_writes_.add_write(is_loading ? load : no_load, size_bytes, std::move(retry));
+  deferred_writes_.add_write(*replica_.find_rows(), size_bytes, std::move(retry));
 }
 
 void ShardServer::refuse_request(const ReceivedRequest& received) {
@@ -145,7 +132,7 @@ void ShardServer::process_requests() {
 }
 
 // No client can have observed a command that the leader has not applied, so a read does not wait
-// for the cache misses of committed writes. But a write that was stamped in time can apply after
+// for committed writes that have yet to apply. But a write that was stamped in time can apply after
 // its expiry. A client that reads from then on takes the answer as final, so the read must include
 // it.
 raft::Index ShardServer::get_read_index() const {
@@ -235,9 +222,7 @@ void ShardServer::trace_commits(raft::Index old_commit_index, const trace::Quoru
 
 void ShardServer::trace_apply(raft::Index index) {
   if (proposals_.empty() || proposals_.front().index != index) return;
-  Proposal& proposal = proposals_.front();
-  end_stage(proposal.responders, std::exchange(proposal.apply_stage, trace::Stage::Load),
-            context_.reactor.get_time());
+  end_stage(proposals_.front().responders, trace::Stage::Apply, context_.reactor.get_time());
 }
 
 void ShardServer::on_entry_applied(raft::Index index) {

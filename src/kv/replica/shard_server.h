@@ -53,15 +53,13 @@ class ShardServer {
   std::span<const Responder> get_responders(raft::Index index) const;
   void on_entry_applied(raft::Index index);
   // Extend the traces of writes: those of the entries after `old_commit_index` that are committed,
-  // and those of the entry `index` before each attempt to apply it.
+  // and those of the entry `index` before it applies.
   void trace_commits(raft::Index old_commit_index, const trace::QuorumTracer& quorum);
   void trace_apply(raft::Index index);
 
-  // These three return whether process_requests() has requests to repeat.
+  // These two return whether process_requests() has requests to repeat.
   bool wake_reads() { return reads_.wake_reads(); }
   bool wake_requests();
-  bool wake_stalled_requests();  // Also the reads that are otherwise only polled.
-  void resume_requests(LoadId load);
   const Lifetime& get_lifetime() const { return lifetime_; }
 
  private:
@@ -73,7 +71,6 @@ class ShardServer {
     size_t interactive_size_bytes;
     ClusterTime expiry;  // The earliest of its commands.
     Responders responders;
-    trace::Stage apply_stage = trace::Stage::Apply;  // Load once an attempt has been blocked.
   };
   struct BulkWrite {
     MonotonicTime refusal_time;

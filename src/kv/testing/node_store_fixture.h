@@ -5,7 +5,6 @@
 #include "kv/key_value_service.h"
 #include "kv/node_store.h"
 #include "rpc/transport.h"
-#include "simulated_runtime/memory_engine.h"
 #include "simulated_runtime/simulation.h"
 
 namespace hivegraph::kv {
@@ -18,9 +17,7 @@ inline std::string get_host(size_t index) { return fmt::format("host{}", index);
 struct TestNode {
   TestNode(simulation::Machine& machine, size_t index, const StoreOptions& options, bool is_copy)
       : runtime(machine, /*reactor_count=*/2),
-        engine(*simulation::open_memory_engine(machine.disk, "/engine")),
-        node_store(
-            *open_node_store(runtime, *engine, {"/log", 64 * kibibyte}, "/changes", options)),
+        node_store(*open_node_store(runtime, "/slices", {"/log", 64 * kibibyte}, options)),
         transport(*rpc::create_transport(runtime, {.node = get_node_id(index),
                                                    .cluster_id = 1,
                                                    .listen_address = get_host(index) + ":1"})) {
@@ -38,7 +35,6 @@ struct TestNode {
   Store& get_store() const { return node_store->get_store(0); }
 
   simulation::SimulatedRuntime runtime;
-  std::unique_ptr<storage::Engine> engine;
   std::unique_ptr<NodeStore> node_store;
   std::unique_ptr<rpc::Transport> transport;
   std::optional<KeyValueService> service;
