@@ -19,7 +19,7 @@ bool is_needed_for_election(raft::MessageKind kind) {
 
 slices::SliceStoreOptions create_slice_store_options(const NodeResources& resources) {
   // A cache with huge pages can exceed its capacity by three of them.
-  constexpr size_t min_huge_page_memory_bytes = 128 * mebibyte;
+  constexpr size_t min_huge_page_memory_bytes = 64 * mebibyte;
   const StoreOptions& node_options = resources.options;
   const size_t reactor_count = resources.runtime.get_reactor_count();
   slices::SliceStoreOptions options = node_options.slice_store;

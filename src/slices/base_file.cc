@@ -171,7 +171,7 @@ absl::Status ShardBuilder::add_row(RowFamily family, std::string_view key, std::
 }
 
 absl::StatusOr<ShardImage> ShardBuilder::finish(ShardId id, Lane lane, std::string state) {
-  ShardImage image{id, lane, range_, std::make_shared<const std::string>(std::move(state))};
+  ShardImage image{id, lane, range_, absl::Cord(std::move(state))};
   if (range_.start >= range_.end) return image;
   for (const RowFamily family : row_families) {
     builders_[family]->finish_rows();

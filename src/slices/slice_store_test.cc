@@ -194,7 +194,7 @@ TEST_F(SliceStoreTest, CountWithCursorFinishesBesideContinualRemovalsAndCachesFe
     for (uint64_t index = 0; index < 400'000; index += 20'000) {
       change_links(shard, 0, index, index + 1, /*is_deletion=*/true);
     }
-    return (count = shard.count_rows({prefix, min_suffix, max_suffix}, cursor)).has_value();
+    return (count = shard.continue_count({prefix, min_suffix, max_suffix}, cursor)).has_value();
   };
   ASSERT_EQ(node.repeat_read(shard, remove_and_count), absl::OkStatus());
   EXPECT_EQ(count, 398'000);
@@ -355,7 +355,7 @@ TEST_F(SliceStoreTest, ShardBuilderRejectsBadRowsAndLeavesNoFile) {
 TEST_F(SliceStoreTest, SnapshotReceiverRejectsDamagedRepeatedAndForeignPieces) {
   ShardRows& shard = install_lists(1000, 10);
   SnapshotEncoder encoder(*node.directory, shard.create_snapshot(), 16 * kibibyte);
-  shard.set_state("later");
+  shard.set_state(absl::Cord("later"));
   change_links(shard, 0, 0, 5, /*is_deletion=*/true);
   SnapshotEncoder later_encoder(*node.directory, shard.create_snapshot(), 16 * kibibyte);
   TestNode receiver(2);

@@ -369,7 +369,7 @@ Task<> Benchmark::measure_first_pages(std::string label, Prefix prefix) {
   }
   for (const std::string_view name : {"first degree", "second"}) {
     const double start_us = get_elapsed_us();
-    for (CountCursor cursor; !shards_[0]->count_rows(range, cursor);) {
+    for (CountCursor cursor; !shards_[0]->continue_count(range, cursor);) {
       co_await await_callback([&](auto on_done) { shards_[0]->wait_for_load(std::move(on_done)); });
     }
     fmt::print(" {} {:.0f} us;", name, get_elapsed_us() - start_us);

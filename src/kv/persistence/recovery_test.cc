@@ -4,44 +4,42 @@
 namespace hivegraph::kv {
 namespace {
 
-TEST_F(NodeStoreTest, RestartsAndSendsSnapshotAfterPartialCheckpoints) {
+TEST_F(NodeStoreTest, RestartsAndSendsSnapshotWithSavedAndUnsavedDeltas) {
   options_.checkpoint_log_size_bytes = 16 * kibibyte;
   start_cluster();
-  const auto has_change_file = [&] { return machines_[0]->disk.read_file("/changes/0").ok(); };
   put_rows(500);
-  ASSERT_TRUE(has_change_file());
+  ASSERT_GT(get_statistics(0).engine_metrics.written_delta_bytes, 0U);
   restart_servers();
   expect_all_rows();
   put_rows(300);
-  ASSERT_TRUE(has_change_file());
+  ASSERT_GT(get_statistics(0).engine_usage.unsaved_bytes, 0U);
   expect_admin_success({.operation = AdminOperation::ChangeReplicas,
                         .nodes = {get_node_id(2), get_node_id(3), get_node_id(4)}});
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
   expect_all_rows();
 }
 
-TEST_F(NodeStoreTest, KeepsNoChangeFilesWhileDiskSpaceIsLow) {
+TEST_F(NodeStoreTest, RefusesToOpenALogWithAGapAfterTheManifest) {
   options_.checkpoint_log_size_bytes = 16 * kibibyte;
   start_cluster();
-  simulation::SimulatedDisk& disk = machines_[0]->disk;
-  const auto has_change_file = [&] {
-    return disk.read_file("/changes/0").ok() || disk.read_file("/changes/0.copy").ok();
-  };
-  put_rows(500);
-  ASSERT_TRUE(has_change_file());
-  disk.set_free_bytes(100 * mebibyte);
-  put_rows(300);
-  EXPECT_FALSE(has_change_file());
-  restart_servers();
-  expect_all_rows();
-  simulation_.run_for(3s);
-  EXPECT_FALSE(has_change_file());
-  disk.set_free_bytes(simulation::SimulatedDisk::capacity_bytes);
-  put_rows(500);
-  EXPECT_TRUE(has_change_file());
-  restart_servers();
-  expect_all_rows();
-  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+  put_rows(10);
+  nodes_[2].reset();
+  simulation::SimulatedDisk& disk = machines_[2]->disk;
+  simulation::DiskImage image = disk.copy_image();
+  start_node(2);
+  put_rows(1000);
+  nodes_[2].reset();
+  const auto is_log_file = [](const auto& entry) { return entry.first.starts_with("/log"); };
+  std::erase_if(image, is_log_file);
+  for (const auto& entry : disk.copy_image()) {
+    if (is_log_file(entry)) image.insert(entry);
+  }
+  disk.restore_image(image, simulation::RestoreLevel::Block);
+  simulation::SimulatedRuntime runtime(*machines_[2], /*reactor_count=*/2);
+  const absl::Status status =
+      open_node_store(runtime, "/slices", {"/log", 64 * kibibyte}, options_).status();
+  EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+  runtime.crash();
 }
 
 TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {
@@ -67,13 +65,14 @@ TEST_F(NodeStoreTest, RestartedFollowerAppliesWithoutLoads) {
   put_rows(100);
   start_node(2);
   simulation_.run_for(2s);
+  EXPECT_EQ(get_statistics(2).engine_metrics.opened_slice_count, 0U);
+  EXPECT_EQ(get_statistics(2).engine_metrics.loaded_page_count, 0U);
+  EXPECT_GT(get_statistics(0).engine_metrics.opened_slice_count, 0U);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  EXPECT_EQ(get_statistics(2).cache.hit_count, 0U);
-  EXPECT_EQ(get_statistics(2).cache.load_count, 0U);
   EXPECT_FALSE(nodes_[2]->get_store().list_replicas().front().is_recovering);
 }
 
-TEST_F(NodeStoreTest, RestartedNodeDestroysReplacedReplicaWithoutReplay) {
+TEST_F(NodeStoreTest, RestartedNodeDestroysReplacedReplica) {
   start_cluster();
   put_rows(3000);
   nodes_[2].reset();
@@ -82,7 +81,7 @@ TEST_F(NodeStoreTest, RestartedNodeDestroysReplacedReplicaWithoutReplay) {
   start_node(2);
   simulation_.run_for(500ms);
   EXPECT_EQ(get_statistics(2).replica_count, 0U);
-  EXPECT_EQ(get_statistics(2).cache.net_written_bytes, 0);
+  EXPECT_EQ(get_statistics(2).engine_usage.delta_bytes, 0U);
   restart_servers();
   expect_all_rows();
   EXPECT_EQ(get_statistics(2).replica_count, 0U);

@@ -6,8 +6,8 @@
 namespace hivegraph::kv {
 namespace {
 
-TEST_F(NodeStoreTest, ReadIndexCoversAPartlyAppliedEntryWithoutWaitingForIt) {
-  use_appending_state_machine(options_, /*is_blocked=*/true);
+TEST_F(NodeStoreTest, ReadIndexCoversAnAnsweredWrite) {
+  use_appending_state_machine(options_);
   start_cluster();
   const auto request_index = [this](RequestKind kind) {
     return *wait_for_result<raft::Index>(

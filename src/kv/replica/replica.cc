@@ -247,12 +247,12 @@ void Replica::schedule_timer(MonotonicTime deadline) {
   timer_->schedule_at(deadline);
 }
 
-// The cache survives an election that this replica wins again.
 void Replica::set_successor(bool is_successor) {
   is_successor_ = is_successor;
   if (!is_suspended_) update_role();
 }
 
+// The cache survives an election that this replica wins again.
 void Replica::update_role() {
   const bool has_leader_role = raft_.is_leader() || is_successor_ ||
                                (has_leader_role_ && raft_.get_leader_node() == NodeId{});

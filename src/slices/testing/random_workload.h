@@ -167,8 +167,9 @@ class RandomWorkload {
       }
     }
     rows.apply_batch(batch);
-    rows.set_state(shard.state = std::string(draw_below(50) == 0 ? 40'000 : 8, 's') +
-                                 std::to_string(random_()));
+    shard.state = std::string(draw_below(50) == 0 ? 40'000 : 8, 's') +
+                                 std::to_string(random_());
+    rows.set_state(absl::Cord(shard.state));
     return absl::OkStatus();
   }
 
@@ -231,7 +232,7 @@ class RandomWorkload {
     std::optional<uint64_t> count;
     const bool uses_cursor = draw_below(2) == 0;
     RETURN_IF_ERROR(node_.repeat_read(rows, [&] {
-      return (count = uses_cursor ? rows.count_rows(range, cursor) : rows.count_rows(range))
+      return (count = uses_cursor ? rows.continue_count(range, cursor) : rows.count_rows(range))
           .has_value();
     }));
     if (count != expected_count) {
