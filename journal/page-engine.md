@@ -7,7 +7,7 @@ A prototype without Raft or hubs suggested that pages and deltas would be 1.6 to
 replace RocksDB, an engine must give 1.3 times the deployment number and lose at most 10% elsewhere.
 
 **It has not shown that.** On 32 cores the two engines tie, so RocksDB stays the default, and
-`--engine pages` is [experimental](../docs/page-engine.md).
+`--engine pages` was experimental, until [the slice store](slice-store.md) replaced it.
 
 ## Design
 
@@ -108,4 +108,4 @@ replica is left to recover. In seed 3261, a pipeline reads an absent key 0.7 s a
    defects, a test with real threads, and recorded histories through a power loss.
 2. Explain the additional loads, profile, and measure the deployment number, half memory, the cached
    graph, hub churn and `KV` overwrites.
-3. Remove the [limits](../docs/page-engine.md), fix the format and add a migration.
+3. Remove the limits (`docs/page-engine.md` at `36f6e7a`), fix the format and add a migration.
