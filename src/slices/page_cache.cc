@@ -14,10 +14,12 @@ constexpr size_t epochs_per_capacity = 128;
 constexpr size_t min_epoch_bytes = 16 * block_size_bytes;
 constexpr uint32_t max_epoch_tick_count = 1024;
 constexpr uint32_t ticks_per_decay = 1 << 17;
+constexpr uint8_t tail_kind = 0;
+constexpr size_t max_searched_frames_per_tail_page = 32;
 
 // A page with more groups serves more distinct reads.
 uint8_t classify_page(std::string_view bytes, bool is_tail) {
-  if (is_tail) return 0;
+  if (is_tail) return tail_kind;
   const uint32_t group_count = PageView(bytes.data()).get_group_count();
   if (load_value<PageEncoding>(bytes.data()) == PageEncoding::General) {
     return 13 + std::min<uint32_t>(std::bit_width(group_count) / 3, 2);
@@ -162,6 +164,23 @@ bool PageCache::release_memory() {
   }
   frames_.pop_back();
   return true;
+}
+
+bool PageCache::evict_tail_pages(size_t size_bytes) {
+  size_t remaining_count =
+      std::min(count_blocks(size_bytes) * max_searched_frames_per_tail_page, frames_.size());
+  for (; remaining_count > 0 && !has_room_for(size_bytes); --remaining_count) {
+    tail_search_frame_ = (tail_search_frame_ + 1) % frames_.size();
+    const Entry& entry = frames_[tail_search_frame_];
+    if (entry.owner == nullptr) continue;
+    const PageUsage usage = entry.get_slot().usage;
+    if (usage.kind == tail_kind && usage.hit_count < PageUsage::max_hit_count &&
+        get_age(usage) > time_ - previous_epoch_start_time_) {
+      free_page(entry.get_slot());
+      ++eviction_count_;
+    }
+  }
+  return has_room_for(size_bytes);
 }
 
 void PageCache::evict_page() {

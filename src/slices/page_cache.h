@@ -88,6 +88,9 @@ class PageCache {
   bool has_room_for(size_t size_bytes) const {
     return get_used_bytes() + size_bytes <= capacity_bytes_;
   }
+  // Evicts tail pages, unless they are few, recent or read all the time, until has_room_for() is
+  // true. Returns whether it is.
+  bool evict_tail_pages(size_t size_bytes);
   // The usage of a page that is read all the time.
   PageUsage create_frequent_usage() const { return {time_, PageUsage::max_hit_count}; }
   // The sum of the sizes of all hits.
@@ -155,6 +158,7 @@ class PageCache {
   std::vector<uint32_t>
       free_frames_;  // Can also hold indexes beyond `frames_`, which are obsolete.
   size_t free_frame_count_ = 0;
+  size_t tail_search_frame_ = 0;
   std::vector<Entry> large_pages_;
   size_t large_page_bytes_ = 0;
 

@@ -92,7 +92,8 @@ Task<> Prefetcher::read_pages(std::shared_ptr<Slice> slice, PrefetchStage stage)
     if (page == end_page) co_return;
     uint32_t batch_end = base->find_batch_end(page, end_page, core_.limits.batch_bytes);
     while (!should_read_page(*slice->open, batch_end - 1, stage)) --batch_end;
-    if (should_cache && !core_.cache.has_room_for(core_.limits.batch_bytes)) co_return;
+    // Scans of long lists fill a cache with pages that are worth less than any first page.
+    if (should_cache && !core_.cache.evict_tail_pages(2 * core_.limits.batch_bytes)) co_return;
     const absl::Status status =
         co_await run_job(core_.directory.get_background_executor(), core_.reactor,
                          [&] { return base->read_pages(page, batch_end, window); });

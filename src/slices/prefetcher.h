@@ -5,7 +5,7 @@
 namespace hivegraph::slices {
 
 // Prepares the slices of leaders: opens them, fills free cache memory with sequential reads, and
-// resolves the row counts of tail pages. It never evicts a page, and yields to reads that open a
+// resolves the row counts of tail pages. It evicts only tail pages, and yields to reads that open a
 // slice themselves.
 class Prefetcher {
  public:

@@ -60,17 +60,5 @@ TEST_F(ShardSizeTest, MedianKeyNeedsTwoRows) {
   EXPECT_EQ(find_median_key(shard), "b");
 }
 
-TEST_F(ShardSizeTest, ShardIsWarmOnceItsLeaderHasPrefetchedIt) {
-  ShardRows& shard = install_lists(/*list_count=*/1000, /*link_count=*/100);
-  shard.set_role(ShardRole::Leader);
-  EXPECT_FALSE(shard.is_warm());
-  settle_store();
-  EXPECT_TRUE(shard.is_warm());
-  for (uint64_t list = 0; list < 1000; ++list) ASSERT_TRUE(read_links(shard, list, 10).ok());
-  EXPECT_EQ(get_metrics().miss_count, 0);
-  shard.set_role(ShardRole::Follower);
-  EXPECT_FALSE(shard.is_warm());
-}
-
 }  // namespace
 }  // namespace hivegraph::slices::testing

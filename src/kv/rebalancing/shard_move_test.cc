@@ -15,8 +15,8 @@ TEST_F(NodeStoreTest, NewReplicaAppliesWithoutLoads) {
                         .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
   put_rows(100);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  EXPECT_EQ(get_statistics(3).cache.hit_count, 0U);
-  EXPECT_EQ(get_statistics(3).cache.load_count, 0U);
+  EXPECT_EQ(get_statistics(3).cache_hit_count, 0U);
+  EXPECT_EQ(get_statistics(3).engine_metrics.opened_slice_count, 0U);
 }
 
 TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
@@ -30,7 +30,7 @@ TEST_F(NodeStoreTest, MovesShardAwayFromLeaderAndDestroysOldReplicas) {
   EXPECT_EQ(get_statistics(0).replica_count + get_statistics(1).replica_count, 0U);
 }
 
-TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
+TEST_F(NodeStoreTest, SendsSnapshotWithoutCheckpoint) {
   disable_log_catch_up();
   start_cluster();
   put_rows(10);
@@ -46,6 +46,19 @@ TEST_F(NodeStoreTest, ReplacesUnchangedReplicaBySnapshotWithoutCheckpoint) {
   restart_servers();
   expect_all_rows();
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
+TEST_F(NodeStoreTest, PlannedTransferWaitsUntilTheSuccessorHasPrefetched) {
+  options_.slice_store.min_delta_budget_bytes = kibibyte;
+  start_cluster();
+  put_rows(500);
+  simulation_.run_for(5s);
+  nodes_[1]->runtime.set_executor_delay("slice-io", 1s);
+  start_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
+  ASSERT_TRUE(simulation_.run_until([&] { return get_statistics(1).leader_count == 1; }));
+  EXPECT_GT(get_statistics(1).engine_metrics.prefetched_page_count, 10U);
+  expect_all_rows();
+  EXPECT_EQ(get_statistics(1).engine_metrics.miss_count, 0U);
 }
 
 // Node 3 receives about 8 rows a second.

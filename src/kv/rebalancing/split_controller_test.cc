@@ -1,35 +1,50 @@
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "kv/testing/node_store_fixture.h"
 
 namespace hivegraph::kv {
 namespace {
 
-class OversizedShardTest : public NodeStoreTest {
- protected:
-  // Grows the shard beyond its split size, and transfers its leadership 5 s later.
-  absl::Status transfer_leader_after_growth(Duration scan_delay) {
-    options_.split_size_bytes = 16 * kibibyte;
-    start_cluster();
-    put_rows(10);
-    simulation_.run_for(10s);
-    nodes_[0]->runtime.set_executor_delay("bulk", scan_delay);
-    put_rows(200);
-    simulation_.run_for(5s);
-    return run_admin({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
-  }
-};
-
-TEST_F(OversizedShardTest, TransfersItsLeaderAfterAFastMeasurement) {
-  EXPECT_EQ(transfer_leader_after_growth(/*scan_delay=*/0s), absl::OkStatus());
+TEST_F(NodeStoreTest, OversizedShardTransfersItsLeaderWhileBackgroundReadsAreSlow) {
+  options_.split_size_bytes = 16 * kibibyte;
+  start_cluster();
+  put_rows(10);
+  simulation_.run_for(10s);
+  nodes_[0]->runtime.set_executor_delay("slice-io", 30s);
+  put_rows(200);
+  simulation_.run_for(5s);
+  expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(1)}});
+  simulation_.run_for(1s);
   EXPECT_GT(get_statistics(0).split_count, 0U);
 }
 
-// Expected failure: see journal/slow-size-measurements.md.
-TEST_F(OversizedShardTest, KnownIssueSlowMeasurementBlocksALeaderTransfer) {
-  const absl::Status status = transfer_leader_after_growth(/*scan_delay=*/30s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, absl::OkStatus()), "busy with another change");
+TEST_F(NodeStoreTest, ShardStaysNearItsSplitSizeUnderContinuousWrites) {
+  options_.split_size_bytes = 256 * kibibyte;
+  options_.max_split_multiple = 1;
+  start_cluster();
+  const std::string value(kibibyte, 'v');
+  uint64_t max_size_bytes = 0;
+  for (int index = 0; index < 2000; ++index) {
+    ASSERT_TRUE(write_value({.key = fmt::format("{:04}", index), .value = value}).ok());
+    for (const ShardStatus& shard : nodes_[0]->get_store().list_replicas()) {
+      max_size_bytes = std::max(max_size_bytes, shard.size_bytes);
+    }
+  }
+  EXPECT_GE(get_statistics(0).split_count, 7U);
+  EXPECT_LT(max_size_bytes, 2 * options_.split_size_bytes);
+}
+
+TEST_F(NodeStoreTest, OverwritesNeitherSplitAShardNorPreventItsMerge) {
+  options_.split_size_bytes = 16 * kibibyte;
+  start_cluster();
+  for (int round = 0; round < 50; ++round) put_rows(20);
+  simulation_.run_for(1s);
+  EXPECT_EQ(get_statistics(0).split_count, 0U);
+  // The first status requests the rewrite that the second needs.
+  nodes_[0]->get_store().list_replicas();
+  simulation_.run_for(1s);
+  const ShardStatus shard = nodes_[0]->get_store().list_replicas().at(0);
+  EXPECT_LT(shard.size_bytes, shard.merge_limit_bytes);
 }
 
 TEST_F(NodeStoreTest, OffersNoMergeForTenMinutesAfterABurst) {
