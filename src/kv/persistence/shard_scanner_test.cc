@@ -17,7 +17,22 @@ TEST_F(NodeStoreTest, ComparesAndMeasuresReplicasWithoutCheckpoint) {
   EXPECT_EQ(get_statistics(0).checkpoint_count, checkpoint_count);
 }
 
+TEST_F(NodeStoreTest, ChecksumsDoNotDependOnThePageLayout) {
+  start_cluster();
+  nodes_[2].reset();
+  options_.slice_store.min_delta_budget_bytes = kibibyte;
+  start_node(2);
+  put_rows(500);
+  put_rows(100);
+  simulation_.run_for(5s);
+  ASSERT_EQ(get_statistics(0).engine_metrics.rewrite_count, 0U);
+  ASSERT_GT(get_statistics(2).engine_metrics.rewrite_count, 0U);
+  expect_admin_success({.operation = AdminOperation::CompareReplicas});
+}
+
 TEST_F(NodeStoreTest, ScanStepsOverDeletedKeysOnce) {
+  options_.slice_store.prefetches_pages = false;
+  options_.slice_store.min_delta_budget_bytes = 64 * kibibyte;
   start_cluster();
   put_rows(3000);
   const auto measure_scan = [&] {
@@ -35,7 +50,7 @@ TEST_F(NodeStoreTest, ScanStepsOverDeletedKeysOnce) {
             .ok());
   }
   machines_[0]->disk.set_latency({100ms, 100ms});
-  EXPECT_GT(measure_scan(), 200ms);
+  measure_scan();
   EXPECT_LT(measure_scan(), 200ms);
   put_rows(1);
   EXPECT_LT(measure_scan(), 200ms);

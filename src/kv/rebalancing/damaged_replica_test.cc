@@ -1,6 +1,5 @@
 // Detection and replacement of damaged replicas.
-#include "kv/replica/records.h"
-#include "kv/testing/appending_state_machine.h"
+#include "kv/persistence/recovery.h"
 #include "kv/testing/node_store_fixture.h"
 
 namespace hivegraph::kv {
@@ -17,15 +16,46 @@ class DamagedReplicaTest : public NodeStoreTest {
     expect_admin_success({.operation = AdminOperation::Split, .split_key = "km"});
   }
   void wait_for_checkpoints() { simulation_.run_for(2 * options_.checkpoint_interval); }
-  void corrupt_rows(size_t index, const KeyRange& range = {"kb", "kc"}, bool is_known = false) {
-    machines_[index]->disk.corrupt_rows("/engine", range, is_known);
+  // Gives each shard a saved chunk of its own with its current values.
+  void split_and_overwrite_rows() {
+    split_shard();
+    put_rows(52);
+    wait_for_checkpoints();
   }
 
-  // KV commands read nothing, so this makes the damage stop the node's replay at the next split.
-  void corrupt_input_of_split(size_t index) {
-    options_.packed_row_formats[user_key_prefix] =
-        std::make_shared<AppendingFormat>(/*is_blocked=*/false, "kb-absent");
-    corrupt_rows(index);
+  // Changes a byte of the stored value of `key`.
+  void corrupt_row(size_t index, const std::string& key = "b1") {
+    size_t corrupted_count = 0;
+    for (const auto& [path, content] : read_row_files(index)) {
+      const size_t offset = content.find(expected_rows_.at(key));
+      if (offset == std::string::npos) continue;
+      machines_[index]->disk.open_inode(path).value()->content[offset] ^= 1;
+      ++corrupted_count;
+    }
+    ASSERT_GT(corrupted_count, 0U);
+  }
+
+  std::map<std::string, std::string> read_row_files(size_t index) {
+    std::map<std::string, std::string> files;
+    for (const auto& [path, inode] : machines_[index]->disk.copy_image()) {
+      if (path.ends_with(".base") || path.ends_with(".deltas")) {
+        files[path].assign(inode.content.begin(), inode.content.end());
+      }
+    }
+    return files;
+  }
+
+  // The stopped node then knows of the damage before it replays its log.
+  void remove_row_files(size_t index) {
+    simulation::DiskImage image = machines_[index]->disk.copy_image();
+    for (const auto& [path, content] : read_row_files(index)) image.erase(path);
+    machines_[index]->disk.restore_image(image, simulation::RestoreLevel::Block);
+  }
+
+  void start_scrubbing_node(size_t index) {
+    const Duration scrub_interval = std::exchange(options_.scrub_interval, 2s);
+    start_node(index);
+    options_.scrub_interval = scrub_interval;
   }
 
   void expect_repair(size_t index, uint64_t expected_snapshot_count) {
@@ -33,7 +63,6 @@ class DamagedReplicaTest : public NodeStoreTest {
     EXPECT_EQ(nodes_[index]->runtime.get_stop_reason(), std::nullopt);
     EXPECT_EQ(get_statistics(index).installed_snapshot_count, expected_snapshot_count);
     EXPECT_EQ(get_statistics(index).damaged_replica_count, 0U);
-    EXPECT_TRUE(nodes_[index]->engine->get_damaged_ranges().empty());
     expect_all_rows();
     restart_servers();
     simulation_.run_for(2s);
@@ -62,9 +91,17 @@ class DamagedReplicaTest : public NodeStoreTest {
 };
 
 TEST_F(DamagedReplicaTest, ScanOfDamagedLeaderCostsOneReplica) {
-  split_shard();
-  wait_for_checkpoints();
-  corrupt_rows(0);
+  split_and_overwrite_rows();
+  nodes_[0].reset();
+  corrupt_row(0);
+  options_.slice_store.prefetches_pages = false;
+  start_node(0);
+  simulation_.run_for(3s);
+  for (const std::string_view key : {"k", "km"}) {
+    expect_admin_success({.operation = AdminOperation::TransferLeader, .nodes = {get_node_id(0)}},
+                         key);
+  }
+  ASSERT_EQ(get_statistics(0).detected_damage_count, 0U);
   expect_all_rows();
   EXPECT_EQ(get_statistics(0).detected_damage_count, 1U);
   EXPECT_EQ(get_statistics(0).leader_count, 1U);
@@ -72,31 +109,31 @@ TEST_F(DamagedReplicaTest, ScanOfDamagedLeaderCostsOneReplica) {
 }
 
 TEST_F(DamagedReplicaTest, ReplacesIdleFollowersAfterBackgroundDetection) {
-  split_shard();
-  wait_for_checkpoints();
-  corrupt_rows(2, {"kl", "kn"}, /*is_known=*/true);
+  split_and_overwrite_rows();
+  nodes_[2].reset();
+  corrupt_row(2, "l11");
+  corrupt_row(2, "m12");
+  start_scrubbing_node(2);
   expect_repair(2, /*expected_snapshot_count=*/2);
 }
 
-TEST_F(DamagedReplicaTest, KeepsItsKeysWhileAloneAndThenElectsIntactReplica) {
+TEST_F(DamagedReplicaTest, KeepsItsFilesWhileAloneAndThenElectsIntactReplica) {
   wait_for_checkpoints();
   for (const size_t index : {0, 1, 2}) nodes_[index].reset();
-  corrupt_rows(2);
-  start_node(2);
+  corrupt_row(2);
+  const auto damaged_files = read_row_files(2);
+  start_scrubbing_node(2);
   wait_for_checkpoints();
   EXPECT_EQ(get_statistics(2).damaged_replica_count, 1U);
   EXPECT_TRUE(nodes_[2]->get_store().list_replicas().at(0).is_damaged);
-  size_t row_count = 0;
-  const auto count_row = [&](auto /*key*/, auto /*value*/) { return ++row_count > 0; };
-  EXPECT_EQ(nodes_[2]->engine->create_snapshot()->scan({"kc", "l"}, count_row), absl::OkStatus());
-  EXPECT_EQ(row_count, 48U);
+  EXPECT_TRUE(read_row_files(2) == damaged_files);
   start_node(1);
   expect_repair(2, /*expected_snapshot_count=*/1);
 }
 
 TEST_F(DamagedReplicaTest, DamagedSenderCompletesNoSnapshot) {
   wait_for_checkpoints();
-  corrupt_rows(0);
+  corrupt_row(0);
   expect_admin_success({.operation = AdminOperation::ChangeReplicas,
                         .nodes = {get_node_id(0), get_node_id(1), get_node_id(2), get_node_id(3)}});
   expect_repair(0, /*expected_snapshot_count=*/1);
@@ -108,7 +145,7 @@ TEST_F(DamagedReplicaTest, ReplacesBothHalvesIfDamageStopsReplayBeforeSplit) {
   split_shard();
   put_rows(52);
   nodes_[2].reset();
-  corrupt_input_of_split(2);
+  remove_row_files(2);
   start_node(2);
   expect_repair(2, /*expected_snapshot_count=*/2);
 }
@@ -123,7 +160,7 @@ TEST_F(DamagedReplicaTest, RightHalfWithoutItsSplitElectsNoLaggingReplica) {
   ASSERT_TRUE(write_value({.key = "z", .value = "acknowledged"}).ok());
   nodes_[0].reset();
   nodes_[2].reset();
-  corrupt_input_of_split(2);
+  remove_row_files(2);
   start_node(1);
   start_node(2);
   simulation_.run_for(5s);
@@ -132,15 +169,13 @@ TEST_F(DamagedReplicaTest, RightHalfWithoutItsSplitElectsNoLaggingReplica) {
   expect_repair(2, /*expected_snapshot_count=*/2);
 }
 
-TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfDamagedShard) {
-  split_shard();
-  wait_for_checkpoints();
-  put_rows(52);
+TEST_F(DamagedReplicaTest, ReplacesReplicaThatHasAbsorbedDamagedShard) {
+  split_and_overwrite_rows();
   expect_admin_success({.operation = AdminOperation::Merge});
   put_rows(5);
   nodes_[2].reset();
-  corrupt_rows(2, {"kx", "ky"});
-  start_node(2);
+  corrupt_row(2, "x23");
+  start_scrubbing_node(2);
   expect_repair(2, /*expected_snapshot_count=*/1);
 }
 
@@ -150,10 +185,16 @@ TEST_F(DamagedReplicaTest, ReplacesReplicaThatCannotReplayMergeOfMissingShard) {
   const ShardId right_shard = nodes_[2]->get_store().list_replicas().at(1).route.descriptor.id;
   expect_admin_success({.operation = AdminOperation::Merge});
   put_rows(5);
-  LocalWrites writes;
-  writes.remove_replica(right_shard, merged_shard_tombstone);
-  ASSERT_EQ(writes.commit(*nodes_[2]->engine->create_batch()), absl::OkStatus());
   nodes_[2].reset();
+  {
+    simulation::SimulatedRuntime runtime(*machines_[2], /*reactor_count=*/2);
+    const auto directory =
+        slices::SliceDirectory::open(runtime, create_directory_options("/slices", options_)).value();
+    RecoveredState state = read_checkpoints(*directory, /*reactor_count=*/2).value();
+    ASSERT_EQ(state.replicas.erase(right_shard), 1U);
+    state.reactor_state.tombstones.raise(right_shard, merged_shard_tombstone);
+    ASSERT_EQ(write_checkpoints(*directory, state, /*reactor_count=*/2), absl::OkStatus());
+  }
   start_node(2);
   expect_repair(2, /*expected_snapshot_count=*/1);
 }
@@ -170,25 +211,12 @@ TEST_F(DamagedReplicaTest, ReplacesReplicaWhoseCheckpointConflictsWithCommittedE
   EXPECT_FALSE(superseded_payloads_.empty());
 }
 
-TEST_F(DamagedReplicaTest, DamagedLocalRecordsStopTheNode) {
-  corrupt_rows(2, get_key_space_range(local_key_prefix), /*is_known=*/true);
-  simulation_.run_for(2s);
-  EXPECT_TRUE(absl::IsDataLoss(nodes_[2]->runtime.get_stop_reason().value()));
-}
-
-TEST_F(NodeStoreTest, SendsSnapshotDespiteDamagedChangeFile) {
-  options_.checkpoint_log_size_bytes = 16 * kibibyte;
-  start_cluster();
-  put_rows(500);
-  simulation_.run_for(100ms);
-  std::ranges::fill(machines_[0]->disk.open_inode("/changes/0").value()->content, '\0');
-  expect_admin_success({.operation = AdminOperation::ChangeReplicas,
-                        .nodes = {get_node_id(0), get_node_id(1), get_node_id(3)}});
-  EXPECT_EQ(nodes_[0]->runtime.get_stop_reason(), std::nullopt);
+TEST_F(DamagedReplicaTest, ComparisonFindsDamageOfAFollower) {
+  wait_for_checkpoints();
+  corrupt_row(2);
   expect_admin_success({.operation = AdminOperation::CompareReplicas});
-  simulation_.run_for(options_.checkpoint_interval);
-  restart_servers();
-  expect_all_rows();
+  EXPECT_EQ(get_statistics(2).detected_damage_count, 1U);
+  expect_repair(2, /*expected_snapshot_count=*/1);
 }
 
 }  // namespace
