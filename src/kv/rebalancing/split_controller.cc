@@ -154,8 +154,7 @@ Task<absl::Status> SplitController::split_at(std::string key) {
   co_await runner_.commit_control(
       {.kind = ControlKind::Split,
        .split_key = std::move(key),
-       .right_shard = make_shard_id(replica_.get_reactor().generate_random()),
-       .is_split_prepared = true});
+       .right_shard = make_shard_id(replica_.get_reactor().generate_random())});
   requested_key_.clear();
   retry_size_bytes_ = 0;
   size_limit_bytes_ = compute_size_limit_bytes();
