@@ -6,9 +6,11 @@
 #include "cluster/data_directory.h"
 #include "cluster/metadata.h"
 #include "cluster/record_file.h"
+#include "graph/layout/link_rows.h"
 #include "graph/shard/commands.h"
 #include "kv/key_value_service.h"
-#include "kv/persistence/shard_scanner.h"
+#include "kv/persistence/superseded_replica.h"
+#include "kv/replica/entry_format.h"
 #include "legacy/block_list.h"
 #include "legacy/graph_commands.h"
 #include "legacy/key_value_commands.h"
@@ -22,33 +24,24 @@ class ReplicaPrinter {
   ReplicaPrinter(KeyRange range, cluster::ClusterView view)
       : range_(std::move(range)), view_(std::move(view)) {}
 
-  void print_row(std::string_view key, std::string_view value) const {
-    if (key.front() == kv::user_key_prefix) {
-      print_key("key", key, value.substr(kv::value_marker_size_bytes));
+  void print_row(const storage::Mutation& row) const {
+    if (row.family == storage::RowFamily::General) {
+      print_general_row(row.key, row.value);
+    } else if (row.key.size() == graph::position_key_size_bytes) {
+      print_link(graph::Section::from_key(row.key),
+                 graph::load_suffix(&row.key[graph::section_key_size_bytes]));
     }
-    if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key) ||
-        graph::is_add_record_key(key)) {
-      return;
-    }
-    const auto section = graph::Section::from_key(key);
-    const graph::VertexId vertex = graph::invert_vertex_hash(section.get_vertex_hash());
-    if (key.size() == graph::properties_key_size_bytes) {
-      const auto link = section.parse_position_key(key.substr(0, graph::position_key_size_bytes));
-      return print_edge("properties",
-                        {section.get_type(), vertex, link.value_or(graph::max_link).neighbor}, 0,
-                        value);
-    }
-    if (section.get_kind() == graph::SectionKind::Index) return;
+  }
+
+  // For a key and a value of the engines of store versions 1 to 6.
+  void print_legacy_row(std::string_view key, std::string_view value) const {
+    if (print_general_row(key, value)) return;
     const bool is_header = key.size() == graph::section_key_size_bytes || key == range_.start;
-    const std::string_view links =
-        is_header ? graph::legacy::BlockList::get_header_links(value) : value;
+    const auto section = graph::Section::from_key(key);
+    if (section.get_kind() == graph::SectionKind::Index) return;
+    const std::string_view links = is_header ? graph::legacy::get_header_links(value) : value;
     for (size_t offset = 0; offset < links.size(); offset += graph::link_size_bytes) {
-      const graph::Link link = graph::load_link(&links[offset]);
-      if (section.get_kind() == graph::SectionKind::Forward) {
-        print_edge("out", {section.get_type(), vertex, link.neighbor}, link.time_ms, "");
-      } else {
-        print_edge("in", {section.get_type(), link.neighbor, vertex}, link.time_ms, "");
-      }
+      print_link(section, graph::load_link(&links[offset]));
     }
   }
 
@@ -68,6 +61,34 @@ class ReplicaPrinter {
   }
 
  private:
+  // Returns false if `key` can be that of a block of links.
+  bool print_general_row(std::string_view key, std::string_view value) const {
+    if (key.front() == kv::user_key_prefix) {
+      print_key("key", key, value.substr(kv::value_marker_size_bytes));
+    }
+    if (key.front() != graph::key_space_prefix || graph::is_tombstone_key(key) ||
+        graph::is_add_record_key(key)) {
+      return true;
+    }
+    if (key.size() != graph::properties_key_size_bytes) return false;
+    const auto section = graph::Section::from_key(key);
+    const auto link = section.parse_position_key(key.substr(0, graph::position_key_size_bytes));
+    print_edge("properties",
+               {section.get_type(), graph::invert_vertex_hash(section.get_vertex_hash()),
+                link.value_or(graph::max_link).neighbor},
+               0, value);
+    return true;
+  }
+
+  void print_link(const graph::Section& section, graph::Link link) const {
+    const graph::VertexId vertex = graph::invert_vertex_hash(section.get_vertex_hash());
+    if (section.get_kind() == graph::SectionKind::Forward) {
+      print_edge("out", {section.get_type(), vertex, link.neighbor}, link.time_ms, "");
+    } else if (section.get_kind() == graph::SectionKind::Reverse) {
+      print_edge("in", {section.get_type(), link.neighbor, vertex}, link.time_ms, "");
+    }
+  }
+
   static void print_key(std::string_view kind, std::string_view key, std::string_view value) {
     fmt::print("{}\t{}\t{}\n", kind, absl::CEscape(std::string(key.substr(1))),
                absl::CEscape(std::string(value)));
@@ -158,21 +179,26 @@ absl::Status print_replica(const std::string& directory) {
   ASSIGN_OR_RETURN(const std::string payload,
                    cluster::read_record_payload(file_system, directory + "/replica"));
   ByteReader input(payload);
-  kv::StoredReplica replica;
+  kv::SupersededReplica replica;
   uint64_t row_file_count = 0;
   read_encoded(input, replica);
   if (!input.empty()) read_encoded(input, row_file_count);
   if (!input.ok()) return absl::DataLossError(directory + "/replica is malformed");
-  const ReplicaPrinter printer(replica.record.state.value_or(kv::ShardState{}).descriptor.range,
-                               read_view(directory));
+  const ReplicaPrinter printer(
+      replica.record.state.value_or(kv::SupersededReplica::State{}).descriptor.range,
+      read_view(directory));
   for (size_t index = 0;; ++index) {
     const auto rows =
         cluster::read_record_payload(file_system, fmt::format("{}/rows-{}", directory, index));
     if (absl::IsNotFound(rows.status()) && index >= row_file_count) break;
     RETURN_IF_ERROR(rows.status());
     for (ByteReader reader(*rows); !reader.empty();) {
-      const std::string_view key = reader.read_string();
-      printer.print_row(key, reader.read_string());
+      if (replica.has_logical_rows) {
+        printer.print_row(storage::MutationBatch::read_mutation(reader));
+      } else {
+        const std::string_view key = reader.read_string();
+        printer.print_legacy_row(key, reader.read_string());
+      }
     }
   }
   for (const raft::Entry& entry : replica.record.raft.entries) printer.print_entry(entry);

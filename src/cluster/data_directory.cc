@@ -20,7 +20,7 @@ constexpr std::string_view fork_file_name = "forked";
 // Holds the FileIdentity of the retired directory, which a copy of that directory does not have.
 constexpr std::string_view retirement_file_name = "retirement";
 // A retired store gets a name with this prefix before its first file is deleted. Otherwise
-// `shard recover` could read what a crash leaves of it, such as tables without DAMAGED_RANGES.
+// `shard recover` could read what a crash leaves of it, such as manifests without their files.
 constexpr std::string_view removed_store_prefix = "removed-store-";
 constexpr std::string_view retired_store_prefix = "retired-";
 
@@ -78,7 +78,7 @@ absl::StatusOr<bool> DataDirectory::is_store_empty(
   for (const std::string& name : file_names) {
     if (name.ends_with(".tmp")) continue;
     const std::string path = get_path(name);
-    if (path != get_engine_path() && path != get_log_path()) return false;
+    if (path != get_slice_path() && path != get_log_path()) return false;
     ASSIGN_OR_RETURN(const auto entries, file_system_.list_directory(path));
     if (!entries.empty()) return false;
   }
@@ -87,7 +87,7 @@ absl::StatusOr<bool> DataDirectory::is_store_empty(
 
 absl::Status DataDirectory::create_store(NodeId id) {
   identity_ = {.node = id, .predecessor = identity_.node};
-  RETURN_IF_ERROR(file_system_.create_directories(get_engine_path()));
+  RETURN_IF_ERROR(file_system_.create_directories(get_slice_path()));
   return file_system_.create_directories(get_log_path());
 }
 
@@ -100,7 +100,7 @@ absl::Status DataDirectory::load_store(const std::vector<std::string>& file_name
   if (contains(file_names, fork_file_name)) {
     return absl::DataLossError("it has run with copies of the other nodes' stores");
   }
-  for (const std::string& path : {get_engine_path(), get_log_path()}) {
+  for (const std::string& path : {get_slice_path(), get_log_path()}) {
     if (!contains(file_names, path.substr(store_path_.size() + 1))) {
       return absl::DataLossError(fmt::format("{} is missing", path));
     }

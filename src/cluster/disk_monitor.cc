@@ -19,10 +19,8 @@ uint64_t subtract_saturating(uint64_t left, uint64_t right) { return left - std:
 
 Task<uint64_t> DiskMonitor::measure_unsaved_bytes() {
   uint64_t size_bytes = 0;
-  co_await stores_.visit_stores([&](kv::Store& store) {
-    const storage::CacheStatistics cache = store.get_statistics().cache;
-    size_bytes += cache.dirty_bytes + cache.checkpoint_bytes;
-  });
+  co_await stores_.visit_stores(
+      [&](kv::Store& store) { size_bytes += store.get_statistics().engine_usage.unsaved_bytes; });
   co_return size_bytes;
 }
 
@@ -37,10 +35,9 @@ Task<> DiskMonitor::measure_data_size() {
 Task<Duration> DiskMonitor::check_space() {
   co_await measure_data_size();
   const uint64_t unsaved_bytes = co_await measure_unsaved_bytes();
-  const absl::StatusOr<DiskSpace> space =
-      co_await run_job(node_files_.executor, context_.reactor, [this] {
-        return node_files_.file_system.get_space(node_files_.directory.get_engine_path());
-      });
+  const absl::StatusOr<DiskSpace> space = co_await run_job(
+      node_files_.executor, context_.reactor,
+      [this] { return node_files_.file_system.get_space(node_files_.directory.get_slice_path()); });
   // Some file systems report no size.
   if (!space.ok() || space->capacity_bytes == 0) co_return max_check_interval;
 

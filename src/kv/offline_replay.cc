@@ -9,13 +9,14 @@
 namespace hivegraph::kv {
 namespace {
 
-// A store that has not started logs only effects, which are optional.
+// A store that has not started logs nothing.
 class ReadOnlyLog final : public storage::Log {
  public:
   explicit ReadOnlyLog(std::string directory) : directory_(std::move(directory)) {}
 
-  void append(Reactor& /*reactor*/, std::string_view record, Callback<> /*on_durable*/) override {
-    HIVEGRAPH_CHECK(EffectLog::is_effect_record(record), "an offline store logged a Raft write");
+  void append(Reactor& /*reactor*/, std::string_view /*record*/,
+              Callback<> /*on_durable*/) override {
+    HIVEGRAPH_CHECK(false, "an offline store logged a Raft write");
   }
   storage::LogPosition get_end_position() const override { return 0; }
   storage::LogPosition get_durable_position() const override { return 0; }
@@ -29,101 +30,112 @@ class ReadOnlyLog final : public storage::Log {
   const std::string directory_;
 };
 
+// The store of one step, with everything that it refers to.
+struct OfflineStore {
+  ReadOnlyLog log;
+  std::unique_ptr<slices::SliceDirectory> directory;
+  rpc::OfflineEndpoint endpoint;
+  VoteEpochs vote_epochs = VoteEpochs(1);
+  std::unique_ptr<ReactorStore> store;
+};
+
 class OfflineReplay {
  public:
-  OfflineReplay(storage::Engine& engine, const storage::SegmentDirectory& directory,
+  OfflineReplay(const std::string& slice_directory, const storage::SegmentDirectory& segments,
                 const StoreOptions& options)
-      : engine_(engine), directory_(directory), options_(options) {}
+      : slice_directory_(slice_directory), segments_(segments), options_(options) {}
 
   absl::Status replay_log() {
-    RETURN_IF_ERROR(read_early_writes());
-    RETURN_IF_ERROR(begin_step());
-    RETURN_IF_ERROR(storage::recover_log(directory_, [this](std::string_view record) {
-                      return add_record(record);
-                    }).status());
-    return finish_step();
+    RETURN_IF_ERROR(run_step(std::bind_front(&OfflineReplay::read_early_writes, this)));
+    RETURN_IF_ERROR(visit_writes([this](LogRecord write) {
+      for (const raft::Entry& entry : write.entries) {
+        pending_size_bytes_ += sizeof(entry) + (entry.payload ? entry.payload->size() : 0);
+      }
+      pending_size_bytes_ += sizeof(write);
+      pending_writes_.push_back(std::move(write));
+      return pending_size_bytes_ < options_.max_recovered_log_bytes / 3 ? absl::OkStatus()
+                                                                        : apply_pending_writes();
+    }));
+    return apply_pending_writes();
   }
 
  private:
+  absl::Status visit_writes(absl::FunctionRef<absl::Status(LogRecord)> visit) const {
+    const auto visit_record = [&](std::string_view record) {
+      return visit_log_records(record, visit);
+    };
+    return storage::recover_log(segments_, visit_record).status();
+  }
+
   // A replica can vote, or get a later ID, between the commit of the split that creates it and the
   // time at which this node applies that split. The step that applies it must know these writes.
-  absl::Status read_early_writes() {
-    ASSIGN_OR_RETURN(RecoveredState state, read_checkpoints(engine_));
-    const auto select_write = [&](const LogRecord& write) {
-      const ReplicaRecord& record = state.replicas[write.name.shard].record;
-      if (record.state || !write.entries.empty() || write.log_sequence != record.log_sequence + 1) {
+  absl::Status read_early_writes(RecoveredState& state) const {
+    return visit_writes([&](LogRecord write) {
+      const auto stored = state.replicas.find(write.name.shard);
+      const bool is_known = stored != state.replicas.end();
+      const uint64_t log_sequence = is_known ? stored->second.record.log_sequence : 0;
+      if ((is_known && stored->second.record.state) || !write.entries.empty() ||
+          write.log_sequence != log_sequence + 1) {
         return absl::OkStatus();
       }
-      early_writes_.push_back(write);
-      return replay_write(write, state);
-    };
-    return storage::recover_log(directory_,
-                                [&](std::string_view record) {
-                                  return EffectLog::is_effect_record(record)
-                                             ? absl::OkStatus()
-                                             : visit_log_records(record, select_write);
-                                })
-        .status();
-  }
-
-  absl::Status begin_step() {
-    ASSIGN_OR_RETURN(state_, read_checkpoints(engine_));
-    for (auto& [shard, stored] : std::exchange(unclaimed_replicas_, {})) {
-      const auto saved = state_.replicas.find(shard);
-      const bool is_claimed = saved != state_.replicas.end() && saved->second.record.state;
-      if (!is_claimed && !state_.tombstones.covers(stored.record.name)) {
-        state_.replicas[shard] = std::move(stored);
-      }
-    }
-    for (LogRecord& write : std::exchange(early_writes_, {})) {
-      RETURN_IF_ERROR(replay_write(std::move(write), state_));
-    }
-    return absl::OkStatus();
-  }
-
-  absl::Status add_record(std::string_view record) {
-    RETURN_IF_ERROR(replay_log_record(record, state_));
-    if (state_.log_size_bytes < options_.max_recovered_log_bytes / 3) return absl::OkStatus();
-    RETURN_IF_ERROR(finish_step());
-    return begin_step();
-  }
-
-  absl::Status finish_step() {
-    if (!engine_.get_damaged_ranges().empty()) return absl::CancelledError("a table is damaged");
-    for (const auto& [shard, stored] : state_.replicas) {
-      if (!stored.record.state) unclaimed_replicas_.emplace(shard, stored);
-    }
-    ReadOnlyLog log(directory_.get_path());
-    rpc::OfflineEndpoint endpoint;
-    VoteEpochs vote_epochs(1);
-    const std::string change_directory;  // Full checkpoints write no change file.
-    return options_.run_temporary_runtime([&](Runtime& runtime) {
-      Executor& executor = runtime.create_executor("load", 4, Runtime::JobPriority::Foreground);
-      return std::make_shared<ReactorStore>(
-          NodeResources{runtime, engine_, log, change_directory, options_, executor, executor,
-                        executor, vote_epochs, /*is_offline=*/true},
-          runtime.get_reactor(0), endpoint, std::exchange(state_, {}));
+      return replay_write(std::move(write), state);
     });
   }
 
-  storage::Engine& engine_;
-  const storage::SegmentDirectory& directory_;
+  absl::Status apply_pending_writes() {
+    pending_size_bytes_ = 0;
+    return run_step([this](RecoveredState& state) {
+      for (LogRecord& write : std::exchange(pending_writes_, {})) {
+        RETURN_IF_ERROR(replay_write(std::move(write), state));
+      }
+      return absl::OkStatus();
+    });
+  }
+
+  // Lets `add_writes` change the saved replicas, applies their committed entries and saves them.
+  absl::Status run_step(absl::FunctionRef<absl::Status(RecoveredState&)> add_writes) {
+    return options_.run_temporary_runtime([&](Runtime& runtime) {
+      const auto offline = std::make_shared<OfflineStore>(ReadOnlyLog(segments_.get_path()));
+      if (absl::Status status = create_store(runtime, add_writes, *offline); !status.ok()) {
+        runtime.get_reactor(0).post([&runtime, status] { runtime.request_stop(status); });
+      }
+      return offline;
+    });
+  }
+
+  absl::Status create_store(Runtime& runtime,
+                            absl::FunctionRef<absl::Status(RecoveredState&)> add_writes,
+                            OfflineStore& offline) const {
+    ASSIGN_OR_RETURN(offline.directory,
+                     slices::SliceDirectory::open(
+                         runtime, create_directory_options(slice_directory_, options_)));
+    ASSIGN_OR_RETURN(RecoveredState state,
+                     read_checkpoints(*offline.directory, /*reactor_count=*/1));
+    RETURN_IF_ERROR(add_writes(state));
+    Executor& executor = offline.directory->get_background_executor();
+    offline.store = std::make_unique<ReactorStore>(
+        NodeResources{runtime, *offline.directory, offline.log, options_, executor, executor,
+                      offline.vote_epochs, /*is_offline=*/true},
+        runtime.get_reactor(0), offline.endpoint, std::move(state));
+    return absl::OkStatus();
+  }
+
+  const std::string& slice_directory_;
+  const storage::SegmentDirectory& segments_;
   const StoreOptions& options_;
-  std::vector<LogRecord> early_writes_;
-  RecoveredState state_;
-  // The records without a state. No checkpoint saves them until a split has claimed them.
-  absl::btree_map<ShardId, StoredReplica> unclaimed_replicas_;
+  std::vector<LogRecord> pending_writes_;
+  size_t pending_size_bytes_ = 0;
 };
 
 }  // namespace
 
-absl::Status replay_log_offline(FileSystem& file_system, storage::Engine& engine,
+absl::Status replay_log_offline(FileSystem& file_system, const std::string& slice_directory,
                                 const storage::LogOptions& log_options, StoreOptions options) {
   log_info("the log exceeds the cache; replaying it in steps before the node starts");
-  options.on_cache_created = nullptr;
-  ASSIGN_OR_RETURN(const auto directory,
+  options.on_store_created = nullptr;
+  ASSIGN_OR_RETURN(const auto segments,
                    storage::SegmentDirectory::open_directory(file_system, log_options));
-  absl::Status status = OfflineReplay(engine, directory, options).replay_log();
+  absl::Status status = OfflineReplay(slice_directory, segments, options).replay_log();
   if (!absl::IsCancelled(status) && !absl::IsResourceExhausted(status)) return status;
   log_warning("reading the rest of the log at once: {}", std::string(status.message()));
   return absl::OkStatus();

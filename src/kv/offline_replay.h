@@ -6,14 +6,13 @@
 #pragma once
 
 #include "kv/store_options.h"
-#include "storage/engine.h"
 #include "storage/log.h"
 
 namespace hivegraph::kv {
 
-// Leaves the rest to an ordinary replay if a replica is damaged or the disk is full. Call it after
-// ingest_change_files(). Blocks.
-absl::Status replay_log_offline(FileSystem& file_system, storage::Engine& engine,
+// Leaves the rest to an ordinary replay if a replica is damaged or the disk is full.
+// `slice_directory` must not be open. Blocks.
+absl::Status replay_log_offline(FileSystem& file_system, const std::string& slice_directory,
                                 const storage::LogOptions& log_options, StoreOptions options);
 
 }  // namespace hivegraph::kv

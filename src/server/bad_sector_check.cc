@@ -9,10 +9,10 @@
 #include "cluster/record_file.h"
 #include "cluster/redundancy_query.h"
 #include "kv/disk_reserve.h"
+#include "runtime/file_window.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/read_failure.h"
 #include "server/host.h"
-#include "storage/engine/direct_file.h"
 
 namespace hivegraph::server {
 namespace {
@@ -47,12 +47,16 @@ void record_later_failures(const DataDirectory& directory, FailureRecord record)
 }
 
 bool is_still_unreadable(const DataDirectory& directory, const FailedRead& read) {
-  const auto file =
-      storage::DirectFile::open_path(resolve_pinned_path(directory.get_path(read.path)));
+  FileSystem& file_system = get_system_file_system();
+  const std::string path = directory.get_path(read.path);
+  // Opening a missing file would create it.
+  if (read.size_bytes == 0 || !file_system.get_identity(path).ok()) return false;
+  const auto file = file_system.open_file(path);
   FileWindow window;
   for (uint64_t start = 0; file.ok() && start < read.size_bytes; start += mebibyte) {
     const size_t size_bytes = std::min<uint64_t>(read.size_bytes - start, mebibyte);
-    if (!(*file)->read_range(read.offset + start, size_bytes, window).ok()) return true;
+    const std::span<char> buffer = window.prepare_read(read.offset + start, size_bytes);
+    if (!(*file)->read_at(window.get_offset(), buffer).ok()) return true;
   }
   return false;
 }

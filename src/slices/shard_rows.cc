@@ -133,7 +133,7 @@ void ShardRows::split_into(std::string_view key, ShardRows& right) {
     size_t index = find_slice(slices, range_.end);
     if (const std::shared_ptr<Slice> parent = slices[index];
         parent->image.range.start != range_.end) {
-      const auto [left_half, right_half] = parent->split_at(range_.end, core_.cache);
+      const auto [left_half, right_half] = parent->split_at(range_.end, &core_.cache);
       replace_slices({parent}, {left_half, right_half});
       ++index;
     }

@@ -63,7 +63,7 @@ void Slice::attach_open_slice(std::shared_ptr<OpenSlice> open_slice) {
 }
 
 std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> Slice::split_at(std::string_view key,
-                                                                          PageCache& cache) {
+                                                                          PageCache* cache) {
   const auto left = std::make_shared<Slice>(capture_image(), family);
   const auto right = std::make_shared<Slice>(image, family);
   left->image.range.end = right->image.range.start = key;
@@ -87,7 +87,7 @@ std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> Slice::split_at(std::s
   scale_estimates(left->image, 2 * (boundary_page - first_page) + 1, half_page_count);
   scale_estimates(right->image, 2 * (last_page - boundary_page) + 1, half_page_count);
   right->attach_open_slice(
-      std::make_shared<OpenSlice>(open->base, std::make_unique<CachedPages>(cache, 0)));
+      std::make_shared<OpenSlice>(open->base, std::make_unique<CachedPages>(*cache, 0)));
   open->index.split_into(boundary_page, right->open->index);
   open->pages->split_into(boundary_page, *right->open->pages);
   left->attach_open_slice(std::move(open));

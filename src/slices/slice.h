@@ -74,9 +74,10 @@ struct Slice {
 
   void attach_open_slice(std::shared_ptr<OpenSlice> open_slice);
   // Returns the halves, which share the files and take over the open state. `key` must be inside
-  // the range, and not its start. The caller retires this slice.
+  // the range, and not its start. The caller retires this slice. `cache` may be null unless it is
+  // open.
   std::pair<std::shared_ptr<Slice>, std::shared_ptr<Slice>> split_at(std::string_view key,
-                                                                     PageCache& cache);
+                                                                     PageCache* cache);
   size_t get_unsaved_bytes() const;
 
   std::shared_ptr<OpenSlice> open;  // Null unless the slice is being read.

@@ -64,6 +64,52 @@ SliceDirectory::SliceDirectory(Runtime& runtime, SliceDirectoryOptions options)
                                                    Runtime::JobPriority::Foreground)),
       committed_files_(runtime.get_reactor_count()) {}
 
+SliceDirectory::SliceDirectory(Runtime& runtime, std::string path, Executor& executor)
+    : runtime_(runtime),
+      options_{.path = std::move(path)},
+      file_system_(runtime.get_file_system()),
+      read_executor_(executor),
+      checkpoint_executor_(executor),
+      background_executor_(executor),
+      is_read_only_(true) {}
+
+absl::StatusOr<std::unique_ptr<SliceDirectory>> SliceDirectory::open_read_only(
+    Runtime& runtime, std::string path, Executor& executor, std::vector<Manifest>& manifests) {
+  ASSIGN_OR_RETURN(const auto names, runtime.get_file_system().list_directory(path));
+  std::unique_ptr<SliceDirectory> directory(new SliceDirectory(runtime, std::move(path), executor));
+  RETURN_IF_ERROR(directory->salvage_manifests(names));
+  directory->mark_shards_without_files(names);
+  manifests = std::move(directory->recovered_manifests_);
+  return directory;
+}
+
+// Two generations coexist only during a start, when both hold the same shards. So without the
+// layout, any manifest that has a shard describes it correctly.
+absl::Status SliceDirectory::salvage_manifests(std::span<const std::string> names) {
+  std::string prefix(manifest_prefix);
+  if (const auto bytes = read_mirrored_file(file_system_, join_path(layout_name)); bytes.ok()) {
+    ASSIGN_OR_RETURN(const Layout layout, decode<Layout>(*bytes));
+    prefix += fmt::format("{}-", layout.generation);
+  }
+  absl::btree_set<ShardId> shard_ids;
+  for (const std::string& name : names) {
+    if (!name.starts_with(prefix) || name.ends_with(".tmp")) continue;
+    const auto bytes = read_mirrored_file(file_system_, join_path(name));
+    if (absl::IsFailedPrecondition(bytes.status())) return bytes.status();
+    if (!bytes.ok()) {
+      log_warning("omitting the replicas of one reactor: {}", bytes.status().ToString());
+      continue;
+    }
+    ASSIGN_OR_RETURN(Manifest manifest, decode_manifest(*bytes, [](const StoredFile& file) {
+                       return std::make_shared<const StoredFile>(file);
+                     }));
+    std::erase_if(manifest.shards,
+                  [&](const ShardImage& shard) { return !shard_ids.insert(shard.id).second; });
+    recovered_manifests_.push_back(std::move(manifest));
+  }
+  return absl::OkStatus();
+}
+
 absl::StatusOr<std::unique_ptr<SliceDirectory>> SliceDirectory::open(
     Runtime& runtime, SliceDirectoryOptions options) {
   std::unique_ptr<SliceDirectory> directory(new SliceDirectory(runtime, std::move(options)));
@@ -254,7 +300,8 @@ absl::StatusOr<OpenFile> SliceDirectory::open_for_reading(std::shared_ptr<const 
   const absl::Status status = file_system_.get_identity(get_path(*file)).status();
   // Without the directory, the disk is gone, which says nothing about one file.
   if (absl::IsNotFound(status)) {
-    RETURN_IF_ERROR(file_system_.get_identity(join_path(layout_name)).status());
+    const std::string path = is_read_only_ ? options_.path : join_path(layout_name);
+    RETURN_IF_ERROR(file_system_.get_identity(path).status());
   }
   RETURN_IF_ERROR(convert_absence_to_loss(status));
   return open_for_writing(std::move(file));

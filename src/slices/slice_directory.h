@@ -46,6 +46,11 @@ class SliceDirectory {
   // shard that lacks a file is marked damaged. Returns DataLoss if a manifest is lost. Blocks.
   static absl::StatusOr<std::unique_ptr<SliceDirectory>> open(Runtime& runtime,
                                                               SliceDirectoryOptions options);
+  // For a directory that no store uses. It changes no file, and no manifest may be committed.
+  // `manifests` receives each one that is readable, even if `layout` is not. Each shard is in only
+  // one. `executor` stands for all three executors. Blocks.
+  static absl::StatusOr<std::unique_ptr<SliceDirectory>> open_read_only(
+      Runtime& runtime, std::string path, Executor& executor, std::vector<Manifest>& manifests);
   SliceDirectory(const SliceDirectory&) = delete;
 
   // Returns what open() recovered for a reactor. Call it once for each.
@@ -96,9 +101,11 @@ class SliceDirectory {
   };
 
   SliceDirectory(Runtime& runtime, SliceDirectoryOptions options);
+  SliceDirectory(Runtime& runtime, std::string path, Executor& executor);
 
   absl::Status recover_manifests();
   absl::Status read_manifests(std::span<const std::string> names);
+  absl::Status salvage_manifests(std::span<const std::string> names);
   absl::Status redistribute_shards();
   void mark_shards_without_files(std::span<const std::string> names);
   absl::Status delete_unwritten_files(std::span<const std::string> names);
@@ -116,6 +123,7 @@ class SliceDirectory {
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   std::atomic<uint64_t> next_file_id_ = 1;
   std::atomic<bool> has_failed_ = false;
+  const bool is_read_only_ = false;
   uint64_t generation_ = 0;  // Of the manifests. Each open() starts a new one.
   std::vector<Manifest> recovered_manifests_;
   // For each reactor, the files of every manifest that a restart could find.

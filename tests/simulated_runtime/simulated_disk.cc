@@ -175,23 +175,13 @@ absl::Status SimulatedDisk::remove_path(const std::string& path) {
 bool SimulatedDisk::corrupt_file(const std::string& path) {
   std::vector<Inode*> candidates;
   for (const auto& [descendant, inode] : find_tree(path)) {
-    if (!inode->content.empty() || inode->rows) candidates.push_back(inode.get());
+    if (!inode->content.empty()) candidates.push_back(inode.get());
   }
   if (candidates.empty()) return false;
   Inode& inode = *candidates[scheduler_.draw_below(candidates.size())];
-  if (inode.rows) {
-    inode.latent_damage.push_back({"", std::string(16, '\xff')});
-  } else {
-    char& byte = inode.content[scheduler_.draw_below(inode.content.size())];
-    byte = static_cast<char>(byte ^ (1 << scheduler_.draw_below(8)));
-  }
+  char& byte = inode.content[scheduler_.draw_below(inode.content.size())];
+  byte = static_cast<char>(byte ^ (1 << scheduler_.draw_below(8)));
   return true;
-}
-
-void SimulatedDisk::corrupt_rows(const std::string& path, const KeyRange& range, bool is_known) {
-  for (const auto& [descendant, inode] : find_tree(path)) {
-    if (inode->rows) (is_known ? inode->known_damage : inode->latent_damage).push_back(range);
-  }
 }
 
 DiskImage SimulatedDisk::copy_image() const {

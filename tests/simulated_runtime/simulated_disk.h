@@ -4,13 +4,10 @@
 #include <memory>
 #include <string>
 
-#include "base/key_range.h"
 #include "runtime/file_system.h"
 #include "simulated_runtime/scheduler.h"
 
 namespace hivegraph::simulation {
-
-using EngineRows = std::map<std::string, std::string, std::less<>>;
 
 // A simulated file or directory.
 struct Inode {
@@ -19,11 +16,6 @@ struct Inode {
   std::string content;
   size_t synced_size_bytes = 0;
   std::map<size_t, std::string> overwritten_sectors;  // Content at the last sync, by offset.
-
-  // The content of a memory engine's file. Shared with snapshots and images, so copied on write.
-  std::shared_ptr<EngineRows> rows;
-  std::vector<KeyRange> latent_damage;  // A read that reaches a range moves it to `known_damage`.
-  std::vector<KeyRange> known_damage;
 };
 
 // A copy of all files of a disk, by path.
@@ -77,18 +69,14 @@ class SimulatedDisk final : public FileSystem {
   void enable_directory_syncs() { has_directory_syncs_ = true; }
 
   // Flips one bit of a random non-empty file at or under `path`. Returns false if there is none.
-  // An engine's file loses all of its rows.
   bool corrupt_file(const std::string& path);
-  // Damages the rows in `range` of each engine at or under `path`, like a bad table block. If
-  // `is_known`, the engine reports it before any read, as if a compaction had found it.
-  void corrupt_rows(const std::string& path, const KeyRange& range, bool is_known = false);
 
   DiskImage copy_image() const;
   // These two calls require that no process runs on the machine.
   void restore_image(const DiskImage& image, RestoreLevel level);
   void wipe_files();
 
-  // The remaining calls are for the simulated runtime and the memory engine.
+  // The remaining calls are for the simulated runtime.
 
   // Lets `mutation_count` mutations succeed, then calls `on_interrupted` and fails all others.
   void interrupt_after(size_t mutation_count, Callback<> on_interrupted);

@@ -9,7 +9,6 @@ namespace {
 using Entries = std::vector<kv::LoggedEntry>;
 using EntryRequest = DetachedEntries::EntryRequest;
 
-// Needs no cluster version: it is sent only to a node that has answered the survey of survivors.
 constexpr PeerMethod<EntryRequest, Entries> read_method{message_types::read_detached_entries,
                                                         10min};
 constexpr Duration retention_duration = 2h;
@@ -74,15 +73,36 @@ void DetachedEntries::remove_pool() {
   if (!status.ok()) log_warning("cannot remove the pooled log entries: {}", status.ToString());
 }
 
-StatusTask fetch_entries(PeerClient& peer_client, NodeId node,
-                         std::optional<kv::EntryKey> previous_key,
+StatusTask fetch_outline(PeerClient& peer_client, NodeId node,
                          std::function<void(kv::LoggedEntry)> visit) {
-  for (EntryRequest request{previous_key.value_or(kv::EntryKey{}), previous_key.has_value()};;) {
+  for (EntryRequest request;;) {
     CO_ASSIGN_OR_RETURN(Entries page, co_await peer_client.call_peer(node, read_method, request));
     if (page.empty()) co_return absl::OkStatus();
     request.previous_key = page.back().get_key();
     for (kv::LoggedEntry& logged : page) visit(std::move(logged));
   }
+}
+
+ResultTask<std::vector<raft::Entry>> fetch_consecutive_entries(PeerClient& peer_client,
+                                                               std::vector<NodeId> nodes,
+                                                               ShardId shard,
+                                                               raft::Position first) {
+  const EntryRequest request{{shard, first.index, first.term - 1}, /*is_for_one_shard=*/true};
+  absl::Status error;
+  for (const NodeId node : nodes) {
+    absl::StatusOr<Entries> page = co_await peer_client.call_peer(node, read_method, request);
+    error.Update(page.status());
+    std::vector<raft::Entry> entries;
+    for (kv::LoggedEntry& logged : std::move(page).value_or(Entries())) {
+      if (logged.entry.position == raft::Position{first.term, first.index + entries.size()}) {
+        entries.push_back(std::move(logged.entry));
+      }
+    }
+    if (!entries.empty()) co_return entries;
+  }
+  CO_RETURN_IF_ERROR(error);
+  co_return absl::UnavailableError(
+      fmt::format("no node offers entry {} of shard {} any more", first.index, shard));
 }
 
 }  // namespace hivegraph::cluster

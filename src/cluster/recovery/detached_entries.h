@@ -2,7 +2,6 @@
 
 #include <functional>
 #include <memory>
-#include <optional>
 #include <vector>
 
 #include "cluster/node_files.h"
@@ -42,10 +41,12 @@ class DetachedEntries {
   std::unique_ptr<Timer> expiry_timer_;
 };
 
-// Passes `visit` the entries that `node` offers after `previous_key` in its shard, in key order.
-// Without `previous_key`, passes the outline of all shards; see ShardLogs::add_outline_entry().
-StatusTask fetch_entries(PeerClient& peer_client, NodeId node,
-                         std::optional<kv::EntryKey> previous_key,
+// Passes `visit` the outline of the entries that `node` offers; see ShardLogs::add_outline_entry().
+StatusTask fetch_outline(PeerClient& peer_client, NodeId node,
                          std::function<void(kv::LoggedEntry)> visit);
+// A kv::EntryReader that uses the first of `nodes` that offers the entry.
+ResultTask<std::vector<raft::Entry>> fetch_consecutive_entries(PeerClient& peer_client,
+                                                               std::vector<NodeId> nodes,
+                                                               ShardId shard, raft::Position first);
 
 }  // namespace hivegraph::cluster

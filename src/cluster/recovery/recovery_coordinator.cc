@@ -251,9 +251,8 @@ class RecoveryCoordinator {
                         std::back_inserter(survivor.excluded_ranges));
       survivors.push_back(std::move(survivor));
     }
-    co_return co_await fetch_entries(peer_client_, node, std::nullopt, [&](kv::LoggedEntry logged) {
-      entries.push_back(std::move(logged));
-    });
+    co_return co_await fetch_outline(
+        peer_client_, node, [&](kv::LoggedEntry logged) { entries.push_back(std::move(logged)); });
   }
 
   ResultTask<RecoveryPlan> create_plan(const std::vector<LostRange>& lost_ranges) {

@@ -1,6 +1,7 @@
 #include "cluster/recovery/recovery_plan.h"
 
 #include <deque>
+#include <map>
 
 #include "cluster/shard_operations.h"
 #include "raft/quorum.h"
@@ -100,7 +101,7 @@ struct SourceGroup {
   const Survivor& get_representative() const {
     return **std::ranges::max_element(survivors, {}, &Survivor::is_damaged);
   }
-  std::pair<uint64_t, kv::AppliedPosition> get_progress() const {
+  std::pair<uint64_t, raft::Position> get_progress() const {
     const kv::ReplayOrigin& origin = get_representative().origin;
     return {origin.descriptor.epoch, origin.applied};
   }
@@ -142,13 +143,20 @@ void add_source_groups(const std::vector<const Survivor*>& survivors, const LogS
   }
   for (const kv::ReplayedPart& part : plan.parts)
     find_group(part.range.start).parts.push_back(part);
+  std::map<std::pair<size_t /*group_index*/, ShardId>, raft::Index> first_indexes;
   for (const kv::ReplayStep& step : plan.steps) {
-    ReplaySource& source = find_group(step.part_start).source;
+    const size_t group_index = indexes_by_end.upper_bound(step.part_start)->second;
     raft::Index& first_index =
-        source.first_log_indexes.emplace(step.shard, step.index).first->second;
+        first_indexes.emplace(std::pair(group_index, step.shard), step.index).first->second;
     first_index = std::min(first_index, step.index);
-    for (auto location = log_survey.locations.lower_bound({step.shard, NodeId{}});
-         location != log_survey.locations.end() && location->first == step.shard; ++location) {
+  }
+  for (const auto& [key, first_index] : first_indexes) {
+    const auto [group_index, shard] = key;
+    ReplaySource& source = groups[group_index].source;
+    std::ranges::move(log_survey.logs.list_entries(shard, first_index),
+                      std::back_inserter(source.outline));
+    for (auto location = log_survey.locations.lower_bound({shard, NodeId{}});
+         location != log_survey.locations.end() && location->first == shard; ++location) {
       source.log_locations.insert(*location);
     }
   }
@@ -172,8 +180,7 @@ std::vector<SourceGroup> list_source_groups(const std::vector<Survivor>& survivo
 
 RecoveryStep create_step(const SourceGroup& group, const std::vector<SourceGroup>& groups) {
   const Survivor& survivor = group.get_representative();
-  RecoveryStep step{group.source,
-                    {survivor.origin.descriptor, {}, group.source.range, survivor.is_damaged}};
+  RecoveryStep step{group.source, {survivor.origin.descriptor, {}, survivor.is_damaged}};
   if (!survivor.is_damaged) return step;
   for (const SourceGroup& other : groups) {
     if (&other != &group && other.source.range.overlaps(group.source.range)) {

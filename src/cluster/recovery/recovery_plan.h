@@ -5,10 +5,10 @@
 #include <absl/container/btree_set.h>
 #include <absl/functional/function_ref.h>
 
-#include <map>
 #include <string>
 #include <vector>
 
+#include "kv/persistence/replay_plan.h"
 #include "kv/replica/forced_recovery.h"
 #include "kv/shard_admin.h"
 
@@ -47,7 +47,7 @@ struct ReplaySource {
   KeyRange range;
   Lane lane{};
   absl::btree_set<std::pair<ShardId, NodeId>> log_locations;  // Of the entries that it needs.
-  std::map<ShardId, raft::Index> first_log_indexes;           // It needs no earlier entries.
+  std::vector<kv::LoggedEntry> outline;                       // Of the same entries.
 };
 
 struct RecoveryStep {

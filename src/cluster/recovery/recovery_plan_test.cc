@@ -118,18 +118,17 @@ TEST(RecoveryPlanTest, ExactCopyOutranksARemnantThatMustReplayToItsPosition) {
                                  .source_shard = shard.id};
   LogSurvey log_survey;
   log_survey.logs.add_entry({shard.id, {{2, 6}}});
-  const RecoveryPlan plan =
-      create_plan({shard}, {{NodeId{1}, "", remnant}, {NodeId{2}, "/retired-1", {shard, {{2, 6}}}}},
-                  log_survey);
+  const RecoveryPlan plan = create_plan(
+      {shard}, {{NodeId{1}, "", remnant}, {NodeId{2}, "/retired-1", {shard, {2, 6}}}}, log_survey);
   EXPECT_THAT(format_steps(plan), ElementsAre("node 2/retired-1: a-e"));
 }
 
 TEST(RecoveryPlanTest, EachKeyComesFromItsMostRecentSurvivor) {
   const kv::ShardDescriptor middle = make_shard(2, {"b", "c"}, 3);
   const RecoveryPlan plan = create_plan({make_shard(1, {"a", "e"}, 9)},
-                                        {{NodeId{1}, "", {make_shard(1, {"a", "d"}, 1), {{7, 90}}}},
-                                         {NodeId{2}, "", {middle, {{2, 5}}}},
-                                         {NodeId{3}, "/retired-1", {middle, {{2, 6}}}}});
+                                        {{NodeId{1}, "", {make_shard(1, {"a", "d"}, 1), {7, 90}}},
+                                         {NodeId{2}, "", {middle, {2, 5}}},
+                                         {NodeId{3}, "/retired-1", {middle, {2, 6}}}});
   EXPECT_THAT(format_steps(plan), ElementsAre("node 1: a-b c-d", "node 3/retired-1: b-c"));
   EXPECT_THAT(plan.shards_without_survivor, ElementsAre(ShardId{1}));
 }

@@ -2,7 +2,6 @@
 
 #include "base/logging.h"
 #include "kv/persistence/logged_entry_reader.h"
-#include "kv/persistence/replica_extractor.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::cluster {
@@ -55,14 +54,14 @@ RecoveryService::RecoveryService(NodeContext& context, PeerClient& peer_client,
                                  NodeFiles& node_files, ReactorStores& stores, MetadataCache& cache,
                                  RecoveryFence& fence)
     : context_(context),
-
       node_files_(node_files),
       stores_(stores),
       cache_(cache),
       fence_(fence),
       executor_(context.runtime.create_executor("recovery", 1, Runtime::JobPriority::Foreground)),
       detached_entries_(peer_client, node_files, context.options.store, executor_),
-      source_reader_(context, peer_client, node_files, stores, executor_) {
+      source_reader_(context, peer_client, stores, executor_),
+      step_runner_(context, peer_client, stores, source_reader_, executor_) {
   peer_client.set_handler(survey_method,
                           [this](NodeId, std::monostate) { return survey_replicas(); });
   peer_client.set_handler(survivor_survey_method, [this](NodeId, SurvivorRequest request) {
@@ -95,7 +94,7 @@ ResultTask<SurvivorReport> RecoveryService::survey_survivors(SurvivorRequest req
     current_ranges.push_back(current.route.descriptor.range);
   }
   for (const std::string& path : paths) {
-    CO_RETURN_IF_ERROR(co_await survey_retired_store(path, current_ranges, report));
+    co_await survey_retired_store(path, current_ranges, report);
   }
   co_return report;
 }
@@ -146,14 +145,13 @@ Task<> RecoveryService::add_retained_log(Reactor& spool_reactor, kv::ExportedLog
   }
 }
 
-StatusTask RecoveryService::survey_retired_store(const std::string& path,
-                                                 const std::vector<KeyRange>& excluded_ranges,
-                                                 SurvivorReport& report) {
+Task<> RecoveryService::survey_retired_store(const std::string& path,
+                                             const std::vector<KeyRange>& excluded_ranges,
+                                             SurvivorReport& report) {
   absl::StatusOr<kv::RetiredStore> store = co_await source_reader_.open_retired_store(path);
-  if (absl::IsAlreadyExists(store.status())) co_return store.status();
   if (!store.ok()) {
     log_warning("cannot recover from {}: {}", path, store.status().ToString());
-    co_return absl::OkStatus();
+    co_return;
   }
   const std::shared_ptr<const ClusterView> view = cache_.get_view();
   // A recovered shard takes writes before the identities of its nodes are in the metadata.
@@ -174,63 +172,33 @@ StatusTask RecoveryService::survey_retired_store(const std::string& path,
       add_log_files(salvage_records, {}, pool);
     });
   }
-  co_await source_reader_.close_retired_store(path, *std::move(store));
-  co_return absl::OkStatus();
 }
 
 void RecoveryService::add_survivors(const kv::RetiredStore& store, const std::string& path,
                                     const std::vector<KeyRange>& excluded_ranges,
                                     SurvivorReport& report) {
-  const kv::ReplicaExtractor extractor(context_.reactor, executor_, context_.options.store, store);
-  const std::vector<KeyRange> damaged_ranges = store.engine->get_damaged_ranges();
-  for (size_t index = 0; const kv::ReplayOrigin& origin : extractor.list_origins()) {
+  const std::vector<kv::ReplayOrigin> origins =
+      source_reader_.create_extractor(store).list_origins();
+  for (size_t index = 0; const kv::ReplayOrigin& origin : origins) {
     const KeyRange& range = origin.descriptor.range;
-    const bool is_damaged = store.replicas[index++].record.raft.hard_state.is_damaged ||
-                            !storage::intersect_ranges({range}, damaged_ranges).empty();
+    const kv::RetiredReplica& replica = store.replicas[index++];
+    const bool is_damaged = replica.record.raft.hard_state.is_damaged || replica.rows.is_damaged ||
+                            step_runner_.has_found_damage(path, origin.descriptor.id);
     report.survivors.push_back({context_.self.id, path, origin, is_damaged,
                                 storage::intersect_ranges({range}, excluded_ranges)});
   }
 }
 
-Task<std::vector<absl::Status>> RecoveryService::run_store_steps(
-    const std::vector<RecoveryStep>& steps, const kv::RetiredStore* retired_store) {
-  // Concurrent steps share their checkpoints, but the others hold rows in memory or open stores.
-  constexpr size_t max_concurrent_log_bytes = 8 * mebibyte;
-  const auto is_concurrent = [&](size_t index) {
-    return index < steps.size() && !retired_store && !steps[index].recovery.is_damage_known;
-  };
-  std::vector<absl::Status> statuses;
-  std::vector<absl::StatusOr<std::vector<kv::LoggedEntry>>> logs(steps.size());
-  while (statuses.size() < steps.size()) {
-    std::vector<size_t> indexes;
-    size_t size_bytes = 0;
-    do {
-      const size_t index = indexes.emplace_back(statuses.size() + indexes.size());
-      logs[index] = co_await source_reader_.fetch_logs(steps[index].source);
-      if (!logs[index].ok()) break;
-      for (const kv::LoggedEntry& logged : *logs[index]) size_bytes += logged.get_size_bytes();
-    } while (size_bytes < max_concurrent_log_bytes && is_concurrent(indexes.back() + 1));
-    const auto run_indexed_step = [&](size_t index) {
-      return run_step(steps[index], std::move(logs[index]), retired_store);
-    };
-    const auto results = co_await run_concurrently<absl::Status>(indexes, run_indexed_step);
-    statuses.insert(statuses.end(), results.begin(), results.end());
-  }
-  co_return statuses;
-}
-
 ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
     std::vector<RecoveryStep> steps) {
-  std::ranges::sort(steps, {},
-                    [](const RecoveryStep& step) { return step.recovery.is_damage_known; });
   const std::string path = steps.empty() ? "" : steps.front().source.retired_store;
   std::vector<absl::Status> statuses;
   if (path.empty()) {
-    statuses = co_await run_store_steps(steps, nullptr);
+    statuses = co_await step_runner_.run_steps(steps, nullptr);
   } else {
-    CO_ASSIGN_OR_RETURN(kv::RetiredStore store, co_await source_reader_.open_retired_store(path));
-    statuses = co_await run_store_steps(steps, &store);
-    co_await source_reader_.close_retired_store(path, std::move(store));
+    CO_ASSIGN_OR_RETURN(const kv::RetiredStore store,
+                        co_await source_reader_.open_retired_store(path));
+    statuses = co_await step_runner_.run_steps(steps, &store);
   }
 
   std::vector<kv::ShardDescriptor> shards;
@@ -253,35 +221,6 @@ ResultTask<std::vector<kv::ShardDescriptor>> RecoveryService::run_steps(
   co_await fence_.add_routes(std::move(routes));
   CO_RETURN_IF_ERROR(error);
   co_return shards;
-}
-
-StatusTask RecoveryService::run_step(const RecoveryStep& step,
-                                     absl::StatusOr<std::vector<kv::LoggedEntry>> entries,
-                                     const kv::RetiredStore* retired_store) {
-  kv::ForcedRecovery recovery = step.recovery;
-  CO_ASSIGN_OR_RETURN(recovery.entries, std::move(entries));
-  kv::RetiredStore source;
-  if (retired_store) {
-    source = co_await run_job(executor_, context_.reactor, [&] {
-      return retired_store->select_replicas(step.source.range, std::exchange(recovery.entries, {}));
-    });
-  } else if (recovery.is_damage_known) {
-    source = co_await source_reader_.read_current_store(step.source);
-    source = source.select_replicas(step.source.range, {});
-  }
-  if (recovery.is_damage_known) {
-    CO_ASSIGN_OR_RETURN(recovery.supplied_rows,
-                        co_await source_reader_.fetch_damaged_rows(source, step.other_sources));
-  }
-  const size_t index =
-      get_reactor_index(step.recovery.source.lane, context_.runtime.get_reactor_count());
-  co_await switch_to(context_.runtime.get_reactor(index));
-  const absl::Status status = co_await await_callback<absl::Status>([&](auto on_done) {
-    stores_.node_store.get_store(index).recover_replica(recovery, retired_store ? &source : nullptr,
-                                                        std::move(on_done));
-  });
-  co_await switch_to(context_.reactor);
-  co_return status;
 }
 
 }  // namespace hivegraph::cluster

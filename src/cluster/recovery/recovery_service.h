@@ -10,7 +10,7 @@
 #include "cluster/recovery/detached_entries.h"
 #include "cluster/recovery/recovery_fence.h"
 #include "cluster/recovery/recovery_plan.h"
-#include "cluster/recovery/source_reader.h"
+#include "cluster/recovery/step_runner.h"
 
 namespace hivegraph::cluster {
 
@@ -31,7 +31,7 @@ struct SurvivorReport {
 };
 
 // Lists the replicas of all stores that can supply `ranges`, offers their entries to
-// fetch_entries(), and exempts the retired stores from deletion.
+// fetch_outline(), and exempts the retired stores from deletion.
 inline constexpr PeerMethod<SurvivorRequest, SurvivorReport> survivor_survey_method{
     message_types::survey_survivors, 10min};
 // Carries out steps that have the same node and store, and returns the shards of those that
@@ -50,19 +50,12 @@ class RecoveryService {
   ResultTask<SurvivorReport> survey_survivors(SurvivorRequest request);
   Task<> survey_current_store(const SurvivorRequest& request, SurvivorReport& report);
   Task<> add_retained_log(Reactor& spool_reactor, kv::ExportedLog log);
-  StatusTask survey_retired_store(const std::string& path,
-                                  const std::vector<KeyRange>& excluded_ranges,
-                                  SurvivorReport& report);
+  Task<> survey_retired_store(const std::string& path, const std::vector<KeyRange>& excluded_ranges,
+                              SurvivorReport& report);
   void add_survivors(const kv::RetiredStore& store, const std::string& path,
                      const std::vector<KeyRange>& excluded_ranges, SurvivorReport& report);
   ResultTask<std::vector<kv::ShardDescriptor>> run_steps(std::vector<RecoveryStep> steps);
-  // `retired_store` is null for the current store.
-  Task<std::vector<absl::Status>> run_store_steps(const std::vector<RecoveryStep>& steps,
-                                                  const kv::RetiredStore* retired_store);
-  StatusTask run_step(const RecoveryStep& step,
-                      absl::StatusOr<std::vector<kv::LoggedEntry>> entries,
-                      const kv::RetiredStore* retired_store);
-  // A retired store can be open only once.
+  // One recovery at a time bounds the memory.
   template <typename Result>
   ResultTask<Result> run_exclusively(ResultTask<Result> operation);
 
@@ -74,6 +67,7 @@ class RecoveryService {
   Executor& executor_;
   DetachedEntries detached_entries_;
   SourceReader source_reader_;
+  StepRunner step_runner_;
   bool is_busy_ = false;
 };
 

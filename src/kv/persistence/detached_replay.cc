@@ -1,149 +1,131 @@
 #include "kv/persistence/detached_replay.h"
 
 #include "base/logging.h"
+#include "kv/persistence/detached_row_reader.h"
 #include "storage/key_ranges.h"
 
 namespace hivegraph::kv {
+namespace {
 
-Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan, const ReplayOrigin* target) {
-  missing_ranges_ = engine_damaged_ranges_ = source_.engine->get_damaged_ranges();
-  for (const KeyRange& range : rows_.replaced_ranges) {
-    storage::subtract_range(missing_ranges_, range);
+constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
+
+}  // namespace
+
+DetachedReplay::DetachedReplay(const ReplayContext& context, const RetiredStore& source)
+    : context_(context),
+      source_(source),
+      directory_(source.directory ? source.directory.get() : &context.directory) {
+  for (const RetiredReplica& replica : source.replicas) {
+    shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
+        context.reactor, context.options, replica.record.state.value_or(ShardState{}),
+        replica.machine_state, slices::ImageEditor(replica.rows));
+    add_lost_ranges(replica.lost_ranges);
   }
-  missing_ranges_.insert(missing_ranges_.end(), absent_ranges_.begin(), absent_ranges_.end());
-  loaded_keys_.clear();
-  shards_.clear();
-  for (const RetiredReplica& replica : source_.replicas) {
-    auto& shard = shards_[replica.descriptor.range.start] = std::make_unique<DetachedShard>(
-        reactor_, options_, replica.record.state.value_or(ShardState{}), replica.machine_state);
-    if (target != nullptr && replica.descriptor.id == target->descriptor.id &&
-        std::tuple(replica.record.raft.base, shard->get_state().applied_command_count,
-                   shard->get_machine().get_applied_step_count()) ==
-            std::tuple(target->applied.entry, target->applied.command_count,
-                       target->applied.step_count)) {
-      for (const std::string& key :
-           shard->omit_pending_mutations(target->applied.pending_mutations)) {
-        missing_ranges_.push_back(shard->get_machine().get_dependent_range({key, key + '\0'}));
-      }
-    }
+}
+
+void DetachedReplay::add_lost_ranges(const slices::ByFamily<slices::KeyRanges>& ranges) {
+  for (const storage::RowFamily family : slices::row_families) {
+    std::ranges::copy(ranges[family], std::back_inserter(lost_ranges_[family]));
   }
-  for (const auto& entry : shards_) {
-    DetachedShard& shard = *entry.second;
-    CO_RETURN_IF_ERROR(co_await repeat_until_done(shard, /*entry=*/std::nullopt,
-                                                  [&] { return shard.store_pending_mutations(); }));
-  }
+}
+
+Task<absl::Status> DetachedReplay::run_plan(const ReplayPlan& plan) {
   for (const ReplayStep& step : plan.steps) {
-    CO_RETURN_IF_ERROR(co_await run_step(step, target));
+    DetachedShard& shard = get_shard(step.part_start);
+    for (const EntryRun& run : step.entries) CO_RETURN_IF_ERROR(co_await apply_run(shard, run));
+    if (step.kind == ReplayStep::Kind::Split) {
+      if (!step.split_command.empty()) unfolded_bytes_ += shard.apply_command(step.split_command);
+      shards_[step.key] = shard.split_at(step.key);
+    } else if (step.kind == ReplayStep::Kind::Merge) {
+      shard.merge_shard(*shards_.extract(step.key).mapped());
+    }
   }
   co_return absl::OkStatus();
 }
 
-Task<absl::Status> DetachedReplay::run_step(const ReplayStep& step, const ReplayOrigin* target) {
-  using enum ReplayStep::Kind;
-  constexpr size_t max_applied_bytes_per_iteration = 64 * kibibyte;
-  DetachedShard& shard = get_shard(step.part_start);
-  if (step.kind == Split) co_return co_await split_shard(step.key, EntryId{step.shard, step.index});
-  if (step.kind == Merge) {
-    const auto right = shards_.extract(step.key);
-    co_return co_await repeat_until_done(shard, EntryId{step.shard, step.index},
-                                         [&] { return shard.merge_shard(*right.mapped()); });
+Task<absl::Status> DetachedReplay::apply_run(DetachedShard& shard, const EntryRun& run) {
+  if (!run.logged->is_outlined) co_return co_await apply_entry(shard, run.logged->entry);
+  for (raft::Position next{run.last_position.term, run.first_index}; next <= run.last_position;) {
+    CO_ASSIGN_OR_RETURN(const std::vector<raft::Entry> entries,
+                        co_await source_.read_outlined_entries(run.logged->shard, next));
+    for (const raft::Entry& entry : entries) {
+      if (next > run.last_position) break;
+      CO_RETURN_IF_ERROR(co_await apply_entry(shard, entry));
+      ++next.index;
+    }
   }
-  const auto limit = step.kind == ApplyToTarget ? std::optional(target->applied) : std::nullopt;
-  size_t applied_size_bytes = 0;
-  for (const raft::Entry* entry : step.entries) {
-    const bool reads_rows =
-        entry->kind == raft::EntryKind::Command &&
-        parse_entry_payload(*entry->payload).kind == PayloadKind::LegacyCommands;
-    const auto id =
-        reads_rows ? std::optional(EntryId{step.shard, entry->position.index}) : std::nullopt;
-    CO_RETURN_IF_ERROR(
-        co_await repeat_until_done(shard, id, [&] { return shard.apply_entry(*entry, limit); }));
-    applied_size_bytes += entry->payload ? entry->payload->size() : 0;
-    if (applied_size_bytes < max_applied_bytes_per_iteration) continue;
-    applied_size_bytes = 0;
-    co_await sleep_for(reactor_, 0s);
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> DetachedReplay::apply_entry(DetachedShard& shard, const raft::Entry& entry) {
+  unfolded_bytes_ += shard.apply_entry(entry);
+  if (unfolded_bytes_ > get_replay_memory_bytes(context_.options)) co_return co_await fold_deltas();
+  applied_bytes_since_yield_ += sizeof(entry) + (entry.payload ? entry.payload->size() : 0);
+  if (applied_bytes_since_yield_ >= max_applied_bytes_per_iteration) {
+    applied_bytes_since_yield_ = 0;
+    co_await sleep_for(context_.reactor, 0s);
+  }
+  co_return absl::OkStatus();
+}
+
+Task<absl::Status> DetachedReplay::fold_deltas() {
+  unfolded_bytes_ = 0;
+  std::vector<slices::ShardImage> images;
+  for (const auto& [start, shard] : shards_) {
+    images.push_back(shard->get_image_editor().create_image());
+  }
+  std::vector<slices::ByFamily<slices::KeyRanges>> lost_ranges;
+  const absl::Status status = co_await run_job(context_.executor, context_.reactor, [&] {
+    RETURN_IF_ERROR(context_.directory.delete_unreferenced_files());  // Those of earlier folds.
+    for (slices::ShardImage& image : images) {
+      ASSIGN_OR_RETURN(lost_ranges.emplace_back(),
+                       slices::copy_slices(*directory_, context_.directory,
+                                           slices::CopiedSlices::Unsaved, image));
+    }
+    return absl::OkStatus();
+  });
+  if (absl::IsResourceExhausted(status)) {
+    log_warning("keeping replayed changes in memory: {}", status.ToString());
+    co_return absl::OkStatus();
+  }
+  CO_RETURN_IF_ERROR(status);
+  directory_ = &context_.directory;
+  for (size_t index = 0; const auto& [start, shard] : shards_) {
+    add_lost_ranges(lost_ranges[index]);
+    shard->get_image_editor() = slices::ImageEditor(std::move(images[index++]));
   }
   co_return absl::OkStatus();
 }
 
 Task<absl::Status> DetachedReplay::split_at(std::string key) {
-  return split_shard(std::move(key), std::nullopt);
+  const auto next = shards_.lower_bound(key);
+  if (next == shards_.begin()) co_return absl::OkStatus();
+  DetachedShard& left = *std::prev(next)->second;
+  if (key >= left.get_descriptor().range.end) co_return absl::OkStatus();
+  CO_RETURN_IF_ERROR(co_await prepare_split(left, key));
+  shards_[key] = left.split_at(key);
+  co_return absl::OkStatus();
 }
 
-Task<absl::Status> DetachedReplay::split_shard(std::string key, std::optional<EntryId> entry) {
-  DetachedShard& left = *std::prev(shards_.upper_bound(key))->second;
-  const KeyRange& range = left.get_descriptor().range;
-  if (key == range.start || key >= range.end) co_return absl::OkStatus();
-  co_return co_await repeat_until_done(left, entry,
-                                       [&] { return left.split_at(key, shards_[key]); });
-}
-
-std::vector<KeyRange> DetachedReplay::list_missing_ranges(const KeyRange& range) const {
-  return storage::intersect_ranges({range}, missing_ranges_);
-}
-
-Task<absl::Status> DetachedReplay::repeat_until_done(DetachedShard& shard,
-                                                     std::optional<EntryId> entry,
-                                                     absl::FunctionRef<Progress()> step) {
-  // A state machine also misses keys that it only prefetches. The one that blocks it is the first
-  // miss of an attempt that had no more rows than the previous one.
-  std::optional<size_t> previous_row_count;
+// If the command depends on lost rows, all keys that it can change are lost too.
+Task<absl::Status> DetachedReplay::prepare_split(DetachedShard& shard, const std::string& key) {
+  DetachedRowReader reader(*directory_, shard.get_image_editor().create_image());
+  StateMachine& machine = shard.get_machine();
   while (true) {
-    const size_t row_count = shard.get_row_count();
-    if (step() == Progress::Done) co_return absl::OkStatus();
-    const std::vector<std::string> keys = shard.take_missing_keys();
-    std::set<std::string> intact_keys;
-    for (const std::string& key : keys) {
-      if (!storage::contains_key(missing_ranges_, key)) intact_keys.insert(key);
+    if (const std::optional<std::string> command = machine.prepare_split(key, reader)) {
+      if (!command->empty()) unfolded_bytes_ += shard.apply_command(*command);
+      co_return absl::OkStatus();
     }
-    if (!intact_keys.empty()) CO_RETURN_IF_ERROR(co_await load_keys(shard, std::move(intact_keys)));
-    if (std::exchange(previous_row_count, row_count) == shard.get_row_count()) {
-      HIVEGRAPH_CHECK(!keys.empty(), "a state machine is blocked without a missing key");
-      if (entry && !shard.get_machine().has_independent_keys()) {
-        log_warning("the replay of shard {} stops before entry {}, which needs a damaged key",
-                    entry->first, entry->second);
-        limits_[entry->first] = entry->second;
-        co_return absl::AbortedError("an entry needs a damaged key");
-      }
-      CO_RETURN_IF_ERROR(read_as_absent(shard, keys.front()));
-      previous_row_count.reset();
-      co_await sleep_for(reactor_, 0s);
+    const KeyRange range = reader.get_missed_range();
+    const absl::Status status = co_await run_job(context_.executor, context_.reactor,
+                                                 [&] { return reader.load_missed_rows(); });
+    if (!absl::IsDataLoss(status)) CO_RETURN_IF_ERROR(status);
+    if (!status.ok() ||
+        !storage::intersect_ranges({range}, lost_ranges_[storage::RowFamily::Packed]).empty()) {
+      for (auto& ranges : lost_ranges_) ranges.push_back(machine.get_dependent_range(range));
+      co_return absl::OkStatus();
     }
   }
-}
-
-Task<absl::Status> DetachedReplay::load_keys(DetachedShard& shard, std::set<std::string> keys) {
-  const absl::Status status = co_await run_job(executor_, reactor_, [&] {
-    for (const std::string& key : keys) {
-      std::string stored_value;
-      RETURN_IF_ERROR(rows_.scan_rows({key, key + '\0'}, [&](auto /*key*/, std::string_view value) {
-        stored_value = value;
-        return false;
-      }));
-      shard.add_row(key, std::move(stored_value));
-    }
-    return absl::OkStatus();
-  });
-  loaded_keys_.merge(keys);
-  if (absl::IsDataLoss(status) && source_.engine->get_damaged_ranges() != engine_damaged_ranges_) {
-    co_return absl::AbortedError(status.message());
-  }
-  co_return status;
-}
-
-absl::Status DetachedReplay::read_as_absent(DetachedShard& shard, const std::string& key) {
-  std::vector<KeyRange> new_ranges = {shard.get_machine().get_dependent_range({key, key + '\0'})};
-  for (const KeyRange& range : missing_ranges_) storage::subtract_range(new_ranges, range);
-  absl::Status status;
-  for (const KeyRange& range : new_ranges) {
-    absent_ranges_.push_back(range);
-    missing_ranges_.push_back(range);
-    if (loaded_keys_.lower_bound(range.start) != loaded_keys_.lower_bound(range.end)) {
-      status = absl::AbortedError("the replay has read a key that depends on a damaged one");
-    }
-  }
-  shard.add_row(key, "");
-  return status;
 }
 
 }  // namespace hivegraph::kv

@@ -1,6 +1,6 @@
 #include "kv/persistence/detached_shard.h"
 
-#include "kv/replica/entry_format.h"
+#include "kv/replica/entry_applier.h"
 
 namespace hivegraph::kv {
 namespace {
@@ -9,86 +9,57 @@ namespace {
   fail_check(__FILE__, __LINE__, "a detached shard does not serve");
 }
 
-void move_rows_from(const std::string& key, DetachedRows& source, DetachedRows& destination) {
-  for (auto row = source.lower_bound(key); row != source.end();) {
-    destination.insert(destination.end(), source.extract(row++));
-  }
-}
-
 }  // namespace
 
 DetachedShard::DetachedShard(Reactor& reactor, const StoreOptions& options, ShardState state,
-                             std::string_view machine_state)
+                             std::string_view machine_state, slices::ImageEditor rows)
     : reactor_(reactor),
       options_(options),
       state_(std::move(state)),
-      accessible_range_(state_.descriptor.range),
-      adapter_(ShardData(rows_, [this](std::string_view key) { handle_miss(key); }), options,
-               state_),
-      machine_(options.key_spaces.at(accessible_range_.start.front())(*this)) {
+      rows_(std::move(rows)),
+      machine_(options.key_spaces.at(state_.descriptor.range.start.front())(*this)) {
   if (!machine_state.empty()) machine_->load_state(machine_state);
 }
 
-void DetachedShard::handle_miss(std::string_view key) {
-  if (accessible_range_.contains(key)) {
-    missing_keys_.emplace_back(key);
-  } else {
-    rows_.emplace(key, "");
-  }
-}
-
-Progress DetachedShard::apply_entry(const raft::Entry& entry,
-                                    std::optional<AppliedPosition> limit) {
-  if (entry.kind != raft::EntryKind::Command) return Progress::Done;
+size_t DetachedShard::apply_entry(const raft::Entry& entry) {
+  if (entry.kind != raft::EntryKind::Command) return 0;
   const EntryPayload payload = parse_entry_payload(*entry.payload);
   applying_index_ = entry.position.index;
   state_.shard_time = std::max(state_.shard_time, payload.stamp);
-  if (payload.kind == PayloadKind::Control) return Progress::Done;
-  return adapter_.apply_entry(
-      *machine_, payload, /*responders=*/{},
-      limit ? RowAdapter::Limit{limit->command_count, limit->step_count, limit->pending_mutations}
-            : RowAdapter::Limit{});
+  if (payload.kind == PayloadKind::Control) return 0;
+  storage::MutationBatch batch;
+  apply_commands(*machine_, payload.body, /*responders=*/{}, batch);
+  return apply_batch(batch);
 }
 
-Progress DetachedShard::split_at(const std::string& key, std::unique_ptr<DetachedShard>& right) {
-  if (adapter_.add_boundary(*machine_, key, /*is_prepared=*/false) == Progress::Blocked) {
-    return Progress::Blocked;
-  }
+size_t DetachedShard::apply_command(std::string_view command) {
+  storage::MutationBatch batch;
+  machine_->apply_command(command, /*responder=*/nullptr, batch);
+  return apply_batch(batch);
+}
+
+// After a skipped merge, the log also has commands for keys outside the range. The editor ignores
+// their mutations.
+size_t DetachedShard::apply_batch(const storage::MutationBatch& batch) {
+  rows_.apply_batch(batch);
+  return batch.get_bytes().size();
+}
+
+std::unique_ptr<DetachedShard> DetachedShard::split_at(const std::string& key) {
   ShardState right_state = state_;
   right_state.descriptor.range.start = key;
-  right_state.size_bytes /= 2;
-  right = std::make_unique<DetachedShard>(reactor_, options_, std::move(right_state));
+  auto right = std::make_unique<DetachedShard>(reactor_, options_, std::move(right_state), "",
+                                               rows_.split_at(key));
   machine_->split(key, *right->machine_);
-  state_.size_bytes /= 2;
-  accessible_range_.end = state_.descriptor.range.end = key;
-  move_rows_from(key, rows_, right->rows_);
-  missing_keys_.clear();
-  return Progress::Done;
+  state_.descriptor.range.end = key;
+  return right;
 }
 
-Progress DetachedShard::merge_shard(DetachedShard& right) {
-  remove_foreign_rows();
-  right.remove_foreign_rows();
-  rows_.merge(right.rows_);
-  accessible_range_.end = right.accessible_range_.end;
+void DetachedShard::merge_shard(DetachedShard& right) {
   state_.shard_time = std::max(state_.shard_time, right.state_.shard_time);
-  if (adapter_.remove_boundary(right.get_descriptor().range) == Progress::Blocked) {
-    return Progress::Blocked;
-  }
   machine_->merge(*right.machine_);
-  state_.descriptor.range = accessible_range_;
-  state_.size_bytes += right.state_.size_bytes;
-  return Progress::Done;
-}
-
-void DetachedShard::remove_foreign_rows() {
-  rows_.erase(rows_.begin(), rows_.lower_bound(accessible_range_.start));
-  rows_.erase(rows_.lower_bound(accessible_range_.end), rows_.end());
-}
-
-DetachedRows DetachedShard::take_rows() {
-  remove_foreign_rows();
-  return std::exchange(rows_, {});
+  rows_.append_image(std::move(right.rows_));
+  state_.descriptor.range.end = right.get_descriptor().range.end;
 }
 
 storage::RowReader& DetachedShard::get_rows() { fail_serving_call(); }

@@ -1,13 +1,11 @@
 #include "kv/persistence/logged_entry_reader.h"
 
-#include "kv/replica/effect_log.h"
 #include "kv/replica/log_record_format.h"
 
 namespace hivegraph::kv {
 
 absl::Status LoggedEntryReader::visit_entries(std::string_view record,
                                               absl::FunctionRef<void(const LoggedEntry&)> visit) {
-  if (EffectLog::is_effect_record(record)) return absl::OkStatus();
   return visit_log_records(record, [&](LogRecord write) {
     auto& [log_sequence, last_index, term_starts] =
         log_ends_[{write.name.shard, write.name.replica}];

@@ -1,6 +1,7 @@
 #include "kv/persistence/replay_plan.h"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/codec.h"
@@ -10,7 +11,7 @@
 namespace hivegraph::kv {
 namespace {
 
-using Entries = std::vector<const raft::Entry*>;
+using Entries = std::vector<EntryRun>;
 
 std::optional<ControlCommand> parse_control(const raft::Entry& entry) {
   if (!is_control_entry(entry)) return std::nullopt;
@@ -18,15 +19,15 @@ std::optional<ControlCommand> parse_control(const raft::Entry& entry) {
 }
 
 // A leader proposes such an entry only once it has applied every earlier change of the epoch.
-bool proves_earlier_changes(const raft::Entry* entry) {
-  const std::optional<ControlCommand> command = parse_control(*entry);
-  return command ? command->kind != ControlKind::Checksum : entry->kind == raft::EntryKind::Command;
+bool proves_earlier_changes(const EntryRun& run) {
+  const raft::Entry& entry = run.logged->entry;
+  const std::optional<ControlCommand> command = parse_control(entry);
+  return command ? command->kind != ControlKind::Checksum : entry.kind == raft::EntryKind::Command;
 }
 
 class ReplayPlanner {
  public:
-  ReplayPlanner(const ShardLogs& logs, const ReplayOrigin* target, const ReplayLimits& limits)
-      : logs_(logs), target_(target), limits_(limits) {}
+  ReplayPlanner(const ShardLogs& logs, const ReplayOrigin* target) : logs_(logs), target_(target) {}
 
   ReplayPlan create_plan(std::vector<ReplayOrigin> origins) {
     // A merge needs the final state of its right shard, so greater keys are replayed first.
@@ -35,7 +36,7 @@ class ReplayPlanner {
     for (const ReplayOrigin& origin : origins) {
       const ShardDescriptor& shard = origin.descriptor;
       Part& part = parts_[shard.range.start];
-      part = {{shard.id, shard.range, shard.epoch, origin.applied.entry}, &origin};
+      part = {{shard.id, shard.range, shard.epoch, origin.applied}, &origin};
       if (!is_target_shard(shard.id) || origin.applied <= target_->applied) {
         follow_log(part, origin.committed);
       }
@@ -77,9 +78,9 @@ class ReplayPlanner {
   // not have committed. No write can follow such an entry.
   void remove_unproven_change(Entries& entries, raft::Position committed) const {
     for (size_t index = entries.size();
-         index-- > 0 && entries[index]->position.index > committed.index;) {
+         index-- > 0 && entries[index].last_position.index > committed.index;) {
       if (!proves_earlier_changes(entries[index])) continue;
-      const std::optional<ControlCommand> command = parse_control(*entries[index]);
+      const std::optional<ControlCommand> command = parse_control(entries[index].logged->entry);
       if (!command) return;
       const bool is_unproven_split = command->kind == ControlKind::Split &&
                                      !logs_.contains_shard(command->right_shard) &&
@@ -102,16 +103,18 @@ class ReplayPlanner {
       add_step(Apply, part).entries = std::exchange(pending_entries, {});
     };
     add_step(Apply, part);  // Records where the needed entries start.
-    auto next = entries.begin();
-    for (; next != entries.end(); ++next) {
-      if (is_target && part.position.index >= target_->applied.entry.index) break;
-      const std::optional<ControlCommand> command = parse_control(**next);
-      if (!can_replay_exactly(part, **next, command)) {
+    for (EntryRun& run : entries) {
+      if (is_target) {
+        run.last_position.index = std::min(run.last_position.index, target_->applied.index);
+        if (run.last_position.index < run.first_index) break;
+      }
+      const std::optional<ControlCommand> command = parse_control(run.logged->entry);
+      if (command && !can_replay_exactly(part, *command)) {
         add_step(Stop, part);
         break;
       }
-      pending_entries.push_back(*next);
-      part.position = (*next)->position;
+      pending_entries.push_back(run);
+      part.position = run.last_position;
       if (!command) continue;
       apply_pending_entries();
       if (command->kind == ControlKind::Unfreeze) ++part.epoch;
@@ -123,10 +126,7 @@ class ReplayPlanner {
       if (right == &part) return;
     }
     apply_pending_entries();
-    part.is_at_target = is_target && part.position == target_->applied.entry;
-    if (!part.is_at_target || target_->applied == AppliedPosition{part.position}) return;
-    part.is_at_target = next != entries.end() && can_replay_exactly(part, **next, std::nullopt);
-    if (part.is_at_target) add_step(ApplyToTarget, part).entries = {*next};
+    part.is_at_target = is_target && part.position == target_->applied;
   }
 
   // Returns the keys of `part` that the right shard gets. After a skipped merge, those can be all
@@ -137,7 +137,9 @@ class ReplayPlanner {
     if (command.split_key >= part.range.end) return nullptr;
     Part* right = &part;
     if (command.split_key > part.range.start) {
-      add_step(Split, part).key = command.split_key;
+      ReplayStep& step = add_step(Split, part);
+      step.key = command.split_key;
+      step.split_command = command.split_command;
       right = &(parts_[command.split_key] = part);
       part.range.end = right->range.start = command.split_key;
     }
@@ -157,12 +159,9 @@ class ReplayPlanner {
     return right != parts_.end() && is_frozen_for(right->second, merge);
   }
 
-  bool can_replay_exactly(const Part& part, const raft::Entry& entry,
-                          const std::optional<ControlCommand>& command) const {
-    const auto limit = limits_.find(part.shard);
-    if (limit != limits_.end() && entry.position.index >= limit->second) return false;
-    return !command || command->kind != ControlKind::CommitMerge ||
-           part.origin->has_independent_keys || can_merge(part, *command);
+  bool can_replay_exactly(const Part& part, const ControlCommand& command) const {
+    return command.kind != ControlKind::CommitMerge || part.origin->has_independent_keys ||
+           can_merge(part, command);
   }
 
   void merge_part(Part& part, const ControlCommand& command) {
@@ -213,7 +212,6 @@ class ReplayPlanner {
 
   const ShardLogs& logs_;
   const ReplayOrigin* target_;
-  const ReplayLimits& limits_;
   std::map<std::string, Part> parts_;  // By start key.
   std::set<std::string> merged_starts_;
   ReplayPlan plan_;
@@ -222,8 +220,8 @@ class ReplayPlanner {
 }  // namespace
 
 ReplayPlan plan_replay(std::vector<ReplayOrigin> origins, const ShardLogs& logs,
-                       const ReplayOrigin* target, const ReplayLimits& limits) {
-  return ReplayPlanner(logs, target, limits).create_plan(std::move(origins));
+                       const ReplayOrigin* target) {
+  return ReplayPlanner(logs, target).create_plan(std::move(origins));
 }
 
 }  // namespace hivegraph::kv

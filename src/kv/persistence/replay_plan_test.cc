@@ -33,7 +33,7 @@ class ReplayPlanTest : public testing::Test {
   }
 
   static ReplayOrigin make_origin(uint64_t shard, KeyRange range, uint64_t epoch = 1) {
-    return {{ShardId{shard}, std::move(range), epoch}, {raft::initial_position}};
+    return {{ShardId{shard}, std::move(range), epoch}, raft::initial_position};
   }
 
   std::vector<std::string> format_parts(std::vector<ReplayOrigin> origins) const {
@@ -78,7 +78,7 @@ TEST_F(ReplayPlanTest, CommittedEntryWinsOverAnUncommittedOneOfALaterTerm) {
   add_term_start(1, {4, 4}, /*previous_term=*/2);
   const auto entries = logs_.select_entries(ShardId{1}, raft::initial_position, {});
   ASSERT_EQ(entries.size(), 3);
-  EXPECT_EQ(entries[1]->position.term, 2);
+  EXPECT_EQ(entries[1].last_position.term, 2);
 }
 
 TEST_F(ReplayPlanTest, OutlinesOfOverlappingLogsContinueEachOther) {
@@ -97,7 +97,7 @@ TEST_F(ReplayPlanTest, OutlinesOfOverlappingLogsContinueEachOther) {
     logs_.add_entry(outline.get_entries().begin()->second);
   };
   ReplayOrigin origin = make_origin(1, {"a", "z"});
-  origin.applied.entry = {2, 10};
+  origin.applied = {2, 10};
   add_outline(2, 3, 20);
   add_outline(2, 31, 90);
   EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 2.20"));
@@ -106,6 +106,12 @@ TEST_F(ReplayPlanTest, OutlinesOfOverlappingLogsContinueEachOther) {
   add_term_start(1, {3, 50});
   add_outline(3, 51, 60);
   EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 3.60"));
+  std::vector<std::string> runs;
+  for (const EntryRun& run : logs_.select_entries(ShardId{1}, origin.applied, {})) {
+    runs.push_back(
+        fmt::format("{}: {}-{}", run.last_position.term, run.first_index, run.last_position.index));
+  }
+  EXPECT_THAT(runs, ElementsAre("2: 11-14", "2: 15-30", "2: 31-49", "3: 50-50", "3: 51-60"));
   origin.committed = {2, 55};
   EXPECT_THAT(format_parts({origin}), ElementsAre("a-z: shard 1, epoch 1, at 2.90"));
 }

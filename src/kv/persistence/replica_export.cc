@@ -7,8 +7,8 @@ bool is_recovery_source(const Replica& replica) {
          !(replica.is_damaged() && replica.is_divergent());
 }
 
-RetiredStore export_detached_logs(storage::Engine& engine, ReplicaSet& replicas) {
-  RetiredStore store{.engine = {std::shared_ptr<void>(), &engine}};
+RetiredStore export_detached_logs(ReplicaSet& replicas) {
+  RetiredStore store;
   for (Replica* replica : replicas.list_replicas()) {
     if (replica->is_initialized()) continue;
     store.logs.add_entries(replica->get_name().shard, raft::initial_position.term,
@@ -18,8 +18,7 @@ RetiredStore export_detached_logs(storage::Engine& engine, ReplicaSet& replicas)
 }
 
 void export_replica(Replica& replica, RetiredStore& store) {
-  store.add_replica({replica.get_descriptor(), replica.export_record(),
-                     std::string(replica.get_state_machine().save_state())});
+  store.add_replica(replica.export_replica());
   // The applied entries can continue the log of another replica.
   const raft::Raft& raft = replica.get_raft();
   raft::Term previous_term = raft.get_base_position().term;
@@ -31,9 +30,8 @@ void export_replica(Replica& replica, RetiredStore& store) {
   }
 }
 
-RetiredStore export_recovery_sources(storage::Engine& engine, ReplicaSet& replicas,
-                                     const std::vector<KeyRange>& ranges) {
-  RetiredStore store = export_detached_logs(engine, replicas);
+RetiredStore export_recovery_sources(ReplicaSet& replicas, const std::vector<KeyRange>& ranges) {
+  RetiredStore store = export_detached_logs(replicas);
   for (Replica* replica : replicas.list_replicas()) {
     if (replica->is_damaged() && replica->is_divergent()) {
       store.divergent_shards.insert(replica->get_name().shard);
@@ -51,23 +49,6 @@ RetiredStore export_recovery_sources(storage::Engine& engine, ReplicaSet& replic
     }
   }
   return store;
-}
-
-Task<RetiredStore> export_with_snapshot(storage::Engine& engine, ReplicaSet& replicas,
-                                        Checkpointer& checkpointer, KeyRange range) {
-  const std::vector<KeyRange> ranges = {std::move(range)};
-  RetiredStore store = export_recovery_sources(engine, replicas, ranges);
-  const auto is_changing = [&](const RetiredReplica& exported) {
-    const Replica* replica = replicas.find_replica(exported.descriptor.id);
-    return !replica || !is_recovery_source(*replica) ||
-           replica->get_applying_index() != exported.record.raft.base.index + 1 ||
-           (!replica->is_damaged() && replica->has_unapplied_commits());
-  };
-  std::erase_if(store.replicas, is_changing);
-  co_await checkpointer.wait_for_checkpoint(0s);
-  std::erase_if(store.replicas, is_changing);
-  store.snapshot = engine.create_snapshot();
-  co_return store;
 }
 
 }  // namespace hivegraph::kv

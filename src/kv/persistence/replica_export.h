@@ -3,8 +3,8 @@
 
 #include <vector>
 
-#include "kv/persistence/checkpointer.h"
 #include "kv/persistence/retired_store.h"
+#include "kv/replica/replica_set.h"
 
 namespace hivegraph::kv {
 
@@ -12,16 +12,13 @@ namespace hivegraph::kv {
 bool is_recovery_source(const Replica& replica);
 
 // Returns a store without replicas. It has the entries that the right halves of splits had logged
-// before a restart, if those splits have not been replayed. `engine` must outlive it.
-RetiredStore export_detached_logs(storage::Engine& engine, ReplicaSet& replicas);
+// before a restart, if those splits have not been replayed.
+RetiredStore export_detached_logs(ReplicaSet& replicas);
 
-// For an initialized replica. The engine has its keys only after a checkpoint.
+// For an initialized replica.
 void export_replica(Replica& replica, RetiredStore& store);
 
-// See Store::export_replicas() and Store::create_replica_snapshot().
-RetiredStore export_recovery_sources(storage::Engine& engine, ReplicaSet& replicas,
-                                     const std::vector<KeyRange>& ranges);
-Task<RetiredStore> export_with_snapshot(storage::Engine& engine, ReplicaSet& replicas,
-                                        Checkpointer& checkpointer, KeyRange range);
+// See Store::export_replicas().
+RetiredStore export_recovery_sources(ReplicaSet& replicas, const std::vector<KeyRange>& ranges);
 
 }  // namespace hivegraph::kv

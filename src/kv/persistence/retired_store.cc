@@ -1,10 +1,7 @@
 #include "kv/persistence/retired_store.h"
 
-#include "base/containers.h"
 #include "base/logging.h"
-#include "kv/persistence/record_copies.h"
 #include "kv/persistence/recovery.h"
-#include "kv/replica/effect_log.h"
 #include "kv/replica/log_record_format.h"
 #include "storage/log/recovery.h"
 
@@ -26,9 +23,17 @@ absl::Status replay_log(FileSystem& file_system, const storage::LogOptions& opti
     return absl::OkStatus();
   };
   return salvage_retired_log(file_system, options, [&](std::string_view record) {
-    if (EffectLog::is_effect_record(record)) return absl::OkStatus();
     return visit_log_records(record, add_write);
   });
+}
+
+RetiredReplica create_retired_replica(StoredReplica stored) {
+  const ShardDescriptor descriptor = stored.record.state.value_or(ShardState{}).descriptor;
+  raft::PersistentState& raft = stored.record.raft;
+  const raft::Position last = raft.entries.empty() ? raft.base : raft.entries.back().position;
+  const raft::Position committed = get_committed_position(raft);
+  raft.entries = std::vector<raft::Entry>();
+  return {std::move(stored), descriptor, last, committed};
 }
 
 }  // namespace
@@ -42,33 +47,28 @@ absl::Status salvage_retired_log(FileSystem& file_system, const storage::LogOpti
   return storage::salvage_log(directory, replay);
 }
 
-void RetiredStore::add_replica(RetiredReplica replica) {
-  const raft::PersistentState& raft = replica.record.raft;
-  logs.add_entries(replica.descriptor.id, raft.base.term, raft.entries);
-  replica.committed = std::max(replica.committed, get_committed_position(raft));
-  replicas.push_back(std::move(replica));
+void RetiredStore::add_replica(StoredReplica replica) {
+  const ReplicaRecord& record = replica.record;
+  logs.add_entries(record.name.shard, record.raft.base.term, record.raft.entries);
+  replicas.push_back(create_retired_replica(std::move(replica)));
 }
 
-RetiredStore RetiredStore::select_replicas(const KeyRange& range,
-                                           std::vector<LoggedEntry> other_entries) const {
-  RetiredStore selection{.engine = engine, .snapshot = snapshot};
+RetiredStore RetiredStore::select_replicas(const KeyRange& range) const {
+  RetiredStore selection{.directory = directory};
   for (const RetiredReplica& replica : replicas) {
-    if (replica.descriptor.range.overlaps(range)) selection.add_replica(replica);
+    if (replica.descriptor.range.overlaps(range)) selection.replicas.push_back(replica);
   }
-  for (LoggedEntry& entry : other_entries) selection.logs.add_entry(std::move(entry));
   return selection;
 }
 
-absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime,
-                                                   const std::shared_ptr<storage::Engine>& engine,
-                                                   const storage::LogOptions& log_options,
-                                                   const std::string& change_directory) {
-  RETURN_IF_ERROR(restore_local_records(*engine));
-  std::vector<ShardId> lost_shards;
-  RETURN_IF_ERROR(
-      ingest_change_files(runtime, *engine, change_directory, 8 * mebibyte, &lost_shards));
-  ASSIGN_OR_RETURN(RecoveredState state, read_checkpoints(*engine));
-  RetiredStore store{.engine = engine};
+absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime, Executor& executor,
+                                                   const std::string& slice_path,
+                                                   const storage::LogOptions& log_options) {
+  RetiredStore store;
+  std::vector<slices::Manifest> manifests;
+  ASSIGN_OR_RETURN(store.directory, slices::SliceDirectory::open_read_only(runtime, slice_path,
+                                                                           executor, manifests));
+  ASSIGN_OR_RETURN(RecoveredState state, decode_manifests(std::exchange(manifests, {})));
   for (const auto& [shard, stored] : state.replicas) {
     const raft::PersistentState& raft = stored.record.raft;
     store.logs.add_entries(shard, std::max(raft.base, raft::initial_position).term, raft.entries);
@@ -78,16 +78,7 @@ absl::StatusOr<RetiredStore> read_retired_replicas(Runtime& runtime,
     log_warning("ignoring the rest of the log in {}: {}", log_options.directory, status.ToString());
   }
   for (auto& [shard, stored] : state.replicas) {
-    ReplicaRecord& record = stored.record;
-    if (contains(lost_shards, shard)) {
-      log_warning("shard {} needs a damaged file in {}", shard, change_directory);
-    } else if (record.state) {
-      ShardDescriptor descriptor = record.state->descriptor;
-      const raft::Position committed = get_committed_position(record.raft);
-      record.raft.entries = std::vector<raft::Entry>();
-      store.add_replica(
-          {std::move(descriptor), std::move(record), std::move(stored.machine_state), committed});
-    }
+    if (stored.record.state) store.replicas.push_back(create_retired_replica(std::move(stored)));
   }
   return store;
 }

@@ -58,6 +58,7 @@ bool ShardLogs::add_outline_entry(const LoggedEntry& logged) {
                    raft::EntryKind::Command,
                    format_entry_payload({ClusterTime(), PayloadKind::Commands, ""})},
                   logged.previous_term};
+  run.is_outlined = true;
   if (run_ends_.erase({shard, {term, index - 1}}) > 0) {
     const auto previous_run = entries_.extract({shard, index - 1, term});
     run.previous_term = previous_run.mapped().previous_term;
@@ -73,8 +74,17 @@ bool ShardLogs::contains_shard(ShardId shard) const {
   return first != entries_.end() && first->first.shard == shard;
 }
 
-std::vector<const raft::Entry*> ShardLogs::select_entries(ShardId shard, raft::Position base,
-                                                          raft::Position committed) const {
+std::vector<LoggedEntry> ShardLogs::list_entries(ShardId shard, raft::Index first_index) const {
+  std::vector<LoggedEntry> entries;
+  for (auto next = entries_.lower_bound({shard, first_index});
+       next != entries_.end() && next->first.shard == shard; ++next) {
+    entries.push_back(next->second);
+  }
+  return entries;
+}
+
+std::vector<EntryRun> ShardLogs::select_entries(ShardId shard, raft::Position base,
+                                                raft::Position committed) const {
   std::vector<const LoggedEntry*> candidates;
   for (auto next = entries_.lower_bound({shard, base.index + 1});
        next != entries_.end() && next->first.shard == shard; ++next) {
@@ -87,7 +97,7 @@ std::vector<const raft::Entry*> ShardLogs::select_entries(ShardId shard, raft::P
   struct Node {
     raft::Position position;
     raft::Index first_index = 0;
-    const raft::Entry* entry = nullptr;
+    const LoggedEntry* logged = nullptr;
     size_t parent_index = 0;
   };
   std::vector<Node> nodes = {{base, base.index}};
@@ -118,15 +128,18 @@ std::vector<const raft::Entry*> ShardLogs::select_entries(ShardId shard, raft::P
     }
     if (!parent_index) continue;
     open_nodes.push_back(nodes.size());
-    nodes.push_back({position, first_index, &logged->entry, *parent_index});
+    nodes.push_back({position, first_index, logged, *parent_index});
     if (get_rank(nodes.back()) > get_rank(nodes[last_index])) last_index = nodes.size() - 1;
   }
-  std::vector<const raft::Entry*> entries;
+  std::vector<EntryRun> runs;
   for (size_t index = last_index; index != 0; index = nodes[index].parent_index) {
-    entries.push_back(nodes[index].entry);
+    const Node& node = nodes[index];
+    // A run can start inside its parent, and then replaces the rest of it.
+    const raft::Index end_index = runs.empty() ? node.position.index + 1 : runs.back().first_index;
+    runs.push_back({node.logged, node.first_index, {node.position.term, end_index - 1}});
   }
-  std::ranges::reverse(entries);
-  return entries;
+  std::ranges::reverse(runs);
+  return runs;
 }
 
 std::vector<const LoggedEntry*> ShardLogs::list_merges(ShardId right_shard) const {

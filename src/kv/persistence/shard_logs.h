@@ -25,12 +25,20 @@ struct LoggedEntry {
   raft::Term previous_term = 0;  // Of the preceding entry. Zero if unknown.
   // In an outline, `entry` also stands for this many entries before it, which have its term.
   raft::Index omitted_count = 0;
+  bool is_outlined = false;  // Whether the payload has been replaced by one without commands.
 
   EntryKey get_key() const { return {shard, entry.position.index, entry.position.term}; }
   raft::Index get_first_index() const { return entry.position.index - omitted_count; }
   size_t get_size_bytes() const {
     return sizeof(LoggedEntry) + (entry.payload ? entry.payload->size() : 0);
   }
+};
+
+// Consecutive entries of one term. Unless `logged` is outlined, it is the only one.
+struct EntryRun {
+  const LoggedEntry* logged = nullptr;
+  raft::Index first_index = 0;
+  raft::Position last_position;
 };
 
 // The entries of a shard can have gaps, and several terms at one index.
@@ -48,8 +56,10 @@ class ShardLogs {
 
   // Returns the most recent gapless log that follows `base` and includes `committed`, unless that
   // precedes it. The pointers are valid as long as this object.
-  std::vector<const raft::Entry*> select_entries(ShardId shard, raft::Position base,
-                                                 raft::Position committed) const;
+  std::vector<EntryRun> select_entries(ShardId shard, raft::Position base,
+                                       raft::Position committed) const;
+  // Lists the entries of `shard` that are at `first_index` or later.
+  std::vector<LoggedEntry> list_entries(ShardId shard, raft::Index first_index) const;
   // Lists the CommitMerge entries that absorb `right_shard`, committed or not.
   std::vector<const LoggedEntry*> list_merges(ShardId right_shard) const;
 

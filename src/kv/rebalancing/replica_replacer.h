@@ -61,7 +61,7 @@ class ReplicaReplacer {
   // See Store::create_initial_replicas. `descriptors` are those with a replica on this reactor.
   Task<> install_initial_replicas(std::vector<ShardDescriptor> descriptors);
   // See Store::recover_replica.
-  Task<absl::Status> recover_replica(ForcedRecovery recovery, const RetiredStore& source);
+  Task<absl::Status> recover_replica(PreparedRecovery recovery);
 
   // Whether a change in progress affects keys of `range`.
   bool is_range_reserved(const KeyRange& range) const;

@@ -24,10 +24,10 @@ Task<> slow_disk(FaultContext& context, SimulatedNode& node) {
 // A restart ends the fault. The syncs of the log keep their speed.
 Task<> slow_down_reads(FaultContext& context, SimulatedNode& node) {
   if (!node.is_serving()) co_return;
-  node.get_runtime().set_executor_delay("load",
+  node.get_runtime().set_executor_delay("slice-read",
                                         draw_choice<Duration>(context.cluster, {10ms, 100ms}));
   co_await context.cluster.sleep_for({4s, 10s});
-  if (node.is_running()) node.get_runtime().set_executor_delay("load", 0s);
+  if (node.is_running()) node.get_runtime().set_executor_delay("slice-read", 0s);
 }
 
 Task<> stall_disk(FaultContext& context, SimulatedNode& node) {
@@ -95,39 +95,80 @@ Task<> corrupt_disk(FaultContext& context, SimulatedNode& node) {
   co_await crash_node(context, node);
 }
 
-// Damages a range of replicated keys under a running node, as a bad table block does.
-Task<> corrupt_rows(FaultContext& context, SimulatedNode& node) {
-  SimulatedDisk& disk = node.get_machine().disk;
-  std::vector<std::string> keys;
-  for (const auto& [path, inode] : disk.copy_image()) {
-    if (!inode.rows) continue;
-    for (const auto& [key, value] : *inode.rows) {
-      if (key.front() < kv::local_key_prefix) keys.push_back(key);
+// Returns the non-empty files of the slice store whose names contain one of `patterns`.
+std::vector<std::string> list_slice_files(SimulatedDisk& disk,
+                                          std::initializer_list<std::string_view> patterns) {
+  const std::string directory = fmt::format("{}/store/slices", SimulatedNode::data_directory);
+  std::vector<std::string> paths;
+  for (const auto& name : disk.list_directory(directory).value_or(std::vector<std::string>())) {
+    const std::string path = fmt::format("{}/{}", directory, name);
+    const auto is_in_name = [&](std::string_view part) { return name.find(part) != name.npos; };
+    if (std::ranges::any_of(patterns, is_in_name) && !disk.read_file(path).value_or("").empty()) {
+      paths.push_back(path);
     }
   }
-  if ((keys.empty() && !SimulatedNode::uses_page_engine) || context.disk_loss_budget == 0)
+  return paths;
+}
+
+// Most of a small file is padding that nothing reads, so this flips a bit of a nonzero byte.
+void flip_bit(SimulatedCluster& cluster, std::span<char> bytes) {
+  std::vector<char*> candidates;
+  for (char& byte : bytes) {
+    if (byte != 0) candidates.push_back(&byte);
+  }
+  if (candidates.empty()) return;
+  char& byte = *draw_element(cluster, candidates);
+  byte = static_cast<char>(byte ^ (1 << cluster.draw_below(8)));
+}
+
+// Damages pages, page tables and chunks under a running node.
+Task<> corrupt_rows(FaultContext& context, SimulatedNode& node) {
+  SimulatedCluster& cluster = context.cluster;
+  SimulatedDisk& disk = node.get_machine().disk;
+  if (context.disk_loss_budget == 0 || list_slice_files(disk, {".base", ".deltas"}).empty()) {
     co_return;
+  }
   --context.disk_loss_budget;
   ++context.corrupted_disk_count;
-  SimulatedCluster& cluster = context.cluster;
   for (uint64_t count = 1 + cluster.draw_below(4); count > 0; --count) {
-    count_event<"corrupted key ranges">();
-    if (SimulatedNode::uses_page_engine) {
-      log_info("the page file of {} is corrupted", node.get_host());
-      // Most of the file is padding or free space.
-      for (uint64_t bit_count = 1 + cluster.draw_below(16); bit_count > 0; --bit_count) {
-        disk.corrupt_file(fmt::format("{}/store/engine/pages", SimulatedNode::data_directory));
-      }
+    const bool is_base = cluster.draw_boolean(0.5);
+    const std::vector<std::string> paths = list_slice_files(disk, {is_base ? ".base" : ".deltas"});
+    if (paths.empty()) continue;
+    const std::string& path = draw_element(cluster, paths);
+    const absl::StatusOr<std::shared_ptr<Inode>> inode = disk.open_inode(path);
+    if (!inode.ok()) continue;
+    std::string& content = (*inode)->content;
+    log_info("{} of {} is corrupted", path, node.get_host());
+    is_base ? count_event<"corrupted bases">() : count_event<"corrupted delta files">();
+    if (cluster.draw_boolean(0.8)) {
+      flip_bit(cluster, content);
+    } else if (node.is_running()) {
+      std::ranges::fill(content, 0);  // As after a lost write.
     } else {
-      const std::string& key = draw_element(cluster, keys);
-      const std::string& other_key = cluster.draw_boolean(0.7) ? key : draw_element(cluster, keys);
-      const KeyRange range{std::min(key, other_key), std::max(key, other_key) + '\0'};
-      log_info("{} loses the rows in [{:?}, {:?})", node.get_host(), range.start, range.end);
-      disk.corrupt_rows(SimulatedNode::data_directory, range,
-                        /*is_known=*/cluster.draw_boolean(0.5));
+      disk.remove_path(path).IgnoreError();
     }
     co_await context.wait_for_fault_end();
   }
+}
+
+// Only a start reads a manifest. With one intact copy, the node loses nothing.
+Task<> corrupt_manifest(FaultContext& context, SimulatedNode& node) {
+  SimulatedCluster& cluster = context.cluster;
+  if (!prepare_disk_loss(context, node)) co_return;
+  ++context.corrupted_disk_count;
+  SimulatedDisk& disk = node.get_machine().disk;
+  if (const auto paths = list_slice_files(disk, {"manifest-", "layout"}); !paths.empty()) {
+    const std::string& path = draw_element(cluster, paths);
+    if (const auto inode = disk.open_inode(path); inode.ok()) {
+      const std::span<char> content((*inode)->content);
+      const uint64_t copy_mask = 1 + cluster.draw_below(3);
+      log_info("copies {:02b} in {} of {} are corrupted", copy_mask, path, node.get_host());
+      if ((copy_mask & 1) != 0) flip_bit(cluster, content.first(content.size() / 2));
+      if ((copy_mask & 2) != 0) flip_bit(cluster, content.last(content.size() / 2));
+      copy_mask == 3 ? count_event<"lost manifests">() : count_event<"corrupted manifest copies">();
+    }
+  }
+  co_await crash_node(context, node);
 }
 
 }  // namespace
@@ -143,6 +184,7 @@ std::span<const Fault> get_disk_faults() {
       {"old disk copy", restore_old_copy},
       {"corrupt disk", corrupt_disk},
       {"corrupt rows", corrupt_rows},
+      {"corrupt manifest", corrupt_manifest},
       {"current disk copies", copy_disks},
   };
   return faults;
