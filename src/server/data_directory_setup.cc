@@ -6,9 +6,12 @@
 #include "base/directory_sync.h"
 #include "base/logging.h"
 #include "cluster/data_directory.h"
+#include "legacy/upgrade.h"
 #include "runtime/pinned_directory.h"
 #include "runtime/system_runtime.h"
+#include "runtime/termination_signal.h"
 #include "server/host.h"
+#include "slices/store_options.h"
 
 namespace hivegraph::server {
 namespace {
@@ -73,6 +76,21 @@ absl::Status set_up_data_directory(const std::string& directory) {
   std::error_code ignored_error;
   if (!has_foreign_files) make_private(pinned_path, ignored_error);
   return absl::OkStatus();
+}
+
+absl::Status convert_old_stores(const ServerOptions& options) {
+  const size_t memory_bytes = options.memory_mib * mebibyte;
+  // A store has at least about a third of its reactor's memory, and must be able to open a slice.
+  const slices::StoreLimits limits({.memory_bytes = memory_bytes / 3 / options.reactor_count});
+  const ImmediateTerminationScope termination_scope;
+  ASSIGN_OR_RETURN(const auto runtime, create_system_runtime({}));
+  // Running a stopped runtime joins its threads, and returns the reason for the stop.
+  runtime->request_stop(legacy::upgrade_data_directory(*runtime, options.node.data_directory,
+                                                       {.memory_bytes = memory_bytes,
+                                                        .core_count = options.reactor_count,
+                                                        .slice_limits = limits.slice,
+                                                        .graph = options.graph}));
+  return runtime->run();
 }
 
 }  // namespace hivegraph::server

@@ -152,7 +152,7 @@ class Server {
     node.store.run_temporary_runtime = run_temporary_runtime;
     node.store.memory_bytes = budget_.store_bytes;
     node.store.max_memory_bytes = options_.memory_mib * mebibyte;
-    node.store.slice_store.max_open_slice_count = 
+    node.store.slice_store.max_open_slice_count =
         get_descriptor_budget().max_open_table_count / options_.reactor_count;
     node.store.raft_log_size_bytes = budget_.raft_log_bytes;
     // Exceeding it resets the connection, so it must hold the largest message.
@@ -236,6 +236,7 @@ absl::Status run_server(ServerOptions options) {
   if (options.uses_tls()) runtime_options.tls = options.tls;
   RETURN_IF_ERROR(check_peers_before_upgrade(options.node, runtime_options));
   RETURN_IF_ERROR(check_bad_sector(options.node, runtime_options));
+  RETURN_IF_ERROR(convert_old_stores(options));
   if (has_termination_signal()) return absl::OkStatus();
   while (true) {
     ASSIGN_OR_RETURN(const auto runtime, create_system_runtime(runtime_options));

@@ -346,13 +346,16 @@ void CommandApplier::claim_type(const ClaimTypeHeader& header, const kv::Respond
 void CommandApplier::update_loss(const LossUpdate& update) {
   LossSet& loss_set = state_.loss_set;
   if (update.converts_legacy_losses) return legacy::convert_losses(loss_set);
-  if (update.loss.phase != LossPhase::Repaired) {
+  if (update.loss.phase == LossPhase::LegacyCleaning) {
+    loss_set.advance_phase(LossPhase::LegacyUnrepaired, update.loss);
+  } else if (update.loss.phase != LossPhase::Repaired) {
     Loss loss = update.loss;
     loss.max_lost_version = get_version_after(expiry_watermark_);
     // A recovery can apply the command to a part of the range that it was proposed for.
     loss_set = LossSet{{loss}}.select_losses(range_);
     state_.shard.record_loss();
   } else {
+    loss_set.advance_phase(LossPhase::LegacyCleaning, update.loss);
     loss_set.advance_phase(LossPhase::Inherited, update.loss);
     loss_set.advance_phase(LossPhase::Unrepaired, update.loss);
   }
