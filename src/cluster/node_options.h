@@ -49,8 +49,8 @@ struct NodeOptions {
   // In a larger cluster, requests take two hops through a kv::NodeGrid.
   size_t max_direct_node_count = 64;
 
-  kv::StoreOptions store;   // The node adds the metadata key space.
-  storage::LogOptions log;  // The node sets the directory.
+  kv::StoreOptions store;                             // The node adds the metadata key space.
+  storage::LogOptions log;                            // The node sets the directory.
   std::map<char, KeySpacePolicy> key_space_policies;  // By the first byte of their keys.
   std::vector<std::string> initial_names;             // The name registry of a new cluster.
   // Returns an equal object. Simulated nodes use it to share the memory of their routes.

@@ -95,8 +95,10 @@ absl::StatusOr<std::unique_ptr<NodeStore>> open_node_store(Runtime& runtime,
   std::unique_ptr<slices::SliceDirectory> directory;
   RecoveredState recovered;
   const auto open_directory = [&] {
-    ASSIGN_OR_RETURN(directory, slices::SliceDirectory::open(
-                                    runtime, create_directory_options(slice_directory, options)));
+    slices::SliceDirectoryOptions directory_options =
+        create_directory_options(slice_directory, options);
+    directory_options.commit_record_path = log_options.directory + "/MANIFEST_VERSIONS";
+    ASSIGN_OR_RETURN(directory, slices::SliceDirectory::open(runtime, directory_options));
     ASSIGN_OR_RETURN(recovered, read_checkpoints(*directory, runtime.get_reactor_count()));
     return absl::OkStatus();
   };

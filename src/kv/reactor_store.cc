@@ -279,7 +279,8 @@ ReplicaRecord ReactorStore::get_uninitialized_record(const ReplicaName& name) {
     record = unclaimed_records_.at(name.shard);
   }
   if (record.name.replica == name.replica) return record;
-  return {.name = name, .raft = {.hard_state = {.is_quarantined = replicas_.get_reactor_state().is_store_copy}}};
+  return {.name = name,
+          .raft = {.hard_state = {.is_quarantined = replicas_.get_reactor_state().is_store_copy}}};
 }
 
 bool ReactorStore::claim_split_replica(const ReplicaName& name) {

@@ -26,8 +26,8 @@ MemoryBudget divide_memory(size_t memory_mib, size_t reactor_count, bool uses_tl
       .client_bytes = std::min(get_share(10), reactor_count * max_client_bytes_per_reactor),
       .max_connection_count =
           total_bytes / 8 / (uses_tls ? idle_tls_connection_bytes : idle_connection_bytes)};
-  budget.store_bytes = usable_bytes - budget.raft_log_bytes - budget.transport_bytes -
-                       (budget.client_bytes / 2 * 3);
+  budget.store_bytes =
+      usable_bytes - budget.raft_log_bytes - budget.transport_bytes - (budget.client_bytes / 2 * 3);
   budget.write_state_bytes = std::max(total_bytes / 12, budget.store_bytes / 5 * 2);
   return budget;
 }

@@ -45,8 +45,7 @@ TEST(ServerOptionsTest, AdvertisesTheGivenHostWithEachPort) {
 TEST(MemoryBudgetTest, StaysWithinTheLimitAndFavorsTheCache) {
   for (const size_t memory_mib : {128, 1024, 65536}) {
     const MemoryBudget budget = divide_memory(memory_mib, /*reactor_count=*/2, /*uses_tls=*/false);
-    const size_t other_bytes =
-        budget.raft_log_bytes + budget.transport_bytes + budget.client_bytes;
+    const size_t other_bytes = budget.raft_log_bytes + budget.transport_bytes + budget.client_bytes;
     EXPECT_LT(budget.store_bytes + other_bytes, memory_mib * mebibyte);
     EXPECT_GT(budget.store_bytes, other_bytes);
     EXPECT_GE(budget.max_connection_count, 10'000);

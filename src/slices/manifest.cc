@@ -147,8 +147,8 @@ std::vector<std::shared_ptr<const StoredFile>> list_files(std::span<const ShardI
 std::string encode_manifest(const Manifest& manifest) {
   ByteBuffer output;
   const auto files = list_files(manifest.shards);
-  append_varints(output, manifest.log_position, manifest.next_file_id, files.size(),
-                 manifest.shards.size());
+  append_varints(output, manifest.log_position, manifest.next_file_id, manifest.sequence,
+                 files.size(), manifest.shards.size());
   output.append_string(manifest.reactor_state);
   for (const auto& file : files) append_varints(output, file->id, file->kind, file->size_bytes);
   for (const ShardImage& shard : manifest.shards) append_shard(output, shard);
@@ -162,7 +162,8 @@ absl::StatusOr<Manifest> decode_manifest(
   Manifest manifest;
   uint64_t file_count = 0;
   uint64_t shard_count = 0;
-  read_varints(input, manifest.log_position, manifest.next_file_id, file_count, shard_count);
+  read_varints(input, manifest.log_position, manifest.next_file_id, manifest.sequence, file_count,
+               shard_count);
   manifest.reactor_state = input.read_string();
   FilesById files;
   for (; file_count > 0 && input.ok(); --file_count) {

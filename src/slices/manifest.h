@@ -18,6 +18,7 @@ struct Manifest {
   std::vector<ShardImage> shards;
   // Neither this manifest nor an earlier one refers to a file with this ID or a greater one.
   uint64_t next_file_id = 0;
+  uint64_t sequence = 0;  // Exceeds that of each earlier manifest of its reactor and generation.
 };
 
 // Returns each file that `shards` refer to once, ordered by ID.

@@ -34,10 +34,10 @@ class SliceRecoveryTest : public StoreFixture {
 };
 
 TEST_F(SliceRecoveryTest, ChangedReactorCountIsAtomicAtEveryCrashPoint) {
-  node.directory_options.redistribute_reactor_state = [](std::span<const Manifest> manifests,
-                                                         size_t /*reactor_index*/, size_t /*count*/) {
-    return manifests[0].reactor_state;
-  };
+  node.directory_options.redistribute_reactor_state =
+      [](std::span<const Manifest> manifests, size_t /*reactor_index*/, size_t /*count*/) {
+        return manifests[0].reactor_state;
+      };
   ASSERT_EQ(node.restart_node(2), absl::OkStatus());
   for (uint16_t lane = 0; lane < 6; ++lane) {
     change_links(install_lists(10, 10, ShardId{lane + 1U}, Lane{lane}), 0, 10, 11 + lane, false);

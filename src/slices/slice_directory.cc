@@ -9,6 +9,7 @@
 #include "base/codec.h"
 #include "base/containers.h"
 #include "base/logging.h"
+#include "slices/commit_record.h"
 #include "storage/repeated_read.h"
 
 namespace hivegraph::slices {
@@ -126,6 +127,7 @@ absl::Status SliceDirectory::recover_manifests() {
   } else if (std::ranges::any_of(names, is_stored_name)) {
     return absl::DataLossError(fmt::format("'{}' is missing", join_path(layout_name)));
   }
+  RETURN_IF_ERROR(check_commit_record());
   // The layout is durable before any other file exists, so its absence beside them is always
   // damage. A crashed process can have left the first one visible but not durable.
   if (generation_ == 0) {
@@ -139,7 +141,7 @@ absl::Status SliceDirectory::recover_manifests() {
   // A crashed process can have left a rename that is visible but not durable.
   ++generation_;
   for (size_t index = 0; index < recovered_manifests_.size(); ++index) {
-    RETURN_IF_ERROR(commit_manifest(index, recovered_manifests_[index]).status());
+    RETURN_IF_ERROR(write_manifest(index, recovered_manifests_[index], /*sequence=*/0).status());
   }
   const Layout layout{generation_, recovered_manifests_.size()};
   RETURN_IF_ERROR(
@@ -172,6 +174,22 @@ absl::Status SliceDirectory::read_manifests(std::span<const std::string> names) 
   if (layout.reactor_count == 0 &&
       std::ranges::any_of(names, [](auto& name) { return parse_file_id(name).has_value(); })) {
     return absl::DataLossError(fmt::format("'{}' is outdated", join_path(layout_name)));
+  }
+  return absl::OkStatus();
+}
+
+absl::Status SliceDirectory::check_commit_record() const {
+  if (options_.commit_record_path.empty()) return absl::OkStatus();
+  ASSIGN_OR_RETURN(const std::vector<ManifestVersion> versions,
+                   read_commit_record(file_system_, options_.commit_record_path));
+  for (size_t index = 0; index < versions.size(); ++index) {
+    const bool has_manifest = index < recovered_manifests_.size();
+    const ManifestVersion found{generation_,
+                                has_manifest ? recovered_manifests_[index].sequence : 0};
+    if (found >= versions[index]) continue;
+    return absl::DataLossError(fmt::format("'{}' is missing or older than '{}' records",
+                                           join_path(get_manifest_name(index)),
+                                           options_.commit_record_path));
   }
   return absl::OkStatus();
 }
@@ -251,8 +269,21 @@ Manifest SliceDirectory::take_manifest(size_t reactor_index) {
 }
 
 absl::StatusOr<size_t> SliceDirectory::commit_manifest(size_t reactor_index, Manifest manifest) {
+  const uint64_t sequence = ++last_sequence_;
+  ASSIGN_OR_RETURN(const size_t size_bytes,
+                   write_manifest(reactor_index, std::move(manifest), sequence));
+  if (!options_.commit_record_path.empty()) {
+    RETURN_IF_ERROR(write_commit_record(file_system_, options_.commit_record_path, reactor_index,
+                                        {generation_, sequence}));
+  }
+  return size_bytes;
+}
+
+absl::StatusOr<size_t> SliceDirectory::write_manifest(size_t reactor_index, Manifest manifest,
+                                                      uint64_t sequence) {
   if (has_failed_) return absl::InternalError("an earlier disk operation has failed");
   manifest.next_file_id = next_file_id_;
+  manifest.sequence = sequence;
   auto files = list_files(manifest.shards);
   // If the write fails, a restart can find either manifest, so the files of both stay.
   auto& committed_files = committed_files_.at(reactor_index);

@@ -25,6 +25,7 @@ struct SliceDirectoryOptions {
                                             size_t reactor_index, size_t reactor_count)>
       redistribute_reactor_state;
   FileSystem* file_system = nullptr;  // Null selects that of the runtime.
+  std::string commit_record_path;     // Optional. See commit_record.h.
 };
 
 // An open file, which is not deleted before it is closed. Reads are thread-safe.
@@ -106,10 +107,12 @@ class SliceDirectory {
   absl::Status recover_manifests();
   absl::Status read_manifests(std::span<const std::string> names);
   absl::Status salvage_manifests(std::span<const std::string> names);
+  absl::Status check_commit_record() const;
   absl::Status redistribute_shards();
   void mark_shards_without_files(std::span<const std::string> names);
   absl::Status delete_unwritten_files(std::span<const std::string> names);
   absl::Status delete_obsolete_files();
+  absl::StatusOr<size_t> write_manifest(size_t reactor_index, Manifest manifest, uint64_t sequence);
   std::string get_manifest_name(size_t reactor_index) const;
   std::string join_path(std::string_view name) const;
   std::shared_ptr<StoredFile> track_file(const StoredFile& file);
@@ -122,6 +125,7 @@ class SliceDirectory {
   Executor& background_executor_;
   const std::shared_ptr<SharedState> shared_state_ = std::make_shared<SharedState>();
   std::atomic<uint64_t> next_file_id_ = 1;
+  std::atomic<uint64_t> last_sequence_ = 0;
   std::atomic<bool> has_failed_ = false;
   const bool is_read_only_ = false;
   uint64_t generation_ = 0;  // Of the manifests. Each open() starts a new one.

@@ -64,8 +64,8 @@ class RowReader {
 
   // Returns the exact number of rows in `range`.
   virtual std::optional<uint64_t> count_rows(const PackedRange& range) = 0;
-  // Continues at `cursor`, which the caller keeps across misses, so continual writes all over a long
-  // range cannot postpone the result. Like a paged scan, it counts each row as of some instant
+  // Continues at `cursor`, which the caller keeps across misses, so continual writes all over a
+  // long range cannot postpone the result. Like a paged scan, it counts each row as of some instant
   // between the first call and the last.
   virtual std::optional<uint64_t> continue_count(const PackedRange& range,
                                                  CountCursor& /*cursor*/) {

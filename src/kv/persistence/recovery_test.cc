@@ -19,27 +19,56 @@ TEST_F(NodeStoreTest, RestartsAndSendsSnapshotWithSavedAndUnsavedDeltas) {
   expect_all_rows();
 }
 
-TEST_F(NodeStoreTest, RefusesToOpenALogWithAGapAfterTheManifest) {
-  options_.checkpoint_log_size_bytes = 16 * kibibyte;
-  start_cluster();
-  put_rows(10);
-  nodes_[2].reset();
-  simulation::SimulatedDisk& disk = machines_[2]->disk;
-  simulation::DiskImage image = disk.copy_image();
-  start_node(2);
-  put_rows(1000);
-  nodes_[2].reset();
-  const auto is_log_file = [](const auto& entry) { return entry.first.starts_with("/log"); };
-  std::erase_if(image, is_log_file);
-  for (const auto& entry : disk.copy_image()) {
-    if (is_log_file(entry)) image.insert(entry);
+// Node 2 has stopped after many checkpoints, and `old_image_` is from before them.
+class RolledBackFilesTest : public NodeStoreTest {
+ protected:
+  void SetUp() override {
+    options_.checkpoint_log_size_bytes = 16 * kibibyte;
+    start_cluster();
+    put_rows(10);
+    old_image_ = machines_[2]->disk.copy_image();
+    put_rows(1000);
+    nodes_[2].reset();
+    new_image_ = machines_[2]->disk.copy_image();
   }
-  disk.restore_image(image, simulation::RestoreLevel::Block);
-  simulation::SimulatedRuntime runtime(*machines_[2], /*reactor_count=*/2);
-  const absl::Status status =
-      open_node_store(runtime, "/slices", {"/log", 64 * kibibyte}, options_).status();
+
+  // Gives the paths with these prefixes their old content, or removes them.
+  absl::Status open_store(const std::vector<std::string>& old_prefixes,
+                          const std::vector<std::string>& removed_prefixes = {}) {
+    simulation::DiskImage image = new_image_;
+    for (const std::string& prefix : old_prefixes) {
+      for (const auto& [path, inode] : old_image_) {
+        if (path.starts_with(prefix)) image[path] = inode;
+      }
+    }
+    for (const std::string& prefix : removed_prefixes) {
+      std::erase_if(image, [&](const auto& entry) { return entry.first.starts_with(prefix); });
+    }
+    machines_[2]->disk.restore_image(image, simulation::RestoreLevel::Block);
+    simulation::SimulatedRuntime runtime(*machines_[2], /*reactor_count=*/2);
+    const auto store = open_node_store(runtime, "/slices", {"/log", 64 * kibibyte}, options_);
+    runtime.crash();
+    return store.status();
+  }
+
+  simulation::DiskImage old_image_;
+  simulation::DiskImage new_image_;
+};
+
+TEST_F(RolledBackFilesTest, RefusesAnOlderManifestOrAMissingDirectory) {
+  EXPECT_EQ(open_store({}), absl::OkStatus());
+  EXPECT_EQ(open_store({}, {"/log/MANIFEST_VERSIONS"}), absl::OkStatus());
+  for (const absl::Status& status :
+       {open_store({"/slices/manifest-1-0"}), open_store({}, {"/slices"})}) {
+    EXPECT_TRUE(absl::IsDataLoss(status)) << status;
+    EXPECT_NE(status.message().find("MANIFEST_VERSIONS"), std::string::npos) << status;
+  }
+}
+
+TEST_F(RolledBackFilesTest, RefusesAGapBetweenTheManifestAndTheLog) {
+  const absl::Status status = open_store({"/slices"}, {"/log/MANIFEST_VERSIONS"});
   EXPECT_TRUE(absl::IsDataLoss(status)) << status;
-  runtime.crash();
+  EXPECT_NE(status.message().find("gap"), std::string::npos) << status;
 }
 
 TEST_F(NodeStoreTest, RecoversSplitsAndMergesFromLogAfterPowerLoss) {

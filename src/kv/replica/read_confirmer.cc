@@ -73,7 +73,7 @@ bool ReadConfirmer::confirm_read(const ReceivedRequest& received, uint64_t vote_
 }
 
 void ReadConfirmer::execute_reads() {
-  confirmed_reads_.visit_request_groups([&](std::span<ReceivedRequest> requests)  {
+  confirmed_reads_.visit_request_groups([&](std::span<ReceivedRequest> requests) {
     for (const ReceivedRequest& received : requests) {
       if (const Group* group = find_group(received.shard)) {
         group->replica->prefetch_read_state();

@@ -53,7 +53,8 @@ void ReadPipeline::execute_reads(raft::Index applied_index, NodeId follower) {
 void ReadPipeline::execute_batch(const Batch& batch, NodeId follower) {
   batch.reads.visit_request_groups([&](std::span<ReceivedRequest> requests) {
     RowPrefetcher prefetcher;
-    for (const ReceivedRequest& received : requests) prefetcher.add_key(rows_, received.request.key);
+    for (const ReceivedRequest& received : requests)
+      prefetcher.add_key(rows_, received.request.key);
     prefetcher.flush_keys();
     for (ReceivedRequest& received : requests) {
       received.request.responder.trace.end_stage(trace::Stage::Confirmation,

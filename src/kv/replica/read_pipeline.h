@@ -71,8 +71,8 @@ class ReadPipeline {
   RequestQueue spare_queue_;  // Keeps an executed batch's buffer for reuse.
 
   size_t loading_size_bytes_ = 0;  // Of the reads that await a load.
-  BlockedReads blocked_reads_;  // Repeated whenever they are woken.
-  BlockedReads stalled_reads_;  // Blocked for long, and repeated only periodically.
+  BlockedReads blocked_reads_;     // Repeated whenever they are woken.
+  BlockedReads stalled_reads_;     // Blocked for long, and repeated only periodically.
   bool is_woken_ = false;
   MonotonicTime next_repeat_time_;
   Lifetime lifetime_;

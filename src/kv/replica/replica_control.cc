@@ -3,6 +3,7 @@
 #include "base/logging.h"
 #include "kv/replica/forced_recovery.h"
 #include "kv/replica/replica.h"
+#include "kv/replica/replica_protocol.h"
 #include "slices/slice_store.h"
 
 namespace hivegraph::kv {

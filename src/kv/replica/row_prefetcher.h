@@ -8,8 +8,8 @@
 
 namespace hivegraph::kv {
 
-// Collects the keys that a batch of operations is about to access, and overlaps the CPU cache misses
-// of their lookups. The keys must stay valid until the next flush_keys().
+// Collects the keys that a batch of operations is about to access, and overlaps the CPU cache
+// misses of their lookups. The keys must stay valid until the next flush_keys().
 class RowPrefetcher {
  public:
   void add_key(const slices::ShardRows& rows, std::string_view key, bool is_read = true) {

@@ -167,8 +167,7 @@ class RandomWorkload {
       }
     }
     rows.apply_batch(batch);
-    shard.state = std::string(draw_below(50) == 0 ? 40'000 : 8, 's') +
-                                 std::to_string(random_());
+    shard.state = std::string(draw_below(50) == 0 ? 40'000 : 8, 's') + std::to_string(random_());
     rows.set_state(absl::Cord(shard.state));
     return absl::OkStatus();
   }
