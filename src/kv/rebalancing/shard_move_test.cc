@@ -42,7 +42,7 @@ TEST_F(NodeStoreTest, SendsSnapshotWithoutCheckpoint) {
   simulation_.run_for(2s);
   EXPECT_EQ(get_statistics(2).installed_snapshot_count, 1U);
   EXPECT_EQ(get_statistics(0).checkpoint_count, sender_checkpoint_count);
-  EXPECT_EQ(get_statistics(2).checkpoint_count, 1U);  // The one that ends the replay.
+  EXPECT_EQ(get_statistics(2).checkpoint_count, 2U);  // After the replay and the snapshot.
   restart_servers();
   expect_all_rows();
   expect_admin_success({.operation = AdminOperation::CompareReplicas});

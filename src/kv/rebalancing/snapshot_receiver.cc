@@ -136,8 +136,15 @@ absl::Status SnapshotReceiver::write_chunk(const SnapshotChunk& chunk, Transfer&
                       /*reserve_divisor=*/transfer.frees_space ? 16 : 2)) {
     return absl::ResourceExhaustedError("the disk has no space for its snapshot");
   }
-  for (const std::string_view piece : chunk.pieces) {
-    RETURN_IF_ERROR(transfer.decoder.add_piece(piece));
+  for (const std::string_view& piece : chunk.pieces) {
+    if (chunk.is_last_piece_partial && &piece == &chunk.pieces.back()) {
+      transfer.partial_piece += piece;
+    } else if (transfer.partial_piece.empty()) {
+      RETURN_IF_ERROR(transfer.decoder.add_piece(piece));
+    } else {
+      RETURN_IF_ERROR(
+          transfer.decoder.add_piece(std::exchange(transfer.partial_piece, {}).append(piece)));
+    }
   }
   return absl::OkStatus();
 }

@@ -25,6 +25,7 @@ class SnapshotReceiver {
     bool frees_space = false;
     slices::SnapshotDecoder decoder;
     MonotonicTime expiry_time;
+    std::string partial_piece;
     uint64_t next_sequence = 0;
     bool is_writing = false;
   };

@@ -1,5 +1,7 @@
 #include "kv/rebalancing/snapshot_sender.h"
 
+#include <deque>
+
 #include "base/codec.h"
 #include "runtime/paced_job.h"
 #include "slices/slice_store.h"
@@ -10,17 +12,40 @@ namespace {
 
 constexpr Duration retry_interval = 100ms;
 
-// Returns `chunk` with the next pieces, encoded. A small shard fits in one chunk. Blocks.
-absl::StatusOr<std::string> encode_next_chunk(slices::SnapshotEncoder& encoder, SnapshotChunk chunk,
-                                              size_t chunk_size_bytes) {
-  std::vector<std::string> pieces;
-  for (size_t size_bytes = 0; !encoder.is_done() && size_bytes < chunk_size_bytes / 2;) {
-    ASSIGN_OR_RETURN(pieces.emplace_back(), encoder.read_piece());
-    size_bytes += pieces.back().size();
+// Divides a snapshot into chunks of at most twice `chunk_size_bytes`. A small shard fits in one,
+// and a piece with a large value spans several.
+class ChunkEncoder {
+ public:
+  ChunkEncoder(slices::SliceDirectory& directory, slices::ShardImage image, size_t chunk_size_bytes)
+      : encoder_(directory, std::move(image), chunk_size_bytes),
+        chunk_size_bytes_(chunk_size_bytes) {}
+
+  bool is_done() const { return encoder_.is_done() && unsent_bytes_.empty(); }
+
+  // Returns `chunk` with the next pieces, encoded. Blocks.
+  absl::StatusOr<std::string> encode_chunk(SnapshotChunk chunk) {
+    for (size_t size_bytes = 0; !is_done() && size_bytes <= chunk_size_bytes_ / 2;) {
+      if (unsent_bytes_.empty()) {
+        ASSIGN_OR_RETURN(pieces_.emplace_back(), encoder_.read_piece());
+        unsent_bytes_ = pieces_.back();
+      }
+      const bool fits = size_bytes + unsent_bytes_.size() <= 2 * chunk_size_bytes_;
+      chunk.pieces.push_back(unsent_bytes_.substr(0, fits ? SIZE_MAX : chunk_size_bytes_));
+      unsent_bytes_.remove_prefix(chunk.pieces.back().size());
+      size_bytes += chunk.pieces.back().size();
+    }
+    chunk.is_last_piece_partial = !unsent_bytes_.empty();
+    std::string request = encode(chunk);
+    while (pieces_.size() > (unsent_bytes_.empty() ? 0 : 1)) pieces_.pop_front();
+    return request;
   }
-  chunk.pieces = {pieces.begin(), pieces.end()};
-  return encode(chunk);
-}
+
+ private:
+  slices::SnapshotEncoder encoder_;
+  const size_t chunk_size_bytes_;
+  std::deque<std::string> pieces_;
+  std::string_view unsent_bytes_;  // Of the last piece.
+};
 
 Task<absl::Status> send_chunk(const Transfer& transfer, std::string_view request,
                               MonotonicTime start_time) {
@@ -53,13 +78,13 @@ Task<absl::StatusOr<raft::Index>> send_snapshot(const Transfer& transfer) {
   slices::ShardImage image = replica->find_rows()->create_snapshot();
   image.state = replica->get_state_machine().save_state();
 
-  const size_t chunk_size_bytes = context.options.snapshot_chunk_size_bytes;
-  slices::SnapshotEncoder encoder(context.directory, std::move(image), chunk_size_bytes);
+  ChunkEncoder encoder(context.directory, std::move(image),
+ context.options.snapshot_chunk_size_bytes);
   const MonotonicTime start_time = context.reactor.get_time();
   for (; !encoder.is_done(); ++chunk.sequence, chunk.header.reset()) {
     const absl::StatusOr<std::string> request =
         co_await run_paced_job(transfer.read_executor, context.reactor, WorkClass::Snapshot,
-                               [&] { return encode_next_chunk(encoder, chunk, chunk_size_bytes); });
+                               [&] { return encoder.encode_chunk(chunk); });
     if (!request.ok()) {
       context.slice_store.report_read_error(transfer.sender.shard, request.status());
       co_return request.status();

@@ -46,6 +46,7 @@ struct SnapshotChunk {
   std::optional<SnapshotHeader> header;  // In the first chunk.
   // The next results of slices::SnapshotEncoder, whose image has the state of the state machine.
   std::vector<std::string_view> pieces;
+  bool is_last_piece_partial = false;  // The first piece of the next chunk continues it.
 };
 
 // How long both sides wait to resume a snapshot that was interrupted after `elapsed`. Waiting
