@@ -11,6 +11,7 @@
 #include "kv/rebalancing/transfer_receiver.h"
 #include "kv/rebalancing/transfer_sender.h"
 #include "kv/replica/raft_transport.h"
+#include "kv/replica/replica_protocol.h"
 #include "kv/replica/replica_scheduler.h"
 #include "kv/replica/request_dispatcher.h"
 #include "slices/slice_store.h"
