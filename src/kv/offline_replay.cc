@@ -41,9 +41,9 @@ struct OfflineStore {
 
 class OfflineReplay {
  public:
-  OfflineReplay(const std::string& slice_directory, const storage::SegmentDirectory& segments,
-                const StoreOptions& options)
-      : slice_directory_(slice_directory), segments_(segments), options_(options) {}
+  OfflineReplay(slices::SliceDirectoryOptions directory_options,
+                const storage::SegmentDirectory& segments, const StoreOptions& options)
+      : directory_options_(std::move(directory_options)), segments_(segments), options_(options) {}
 
   absl::Status replay_log() {
     RETURN_IF_ERROR(run_step(std::bind_front(&OfflineReplay::read_early_writes, this)));
@@ -106,9 +106,7 @@ class OfflineReplay {
   absl::Status create_store(Runtime& runtime,
                             absl::FunctionRef<absl::Status(RecoveredState&)> add_writes,
                             OfflineStore& offline) const {
-    ASSIGN_OR_RETURN(offline.directory,
-                     slices::SliceDirectory::open(
-                         runtime, create_directory_options(slice_directory_, options_)));
+    ASSIGN_OR_RETURN(offline.directory, slices::SliceDirectory::open(runtime, directory_options_));
     ASSIGN_OR_RETURN(RecoveredState state,
                      read_checkpoints(*offline.directory, /*reactor_count=*/1));
     RETURN_IF_ERROR(add_writes(state));
@@ -120,7 +118,7 @@ class OfflineReplay {
     return absl::OkStatus();
   }
 
-  const std::string& slice_directory_;
+  const slices::SliceDirectoryOptions directory_options_;
   const storage::SegmentDirectory& segments_;
   const StoreOptions& options_;
   std::vector<LogRecord> pending_writes_;
@@ -135,7 +133,10 @@ absl::Status replay_log_offline(FileSystem& file_system, const std::string& slic
   options.on_store_created = nullptr;
   ASSIGN_OR_RETURN(const auto segments,
                    storage::SegmentDirectory::open_directory(file_system, log_options));
-  absl::Status status = OfflineReplay(slice_directory, segments, options).replay_log();
+  slices::SliceDirectoryOptions directory_options =
+      create_directory_options(slice_directory, options);
+  directory_options.file_system = &file_system;
+  absl::Status status = OfflineReplay(directory_options, segments, options).replay_log();
   if (!absl::IsCancelled(status) && !absl::IsResourceExhausted(status)) return status;
   log_warning("reading the rest of the log at once: {}", std::string(status.message()));
   return absl::OkStatus();
