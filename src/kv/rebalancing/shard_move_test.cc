@@ -117,6 +117,8 @@ TEST_F(SlowSnapshotTest, NeedsOneSnapshotWhenLeaderDiskIsNearlyFull) {
 TEST_F(SlowSnapshotTest, CatchesUpFromMemoryWhenLeaderDiskIsFull) {
   start_move(/*row_count=*/100, /*raft_log_size_bytes=*/mebibyte);
   machines_[0]->disk.set_free_bytes(mebibyte);
+  // A snapshot that began after the first overwrites would send each row twice.
+  simulation_.run_for(1s);
   write_periodically(/*rows_per_second=*/100, /*duration=*/40s);
   expect_move_within(1s);
 }
