@@ -167,6 +167,7 @@ class LogTranslator {
       return absl::OkStatus();
     }
     advance_base(raft);
+    log_debug("shard {}: finished the partly applied entry {}", record.name.shard, raft.base.index);
     record.state = shard.state;
     machine_state = std::string(shard.machine->save_state());
     slices::ImageEditor editor(std::move(image));
