@@ -11,14 +11,12 @@
 namespace hivegraph::cluster {
 namespace {
 
-constexpr rpc::ClusterVersion state_inheritance_version = 4;
-
 bool is_replaceable(const MetadataUpdate& update, NodeId node) {
   return !update.replaceable_nodes || contains(*update.replaceable_nodes, node);
 }
 
 absl::Status create_name(ClusterSettings& settings, const std::string& name,
-                         std::optional<NameId> id = {}) {
+                         std::optional<NameId> id) {
   if (contains(settings.names, name)) return absl::OkStatus();
   if (settings.names.size() >= max_name_count) {
     return absl::FailedPreconditionError(
@@ -28,25 +26,16 @@ absl::Status create_name(ClusterSettings& settings, const std::string& name,
     return absl::FailedPreconditionError(
         fmt::format("cannot create '{}': another name has the ID {}", name, *id));
   }
-  if (!id && settings.cluster_version < hashed_name_id_version) {
-    settings.names.push_back(name);
-  } else {
-    append_name(settings, name, id.value_or(hash_name(name)));
-  }
+  append_name(settings, name, id.value_or(hash_name(name)));
   return absl::OkStatus();
 }
 
 // These names can have data, so they keep their IDs and may exceed `max_name_count`.
-absl::Status restore_names(ClusterSettings& settings, const ClusterSettings& cached) {
+void restore_names(ClusterSettings& settings, const ClusterSettings& cached) {
   for (size_t index = 0; index < cached.names.size(); ++index) {
     const std::string& name = cached.names[index];
-    if (settings.cluster_version < hashed_name_id_version) {
-      RETURN_IF_ERROR(create_name(settings, name));
-    } else if (!contains(settings.names, name)) {
-      append_name(settings, name, cached.get_name_id(index));
-    }
+    if (!contains(settings.names, name)) append_name(settings, name, cached.get_name_id(index));
   }
-  return absl::OkStatus();
 }
 
 }  // namespace
@@ -124,9 +113,7 @@ std::vector<NodeId> Metadata::list_replaced_nodes(const NodeRecord& node) const 
 
 // An operator stops the process after its decommission, whichever ID it has by then.
 NodeState Metadata::get_inherited_state(const NodeRecord& node) const {
-  if (settings_.cluster_version < state_inheritance_version || find_node(node.id)) {
-    return NodeState::Active;
-  }
+  if (find_node(node.id)) return NodeState::Active;
   const std::vector<NodeId> replaced_nodes = list_replaced_nodes(node);
   const NodeRecord* predecessor = find_node(node.predecessor);
   if (replaced_nodes.empty() && predecessor && !predecessor->is_replaced) return predecessor->state;
@@ -153,7 +140,7 @@ absl::StatusOr<ClusterSettings> Metadata::merge_settings(const MetadataUpdate& u
   ClusterSettings merged = settings_.cluster_id == 0 ? *update.settings : settings_;
   if (update.settings) {
     merged.cluster_version = std::max(merged.cluster_version, update.settings->cluster_version);
-    RETURN_IF_ERROR(restore_names(merged, *update.settings));
+    restore_names(merged, *update.settings);
   }
   if (update.name) RETURN_IF_ERROR(create_name(merged, *update.name, update.name_id));
   return merged;

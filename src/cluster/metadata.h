@@ -48,7 +48,7 @@ struct MetadataUpdate {
   // Finally gives every record a version above this one, so that a copy with this version receives
   // all of them. Such a copy can have followed a metadata shard that `shard recover` superseded.
   std::optional<MetadataVersion> renumber_after_version;
-  std::optional<NameId> name_id;  // For `name`, if that is new. From cluster version 5 on.
+  std::optional<NameId> name_id;  // For `name`, if that is new.
 };
 
 // The new value of one record. The other two are null.

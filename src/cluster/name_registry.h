@@ -2,15 +2,13 @@
 //
 // A restore or `shard recover` can roll the registry back while other shards and the nodes' caches
 // keep using its IDs, so the next free index is not a safe ID. A new name's ID is derived from the
-// name instead: every history gives it the same one. See journal/edge-type-ids.md.
+// name instead: every history gives it the same one. Only the ID of an initial name, or of one from
+// before cluster version 4, is its index. See journal/edge-type-ids.md.
 #pragma once
 
 #include "cluster/metadata.h"
 
 namespace hivegraph::cluster {
-
-// Below this cluster version, and for a cluster's initial names, a name's ID is its index.
-inline constexpr rpc::ClusterVersion hashed_name_id_version = 4;
 
 // Returns an ID that no index can equal.
 NameId hash_name(std::string_view name);

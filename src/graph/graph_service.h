@@ -24,7 +24,6 @@ inline constexpr size_t max_exists_neighbor_count = 1000;
 inline constexpr uint32_t max_scan_range_count = 1024;
 inline constexpr size_t max_merge_vertex_count = 10'000;
 inline constexpr size_t max_bulk_edge_count = 16'384;
-inline constexpr rpc::ClusterVersion type_claim_version = 5;
 
 // The result, and any memory that it points to, is valid during the call.
 template <typename T>
@@ -236,7 +235,7 @@ class GraphService {
                           Callback<const absl::Status&> on_done) = 0;
 
   // Records in every shard that `type` belongs to `name`. Returns false if a shard has another name
-  // for it. The cluster must have reached `type_claim_version`.
+  // for it.
   virtual void claim_type(EdgeType type, std::string_view name, MonotonicTime deadline,
                           ResultCallback<bool> on_done) = 0;
 

@@ -5,8 +5,6 @@
 namespace hivegraph::kv {
 namespace {
 
-constexpr rpc::ClusterVersion loss_read_version = 6;
-
 std::string make_stored_key(std::string_view key) {
   return std::string(1, user_key_prefix).append(key);
 }
@@ -92,11 +90,6 @@ void KeyValueService::scan_range(std::string_view start, std::string_view end, s
 void KeyValueService::read_losses(std::string_view key, MonotonicTime deadline,
                                   Callback<absl::StatusOr<KeyValueLossPage>> on_done) {
   if (absl::Status status = validate_scan(key, "", 1); !status.ok()) return on_done(status);
-  if (const rpc::ClusterVersion version = endpoint_.get_cluster_version();
-      version < loss_read_version) {
-    return on_done(absl::FailedPreconditionError(fmt::format(
-        "the cluster version must be at least {}, but is {}", loss_read_version, version)));
-  }
   router_.send_request(
       make_stored_key(key), encode(KeyValueRead{.lists_losses = true}), {.deadline = deadline},
       [on_done = std::move(on_done)](const absl::StatusOr<std::string_view>& reply) mutable {

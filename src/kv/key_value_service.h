@@ -45,7 +45,6 @@ class KeyValueService {
                   size_t credit_bytes = unlimited_credit);
 
   // Asks the shard of `key`. The page's `next_key` is a user key, and empty after the last shard.
-  // Returns FailedPrecondition below cluster version 6.
   void read_losses(std::string_view key, MonotonicTime deadline,
                    Callback<absl::StatusOr<KeyValueLossPage>> on_done);
 

@@ -7,6 +7,7 @@
 #include "kv/key_value_state_machine.h"
 #include "kv/replica/entry_format.h"
 #include "legacy/key_value_commands.h"
+#include "legacy/metadata_commands.h"
 #include "slices/image_editor.h"
 
 namespace hivegraph::legacy {
@@ -56,8 +57,9 @@ class ScratchShard final : public kv::Shard {
   kv::ShardState state;     // Only its range and its time follow the splits and merges.
   raft::Position position;  // Of the last entry that it has begun.
   bool is_exact = true;     // False once it has missed an entry or a merge.
-  std::unique_ptr<kv::StateMachine> machine;  // Null if the commands have not changed.
+  std::unique_ptr<kv::StateMachine> machine;  // Null for the metadata shard.
   graph::ShardState* graph_state = nullptr;
+  cluster::Metadata metadata;
 
  private:
   [[noreturn]] static void fail_serving_call() {
@@ -131,7 +133,11 @@ class LogTranslator {
     auto& [record, machine_state, image] = *replica.stored;
     ScratchShard& shard = create_shard(record.name.shard, record.state.value_or(kv::ShardState{}));
     shard.position = record.raft.base;
-    if (shard.machine && !machine_state.empty()) shard.machine->load_state(machine_state);
+    if (!shard.machine) {
+      shard.metadata = load_metadata(machine_state);
+    } else if (!machine_state.empty()) {
+      shard.machine->load_state(machine_state);
+    }
     bool is_divided = replica.applied_command_count > 0;
     if (graph::ShardState* state = shard.graph_state) {
       state->property_types = replica.property_types;
@@ -235,7 +241,7 @@ class LogTranslator {
       return graph::legacy::translate_graph_command(command, *shard.graph_state, rows_, output);
     }
     if (!shard.machine) {
-      output.emplace_back(command);
+      output.push_back(translate_metadata_command(command, shard.state.shard_time, shard.metadata));
       return true;
     }
     std::optional<std::string> translation =

@@ -1,5 +1,3 @@
-#include <gtest/gtest-spi.h>
-
 #include "cluster/cluster_fixture.h"
 
 namespace hivegraph::cluster {
@@ -72,38 +70,10 @@ TEST_F(UpgradeTest, DeadMemberHoldsTheClusterVersionUntilItIsRemoved) {
   EXPECT_EQ(get_status().cluster_version, 3);
 }
 
-TEST_F(UpgradeTest, OnlyAStoreThatWasCopiedBelowVersion5HasPresumedLosses) {
-  const auto has_presumed_loss = std::make_shared<bool>();
-  options_.store.key_spaces[kv::user_key_prefix] = [=](kv::Shard& shard) {
-    *has_presumed_loss = shard.has_presumed_loss();
-    return kv::create_key_value_state_machine(shard);
-  };
-  const auto restart_from_copy = [&](size_t index) {
-    crash_node(index);
-    auto& disk = nodes_[index].machine.disk;
-    disk.restore_image(disk.copy_image(), simulation::RestoreLevel::File);
-    start_node(index);
-    simulation_.run_for(5s);
-  };
-  options_.supported_versions = {1, 4};
-  create_cluster(3);
-  put_all_keys("value");
-  restart_from_copy(0);
-  for (const size_t index : {0, 1, 2, 0}) {
-    restart_with_versions(index, {});
-    EXPECT_EQ(*has_presumed_loss, index == 0) << index;
-  }
-  restart_from_copy(1);
-  EXPECT_FALSE(*has_presumed_loss);
-}
-
 TEST_F(UpgradeTest, NewNameAvoidsTheIdOfALostName) { EXPECT_FALSE(is_lost_name_id_reused(4)); }
 
-// Expected failure: keys contain only the ID, so the new edge type gets the lost type's edges.
-// See journal/edge-type-ids.md.
 TEST_F(UpgradeTest, NewNameAvoidsTheIdOfALostNameBelowVersion4) {
-  const bool is_reused = is_lost_name_id_reused(3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_reused), "is_reused");
+  EXPECT_FALSE(is_lost_name_id_reused(3));
 }
 
 using UpgradeDeathTest = ClusterFixture;

@@ -49,13 +49,9 @@ void create_type(Request& request, ArgumentReader& arguments) {
   }
   if (!require_cluster(request)) return;
   const cluster::ClusterView& view = request.get_services().get_view();
-  const bool has_claims = view.cluster_version >= graph::type_claim_version;
-  if (index && !has_claims) {
-    request.fail(ErrorKind::Invalid, fmt::format("INDEX needs cluster version {}, but it is {}",
-                                                 graph::type_claim_version, view.cluster_version));
-  } else if (index) {
+  if (index) {
     create_with_index(request, name, *index);
-  } else if (has_claims && !view.find_name(name) && view.names.size() < cluster::max_name_count) {
+  } else if (!view.find_name(name) && view.names.size() < cluster::max_name_count) {
     create_with_free_id(request, name, cluster::hash_name(name));
   } else {
     request.get_services().get_administration().create_name(name, request.make_status_completion());
