@@ -37,16 +37,16 @@ which it was recorded:
 | Greater | Refused. | Aborted, whatever the link shows. A lost link used to confirm a refused removal at the forward link. |
 
 On `Lost`, an intent in an intact range is confirmed, and the repair writes the reverse link. An intent in a range with a loss is aborted, so
-a copy of a whole cluster stays consistent. The simulator found that this must include a loss whose record has not applied yet. The index of a split list cannot know that the forward link was prepared, so an unacknowledged
-write can leave those two different. The repair then asks for `--keep` or `--drop`.
+a copy of a whole cluster stays consistent. The simulator found that this must include a loss whose record has not applied yet.
 
-At first an intent was aborted only if it preceded its own range's loss. Seven of 5,600 new seeds then had a one-sided edge after a copy of
-all disks, whose ranges record and end their losses at different times. Aborting on every `Lost` passed them, but undid acknowledged writes
-again. Now any loss of the intent's range, even a repaired one, makes it abort. So a range that was once restored can still undo an acknowledged
-write whose reverse link a later restore loses, as every range did before.
+An intent is aborted only if it precedes its own range's loss. Seven of 5,600 new seeds had a one-sided edge under that rule, after a copy of all
+disks. The first reaction was to abort after any loss of the range, even a repaired one. It passed them, and undid acknowledged writes in
+every range that had ever been restored. The seeds' cause was in the simulator: it ended each range's loss before the next range had recorded its own, and
+with no scan, so a write began between the two. `verify --repair` reads all losses first, and the simulator now does too.
 
-**Open.** Seed 27024771: after a recovery an edge had neither link, and a refused removal created its forward link. The undo is blind, so the
-index probably had an entry from a `Lost` add. Aborting on every `Lost` passes that seed.
+The index of a split list does not know whether the forward link was prepared. It used to confirm such a write alone, and the blind undo of a later,
+refused removal then created the missing forward link (seeds 27024771 and 27041293). An exact undo would need every `Prepare` to observe its link.
+Instead the index now reads the forward link, and aborts if an intact one shows that the write never arrived.
 
 The bound needs no wall clock, but the recording leader must have heard the cluster time of the write's index shard. A restored majority waits for
 every member, and `shard recover` surveys every running node. A flag for resent requests would not need that. It would also mark writes that began

@@ -285,6 +285,17 @@ TEST_P(LostCommitTest, ForwardLinkKeepsTheAcknowledgedWriteIfTheIndexHasALoss) {
   EXPECT_EQ(scan_list(edge.get_forward_list()).size(), std::get<0>(GetParam()) ? 1 : 0);
 }
 
+TEST_P(LostCommitTest, RangesWithAnEarlierRepairedLossKeepTheAcknowledgedWrite) {
+  for (const SectionKind kind : {Index, Forward}) {
+    report_loss(kind);
+    end_loss(kind);
+  }
+  simulation.run_for(1s);
+  commit_and_lose_write();
+  resume_requests();
+  expect_write_after_repair();
+}
+
 INSTANTIATE_TEST_SUITE_P(Resends, LostCommitTest,
                          testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
 
@@ -303,6 +314,21 @@ TEST_F(LossTest, CopyOfEveryShardAbortsAnExpiredWriteBeforeTheLossRecordsApply) 
   simulation.run_for(1s);
   for (const SectionKind kind : {Index, Forward}) find_owner(kind).is_log_paused = false;
   simulation.run_for(1s);
+  expect_edge_time(edge, std::nullopt);
+}
+
+TEST_F(LossTest, IndexAbortsAnExpiredWriteThatNeverReachedItsIntactForwardLink) {
+  request_filter = [](const kv::ReceivedRequest& request) {
+    return !is_step(request, WriteStep::Prepare) && !is_step(request, WriteStep::Query);
+  };
+  EXPECT_TRUE(absl::IsUnknown(add_edge(edge, time_ms).status()));
+  simulation.run_for(10s);
+  report_loss(Reverse);
+  request_filter = nullptr;
+  replace_leader(find_owner(Index));
+  simulation.run_for(1s);
+  expect_edge_time(edge, std::nullopt);
+  EXPECT_FALSE(remove_edge(edge).value());
   expect_edge_time(edge, std::nullopt);
 }
 

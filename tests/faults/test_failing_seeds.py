@@ -11,12 +11,3 @@ def test_cluster_serves_after_copies_that_follow_a_restore() -> None:
     with detect_known_issue():
         assert "the cluster is not repaired" not in result.stdout + result.stderr
     assert result.returncode == 0
-
-
-@expect_known_issue("a refused removal restores a missing forward link", strict=False)
-def test_refused_removal_changes_no_link_of_an_inconsistent_edge() -> None:
-    simulator_path = BINARY_PATH.with_name("hivegraph_simulate")
-    result = run_program(simulator_path, "--seed", 27024771, check=False)
-    with detect_known_issue():
-        assert "changed a link" not in result.stdout + result.stderr
-    assert result.returncode == 0

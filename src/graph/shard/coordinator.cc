@@ -3,6 +3,7 @@
 #include <array>
 
 #include "base/containers.h"
+#include "graph/shard/lost_write.h"
 #include "trace/forwarded_trace.h"
 
 namespace hivegraph::graph {
@@ -674,20 +675,25 @@ void Coordinator::propose_outcome(Intent& intent, WriteStep step) {
 }
 
 // The write can have been acknowledged, so an intact range keeps it, and the repair completes it.
-// An intent in a range that has ever had a loss follows the reverse link, and leaves a forward link
-// in another shard to decide for itself. That keeps a copy of a whole cluster consistent, although
-// its ranges record and end their losses at different times.
+// After a loss of this range, a forward link in another shard decides for itself.
 void Coordinator::finalize_lost_write(Intent& intent) {
-  const SectionKind kind = intent.records.index_entry ? SectionKind::Index : SectionKind::Forward;
-  const auto covers_intent = [&](const Loss& loss) {
-    return loss.range.contains(intent.get_key(kind).view());
+  if (precedes_own_loss(state_, intent)) return propose_local_outcome(intent, WriteStep::Abort);
+  if (intent.is_prepared) return propose_outcome(intent, WriteStep::Confirm);
+  intent.phase = IntentPhase::Requested;
+  intent.request_time = MonotonicTime::max();
+  auto on_checked = [weak = weak_from_this(), id = intent.id](absl::StatusOr<bool> can_commit) {
+    const std::shared_ptr<Coordinator> self = weak.lock();
+    Intent* checked = self ? self->state_.intents.find_intent(id) : nullptr;
+    if (checked == nullptr || checked->phase != IntentPhase::Requested) return;
+    if (can_commit.ok()) {
+      return self->propose_outcome(*checked, *can_commit ? WriteStep::Confirm : WriteStep::Abort);
+    }
+    checked->phase = IntentPhase::Idle;
+    self->schedule_retry();
   };
-  if (state_.shard.has_unrecorded_loss() ||
-      std::ranges::any_of(state_.loss_set.losses, covers_intent)) {
-    propose_local_outcome(intent, WriteStep::Abort);
-  } else {
-    propose_outcome(intent, WriteStep::Confirm);
-  }
+  check_forward_link(context_.common.router, intent,
+                     context_.common.reactor.get_time() + unreachable_timeout,
+                     std::move(on_checked));
 }
 
 void Coordinator::propose_local_outcome(Intent& intent, WriteStep step) {

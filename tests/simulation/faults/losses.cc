@@ -3,18 +3,32 @@
 #include "simulation/coverage.h"
 
 namespace hivegraph::simulation {
+namespace {
+
+Task<absl::StatusOr<graph::LossPage>> read_losses(SimulatedCluster& cluster, std::string key) {
+  auto page = co_await cluster.send_request<graph::LossPage>(
+      [&](Services& services, MonotonicTime deadline, auto on_done) {
+        services.graph.read_losses(key, deadline, std::move(on_done));
+      });
+  co_return std::move(page.result);
+}
+
+}  // namespace
 
 Task<absl::StatusOr<size_t>> end_losses(SimulatedCluster& cluster) {
+  // Every range records its loss before any accepts writes again.
+  for (std::string key(1, graph::key_space_prefix); key.front() == graph::key_space_prefix;) {
+    const auto page = co_await read_losses(cluster, key);
+    CO_RETURN_IF_ERROR(page.status());
+    key = page->next_key;
+  }
   size_t loss_count = 0;
   for (std::string key(1, graph::key_space_prefix); key.front() == graph::key_space_prefix;) {
-    const auto page = co_await cluster.send_request<graph::LossPage>(
-        [&](Services& services, MonotonicTime deadline, auto on_done) {
-          services.graph.read_losses(key, deadline, std::move(on_done));
-        });
-    CO_RETURN_IF_ERROR(page.result.status());
-    const auto loss = std::ranges::find_if(page.result->losses, &graph::Loss::needs_repair);
-    if (loss == page.result->losses.end()) {
-      key = page.result->next_key;
+    const auto page = co_await read_losses(cluster, key);
+    CO_RETURN_IF_ERROR(page.status());
+    const auto loss = std::ranges::find_if(page->losses, &graph::Loss::needs_repair);
+    if (loss == page->losses.end()) {
+      key = page->next_key;
       continue;
     }
     ++loss_count;
